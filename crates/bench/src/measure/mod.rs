@@ -1,0 +1,9 @@
+//! Turns the times of answers into figures. Pure.
+
+mod latencies;
+mod pauses;
+mod timeline;
+
+pub use latencies::Latencies;
+pub use pauses::WritePauses;
+pub use timeline::{Moment, Timeline};
