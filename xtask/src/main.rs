@@ -5,6 +5,7 @@
 
 mod test;
 mod tidy;
+mod tools;
 
 use std::path::Path;
 

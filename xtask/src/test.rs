@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
-use crate::tidy;
+use crate::{tidy, tools};
 
 /// Check format, tidiness, lints, tests and docs, as CI does
 #[derive(clap::Args)]
@@ -13,6 +13,7 @@ impl Args {
     pub fn run(self, sh: &Shell) -> Result<()> {
         install(sh, "fmt", "rustfmt")?;
         install(sh, "clippy", "clippy")?;
+        tools::go(sh)?;
 
         cmd!(sh, "cargo fmt --all --check").run()?;
         tidy::Args {}.run(sh)?;
