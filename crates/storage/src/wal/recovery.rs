@@ -2,7 +2,7 @@
 //!
 //! A flush begins only when the one before it is synced. So if reading stops at some place, and a
 //! block of a *later* flush is found beyond it, then synced data has been lost: that is damage. So
-//! is a segment that is missing, short or unlisted. Anything else is what a crash leaves of the
+//! is a segment that is missing, short or misnamed. Anything else is what a crash leaves of the
 //! last flush. Those remains need no cleaning: they name a flush that starts at or before the
 //! tail, and the tail only moves on.
 //!
@@ -45,8 +45,7 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(Manifest, Cursor)> {
     }
 
     let tail = scan.cursor.next;
-    let too_early = present.first().is_some_and(|&first| first < manifest.segments.start);
-    if too_early || is_damaged_from(&**disk, tail, manifest.segments.end)? {
+    if is_damaged_from(&**disk, tail, manifest.segments.end)? {
         manifest.damaged = true;
         manifest.write(&**disk)?;
         let kept = Segment::open(&**disk, tail.segment)?;

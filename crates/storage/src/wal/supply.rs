@@ -35,7 +35,7 @@ pub struct Preparer(pub(super) Arc<Supply>);
 
 impl Preparer {
     /// Makes the next segment ready, and says whether there was anything to do. If not, it
-    /// returns at once, so call it every few milliseconds.
+    /// returns at once, so call it every few milliseconds. After [`Error::Full`], wait longer.
     pub fn prepare(&self) -> Result<bool> {
         let supply = &self.0;
         let _spare = supply.spare.lock();
