@@ -4,8 +4,8 @@
 
 use std::time::Duration;
 
-use kore_control::GroupId;
-use kore_model::{Invalid, Name, NodeId, Refusal, Stream};
+use kore_control::ClusterMap;
+use kore_model::{Invalid, PartitionId, Refusal};
 use kore_wire::{Fetch, Page};
 use tokio::time::{sleep, timeout};
 
@@ -21,26 +21,19 @@ impl Client {
     /// the timeout. To read on and on, [`Self::tail`] is cheaper.
     pub async fn fetch(&self, fetch: Fetch) -> Result<Page, Error> {
         let fetch = Fetch { decoded: false, direct: true, ..fetch };
-        let stream = self.stream(&fetch.stream).await?;
-        let partition = self.map().catalog.locate(&stream, fetch.from.partition)?;
+        let partition = match carrier(&self.map(), &fetch) {
+            Ok(partition) => partition,
+            Err(_) => carrier(&*self.describe().await?, &fetch)?,
+        };
         let page = timeout(self.timeout.saturating_add(fetch.wait), self.fetch_anywhere(&fetch));
         page.await.map_err(|_| Refusal::Unavailable { partition: Some(partition) })?
-    }
-
-    /// Looks the name up again before calling it unknown.
-    pub(crate) async fn stream(&self, name: &Name) -> Result<Stream, Error> {
-        match self.map().catalog.stream(name) {
-            Ok(stream) => Ok(*stream),
-            Err(_) => Ok(*self.describe().await?.catalog.stream(name)?),
-        }
     }
 
     async fn fetch_anywhere(&self, fetch: &Fetch) -> Result<Page, Error> {
         let mut patience = PATIENCE;
         loop {
-            let map = self.map();
-            let stream = map.catalog.stream(&fetch.stream)?;
-            for node in self.replicas(map.catalog.locate(stream, fetch.from.partition)?.into()) {
+            let group = carrier(&self.map(), fetch)?.into();
+            for node in self.driver.with(|dispatcher| dispatcher.replicas(group)) {
                 let asked = self.driver.fetch(node, fetch.clone());
                 match timeout(fetch.wait.saturating_add(patience), asked).await {
                     Ok(Some(Ok(page))) => return Ok(page),
@@ -51,12 +44,13 @@ impl Client {
                 }
             }
             sleep(PAUSE_BETWEEN_PASSES).await;
+            // The stream may have been dropped, or the partition moved.
             self.describe().await?;
             patience = patience.saturating_mul(2);
         }
     }
+}
 
-    fn replicas(&self, group: GroupId) -> Vec<NodeId> {
-        self.driver.with(|dispatcher| dispatcher.replicas(group))
-    }
+fn carrier(map: &ClusterMap, fetch: &Fetch) -> Result<PartitionId, Invalid> {
+    map.catalog.locate(map.catalog.stream(&fetch.stream)?, fetch.from.partition)
 }

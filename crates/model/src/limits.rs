@@ -27,7 +27,7 @@ pub const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A table's or a stream's name follows the rules for a Kafka topic.
 pub fn check_name(name: &str) -> Result<(), Invalid> {
-    at_most("a name's size in bytes", name.len(), NAME_BYTES)?;
+    check_name_size(name)?;
     let allowed = |c: char| c.is_ascii_alphanumeric() || matches!(c, '.' | '_' | '-');
     if matches!(name, "" | "." | "..") || !name.chars().all(allowed) {
         return malformed("a name is made of letters, digits, `.`, `_` and `-`");
@@ -37,6 +37,7 @@ pub fn check_name(name: &str) -> Result<(), Invalid> {
 
 /// Returns the key's size.
 pub fn check_key(key: &Key) -> Result<usize, Invalid> {
+    check_name_size(&key.table)?;
     if key.bytes.is_empty() {
         return malformed("a key is empty");
     }
@@ -58,12 +59,7 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
     }
     let mut size = 0;
     for condition in &batch.conditions {
-        if let Condition::Key { key, expect } = condition {
-            size += check_key(key)?;
-            if let Expect::Value(value) = expect {
-                size += check_value(value)?;
-            }
-        }
+        size += check_condition(condition)?;
     }
     for key in &batch.reads {
         size += check_key(key)?;
@@ -72,6 +68,7 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
         size += check_key(&write.key)? + check_change(&write.change)?;
     }
     for append in &batch.events {
+        check_name_size(&append.stream)?;
         size += check_event(&append.event)?;
     }
     let mut written: Vec<&Key> = batch.writes.iter().map(|write| &write.key).collect();
@@ -80,6 +77,20 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
         return malformed("the batch writes one key twice");
     }
     at_most("a batch's size in bytes", size, BATCH_BYTES)
+}
+
+fn check_name_size(name: &str) -> Result<usize, Invalid> {
+    at_most("a name's size in bytes", name.len(), NAME_BYTES)
+}
+
+fn check_condition(condition: &Condition) -> Result<usize, Invalid> {
+    match condition {
+        Condition::Key { key, expect: Expect::Value(value) } => {
+            Ok(check_key(key)? + check_value(value)?)
+        }
+        Condition::Key { key, .. } => check_key(key),
+        Condition::NextOffset { stream, .. } => check_name_size(stream).and(Ok(0)),
+    }
 }
 
 fn check_change(change: &Change) -> Result<usize, Invalid> {

@@ -31,6 +31,8 @@ const REVIEW_GAP: Duration = Duration::from_millis(2);
 /// A quarter of a second of a whole cluster's load. Further calls are refused as busy.
 const CALLS_MAX: usize = 1 << 16;
 
+const INTERRUPTED: Response = Response::Unknown(Doubt::Interrupted);
+
 #[derive(Debug)]
 pub struct Dispatcher<W> {
     /// By the number of the latest copy, so an answer to an abandoned copy finds nothing.
@@ -222,9 +224,8 @@ impl<W> Dispatcher<W> {
     ) {
         self.router.suspect(node);
         self.surveys.close(node);
-        for call in
-            self.take_calls(|stage| matches!(stage, Stage::Sent { node: to, .. } if to == node))
-        {
+        let is_lost = |stage| matches!(stage, Stage::Sent { node: to, .. } if to == node);
+        for call in self.take_calls(is_lost) {
             self.settle(now, call, response.clone(), effects);
         }
     }
@@ -244,13 +245,12 @@ impl<W> Dispatcher<W> {
                         self.settle(now, call, INTERRUPTED, effects);
                     } else {
                         let wake = self.watch(now, node, group, at);
-                        self.keep(number, call, wake);
+                        self.keep(now, number, call, wake);
                     }
                 }
                 _ => self.proceed(now, call, None, effects),
             }
         }
-        self.next_review = self.next_review.map(|at| at.max(now + REVIEW_GAP));
     }
 
     /// Looks into a copy that is unanswered. Returns when to look again.
@@ -294,17 +294,17 @@ impl<W> Dispatcher<W> {
         self.last_number += 1;
         let wake = match call.errand.stage {
             Stage::Ready(at) if now < at => at,
-            Stage::Refreshing(_) => self.seek_map(),
+            Stage::Refreshing(_) => self.seek_map(now),
             _ => self.send(now, &mut call.errand, effects),
         };
-        self.keep(self.last_number, call, wake);
+        self.keep(now, self.last_number, call, wake);
     }
 
     /// Sends a copy if there is a leader to send it to. Returns when to look again.
     fn send(&mut self, now: Instant, errand: &mut Errand, effects: &mut Vec<Effect<W>>) -> Instant {
         let Ok(group) = errand.group(&self.map().catalog) else {
             errand.stage = Stage::Refreshing(now);
-            return self.seek_map();
+            return self.seek_map(now);
         };
         let Some(node) = self.locate(group) else { return self.surveys.next_round() };
         let (number, options) = (self.last_number, errand.send(now, node, group));
@@ -320,14 +320,20 @@ impl<W> Dispatcher<W> {
         now + SILENCE
     }
 
-    fn seek_map(&mut self) -> Instant {
+    /// Returns when to look again.
+    fn seek_map(&mut self, now: Instant) -> Instant {
+        if let Some(leader) = self.router.leader(GroupId::Control)
+            && self.surveys.open_since(leader).is_some_and(|asked| now >= asked + SILENCE)
+        {
+            self.router.suspect(leader);
+        }
         let leader = self.locate(GroupId::Control);
         self.surveys.want(leader);
         self.surveys.next_round()
     }
 
-    fn keep(&mut self, number: u64, call: Pending<W>, wake: Instant) {
-        self.review_by(wake.min(call.errand.deadline));
+    fn keep(&mut self, now: Instant, number: u64, call: Pending<W>, wake: Instant) {
+        self.review_by(wake.max(now + REVIEW_GAP).min(call.errand.deadline));
         self.calls.insert(number, call);
     }
 
@@ -336,12 +342,10 @@ impl<W> Dispatcher<W> {
     }
 }
 
-const INTERRUPTED: Response = Response::Unknown(Doubt::Interrupted);
-
 fn check(request: &Request) -> Result<(), Invalid> {
     match request {
         Request::Batch(batch) => limits::check_batch(batch).map(drop),
         Request::Get(key) => limits::check_key(key).map(drop),
-        Request::EndOffset { .. } => Ok(()),
+        Request::EndOffset { stream, .. } => limits::check_name(stream),
     }
 }

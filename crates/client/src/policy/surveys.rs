@@ -60,6 +60,10 @@ impl Surveys {
         self.open.remove(&node).then(|| self.asked[&node])
     }
 
+    pub fn open_since(&self, node: NodeId) -> Option<Instant> {
+        self.open.contains(&node).then(|| self.asked[&node])
+    }
+
     pub fn overdue(&self, now: Instant) -> Option<NodeId> {
         self.open.iter().copied().find(|node| now >= self.asked[node] + SURVEY_TIMEOUT)
     }

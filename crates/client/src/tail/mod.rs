@@ -70,7 +70,8 @@ impl Client {
         from: Vec<Position>,
     ) -> Result<Pages, Error> {
         let name = stream.into();
-        let (stream, map) = (self.stream(&name).await?, self.map());
+        let map = self.describe().await?;
+        let stream = *map.catalog.stream(&name)?;
         for position in &from {
             map.catalog.locate(&stream, position.partition)?;
         }
