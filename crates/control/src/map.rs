@@ -58,6 +58,8 @@ pub struct ClusterMap {
     pub version: u64,
     pub settings: Settings,
     pub members: BTreeMap<NodeId, Member>,
+    /// Members up to this number were in the first map.
+    pub last_founder: NodeId,
     pub control: Placement,
     /// By partition. Empty until enough nodes have joined.
     pub partitions: Vec<Placement>,
@@ -114,6 +116,7 @@ impl ClusterMap {
             version: 1,
             settings,
             control: Placement::new(members.keys().copied().take(voters).collect()),
+            last_founder: NodeId(members.len() as u32),
             members,
             partitions: Vec::new(),
             catalog: Catalog::new(settings.partitions),
@@ -122,6 +125,13 @@ impl ClusterMap {
         };
         map.place_when_ready();
         map
+    }
+
+    /// The first map, from which the control group's log starts.
+    pub fn first(&self) -> Self {
+        let founders = self.members.range(..=self.last_founder).map(|(_, member)| member);
+        let founders = founders.map(|member| (member.disk, member.address.clone()));
+        Self::found(self.cluster, self.settings, founders.collect())
     }
 
     pub fn is_formed(&self) -> bool {

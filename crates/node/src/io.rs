@@ -1,12 +1,13 @@
 //! Everything that enters and leaves a worker. Whoever drives it keeps the rules given here;
 //! the server and the simulator are the two drivers.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use derive_more::Display;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Event, Instant, NodeId, Offset, PartitionId, Response, StreamId, Timestamp};
 use serde::{Deserialize, Serialize};
-use std::sync::Arc;
 
 use crate::{Envelope, Job, Notice, Status, WorkerId};
 
@@ -43,7 +44,8 @@ pub enum Input {
     Job { caller: Caller, job: Job, deadline: Instant },
     /// Gets one [`Effect::Status`] at once.
     Status { caller: Caller },
-    /// For the worker that [`WorkerId::of`] gives for the envelope's group.
+    /// For the worker that [`WorkerId::of`] gives for the envelope's group. The sender may be a
+    /// member that our map does not have yet.
     Peer { from: NodeId, envelope: Envelope },
     /// For the steward.
     Link { peer: NodeId, link: Link },
@@ -71,25 +73,45 @@ pub enum Link {
     Broken(Incarnation),
     /// Our steward sent to the peer, and its host said at once that nothing listens there.
     Refused,
-    /// Our steward sent to the peer, and a Kore node with another disk answered at its address.
-    Usurped,
+    /// Our steward sent to the peer, and this run of it accepted the connection. It may still be
+    /// replaying its log.
+    Reached(Incarnation),
+    /// Our steward sent to the peer, and a Kore node with an empty disk, which has not yet
+    /// joined any cluster, answered at its address. One that has joined is not reported.
+    Blank,
 }
 
 /// To be carried out in order.
 #[derive(Debug)]
 pub enum Effect {
-    Reply { caller: Caller, response: Response },
-    Status { caller: Caller, status: Status },
+    Reply {
+        caller: Caller,
+        response: Response,
+    },
+    Status {
+        caller: Caller,
+        status: Status,
+    },
     /// May be lost, delayed, reordered or repeated. What the steward sends has a connection of
     /// its own, so that heartbeats do not queue behind data. Never addressed to this node.
-    Send { to: NodeId, envelope: Envelope },
+    Send {
+        to: NodeId,
+        envelope: Envelope,
+    },
     /// For a worker of this node. Never lost, and in order.
-    Pass { to: WorkerId, input: Box<Input> },
+    Pass {
+        to: WorkerId,
+        input: Box<Input>,
+    },
     /// Append this chunk to the node's write-ahead log, and sync it. A crash keeps or loses a
     /// chunk whole, and keeps none that follows a lost one. A node that cannot sync must stop.
     Write(Bytes),
     /// Read these spans of the write-ahead log. A node that cannot must stop.
-    Read { group: GroupId, ticket: u64, spans: Vec<Span> },
+    Read {
+        group: GroupId,
+        ticket: u64,
+        spans: Vec<Span>,
+    },
     /// Committed events, for consumers. A node publishes each stream partition from offset 0,
     /// without gaps, once in each incarnation.
     Publish {
@@ -100,11 +122,18 @@ pub enum Effect {
         events: Vec<Event>,
     },
     /// The stream has been dropped, and this partition will publish no more of it.
-    Unpublish { stream: StreamId, partition: PartitionId },
+    Unpublish {
+        stream: StreamId,
+        partition: PartitionId,
+    },
     /// A newer map. The first follows [`Input::Start`].
     Map(Arc<ClusterMap>),
     /// This node's replica has a new belief about who leads its group.
-    Leader { group: GroupId, leader: Option<NodeId>, term: u64 },
+    Leader {
+        group: GroupId,
+        leader: Option<NodeId>,
+        term: u64,
+    },
     /// Peers have made up for all that a damaged log lost, so its remains may be deleted.
     Repaired,
 }

@@ -55,3 +55,14 @@ impl Partition {
             .map(|(attempt, mode)| (self.intents[attempt].position, *mode))
     }
 }
+
+impl<T> Lookup<T> {
+    pub fn map<U>(self, f: impl FnOnce(T) -> U) -> Lookup<U> {
+        match self {
+            Self::Found(found) => Lookup::Found(f(found)),
+            Self::Wait => Lookup::Wait,
+            Self::Lock => Lookup::Lock,
+            Self::Dropped => Lookup::Dropped,
+        }
+    }
+}
