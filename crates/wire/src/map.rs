@@ -37,6 +37,7 @@ impl From<&ClusterMap> for pb::ClusterMap {
             streams: streams.collect(),
             last_name_id: map.last_name_id,
             recent_tokens: map.recent_tokens.iter().copied().collect(),
+            last_founder: map.last_founder.0,
         }
     }
 }
@@ -63,6 +64,7 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             catalog: catalog(settings.partitions, map.tables, map.streams)?,
             last_name_id: map.last_name_id,
             recent_tokens: map.recent_tokens.into(),
+            last_founder: NodeId(map.last_founder),
         })
     }
 }
