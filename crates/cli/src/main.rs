@@ -12,6 +12,7 @@ mod discovery;
 mod failure;
 mod names;
 mod output;
+mod serve;
 mod stream;
 mod table;
 
@@ -57,6 +58,12 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Dev(dev::Args),
+    /// Run one node of a cluster
+    #[command(after_help = "\
+Examples:
+  kore serve --listen 10.0.0.1:7420 --seeds 10.0.0.1:7420,10.0.0.2:7420,10.0.0.3:7420
+  kore serve --config kore.toml")]
+    Serve(Box<kore_server::ServeArgs>),
     /// Create tables, and read and write their keys
     #[command(after_help = "Example:\n  kore table put orders order/7 paid --if-absent")]
     Table(Noun<table::Verb>),
@@ -86,6 +93,7 @@ impl Command {
     fn run(self, output: Output) -> Result<(), Failure> {
         match self {
             Self::Dev(args) => block_on(args.run(output)),
+            Self::Serve(args) => Err(serve::run(*args)),
             Self::Table(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Stream(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Batch(args) => block_on(args.run(output)),
