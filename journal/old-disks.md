@@ -1,0 +1,50 @@
+# A node that comes back with an old disk
+
+## The problem
+
+Raft assumes that a disk never goes back in time. Restore a snapshot of one, and a replica can
+vote twice in a term, or help elect a leader that lacks an acknowledged write. From inside, this
+looks just like a restart. Yet an ordinary restart while another node is down has to work with no
+operator, and in that case the two nodes left know hardly more than they do in the trap.
+
+## Options
+
+1. **Trust the disk,** as most systems do. Loses acknowledged writes in the trap.
+2. **Always hear from every other replica first.** Safe, but one node down plus one restart is
+   an outage until the first returns.
+3. **Compare a restart counter with a peer's.** Wrong: the peer that is left may be the very one
+   that missed the later run.
+4. **Option 2, or a witness.** Chosen.
+
+Hearing from everyone is `replica/probation.rs`; the witness is `steward/witness.rs`.
+
+## Wrong guesses, all caught on paper
+
+- *"It is enough not to vote."* A replica that forgot a term will also acknowledge a deposed
+  leader's entries, and confirm its reads. On probation it takes no part at all.
+- *"Wait until caught up."* After a restart of all nodes there is no leader to catch up from. A
+  replica instead gets a floor, the longest log reported, and votes only for logs that reach it.
+- *"The floor is always reachable."* It may be an entry that never commits and is overwritten. It
+  is measured again every second.
+- *"A witness is a peer that heard the last heartbeat."* It may have heard the end of one run and
+  then been cut off for the whole of the next. It must also have found the node's port closed,
+  without a gap of more than a second, ever since. And a run must not be able to hide inside that
+  second, so it waits two before it acts on testimony.
+- *"Damaged replicas should not count as heard."* Then a power cut plus one flipped bit deadlocks:
+  the sound replicas wait for the damaged one, which waits for a leader. They count, unless a
+  majority is known to have lost something.
+
+## What follows for free
+
+Any prefix of a log is an old disk. So damage needs no repair protocol of its own: the log is cut
+at the damage, the rest is set aside, and the node goes through probation. For the same reason it
+does not matter that damage to the very last flush looks like a torn write.
+
+## What it costs, and what it cannot see
+
+- A power cut leaves no witness. If another replica is down too, the partition waits for it, or
+  for `kore cluster trust-disk`.
+- With five replicas, a quorum of the others would nearly do in place of all four. We left that
+  out: a candidate that is not heard may be holding a vote that the node has forgotten.
+- A copy made after the node's last heartbeat, at most about 100 ms before its end, passes.
+- A firewall that answers for a live node with "connection refused" can fool a witness.

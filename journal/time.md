@@ -1,0 +1,26 @@
+# Time, when a clock may be wrong
+
+## The problem
+
+TTLs and the memory of request IDs need wall time, in a log that every replica applies alike. So
+the leader stamps each entry. A leader whose clock is a day fast would then expire every
+idempotency key at once, and a payment could be made twice.
+
+## Options
+
+1. **A node that disagrees with its peers refuses to lead.** With one node down, the two left
+   cannot tell which is wrong, and both refuse.
+2. **Never stamp later than the peers' clocks.** This was our first idea, and it is not enough: a
+   *slow* leader starts a lifetime in the past, and the next leader ends it at once.
+3. **Stamp an interval.** Chosen. A node sorts its own clock with its neighbours', which
+   heartbeats carry. With an odd number both ends are the median; with an even number they are the
+   middle two. Lifetimes start from the later end, and are ended by the earlier.
+
+So a node with a wrong clock goes on leading, with the right time. With only two clocks, one of
+them wrong, things expire late rather than early.
+
+A reading is kept only if the heartbeat proves, by echoing one of ours, that it is less than a
+second old. Otherwise a node waking from a pause would read a queue of old heartbeats and think
+that everyone else was slow. That second is the tolerance on a TTL.
+
+No answer to a read or a batch depends on any of this: only when things expire does.
