@@ -4,6 +4,8 @@
 //! no preload and no expiry, so only a full-length run gives the answer. One that fails is
 //! followed by another at a lower rate, never at the same.
 
+use derive_more::Display;
+
 const FIRST_RATE: f64 = 16_000.0;
 const LOWEST_RATE: f64 = 100.0;
 /// Probing ends when a rate that passed is this close to one that failed.
@@ -11,9 +13,11 @@ const CLOSE_ENOUGH: f64 = 0.9;
 /// The shares of the best probe's rate at which full runs are tried.
 const CONFIRMATIONS: [f64; 6] = [0.95, 0.85, 0.72, 0.6, 0.45, 0.3];
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq)]
 pub enum Trial {
+    #[display("a probe at {_0} updates/s")]
     Probe(u64),
+    #[display("a full run at {_0} updates/s")]
     Confirm(u64),
 }
 

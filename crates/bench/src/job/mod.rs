@@ -9,7 +9,8 @@ mod traffic;
 use std::time::Duration;
 
 pub use order::{Order, STATES, Waiting};
-pub use payload::{Label, Payloads, RunId, Update, fingerprint, lasting_key, lasting_value};
+pub use payload::{LASTING_BYTES, Label, Payloads, RunId, Update};
+pub use payload::{fingerprint, lasting_key, lasting_value};
 pub use traffic::{Arrivals, MERCHANTS, Merchant, Merchants};
 
 pub const TABLE: &str = "orders";

@@ -16,7 +16,7 @@ const KEY_BYTES: usize = 40;
 const CLAIM_BYTES: usize = 60;
 const STATUS_BYTES: usize = 200;
 /// Key and value together.
-const LASTING_BYTES: usize = 667;
+pub const LASTING_BYTES: usize = 667;
 
 /// Drawn afresh whatever the seed, so that no two runs share a key or a value, and several can
 /// share a cluster.

@@ -2,8 +2,10 @@
 
 mod latencies;
 mod pauses;
+mod tally;
 mod timeline;
 
 pub use latencies::Latencies;
 pub use pauses::WritePauses;
+pub use tally::Tally;
 pub use timeline::{Moment, Timeline};

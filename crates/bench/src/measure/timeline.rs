@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kore_model::Instant;
+use serde::Serialize;
 
 use crate::job::ACKNOWLEDGED_WITHIN;
 
@@ -17,7 +18,7 @@ const GOOD_SECONDS: u32 = 3;
 pub struct Timeline(Vec<Moment>);
 
 /// The updates that were meant to start in some span, and have ended.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Moment {
     pub updates: u64,
     pub late: u64,
@@ -52,6 +53,11 @@ impl Timeline {
 
     pub fn during(&self, span: Range<Instant>) -> Moment {
         self.0.iter().take(step(span.end)).skip(step(span.start)).copied().sum()
+    }
+
+    pub fn by_second(&self, span: Range<Instant>) -> Vec<Moment> {
+        let starts = (0..).map(|n| span.start + SECOND * n).take_while(|&from| from < span.end);
+        starts.map(|from| self.during(from..from + SECOND)).collect()
     }
 
     /// How long after `fault` the 99th percentile was back within its limit, if it ever was.

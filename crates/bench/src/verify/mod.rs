@@ -126,13 +126,11 @@ impl Verifier {
         &self,
         group: usize,
         partition: StreamPartition,
-        deliveries: impl IntoIterator<Item = Delivery>,
+        delivery: Delivery,
         now: Instant,
     ) {
-        let mut ledger = self.ledger(partition).lock();
-        for delivery in deliveries {
-            ledger.delivered(group, delivery, now).unwrap_or_else(|violation| self.flag(violation));
-        }
+        let noted = self.ledger(partition).lock().delivered(group, delivery, now);
+        noted.unwrap_or_else(|violation| self.flag(violation));
     }
 
     /// Whether every group has been given every event below these offsets.

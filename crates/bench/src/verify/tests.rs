@@ -47,7 +47,7 @@ impl Story {
 
     fn deliver_to(&self, group: usize, update: &Update, offset: u64) {
         let delivery = Delivery { offset: Offset(offset), fingerprint: Some(update.fingerprint()) };
-        self.verifier.delivered(group, ONLY, [delivery], NOW);
+        self.verifier.delivered(group, ONLY, delivery, NOW);
     }
 
     fn deliver(&self, update: &Update, offset: u64) {

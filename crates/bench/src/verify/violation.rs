@@ -17,6 +17,8 @@ pub enum Violation {
     OffsetTaken { partition: StreamPartition, offset: Offset },
     #[error("group {group} was given {partition}@{offset} when offset {expected} was next")]
     NotDense { group: usize, partition: StreamPartition, offset: Offset, expected: Offset },
+    #[error("group {group} could read no further: {why}")]
+    TailFailed { group: usize, why: String },
     #[error("an order's event is at {partition}@{offset}, and its previous one at {earlier}")]
     Reordered { partition: StreamPartition, offset: Offset, earlier: Offset },
     #[error("`{key}` should be {}, and is {}", at(*.expected), at(*.found))]
