@@ -65,7 +65,10 @@ impl Display for Story {
         let report @ Report { updates, failed, .. } = &self.report;
         let (median, pause) = (or_dash(report.p50_ms), or_dash(report.write_pause_ms));
         writeln!(f, "\n{updates} updates ran, in a median of {median} each.")?;
-        writeln!(f, "When the node died, writes paused for {pause}; {failed} were refused or timed out.\n")?;
+        writeln!(
+            f,
+            "When the node died, writes paused for {pause}; {failed} were refused or timed out.\n"
+        )?;
         if !report.verified {
             return report.write_findings(f);
         }

@@ -14,7 +14,9 @@ pub enum Error {
     NarrowStream,
     #[error("the clients need {needed} open files, and the limit is {limit}; use fewer --clients")]
     TooFewFiles { needed: u64, limit: u64 },
-    #[error("only {free_mb} MB of disk are free, and {needed_mb} MB are needed to start; see --dir")]
+    #[error(
+        "only {free_mb} MB of disk are free, and {needed_mb} MB are needed to start; see --dir"
+    )]
     TooLittleDisk { free_mb: u64, needed_mb: u64 },
     #[error("a fault needs a local cluster of at least three nodes")]
     TooFewNodes,

@@ -131,10 +131,14 @@ impl Report {
     }
 
     fn write_fault(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [writes, bystanders] = [self.write_pause_ms, self.bystander_consumer_pause_ms].map(or_dash);
+        let [writes, bystanders] =
+            [self.write_pause_ms, self.bystander_consumer_pause_ms].map(or_dash);
         let recovery = self.recovery_s.map_or("never".into(), |span| format!("in {span} s"));
         let attempts = or_dash(self.attempts_per_commit_after_fault);
-        writeln!(f, "fault       writes paused {writes}; bystanders' events took up to {bystanders}")?;
+        writeln!(
+            f,
+            "fault       writes paused {writes}; bystanders' events took up to {bystanders}"
+        )?;
         writeln!(f, "            p99 recovered {recovery}; {attempts} attempts per commit")
     }
 
@@ -159,8 +163,12 @@ impl Display for Report {
         let Setting { rate, nodes, partitions, clients, cores, seed, fsync_ms, .. } = self.setting;
         let (commits, attempts) = (or_dash(self.updates_per_s), or_dash(self.attempts_per_commit));
         let failed = self.failed;
-        writeln!(f, "updates     {commits}/s of {rate} offered; {failed} failed; {attempts} attempts per commit")?;
-        let [p50, p99, p999, max] = [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms].map(or_dash);
+        writeln!(
+            f,
+            "updates     {commits}/s of {rate} offered; {failed} failed; {attempts} attempts per commit"
+        )?;
+        let [p50, p99, p999, max] =
+            [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms].map(or_dash);
         writeln!(f, "latency     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")?;
         let [p50, p99] = [self.consumer_p50_ms, self.consumer_p99_ms].map(or_dash);
         writeln!(f, "consumers   p50 {p50}, p99 {p99}")?;
@@ -172,7 +180,10 @@ impl Display for Report {
         if self.setting.fault.is_some() {
             self.write_fault(f)?;
         }
-        writeln!(f, "setting     {nodes} node(s), {partitions} partitions, {clients} clients, seed {seed}")?;
+        writeln!(
+            f,
+            "setting     {nodes} node(s), {partitions} partitions, {clients} clients, seed {seed}"
+        )?;
         writeln!(f, "machine     {cores} cores, fsync {}", or_dash(fsync_ms))?;
         self.write_verdict(f)
     }

@@ -37,11 +37,19 @@ pub struct Failure {
     /// What the sentences say, in a form for scripts.
     #[serde(flatten)]
     facts: Map<String, Value>,
+    #[serde(skip)]
+    follows_result: bool,
 }
 
 impl Failure {
     pub fn new(outcome: Kind, error: impl Display) -> Self {
-        Self { outcome, error: error.to_string(), advice: Vec::new(), facts: Map::new() }
+        Self {
+            outcome,
+            error: error.to_string(),
+            advice: Vec::new(),
+            facts: Map::new(),
+            follows_result: false,
+        }
     }
 
     pub fn usage(error: impl Display) -> Self {
@@ -68,11 +76,16 @@ impl Failure {
         self
     }
 
+    /// For a result that tells of the failure itself, and must stay the last line of stdout.
+    pub fn after_result(self) -> Self {
+        Self { follows_result: true, ..self }
+    }
+
     /// People read it on stderr. With `--json`, scripts get it on stdout as well.
     pub fn report(self, output: Output) -> ExitCode {
         if self.outcome != Kind::Unheard {
             note(&self);
-            if output.json {
+            if output.json && !self.follows_result {
                 _ = output.print(&self);
             }
         }

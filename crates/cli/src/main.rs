@@ -4,6 +4,7 @@
 //! - The exit code tells the four outcomes apart. [`failure`] has the list.
 
 mod batch;
+mod bench;
 mod cluster;
 mod connection;
 mod data;
@@ -57,6 +58,7 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
+    Demo(kore_bench::Demo),
     Dev(dev::Args),
     /// Run one node of a cluster
     #[command(after_help = "\
@@ -74,6 +76,9 @@ Examples:
     /// Look after a cluster
     #[command(after_help = "Example:\n  kore cluster status --servers 10.0.0.1:7420")]
     Cluster(Noun<cluster::Verb>),
+    /// Measure a cluster, and verify its answers
+    #[command(subcommand, after_help = "Example:\n  kore bench orders --local 3 --rate 10000")]
+    Bench(bench::Job),
 }
 
 #[derive(clap::Args)]
@@ -92,12 +97,14 @@ fn main() -> ExitCode {
 impl Command {
     fn run(self, output: Output) -> Result<(), Failure> {
         match self {
+            Self::Demo(demo) => block_on(bench::demo(demo, output)),
             Self::Dev(args) => block_on(args.run(output)),
             Self::Serve(args) => Err(serve::run(*args)),
             Self::Table(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Stream(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Batch(args) => block_on(args.run(output)),
             Self::Cluster(noun) => block_on(noun.verb.run(&noun.connection, output)),
+            Self::Bench(job) => block_on(job.run(output)),
         }
     }
 }

@@ -43,10 +43,13 @@ pub struct Pacer {
 }
 
 impl Pacer {
+    #[expect(unsafe_code, reason = "Tokio has no safe way to watch a descriptor")]
     pub fn new(clock: Clock) -> io::Result<Self> {
         let flags = TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC;
         let timer = timerfd_create(TimerfdClockId::Monotonic, flags)?;
-        Ok(Self { clock, timer: AsyncFd::with_interest(timer, Interest::READABLE)? })
+        // SAFETY: an `OwnedFd` keeps one descriptor open for as long as it lives.
+        let timer = unsafe { AsyncFd::register_with_interest(timer, Interest::READABLE) }?;
+        Ok(Self { clock, timer })
     }
 
     /// Never early.

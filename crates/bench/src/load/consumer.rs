@@ -49,7 +49,8 @@ impl Consumer {
         if saboteur.drops_event(now) {
             return;
         }
-        let label = value.as_deref().and_then(Label::read).filter(|label| label.run == payloads.run);
+        let label =
+            value.as_deref().and_then(Label::read).filter(|label| label.run == payloads.run);
         if let Some(Label { intended, partitions, .. }) = label {
             let is_bystander =
                 struck.get().is_some_and(|struck| !partitions.iter().any(|p| struck.contains(p)));

@@ -67,7 +67,8 @@ impl Errand {
 
         let answer = read_and_commit(shared, &clients[client], &order, update).await;
 
-        let (committed, now) = (matches!(answer, Ok((_, Outcome::Committed(_)))), shared.clock.now());
+        let (committed, now) =
+            (matches!(answer, Ok((_, Outcome::Committed(_)))), shared.clock.now());
         tally.lock().ended(intended, committed, now);
         shared.pauses.iter().for_each(|pauses| pauses.ended(partitions, committed, now));
         match answer {
@@ -88,7 +89,9 @@ impl Errand {
             other => match Box::pin(self.settle(sent, other)).await {
                 Some(Ok(receipt)) => receipt,
                 // Nobody else writes this order, and it was read a moment ago.
-                Some(Err(rejection)) => return self.wrong("committed", Outcome::Rejected(rejection)),
+                Some(Err(rejection)) => {
+                    return self.wrong("committed", Outcome::Rejected(rejection));
+                }
                 None => return self.shared().verifier.unsettled(&sent.update),
             },
         };

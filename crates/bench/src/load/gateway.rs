@@ -45,7 +45,8 @@ impl Gateway {
         let Shared { clock, measured, stopped, .. } = &*self.shared;
         let pacer = Pacer::new(*clock)?;
         let arrivals = Arrivals::new(per_second, SmallRng::from_rng(&mut rng));
-        for due in arrivals.take_while(|&due| due < measured.end && !stopped.load(Ordering::Relaxed))
+        for due in
+            arrivals.take_while(|&due| due < measured.end && !stopped.load(Ordering::Relaxed))
         {
             pacer.wait_until(due).await?;
             self.arrive(due, &mut rng);
@@ -63,13 +64,15 @@ impl Gateway {
     fn arrive(self: &Arc<Self>, intended: Instant, rng: &mut SmallRng) {
         let shared = &self.shared;
         while let Ok(room) = self.room.clone().try_acquire_owned() {
-            let errand = Errand::new(self.clone(), room, rng.random::<u64>() ^ shared.payloads.run.0);
+            let errand =
+                Errand::new(self.clone(), room, rng.random::<u64>() ^ shared.payloads.run.0);
             let ready = shared.waiting[self.number].lock().pop_ready(intended);
             if let Some(order) = ready.filter(Order::is_finished) {
                 tokio::spawn(errand.read_back(order));
                 continue;
             }
-            let order = ready.unwrap_or_else(|| Order::new(shared.merchants.draw(rng), intended, rng));
+            let order =
+                ready.unwrap_or_else(|| Order::new(shared.merchants.draw(rng), intended, rng));
             tokio::spawn(errand.update(order, intended));
             return;
         }

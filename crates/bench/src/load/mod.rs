@@ -91,7 +91,8 @@ impl Load {
         });
         let clients = try_join_all(connecting).await.map_err(Error::cannot("connect a client"))?;
         let reader_lanes = || readers.iter().cycle().take(plan.groups);
-        let subscribe = |lane: &Lane| lane.start(consumer::subscribe(seeds.clone(), starts.clone()));
+        let subscribe =
+            |lane: &Lane| lane.start(consumer::subscribe(seeds.clone(), starts.clone()));
         let tails = try_join_all(reader_lanes().map(subscribe)).await;
         let tails = tails.map_err(Error::cannot("tail the stream"))?;
 
@@ -105,7 +106,9 @@ impl Load {
         for (number, (lane, clients)) in writers.iter().zip(clients).enumerate() {
             let rate = plan.rate as f64 * clients.len() as f64 / plan.clients as f64;
             gateways.push(Arc::new(Gateway::new(shared.clone(), number, clients)));
-            offers.push(lane.start(gateways[number].clone().offer(rate, SmallRng::from_rng(&mut rng))));
+            offers.push(
+                lane.start(gateways[number].clone().offer(rate, SmallRng::from_rng(&mut rng))),
+            );
         }
         Ok((Self { shared, gateways, consumers, _lanes: [writers, readers] }, Offering(offers)))
     }

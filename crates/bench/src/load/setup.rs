@@ -37,8 +37,10 @@ pub async fn create_names(client: &Client, plan: &Plan) -> Result<(), Error> {
 
 pub async fn preload(client: &Client, records: u64, progress: &Progress) -> Result<(), Error> {
     let rounds = (0..records).step_by(ROUND_RECORDS as usize);
-    let batches = rounds.flat_map(|first| batches(client, first..records.min(first + ROUND_RECORDS)));
-    let mut puts = stream::iter(batches).map(|keys| put(client, keys)).buffer_unordered(BATCHES_IN_FLIGHT);
+    let batches =
+        rounds.flat_map(|first| batches(client, first..records.min(first + ROUND_RECORDS)));
+    let mut puts =
+        stream::iter(batches).map(|keys| put(client, keys)).buffer_unordered(BATCHES_IN_FLIGHT);
     let mut done = 0;
     while let Some(count) = puts.try_next().await.map_err(Error::cannot("preload the table"))? {
         done += count;

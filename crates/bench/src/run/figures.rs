@@ -12,14 +12,20 @@ use crate::plan::{Place, cores};
 use crate::report::{Limit, Millis, Report, Setting};
 
 impl Run<'_> {
-    pub(super) fn report(&self, readings: Readings, cut_short: Option<Limit>, ended: Instant) -> Report {
+    pub(super) fn report(
+        &self,
+        readings: Readings,
+        cut_short: Option<Limit>,
+        ended: Instant,
+    ) -> Report {
         let Shared { measured, verifier, pauses, .. } = &*self.load.shared;
         let (tally, findings) = (self.load.tally(), verifier.findings());
         let quantile = |of: &Latencies, quantile| of.quantile_ms(quantile).map(Millis);
         let commits = (tally.commits > 0).then_some(tally.commits as f64);
         let per_update = |amount: Option<f64>| Some(round(amount? / commits?, 1));
         let micros = |cpu: Option<Duration>| cpu.map(|cpu| cpu.as_secs_f64() * 1e6);
-        let (p99, consumer_p99) = (quantile(&tally.updates, 0.99), quantile(&tally.deliveries, 0.99));
+        let (p99, consumer_p99) =
+            (quantile(&tally.updates, 0.99), quantile(&tally.deliveries, 0.99));
         let ran_in_full = cut_short.is_none() && !self.plan.duration.is_zero();
         let strike = readings.strike;
         Report {
@@ -53,7 +59,10 @@ impl Run<'_> {
                 && ran_in_full
                 && p99.is_some_and(|p99| p99.is_within(ACKNOWLEDGED_WITHIN))
                 && consumer_p99.is_some_and(|p99| p99.is_within(DELIVERED_WITHIN)),
-            updates: tally.timeline.during(Instant(0)..measured.end + Duration::from_secs(1)).updates,
+            updates: tally
+                .timeline
+                .during(Instant(0)..measured.end + Duration::from_secs(1))
+                .updates,
             findings,
             cut_short,
             limited_by: None,

@@ -15,11 +15,11 @@ pub use self::fault::Fault;
 use self::fault::Strike;
 use self::meter::{Meter, own_cpu};
 use self::testbed::Testbed;
+use crate::Error;
 use crate::load::{Load, Shared, setup};
 use crate::plan::{GiveUp, Place, Plan};
 use crate::progress::Progress;
 use crate::report::{Limit, Millis, Report, or_dash};
-use crate::Error;
 
 const SECOND: Duration = Duration::from_secs(1);
 /// A cluster is swamped when this many seconds' worth of updates wait for it.
