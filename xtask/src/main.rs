@@ -3,6 +3,7 @@
 //! A chore is one file with an `Args` and its `run`. Chores call `cargo` instead of linking
 //! Kore's crates, so that this one builds in seconds, and even when they do not.
 
+mod faults;
 mod test;
 mod tidy;
 mod tools;
@@ -16,6 +17,7 @@ use xshell::Shell;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask", about = "Chores for Kore's developers")]
 enum Chore {
+    Faults(faults::Args),
     Test(test::Args),
     Tidy(tidy::Args),
 }
@@ -24,6 +26,7 @@ fn main() -> Result<()> {
     let sh = Shell::new()?;
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
     match Chore::parse() {
+        Chore::Faults(args) => args.run(&sh),
         Chore::Test(args) => args.run(&sh),
         Chore::Tidy(args) => args.run(&sh),
     }

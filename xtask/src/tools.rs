@@ -11,6 +11,16 @@ pub fn go(sh: &Shell) -> Result<()> {
     debian(sh, &["golang-go"]).context("install Go 1.16 or later")
 }
 
+/// For cuts and wrong clocks. Without them the fault suite goes on, and says what it left out.
+pub fn for_faults(sh: &Shell) {
+    let packages = ["iproute2", "nftables", "libfaketime"];
+    if cmd!(sh, "dpkg --status {packages...}").ignore_stderr().read().is_err()
+        && let Err(error) = debian(sh, &packages)
+    {
+        eprintln!("warning: could not install {}: {error}", packages.join(", "));
+    }
+}
+
 fn debian(sh: &Shell, packages: &[&str]) -> Result<()> {
     // Never asks for a password: a chore that hangs is worse than one that says what is missing.
     let sudo = if cmd!(sh, "id -u").read()? == "0" { &[][..] } else { &["sudo", "-n"] };

@@ -1,0 +1,210 @@
+//! The run's ways into the cluster. Every request and every delivery passes through here, so
+//! none goes unrecorded.
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kore_check::record::{Call, Delivered, Delivery, Record, Terms};
+use kore_client::{Client, Error};
+use kore_control::ClusterMap;
+use kore_model::{
+    Doubt, Invalid, Key, Name, Refusal, Request, Response, Retention, StreamPartition,
+};
+use kore_wire::Options;
+use parking_lot::Mutex;
+use rand::Rng;
+use smol_str::format_smolstr;
+use tokio::time;
+
+use crate::node::{Node, Stamped};
+use crate::recorder::{Recorder, micros};
+use crate::{patience, payload, transcribe};
+
+const LIBRARIES: usize = 8;
+/// How late a call may be before that is held against the client library, and not the machine.
+const LATENESS_MAX: Duration = Duration::from_secs(5);
+/// How early the cluster may end a TTL or the ID window, as `docs/guarantees.md` allows.
+const TOLERANCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Naming {
+    /// Prefixes the tables and streams. They must be new, and the same for recorders of one run
+    #[arg(long, default_value_t = Naming::default().run)]
+    pub run: String,
+    /// Tells this recorder from the others of the run
+    #[arg(long, default_value_t = Naming::default().recorder)]
+    pub recorder: String,
+    /// How far this machine's clock may be from the true time
+    #[arg(long, default_value = "0s", value_parser = humantime::parse_duration)]
+    pub clock_error: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Route {
+    Library(usize),
+    /// A node that is not asked directly forwards what it does not lead.
+    Node {
+        node: usize,
+        direct: bool,
+    },
+}
+
+pub struct Names {
+    pub tables: [Name; 2],
+    /// Spans every partition.
+    pub payments: Name,
+    /// These two span a few, so that batches meet in them.
+    pub notices: Name,
+    pub ledger: Name,
+}
+
+pub struct Clients {
+    pub recorder: Recorder,
+    pub names: Names,
+    /// As it was at the start. Members may change, but not the addresses that hold a partition.
+    pub map: Arc<ClusterMap>,
+    pub libraries: Vec<Client>,
+    pub nodes: Vec<Node>,
+    /// Every key that a batch has tried to write.
+    pub written: Mutex<HashSet<Key>>,
+    name: String,
+    labels: AtomicU64,
+}
+
+impl Default for Naming {
+    fn default() -> Self {
+        Self { run: "faults".into(), recorder: "a".into(), clock_error: Duration::ZERO }
+    }
+}
+
+impl Names {
+    fn new(run: &str) -> Self {
+        let name = |name| format_smolstr!("{run}-{name}");
+        let [payments, notices, ledger] = ["payments", "notices", "ledger"].map(name);
+        Self { tables: ["a", "b"].map(name), payments, notices, ledger }
+    }
+
+    pub fn streams(&self) -> [&Name; 3] {
+        [&self.payments, &self.notices, &self.ledger]
+    }
+
+    /// Another recorder may get there first.
+    async fn create(&self, client: &Client) -> Result<Arc<ClusterMap>, Error> {
+        let unless_taken = |result| match result {
+            Err(Error::Refused(Refusal::Invalid(Invalid::AlreadyExists(_)))) => Ok(()),
+            other => other,
+        };
+        for table in &self.tables {
+            unless_taken(client.create_table(table.clone()).await)?;
+        }
+        let most = client.map().settings.partitions;
+        for (stream, span) in self.streams().into_iter().zip([most, most.min(5), most.min(2)]) {
+            unless_taken(
+                client.create_stream(stream.clone(), Some(span), Retention::default()).await,
+            )?;
+        }
+        client.describe().await
+    }
+}
+
+impl Clients {
+    pub async fn connect(servers: &[String], naming: &Naming, out: &Path) -> Result<Arc<Self>> {
+        let names = Names::new(&naming.run);
+        let map = patience::until("the run's tables and streams exist", || async {
+            let map = names.create(&Client::connect(servers).await?).await?;
+            map.catalog.stream(&names.ledger).context("the map is behind")?;
+            Ok(map)
+        });
+        let map = map.await?;
+        let terms = Terms {
+            clock_error: micros(naming.clock_error),
+            tolerance: micros(TOLERANCE),
+            id_window: micros(map.settings.id_window),
+        };
+        Ok(Arc::new(Self {
+            recorder: Recorder::create(&out.join(format!("{}.jsonl", naming.recorder)), terms)?,
+            names,
+            libraries: (0..LIBRARIES).map(|_| Client::builder().with_map(map.clone())).collect(),
+            nodes: servers.iter().map(|address| Node::new(address)).collect::<Result<_>>()?,
+            map,
+            written: Mutex::default(),
+            name: naming.recorder.clone(),
+            labels: AtomicU64::new(0),
+        }))
+    }
+
+    /// Text that no recorder has used before.
+    pub fn label(&self) -> String {
+        format!("{}.{}", self.name, self.labels.fetch_add(1, Ordering::Relaxed))
+    }
+
+    pub fn any_library(&self, rng: &mut impl Rng) -> Route {
+        Route::Library(rng.random_range(0..self.libraries.len()))
+    }
+
+    pub fn any_route(&self, rng: &mut impl Rng) -> Route {
+        if rng.random_ratio(3, 4) {
+            return self.any_library(rng);
+        }
+        Route::Node { node: rng.random_range(0..self.nodes.len()), direct: rng.random_ratio(1, 8) }
+    }
+
+    pub fn partitions(&self, stream: &Name) -> impl Iterator<Item = StreamPartition> + use<> {
+        (0..self.map.catalog.streams[stream].partitions).map(StreamPartition)
+    }
+
+    /// The future must be run to its end, or the call would be missing from the history.
+    pub async fn call(&self, route: Route, request: Request, timeout: Duration) -> Response {
+        if let Request::Batch(batch) = &request {
+            self.written.lock().extend(batch.writes.iter().map(|write| write.key.clone()));
+        }
+        let transcript = transcribe::request(&request, &self.map.catalog);
+        let sent = self.recorder.now();
+        let (client, response) = match route {
+            Route::Library(n) => {
+                let call = self.libraries[n].call(request, timeout);
+                let response = time::timeout(timeout + LATENESS_MAX, call)
+                    .await
+                    .unwrap_or(Response::Unknown(Doubt::TimedOut));
+                (format_smolstr!("{}/library{n}", self.name), response)
+            }
+            Route::Node { node, direct } => {
+                let response = self.nodes[node].call(request, Options { timeout, direct }).await;
+                (format_smolstr!("{}/node{}", self.name, node + 1), response)
+            }
+        };
+        self.recorder.write(&Record::Call(Call {
+            client,
+            sent,
+            answered: self.recorder.now(),
+            due: sent + micros(timeout + LATENESS_MAX),
+            request: transcript,
+            answer: transcribe::answer(&response),
+        }));
+        response
+    }
+
+    pub fn deliver(
+        &self,
+        reader: &str,
+        (stream, partition): (&Name, StreamPartition),
+        events: &[Stamped],
+    ) {
+        let delivered = |(offset, time, event): &Stamped| {
+            Delivered(*offset, *time, payload::event_label(event))
+        };
+        let events: Vec<Delivered> = events.iter().map(delivered).collect();
+        if !events.is_empty() {
+            self.recorder.write(&Record::Delivery(Delivery {
+                reader: format_smolstr!("{}/{reader}", self.name),
+                received: self.recorder.now(),
+                log: transcribe::log(stream, partition),
+                events,
+            }));
+        }
+    }
+}

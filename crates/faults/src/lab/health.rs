@@ -1,0 +1,90 @@
+//! Asks the nodes how they are. This paces the faults, so that no more than a minority has ever
+//! forgotten anything, and it finds what no client can see, such as a lock that is never freed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Result, ensure};
+use futures::future::{join_all, try_join_all};
+use kore_control::GroupId;
+use kore_model::NodeId;
+use kore_wire::ReplicaStatus;
+
+use super::{Lab, say};
+use crate::node::Node;
+use crate::patience;
+
+type Groups = BTreeMap<GroupId, BTreeMap<NodeId, ReplicaStatus>>;
+
+impl Lab {
+    /// Waits until every group has all its voters, and each has what any had at the start.
+    pub async fn expect_recovery(&mut self) -> Result<()> {
+        let nodes = &self.load.clients.nodes;
+        let recovery = async {
+            let first = patience::until("every node answers", || groups(nodes)).await?;
+            patience::until("every replica has caught up", || async {
+                let now = groups(nodes).await?;
+                first.iter().try_for_each(|(group, then)| {
+                    let target = then.values().map(|replica| replica.applied_index).max();
+                    is_whole(now.get(group).unwrap_or(&BTreeMap::new()), target.unwrap_or(0))
+                })
+            })
+            .await
+        };
+        let recovered = recovery.await;
+        self.cluster.check()?;
+        say!(self, "  {}", if recovered.is_ok() { "recovered" } else { "NOT RECOVERED" });
+        recovered
+    }
+
+    /// With the load over, no batch may be left half done.
+    pub async fn expect_rest(&self) -> Result<()> {
+        patience::until("no intent or transaction record is left", || async {
+            let groups = groups(&self.load.clients.nodes).await?;
+            let busy = groups.values().flatten().find(|(_, r)| r.intents + r.records > 0);
+            ensure!(busy.is_none(), "{busy:?}");
+            Ok(())
+        })
+        .await
+    }
+
+    /// What each node says of itself, for whoever looks into a failure.
+    pub async fn save_status(&self) -> Result<()> {
+        let statuses = join_all(self.load.clients.nodes.iter().map(Node::status)).await;
+        for (node, status) in statuses.into_iter().enumerate() {
+            let text = match status {
+                Ok(status) => {
+                    status.replicas.iter().map(|replica| format!("{replica:?}\n")).collect()
+                }
+                Err(error) => format!("{error:#}\n"),
+            };
+            self.sh.write_file(self.cluster.log_file(node).with_extension("status"), text)?;
+        }
+        Ok(())
+    }
+}
+
+async fn groups(nodes: &[Node]) -> Result<Groups> {
+    let mut groups = Groups::new();
+    for status in try_join_all(nodes.iter().map(Node::status)).await? {
+        for replica in status.replicas {
+            groups.entry(replica.group).or_default().insert(status.node, replica);
+        }
+    }
+    Ok(groups)
+}
+
+fn is_whole(replicas: &BTreeMap<NodeId, ReplicaStatus>, target: u64) -> Result<()> {
+    let holders: BTreeSet<&NodeId> = replicas.keys().collect();
+    for (node, replica) in replicas {
+        let is_sound = replica.voters.iter().collect::<BTreeSet<_>>() == holders
+            && replica.learners.is_empty()
+            && replica.waiting_for.is_empty()
+            && replica.leader.is_some()
+            && replica.applied_index >= target;
+        ensure!(
+            is_sound,
+            "member {node}, of {holders:?}, has yet to settle at {target}: {replica:?}"
+        );
+    }
+    Ok(())
+}

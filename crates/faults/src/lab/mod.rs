@@ -1,0 +1,279 @@
+//! A local cluster under load, and the single harms from which [`crate::scenario`]s are made.
+//!
+//! The lab knows what it has done, so it knows which partitions must commit and which must not.
+//! Everything it does goes to the terminal with the history's own clock.
+
+mod clock;
+pub mod disk;
+mod health;
+mod network;
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use kore_check::record::{Record, Spell};
+use kore_local::{Cluster, Options};
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use tokio::time::sleep;
+use xshell::Shell;
+
+use self::clock::Clocks;
+use self::disk::Damage;
+use crate::clients::{Clients, Naming};
+use crate::load::Load;
+use crate::recorder::micros;
+
+/// Time for a signal or a rule to bite, after which an outage is certain.
+const ONSET: Duration = Duration::from_millis(100);
+
+/// Prints a line of the run's story.
+macro_rules! say {
+    ($lab:expr, $($line:tt)+) => {
+        eprintln!("{} {}", $lab.load.clients.recorder.now(), format_args!($($line)+))
+    };
+}
+pub(crate) use say;
+
+/// Nodes are counted from 0 here, and from 1 in what is printed, as in their files' names.
+pub struct Lab {
+    pub load: Load,
+    pub rng: StdRng,
+    /// Whether it has namespaces of its own, in which to cut networks and fill disks.
+    pub is_enclosed: bool,
+    /// The nodes that hold each partition.
+    pub replicas: Vec<Vec<usize>>,
+    cluster: Cluster,
+    clocks: Option<Clocks>,
+    sh: Shell,
+    frozen: BTreeSet<usize>,
+    cuts: BTreeSet<(usize, usize)>,
+}
+
+impl Lab {
+    pub async fn start(
+        mut options: Options,
+        out: &Path,
+        is_enclosed: bool,
+        rate: u32,
+        seed: u64,
+    ) -> Result<Self> {
+        let (sh, dir) = (Shell::new()?, out.join("cluster"));
+        sh.create_dir(&dir)?;
+        let clocks = Clocks::find(&dir).filter(|_| is_enclosed);
+        if is_enclosed {
+            options.hosts = network::build(&sh, options.nodes)?;
+            disk::mount(&sh, &dir.join("copy"))?;
+        }
+        for (node, host) in options.hosts.iter_mut().enumerate() {
+            disk::mount(&sh, &dir.join(format!("node{}", node + 1)))?;
+            if let Some(clocks) = &clocks {
+                clocks.set(node, 0)?;
+                host.prefix.extend(clocks.prefix(node));
+            }
+        }
+        let cluster = Cluster::start(Options { dir: Some(dir), ..options })?;
+        let clients = Clients::connect(&cluster.addresses(), &Naming::default(), out).await?;
+
+        let node_of = |id| cluster.node_at(&clients.map.members[id].address);
+        let placements = clients.map.partitions.iter();
+        let replicas =
+            placements.map(|p| p.replicas.iter().filter_map(node_of).collect()).collect();
+        Ok(Self {
+            load: Load::start(clients, rate, seed),
+            rng: StdRng::seed_from_u64(seed),
+            is_enclosed,
+            replicas,
+            cluster,
+            clocks,
+            sh,
+            frozen: BTreeSet::new(),
+            cuts: BTreeSet::new(),
+        })
+    }
+
+    pub fn nodes(&self) -> usize {
+        self.cluster.nodes()
+    }
+
+    pub fn has_clocks(&self) -> bool {
+        self.clocks.is_some()
+    }
+
+    pub fn kill(&mut self, node: usize) -> Result<()> {
+        self.cluster.check()?;
+        say!(self, "  kill -9 node{}", node + 1);
+        self.cluster.kill(node);
+        self.frozen.remove(&node);
+        Ok(())
+    }
+
+    pub fn kill_all(&mut self) -> Result<()> {
+        self.cluster.check()?;
+        say!(self, "  kill -9 all nodes");
+        self.cluster.kill_all();
+        self.frozen.clear();
+        Ok(())
+    }
+
+    pub fn freeze(&mut self, node: usize) {
+        say!(self, "  freeze node{}", node + 1);
+        self.cluster.freeze(node);
+        self.frozen.insert(node);
+    }
+
+    /// Starts the node if it is dead, and thaws it if it is frozen.
+    pub fn revive(&mut self, node: usize) -> Result<()> {
+        if self.cluster.pid(node).is_none() {
+            say!(self, "  start node{}", node + 1);
+            self.cluster.restart(node)?;
+        } else if self.frozen.contains(&node) {
+            say!(self, "  thaw node{}", node + 1);
+            self.cluster.thaw(node);
+        }
+        self.frozen.remove(&node);
+        Ok(())
+    }
+
+    pub fn cut(&mut self, from: usize, to: usize) -> Result<()> {
+        say!(self, "  cut node{} -> node{}", from + 1, to + 1);
+        self.cuts.insert((from, to));
+        network::cut(&self.sh, from, to)
+    }
+
+    pub fn isolate(&mut self, node: usize) -> Result<()> {
+        for other in (0..self.nodes()).filter(|&other| other != node) {
+            self.cut(node, other)?;
+            self.cut(other, node)?;
+        }
+        Ok(())
+    }
+
+    pub fn lose_packets(&mut self, node: usize, percent: u32) -> Result<()> {
+        say!(self, "  lose {percent}% of packets to node{}", node + 1);
+        network::lose(&self.sh, node, percent)
+    }
+
+    pub fn mend_network(&mut self) -> Result<()> {
+        if !std::mem::take(&mut self.cuts).is_empty() {
+            say!(self, "  mend the network");
+        }
+        let mut nodes = (0..self.nodes()).filter(|_| self.is_enclosed);
+        nodes.try_for_each(|node| network::mend(&self.sh, node))
+    }
+
+    pub fn set_clock(&mut self, node: usize, seconds_ahead: i64) -> Result<()> {
+        say!(self, "  set the clock of node{} to {seconds_ahead:+} s", node + 1);
+        self.clocks.iter().try_for_each(|clocks| clocks.set(node, seconds_ahead))
+    }
+
+    /// Copies the disk as it stands at one instant, with the node frozen meanwhile.
+    pub fn copy_disk(&mut self, node: usize) -> Result<()> {
+        self.freeze(node);
+        std::thread::sleep(ONSET);
+        say!(self, "  copy the disk of node{}", node + 1);
+        disk::copy(&self.sh, &self.cluster.data_dir(node), &self.copy_dir())?;
+        self.revive(node)
+    }
+
+    pub fn restore_disk(&mut self, node: usize) -> Result<()> {
+        self.kill(node)?;
+        say!(self, "  put back the old disk of node{}", node + 1);
+        disk::copy(&self.sh, &self.copy_dir(), &self.cluster.data_dir(node))?;
+        disk::empty(&self.sh, &self.copy_dir())
+    }
+
+    pub fn empty_disk(&mut self, node: usize) -> Result<()> {
+        self.kill(node)?;
+        say!(self, "  empty the disk of node{}", node + 1);
+        disk::empty(&self.sh, &self.cluster.data_dir(node))
+    }
+
+    /// Damages the files of a node that runs, if it does, and later kills it. Meanwhile it may
+    /// come upon the damage and stop.
+    pub async fn damage_disk(&mut self, node: usize, damage: Damage) -> Result<()> {
+        let what = disk::damage(&self.cluster.data_dir(node), damage, &mut self.rng)?;
+        say!(self, "  node{}: {what}", node + 1);
+        if self.cluster.pid(node).is_some() {
+            sleep(Duration::from_secs(2)).await;
+            self.cluster.kill(node);
+        }
+        Ok(())
+    }
+
+    pub fn fill_disk(&mut self, node: usize) -> Result<()> {
+        say!(self, "  fill the disk of node{}", node + 1);
+        disk::fill(&self.sh, &self.cluster.data_dir(node))
+    }
+
+    /// Undoes all but what a disk has forgotten. The nodes are told nothing.
+    pub fn heal(&mut self) -> Result<()> {
+        self.mend_network()?;
+        for node in 0..self.nodes() {
+            if self.is_enclosed {
+                disk::make_room(&self.sh, &self.cluster.data_dir(node))?;
+            }
+            self.clocks.iter().try_for_each(|clocks| clocks.set(node, 0))?;
+            self.revive(node)?;
+        }
+        Ok(())
+    }
+
+    /// Lets the load run on things as they are.
+    pub async fn hold(&mut self, span: Duration) -> Result<()> {
+        let recorder = &self.load.clients.recorder;
+        let from = recorder.now() + micros(ONSET);
+        sleep(span).await;
+        let partitions = self.partitions_where(|replicas| !self.has_majority(replicas));
+        if !partitions.is_empty() && span > ONSET {
+            recorder.write(&Record::Outage(Spell { from, until: recorder.now(), partitions }));
+        }
+        Ok(self.cluster.check()?)
+    }
+
+    /// Every partition that has a majority must commit and deliver, with no help.
+    pub async fn expect_service(&mut self) -> Result<()> {
+        let served =
+            self.load.probe(self.partitions_where(|replicas| self.has_majority(replicas))).await;
+        self.cluster.check()?;
+        say!(self, "  {}", if served.is_ok() { "served" } else { "NOT SERVED" });
+        served
+    }
+
+    /// Clears away the nodes that ended by themselves, so that healing starts them again.
+    pub fn bury(&mut self) {
+        for node in 0..self.nodes() {
+            if self.cluster.exit_status(node).is_some() {
+                self.cluster.kill(node);
+            }
+        }
+    }
+
+    /// A thread can panic and leave its process running, or be killed before anyone looks.
+    pub fn expect_no_panic(&mut self) -> Result<()> {
+        for log in (0..self.nodes()).map(|node| self.cluster.log_file(node)) {
+            let text = self.sh.read_file(&log)?;
+            ensure!(!text.contains("panicked at"), "a node panicked: see {}", log.display());
+        }
+        Ok(self.cluster.check()?)
+    }
+
+    fn partitions_where(&self, test: impl Fn(&[usize]) -> bool) -> Vec<u32> {
+        (0..).zip(&self.replicas).filter(|(_, replicas)| test(replicas)).map(|(p, _)| p).collect()
+    }
+
+    /// Whether some replica could lead: it runs, and talks both ways with a majority.
+    fn has_majority(&self, replicas: &[usize]) -> bool {
+        let runs =
+            |node: &&usize| self.cluster.pid(**node).is_some() && !self.frozen.contains(node);
+        let talk = |a, b| !self.cuts.contains(&(a, b)) && !self.cuts.contains(&(b, a));
+        let running = || replicas.iter().filter(runs);
+        running().any(|&a| running().filter(|&&b| talk(a, b)).count() > replicas.len() / 2)
+    }
+
+    fn copy_dir(&self) -> PathBuf {
+        self.cluster.dir().join("copy")
+    }
+}

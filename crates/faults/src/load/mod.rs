@@ -1,0 +1,94 @@
+//! The load: workloads started at a steady rate, whether or not earlier ones have finished, and
+//! consumers that follow the streams.
+
+mod actor;
+mod consumers;
+mod probes;
+mod workloads;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, interval};
+
+use self::actor::Actor;
+use self::consumers::Consumers;
+use crate::clients::Clients;
+
+/// In an outage, workloads beyond this many are skipped.
+const ACTORS_MAX: u32 = 1024;
+const BEAT: Duration = Duration::from_millis(2);
+
+pub struct Load {
+    pub clients: Arc<Clients>,
+    stage: Stage,
+    consumers: Consumers,
+    _pacer: JoinSet<()>,
+}
+
+/// Starts actors, and knows when the last has finished.
+#[derive(Clone)]
+struct Stage {
+    clients: Arc<Clients>,
+    places: Arc<Semaphore>,
+    /// Each actor holds a receiver, so the channel closes when all are done.
+    ending: watch::Sender<bool>,
+}
+
+impl Stage {
+    fn actor(&self, rng: &mut impl Rng) -> Actor {
+        Actor::new(self.clients.clone(), StdRng::from_rng(rng), self.ending.subscribe())
+    }
+
+    fn start<F>(&self, rng: &mut impl Rng, play: impl FnOnce(Actor) -> F)
+    where
+        F: Future + Send + 'static,
+    {
+        let actor = self.actor(rng);
+        let Ok(place) = self.places.clone().try_acquire_owned() else { return };
+        let play = play(actor);
+        tokio::spawn(async move {
+            play.await;
+            drop(place);
+        });
+    }
+}
+
+impl Load {
+    /// `rate` is in workloads a second. Each makes two or three calls.
+    pub fn start(clients: Arc<Clients>, rate: u32, seed: u64) -> Self {
+        let places = Arc::new(Semaphore::new(ACTORS_MAX as usize));
+        let stage = Stage { clients: clients.clone(), places, ending: watch::Sender::new(false) };
+        let mut pacer = JoinSet::new();
+        pacer.spawn(pace(stage.clone(), rate, seed));
+        Self { clients, consumers: Consumers::start(&stage), stage, _pacer: pacer }
+    }
+
+    /// Starts no more actors, and waits for those at work. The consumers go on.
+    pub async fn end(&self) {
+        self.stage.places.close();
+        self.stage.ending.send_replace(true);
+        self.stage.ending.closed().await;
+    }
+
+    /// Waits until the consumers have got all that is in the streams.
+    pub async fn drain(&self) -> Result<()> {
+        self.consumers.drain(&self.clients).await
+    }
+}
+
+async fn pace(stage: Stage, rate: u32, seed: u64) {
+    let mut rng = StdRng::seed_from_u64(seed);
+    let (began, mut started, mut beats) = (Instant::now(), 0, interval(BEAT));
+    while !stage.places.is_closed() {
+        beats.tick().await;
+        let due = (began.elapsed().as_secs_f64() * f64::from(rate)) as u64;
+        (started..due).for_each(|_| stage.start(&mut rng, workloads::any));
+        started = due;
+    }
+}

@@ -1,0 +1,41 @@
+//! Tries to break Kore's promises on real processes.
+//!
+//! The [`load`] and the [`audit`] make calls through [`clients`], which records them. The [`lab`]
+//! does harm, as each [`scenario`] tells it. `kore-check` alone says whether an answer was right.
+//! A run also fails if a node ends by itself, or if the cluster does not recover without help.
+
+mod audit;
+mod clients;
+mod lab;
+mod load;
+mod node;
+mod patience;
+mod payload;
+mod record;
+mod recorder;
+mod run;
+mod scenario;
+mod timeline;
+mod transcribe;
+mod verdict;
+
+use anyhow::Result;
+use clap::Parser;
+
+#[derive(Parser)]
+#[command(name = "kore-faults", about = "Tries to break Kore's promises on real processes")]
+enum Command {
+    Run(run::Args),
+    Record(record::Args),
+    Check(verdict::Args),
+}
+
+#[tokio::main(worker_threads = 4)]
+async fn main() -> Result<()> {
+    kore_local::raise_open_files_limit();
+    match Command::parse() {
+        Command::Run(args) => args.run().await,
+        Command::Record(args) => args.run().await,
+        Command::Check(args) => args.run(),
+    }
+}

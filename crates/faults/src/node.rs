@@ -1,0 +1,79 @@
+//! Plain gRPC to one node, with none of the client library's routing or retries. So it reaches
+//! followers and deposed leaders, which the library would soon learn to avoid.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use kore_model::{Doubt, Event, Request, Response};
+use kore_wire::pb::kore_client::KoreClient;
+use kore_wire::{Answer, Call, MESSAGE_BYTES_MAX, NodeStatus, Options, pb};
+use tokio::time::timeout;
+use tonic::transport::{Channel, Endpoint};
+
+/// How long past its own deadline a node's answer is waited for.
+const GRACE: Duration = Duration::from_millis(500);
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// An event, after its offset and its timestamp.
+pub type Stamped = (u64, u64, Event);
+
+pub struct Node {
+    pub address: String,
+    grpc: KoreClient<Channel>,
+}
+
+impl Node {
+    pub fn new(address: &str) -> Result<Self> {
+        let endpoint = Endpoint::from_shared(format!("http://{address}"))?
+            .connect_timeout(Duration::from_secs(1))
+            .http2_keep_alive_interval(Duration::from_secs(1))
+            .keep_alive_timeout(2 * PATIENCE);
+        let grpc = KoreClient::new(endpoint.connect_lazy());
+        Ok(Self {
+            address: address.into(),
+            grpc: grpc.max_decoding_message_size(MESSAGE_BYTES_MAX),
+        })
+    }
+
+    pub async fn call(&self, request: Request, options: Options) -> Response {
+        let mut grpc = self.grpc.clone();
+        let call = pb::Call::from(Call { number: 0, options, request });
+        let exchange = async {
+            let options = call.options;
+            let answer = match call.request? {
+                pb::call::Request::Batch(batch) => {
+                    grpc.batch(pb::BatchRequest { batch: Some(batch), options }).await
+                }
+                pb::call::Request::Get(key) => {
+                    grpc.get(pb::GetRequest { key: Some(key), options }).await
+                }
+                pb::call::Request::EndOffset(of) => {
+                    grpc.end_offset(pb::EndOffsetRequest { of: Some(of), options }).await
+                }
+            };
+            Some(Answer::try_from(answer.ok()?.into_inner()).ok()?.response)
+        };
+        let response = timeout(options.timeout + GRACE, exchange).await;
+        response.ok().flatten().unwrap_or(Response::Unknown(Doubt::Interrupted))
+    }
+
+    pub async fn fetch(&self, request: pb::FetchRequest) -> Result<pb::fetch_response::Result> {
+        let response = timeout(PATIENCE, self.grpc.clone().fetch(request)).await??;
+        response.into_inner().result.context("an empty answer")
+    }
+
+    pub async fn tail(&self, request: pb::TailRequest) -> Result<tonic::Streaming<pb::Push>> {
+        Ok(timeout(PATIENCE, self.grpc.clone().tail(request)).await??.into_inner())
+    }
+
+    pub async fn status(&self) -> Result<NodeStatus> {
+        let status = timeout(PATIENCE, self.grpc.clone().node_status(pb::Unit {})).await??;
+        Ok(status.into_inner().into())
+    }
+}
+
+/// Those of a decoded page, just as the node gave them.
+pub fn events(page: pb::Page) -> Vec<Stamped> {
+    let stamp = |r: pb::Record| (r.offset, r.time_ms, r.event.unwrap_or_default().into());
+    page.records.into_iter().map(stamp).collect()
+}

@@ -1,0 +1,182 @@
+//! `kore-faults run`: a local cluster, load, one scenario after another, and the verdict.
+//!
+//! The harm is done by a second copy of this program, enclosed in network and mount namespaces
+//! of its own. The checking is done outside them, where Go can reach its modules.
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+use clap::ValueEnum;
+use kore_check::record::{Fault, Record};
+use kore_local::Options;
+use rand::seq::SliceRandom;
+
+use crate::lab::{Lab, say};
+use crate::scenario::Scenario;
+use crate::{audit, verdict};
+
+/// Short enough that late duplicates fall on both sides of it.
+const ID_WINDOW: Duration = Duration::from_secs(15);
+const CALM: Duration = Duration::from_secs(1);
+const INNER_SEED: &str = "KORE_FAULTS_INNER_SEED";
+const ENCLOSED: &str = "KORE_FAULTS_ENCLOSED";
+
+/// Start a local cluster, harm it under load, and check what its clients saw
+#[derive(clap::Args)]
+pub struct Args {
+    /// Start no scenario after this long. Each is played once before any is played again
+    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// Play each scenario once, however long that takes
+    #[arg(long)]
+    once: bool,
+    /// Draws the faults and the load. Real processes still differ from run to run
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Play only these scenarios
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<Scenario>,
+    /// [default: 3 for an odd seed, 5 for an even one]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(3..100))]
+    nodes: Option<u8>,
+    #[arg(long, default_value_t = 24)]
+    partitions: u32,
+    /// Workloads started each second. Each makes two or three calls
+    #[arg(long, default_value_t = 800)]
+    rate: u32,
+    /// For the history, the timeline and the nodes' logs [default: target/faults/SEED]
+    #[arg(long)]
+    out: Option<PathBuf>,
+    /// The server [default: the `kore` beside this program]
+    #[arg(long)]
+    kore: Option<PathBuf>,
+}
+
+impl Args {
+    pub async fn run(self) -> Result<()> {
+        if let Ok(seed) = env::var(INNER_SEED) {
+            return self.inside(seed.parse()?).await;
+        }
+        let seed = self.seed.unwrap_or_else(|| rand::random_range(0..1_000_000));
+        let out = self.out(seed)?;
+        clear(&out)?;
+        eprintln!("Seed {seed}. The history and the logs go to {}.", out.display());
+        let mut inner = enclosure()?;
+        let status =
+            inner.args(env::args_os().skip(1)).env(INNER_SEED, seed.to_string()).status()?;
+        let verdict = verdict::Args { histories: vec![out] }.run();
+        ensure!(status.success(), "the run with seed {seed} failed, as told above");
+        verdict.with_context(|| format!("the run with seed {seed} failed"))
+    }
+
+    fn out(&self, seed: u64) -> Result<PathBuf> {
+        let out = self.out.clone().unwrap_or_else(|| format!("target/faults/{seed}").into());
+        Ok(std::path::absolute(out)?)
+    }
+
+    async fn inside(&self, seed: u64) -> Result<()> {
+        let kore = self.kore.clone().unwrap_or(env::current_exe()?.with_file_name("kore"));
+        let options = Options {
+            nodes: self.nodes.map_or([5, 3][seed as usize % 2], usize::from),
+            partitions: self.partitions,
+            // A sync that takes time is a wider mark for a kill.
+            fsync_delay: Some(Duration::from_millis(seed % 3)),
+            id_window: Some(ID_WINDOW),
+            shards: Some(2),
+            ..Options::new(kore)
+        };
+        let is_enclosed = env::var_os(ENCLOSED).is_some();
+        let mut lab = Lab::start(options, &self.out(seed)?, is_enclosed, self.rate, seed).await?;
+
+        // Even after a failure, the audit can tell a cluster that is stuck from one that lies.
+        let played = self.play(&mut lab).await;
+        if let Err(error) = &played {
+            say!(lab, "FAILED: {error:#}");
+            lab.save_status().await?;
+            lab.bury();
+            lab.heal()?;
+        }
+        let audited = conclude(&mut lab).await;
+        lab.load.clients.recorder.flush()?;
+        if played.is_ok() {
+            lab.save_status().await?;
+        }
+        if let Err(error) = &audited {
+            say!(lab, "FAILED: {error:#}");
+        }
+        played.and(audited)
+    }
+
+    async fn play(&self, lab: &mut Lab) -> Result<()> {
+        let wanted = if self.only.is_empty() { Scenario::value_variants() } else { &self.only };
+        let (mut deck, impossible): (Vec<Scenario>, Vec<Scenario>) =
+            wanted.iter().partition(|scenario| scenario.is_possible(lab));
+        for scenario in impossible {
+            eprintln!("WARNING: NOT TESTED, for want of namespaces or tools: {}", scenario.name());
+        }
+        ensure!(!deck.is_empty(), "no scenario can be played here");
+
+        let (clients, began) = (lab.load.clients.clone(), Instant::now());
+        loop {
+            deck.shuffle(&mut lab.rng);
+            for scenario in &deck {
+                lab.hold(CALM).await?;
+                if !self.once && began.elapsed() > self.duration {
+                    return Ok(());
+                }
+                say!(lab, "{}, at {} s", scenario.name(), began.elapsed().as_secs());
+                let from = clients.recorder.now();
+                let played = scenario.play(lab).await;
+                let (until, what) = (clients.recorder.now(), scenario.name().into());
+                clients.recorder.write(&Record::Fault(Fault { from, until, what }));
+                played.with_context(|| format!("in the scenario {}", scenario.name()))?;
+            }
+            if self.once {
+                return lab.hold(CALM).await;
+            }
+        }
+    }
+}
+
+async fn conclude(lab: &mut Lab) -> Result<()> {
+    say!(lab, "audit");
+    lab.load.end().await;
+    audit::run(&lab.load.clients).await?;
+    lab.load.drain().await?;
+    lab.expect_rest().await?;
+    lab.expect_no_panic()
+}
+
+/// Removes what an earlier run left, and nothing else.
+fn clear(out: &Path) -> Result<()> {
+    if out.join("cluster").exists() {
+        fs::remove_dir_all(out.join("cluster"))?;
+        _ = fs::remove_file(out.join("a.jsonl"));
+    }
+    Ok(fs::create_dir_all(out)?)
+}
+
+/// A command that runs this program in new namespaces, if the machine allows that.
+fn enclosure() -> Result<Command> {
+    const TRIAL: &str =
+        "mount -t tmpfs none /run && ip link add hub type bridge && nft add table t";
+    for user in [&[][..], &["--map-root-user"]] {
+        let unshare = || {
+            let mut command = Command::new("unshare");
+            command.args(user).args(["--net", "--mount"]).env(ENCLOSED, "yes");
+            command
+        };
+        let trial = unshare().args(["sh", "-c", TRIAL]).stderr(Stdio::null()).status();
+        if trial.is_ok_and(|status| status.success()) {
+            let mut command = unshare();
+            command.arg(env::current_exe()?);
+            return Ok(command);
+        }
+    }
+    eprintln!("WARNING: NO NETWORK CUTS, FULL DISKS OR WRONG CLOCKS IN THIS RUN.");
+    eprintln!("They need `unshare`, `ip` and `nft`, and permission to make namespaces.");
+    Ok(Command::new(env::current_exe()?))
+}

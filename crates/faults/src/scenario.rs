@@ -1,0 +1,266 @@
+//! The stories of harm. Each starts on a sound cluster, and is followed by healing.
+//!
+//! They stay inside the promise: one node at most has forgotten anything, and a copy of a disk is
+//! more than a second older than the end of its node. Inside that, anything goes.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use clap::ValueEnum;
+use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use crate::lab::Lab;
+use crate::lab::disk::Damage;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Scenario {
+    /// Kill one node
+    Kill,
+    /// Stop one node with SIGSTOP
+    Freeze,
+    /// Cut one node off from its peers, but not from clients
+    Isolate,
+    /// Drop all that one node sends to its peers, or all that they send to it
+    OneWayCut,
+    /// Cut the link between two nodes
+    PartialCut,
+    /// Drop some of every node's packets
+    Loss,
+    /// Take away two replicas of a partition
+    MajorityDown,
+    /// Kill all nodes at once
+    KillAll,
+    /// Kill and start each node in turn
+    RollingRestart,
+    /// Kill and start one node while another is down; it must serve with no operator
+    RestartWhileDown,
+    /// Kills, freezes and cuts in quick succession
+    Storm,
+    /// Flip a bit in one node's files
+    FlipBit,
+    /// Cut one of a node's files short
+    Truncate,
+    /// Delete one of a node's files
+    DeleteFile,
+    /// Bring a node back with nothing
+    EmptyDisk,
+    /// Bring a node back with an old copy of its disk
+    OldDisk,
+    /// With C away, commit through A and B; give A an old disk, take B away, bring C back
+    OldDiskTrap,
+    /// The same, with A's disk empty
+    EmptyDiskTrap,
+    /// The same, with A's log damaged
+    DamagedDiskTrap,
+    /// Fill the disk of one node, or of all
+    FullDisk,
+    /// Set one node's clock seconds to days off
+    WrongClock,
+}
+
+/// How a node comes to have forgotten.
+#[derive(Clone, Copy)]
+enum Amnesia {
+    Old,
+    Empty,
+    Damaged(Damage),
+}
+
+impl Scenario {
+    pub fn name(self) -> String {
+        self.to_possible_value().expect("none is hidden").get_name().into()
+    }
+
+    pub fn is_possible(self, lab: &Lab) -> bool {
+        match self {
+            Self::Isolate | Self::OneWayCut | Self::PartialCut | Self::Loss | Self::FullDisk => {
+                lab.is_enclosed
+            }
+            Self::WrongClock => lab.has_clocks(),
+            _ => true,
+        }
+    }
+
+    /// Leaves the cluster healed, serving and caught up.
+    pub async fn play(self, lab: &mut Lab) -> Result<()> {
+        self.harm(lab).await?;
+        lab.heal()?;
+        lab.expect_service().await?;
+        lab.expect_recovery().await
+    }
+
+    async fn harm(self, lab: &mut Lab) -> Result<()> {
+        let [a, b, c] = cast(lab);
+        match self {
+            Self::Kill => lab.kill(a)?,
+            Self::Freeze => lab.freeze(a),
+            Self::Isolate => lab.isolate(a)?,
+            Self::OneWayCut => {
+                let is_mute = lab.rng.random();
+                for peer in (0..lab.nodes()).filter(|&peer| peer != a) {
+                    if is_mute { lab.cut(a, peer) } else { lab.cut(peer, a) }?;
+                }
+            }
+            Self::PartialCut => {
+                lab.cut(a, b)?;
+                lab.cut(b, a)?;
+            }
+            Self::Loss => {
+                let percent = lab.rng.random_range(1..10);
+                (0..lab.nodes()).try_for_each(|node| lab.lose_packets(node, percent))?;
+            }
+            Self::MajorityDown => [a, b].into_iter().try_for_each(|node| take_away(lab, node))?,
+            Self::KillAll => lab.kill_all()?,
+            Self::RollingRestart => return restart_in_turn(lab).await,
+            Self::RestartWhileDown => {
+                take_away(lab, c)?;
+                lab.expect_service().await?;
+                pause(lab, 500, 2000).await?;
+                lab.kill(a)?;
+                pause(lab, 0, 2000).await?;
+                lab.revive(a)?;
+            }
+            Self::Storm => return storm(lab).await,
+            Self::FlipBit => return recover(lab, a, Amnesia::Damaged(Damage::FlipBit)).await,
+            Self::Truncate => return recover(lab, a, Amnesia::Damaged(Damage::Truncate)).await,
+            Self::DeleteFile => return recover(lab, a, Amnesia::Damaged(Damage::Delete)).await,
+            Self::EmptyDisk => return recover(lab, a, Amnesia::Empty).await,
+            Self::OldDisk => return recover(lab, a, Amnesia::Old).await,
+            Self::OldDiskTrap => return trap(lab, [a, b, c], Amnesia::Old).await,
+            Self::EmptyDiskTrap => return trap(lab, [a, b, c], Amnesia::Empty).await,
+            Self::DamagedDiskTrap => {
+                let damage = pick(lab, &[Damage::FlipBit, Damage::Truncate, Damage::Delete]);
+                return trap(lab, [a, b, c], Amnesia::Damaged(damage)).await;
+            }
+            Self::FullDisk => return fill_disks(lab, a).await,
+            Self::WrongClock => {
+                let seconds = pick(lab, &[-1, 1]) * pick(lab, &[3, 10, 100, 3600, 86_400]);
+                lab.set_clock(a, seconds)?;
+                pause(lab, 3000, 3000).await?;
+                if lab.rng.random() {
+                    lab.kill(a)?;
+                    lab.revive(a)?;
+                }
+            }
+        }
+        pause(lab, 1000, 4000).await?;
+        lab.expect_service().await
+    }
+}
+
+/// Three replicas of one partition, in any order.
+fn cast(lab: &mut Lab) -> [usize; 3] {
+    let mut replicas = lab.replicas.choose(&mut lab.rng).expect("there are partitions").clone();
+    replicas.shuffle(&mut lab.rng);
+    [replicas[0], replicas[1], replicas[2]]
+}
+
+fn pick<T: Copy>(lab: &mut Lab, choices: &[T]) -> T {
+    *choices.choose(&mut lab.rng).expect("there are choices")
+}
+
+async fn pause(lab: &mut Lab, least_ms: u64, most_ms: u64) -> Result<()> {
+    let span = Duration::from_millis(lab.rng.random_range(least_ms..=most_ms));
+    lab.hold(span).await
+}
+
+fn take_away(lab: &mut Lab, node: usize) -> Result<()> {
+    match lab.rng.random_range(0..3) {
+        0 => lab.freeze(node),
+        1 if lab.is_enclosed => lab.isolate(node)?,
+        _ => lab.kill(node)?,
+    }
+    Ok(())
+}
+
+async fn restart_in_turn(lab: &mut Lab) -> Result<()> {
+    for node in 0..lab.nodes() {
+        lab.kill(node)?;
+        pause(lab, 0, 300).await?;
+        lab.revive(node)?;
+        pause(lab, 0, 1500).await?;
+    }
+    Ok(())
+}
+
+/// Harm that comes faster than recovery from it.
+async fn storm(lab: &mut Lab) -> Result<()> {
+    for _ in 0..lab.rng.random_range(10..30) {
+        let [a, b, _] = cast(lab);
+        match lab.rng.random_range(0..10) {
+            0..3 => take_away(lab, a)?,
+            3 if lab.is_enclosed => lab.cut(a, b)?,
+            4 | 5 => lab.mend_network()?,
+            6 => lab.heal()?,
+            _ => [a, b].into_iter().try_for_each(|node| lab.revive(node))?,
+        }
+        pause(lab, 10, 700).await?;
+    }
+    Ok(())
+}
+
+/// Commits through the node, and then kills it and takes that from its disk.
+async fn forget(lab: &mut Lab, node: usize, amnesia: Amnesia) -> Result<()> {
+    if let Amnesia::Old = amnesia {
+        lab.copy_disk(node)?;
+    }
+    lab.expect_service().await?;
+    pause(lab, 1100, 3000).await?;
+    match amnesia {
+        Amnesia::Old => lab.restore_disk(node),
+        Amnesia::Empty => lab.empty_disk(node),
+        Amnesia::Damaged(damage) => {
+            if lab.rng.random_ratio(3, 4) {
+                lab.kill(node)?;
+            }
+            lab.damage_disk(node, damage).await
+        }
+    }
+}
+
+/// The node comes back having forgotten, and is not always left to catch up in peace.
+async fn recover(lab: &mut Lab, node: usize, amnesia: Amnesia) -> Result<()> {
+    forget(lab, node, amnesia).await?;
+    lab.revive(node)?;
+    match lab.rng.random_range(0..3) {
+        0 => restart_in_turn(lab).await,
+        1 => storm(lab).await,
+        _ => Ok(()),
+    }
+}
+
+/// B alone has the newest writes, and A and C are a majority. They must wait for B.
+async fn trap(lab: &mut Lab, [a, b, c]: [usize; 3], amnesia: Amnesia) -> Result<()> {
+    take_away(lab, c)?;
+    forget(lab, a, amnesia).await?;
+    if lab.rng.random() {
+        lab.revive(a)?;
+        pause(lab, 0, 500).await?;
+    }
+    let is_cut = lab.is_enclosed && lab.rng.random_ratio(1, 3);
+    match lab.rng.random() {
+        true => lab.freeze(b),
+        false => lab.kill(b)?,
+    }
+    lab.mend_network()?;
+    if is_cut {
+        lab.isolate(b)?;
+        lab.revive(b)?;
+    }
+    lab.revive(a)?;
+    lab.revive(c)?;
+    pause(lab, 4000, 6000).await
+}
+
+/// The flood outgrows the room that the log has set aside.
+async fn fill_disks(lab: &mut Lab, one: usize) -> Result<()> {
+    const FLOOD_WRITES: u64 = 320;
+    let is_all = lab.rng.random_ratio(1, 3);
+    (0..lab.nodes())
+        .filter(|&node| is_all || node == one)
+        .try_for_each(|node| lab.fill_disk(node))?;
+    lab.load.flood(FLOOD_WRITES).await;
+    pause(lab, 1000, 3000).await?;
+    if is_all { Ok(()) } else { lab.expect_service().await }
+}

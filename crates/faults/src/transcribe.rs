@@ -1,0 +1,129 @@
+//! Puts Kore's requests and responses into the checker's words.
+
+use kore_check::record::{self, Answer, Log, Text};
+use kore_model::{
+    Batch, Catalog, Change, Condition, Doubt, Expect, Found, Invalid, Key, Name, Receipt, Refusal,
+    Rejection, Request, RequestId, Response, Row, StreamPartition, Written,
+};
+use smol_str::{ToSmolStr, format_smolstr};
+
+use crate::payload::{event_label, label};
+use crate::recorder::micros;
+
+pub fn request(request: &Request, catalog: &Catalog) -> record::Request {
+    match request {
+        Request::Batch(sent) => record::Request::Batch(batch(sent, catalog).into()),
+        Request::Get(wanted) => record::Request::Get(key(wanted)),
+        Request::EndOffset { stream, partition } => record::Request::End(log(stream, *partition)),
+    }
+}
+
+pub fn answer(response: &Response) -> Answer {
+    match response {
+        Response::Verdict(Ok(given)) => Answer::Committed(receipt(given).into()),
+        Response::Verdict(Err(given)) => Answer::Rejected(rejection(given)),
+        Response::Row(found) => Answer::Row(found.as_ref().map(row)),
+        Response::Offset(end) => Answer::End(end.0),
+        Response::Refused(Refusal::Invalid(Invalid::IdReused)) => Answer::IdReused,
+        Response::Refused(refusal) => Answer::Refused(refusal.to_smolstr()),
+        Response::Unknown(Doubt::TooOld) => Answer::TooOld,
+        Response::Unknown(_) => Answer::Unknown,
+        Response::Changed { .. } => Answer::Rejected(record::Rejection::Other("changed".into())),
+    }
+}
+
+pub fn log(stream: &Name, partition: StreamPartition) -> Log {
+    Log(stream.clone(), partition.0)
+}
+
+fn key(key: &Key) -> Text {
+    format_smolstr!("{}:{}", key.table, key.bytes.escape_ascii())
+}
+
+fn batch(batch: &Batch, catalog: &Catalog) -> record::Batch {
+    let mut partitions: Vec<u32> =
+        batch.writes.iter().map(|write| catalog.partition_of_key(&write.key.bytes).0).collect();
+    let mut events = Vec::new();
+    for append in &batch.events {
+        let stream = &catalog.streams[&append.stream];
+        let partition = stream.partition_of(append);
+        partitions.extend(catalog.locate(stream, partition).map(|partition| partition.0));
+        events.push((log(&append.stream, partition), event_label(&append.event)));
+    }
+    record::Batch {
+        id: batch.id.as_ref().map(ToSmolStr::to_smolstr),
+        minted: match batch.id {
+            Some(RequestId::Minted(id)) => Some(id.created().0 * 1000),
+            _ => None,
+        },
+        partitions,
+        conditions: batch.conditions.iter().map(condition).collect(),
+        reads: batch.reads.iter().map(key).collect(),
+        writes: batch.writes.iter().map(|write| (key(&write.key), change(&write.change))).collect(),
+        events,
+    }
+}
+
+fn condition(condition: &Condition) -> record::Condition {
+    use record::Condition::{Absent, NextOffset, Present, Value, Version};
+    match condition {
+        Condition::Key { key: of, expect } => match expect {
+            Expect::Absent => Absent(key(of)),
+            Expect::Present => Present(key(of)),
+            Expect::Version(version) => Version(key(of), version.0),
+            Expect::Value(value) => Value(key(of), label(value)),
+        },
+        Condition::NextOffset { stream, partition, offset } => {
+            NextOffset(log(stream, *partition), offset.0)
+        }
+    }
+}
+
+fn change(change: &Change) -> record::Change {
+    match change {
+        Change::Put { value, ttl } => {
+            record::Change::Put { value: label(value), ttl: ttl.map(micros) }
+        }
+        Change::Delete => record::Change::Delete,
+        Change::Add(add) => {
+            record::Change::Add { delta: add.delta, floor: add.floor, ceiling: add.ceiling }
+        }
+    }
+}
+
+fn row(row: &Row) -> record::Row {
+    record::Row { value: label(&row.value), version: row.version.0 }
+}
+
+fn receipt(receipt: &Receipt) -> record::Receipt {
+    let written = |written: &Written| match *written {
+        Written::Version(version) => record::Written { version: Some(version.0), sum: None },
+        Written::Counter { version, value } => {
+            record::Written { version: Some(version.0), sum: Some(value) }
+        }
+        Written::Added => record::Written::default(),
+    };
+    record::Receipt {
+        reads: receipt.reads.iter().map(|found| found.as_ref().map(row)).collect(),
+        writes: receipt.writes.iter().map(written).collect(),
+        events: receipt.events.iter().map(|placed| (placed.partition.0, placed.offset.0)).collect(),
+    }
+}
+
+fn rejection(rejection: &Rejection) -> record::Rejection {
+    use record::Rejection::{Absent, NextOffset, Other, OutOfBounds, Present};
+    match *rejection {
+        Rejection::ConditionFailed { condition, ref found } => {
+            let condition = condition as usize;
+            match found {
+                Found::Absent => Absent { condition },
+                Found::Present { version, value } => {
+                    Present { condition, version: version.0, value: value.as_deref().map(label) }
+                }
+                Found::NextOffset(offset) => NextOffset { condition, offset: offset.0 },
+            }
+        }
+        Rejection::OutOfBounds { write, current } => OutOfBounds { write: write as usize, current },
+        _ => Other(rejection.to_smolstr()),
+    }
+}

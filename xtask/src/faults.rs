@@ -1,0 +1,33 @@
+//! The fault suite, on real processes. `kore-faults` does the work.
+
+use anyhow::Result;
+use xshell::{Shell, cmd};
+
+use crate::tools;
+
+/// Harm a real cluster under load and check the history; `--help` lists the scenarios
+#[derive(clap::Args)]
+#[command(disable_help_flag = true)]
+pub struct Args {
+    #[arg(allow_hyphen_values = true)]
+    flags: Vec<String>,
+}
+
+impl Args {
+    pub fn run(self, sh: &Shell) -> Result<()> {
+        run(sh, "release", &self.flags)
+    }
+}
+
+/// Each scenario once, under a load that two cores can bear, with the build that the tests made.
+pub fn briefly(sh: &Shell) -> Result<()> {
+    run(sh, "dev", &["--once", "--seed=1", "--partitions=6", "--rate=100"].map(String::from))
+}
+
+fn run(sh: &Shell, profile: &str, flags: &[String]) -> Result<()> {
+    tools::go(sh)?;
+    tools::for_faults(sh);
+    cmd!(sh, "cargo build --locked --profile {profile} -p kore-cli").run()?;
+    Ok(cmd!(sh, "cargo run --locked --profile {profile} -p kore-faults -- run {flags...}")
+        .run()?)
+}
