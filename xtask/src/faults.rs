@@ -28,6 +28,5 @@ fn run(sh: &Shell, profile: &str, flags: &[String]) -> Result<()> {
     tools::go(sh)?;
     tools::for_faults(sh);
     cmd!(sh, "cargo build --locked --profile {profile} -p kore-cli").run()?;
-    Ok(cmd!(sh, "cargo run --locked --profile {profile} -p kore-faults -- run {flags...}")
-        .run()?)
+    Ok(cmd!(sh, "cargo run --locked --profile {profile} -p kore-faults -- run {flags...}").run()?)
 }

@@ -3,9 +3,9 @@
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
-use crate::{tidy, tools};
+use crate::{faults, tidy, tools};
 
-/// Check format, tidiness, lints, tests and docs, as CI does
+/// Check format, tidiness, lints, tests, faults and docs, as CI does
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -19,6 +19,7 @@ impl Args {
         tidy::Args {}.run(sh)?;
         cmd!(sh, "cargo clippy --locked --workspace --all-targets -- -D warnings").run()?;
         cmd!(sh, "cargo test --locked --workspace --no-fail-fast").run()?;
+        faults::briefly(sh)?;
         cmd!(sh, "cargo doc --locked --workspace --no-deps --document-private-items")
             .env("RUSTDOCFLAGS", "-D warnings")
             .run()?;
