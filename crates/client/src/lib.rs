@@ -5,7 +5,7 @@
 //! use kore_model::{Batch, Event, Expect, Key, Outcome};
 //!
 //! # async fn pay() -> Result<(), kore_client::Error> {
-//! let client = Client::connect(["127.0.0.1:7700"]).await?;
+//! let client = Client::connect(["127.0.0.1:7420"]).await?;
 //! let order = Key::new("orders", "order/7");
 //! let batch = Batch::new()
 //!     .expect(order.clone(), Expect::Absent)
