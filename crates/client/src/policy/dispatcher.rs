@@ -23,9 +23,12 @@ use super::surveys::Surveys;
 use super::{Counts, Effect, Input, Task};
 
 /// A node that owes an answer and says nothing at all for this long is suspected.
-const SILENCE: Duration = Duration::from_millis(200);
-/// After this long, a call's leader is checked on even though it answers other calls.
+/// Its peers take about as long to replace it, so looking any sooner would find nothing.
+const SILENCE: Duration = Duration::from_millis(400);
+/// How often the leader of an unanswered call is checked on, if it is not silent.
 const OVERDUE: Duration = Duration::from_secs(1);
+/// An alarm this late shows that the client itself was held up, and has answers yet to read.
+const STALL: Duration = Duration::from_millis(100);
 /// Keeps many waiting calls from being reviewed without a break.
 const REVIEW_GAP: Duration = Duration::from_millis(2);
 /// A quarter of a second of a whole cluster's load. Further calls are refused as busy.
@@ -42,6 +45,8 @@ pub struct Dispatcher<W> {
     surveys: Surveys,
     budget: Budget,
     next_review: Option<Instant>,
+    /// The end of the last stall. Silence before this is not held against any node.
+    awake_since: Instant,
     counts: Counts,
     rng: SmallRng,
 }
@@ -61,6 +66,7 @@ impl<W> Dispatcher<W> {
             surveys: Surveys::default(),
             budget: Budget::full(),
             next_review: None,
+            awake_since: Instant(0),
             counts: Counts::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -84,12 +90,7 @@ impl<W> Dispatcher<W> {
                 let unsent = Refusal::NotLeader { partition: None, leader: None };
                 self.lose(now, node, Response::Refused(unsent), effects);
             }
-            Input::Alarm => {
-                while let Some(node) = self.surveys.overdue(now) {
-                    self.hang_up(now, node, effects);
-                }
-                self.review(now, effects);
-            }
+            Input::Alarm => self.ring(now, effects),
         }
         for node in self.surveys.start(now, &self.router, &mut self.rng) {
             self.counts.surveys += 1;
@@ -209,6 +210,17 @@ impl<W> Dispatcher<W> {
         self.review(now, effects);
     }
 
+    fn ring(&mut self, now: Instant, effects: &mut Vec<Effect<W>>) {
+        if self.next_review.is_some_and(|due| now - due > STALL) {
+            self.awake_since = now;
+            self.surveys.extend_timeouts(now);
+        }
+        while let Some(node) = self.surveys.overdue(now) {
+            self.hang_up(now, node, effects);
+        }
+        self.review(now, effects);
+    }
+
     fn hang_up(&mut self, now: Instant, node: NodeId, effects: &mut Vec<Effect<W>>) {
         effects.push(Effect::Hangup(node));
         self.lose(now, node, INTERRUPTED, effects);
@@ -255,12 +267,15 @@ impl<W> Dispatcher<W> {
 
     /// Looks into a copy that is unanswered. Returns when to look again.
     fn watch(&mut self, now: Instant, node: NodeId, group: GroupId, sent: Instant) -> Instant {
-        let silent_at = sent.max(self.router.last_heard(node)) + SILENCE;
+        let silent_at = sent.max(self.router.last_heard(node)).max(self.awake_since) + SILENCE;
+        let overdue_at = sent.max(self.surveys.last_round()) + OVERDUE;
+        if now < silent_at.min(overdue_at) {
+            return silent_at.min(overdue_at);
+        }
         if now >= silent_at {
             self.router.suspect(node);
-        } else if now < sent + OVERDUE {
-            return silent_at;
         }
+        self.surveys.slow_down(now);
         self.surveys.want(self.router.informants(group));
         self.surveys.next_round()
     }

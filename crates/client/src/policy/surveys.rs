@@ -18,13 +18,20 @@ const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Trouble after this long without any is new trouble, and gets quick rounds again.
 const CALM: Duration = Duration::from_millis(500);
 
+/// Where on the curve of [`backoff`] the rounds start, and where it levels off. A survey costs
+/// several calls' work, and all of a cluster's clients tend to want one at the same moment.
+const FIRST_ROUND: u32 = 2;
+const SLOWEST_ROUND: u32 = 5;
+
 #[derive(Debug, Default)]
 pub struct Surveys {
     wanted: BTreeSet<NodeId>,
     /// When each node was last asked.
     asked: BTreeMap<NodeId, Instant>,
-    open: BTreeSet<NodeId>,
+    /// When each survey that is unanswered times out.
+    open: BTreeMap<NodeId, Instant>,
     round: u32,
+    last_round: Instant,
     next_round: Instant,
 }
 
@@ -34,38 +41,52 @@ impl Surveys {
         self.wanted.extend(nodes);
     }
 
+    /// For trouble that may be overload, which quick rounds would only feed.
+    pub fn slow_down(&mut self, now: Instant) {
+        (self.round, self.next_round) = (SLOWEST_ROUND, self.next_round.max(now));
+    }
+
+    pub fn extend_timeouts(&mut self, now: Instant) {
+        self.open.values_mut().for_each(|timeout| *timeout = now + SURVEY_TIMEOUT);
+    }
+
     /// The nodes to ask now.
     pub fn start(&mut self, now: Instant, router: &Router, rng: &mut impl Rng) -> Vec<NodeId> {
         if self.wanted.is_empty() || now < self.next_round {
             return Vec::new();
         }
-        self.round = if now > self.next_round + CALM { 0 } else { self.round.saturating_add(1) };
-        self.next_round = now + backoff(self.round, rng);
+        let is_new = now > self.next_round + CALM;
+        self.round = if is_new { FIRST_ROUND } else { SLOWEST_ROUND.min(self.round + 1) };
+        (self.last_round, self.next_round) = (now, now + backoff(self.round, rng));
 
         let wanted = std::mem::take(&mut self.wanted);
         // Chance breaks ties, or every client would ask the same node first.
         let mut stalest = |suspect| {
-            let free = wanted.difference(&self.open).copied();
+            let free = wanted.iter().copied().filter(|node| !self.open.contains_key(node));
             free.filter(|&node| router.is_suspect(node) == suspect)
                 .min_by_key(|node| (self.asked.get(node), rng.random::<u32>()))
         };
         let nodes: Vec<NodeId> = [stalest(false), stalest(true)].into_iter().flatten().collect();
         self.asked.extend(nodes.iter().map(|&node| (node, now)));
-        self.open.extend(&nodes);
+        self.open.extend(nodes.iter().map(|&node| (node, now + SURVEY_TIMEOUT)));
         nodes
     }
 
     /// Ends the node's open survey, and says when it began.
     pub fn close(&mut self, node: NodeId) -> Option<Instant> {
-        self.open.remove(&node).then(|| self.asked[&node])
+        self.open.remove(&node).map(|_| self.asked[&node])
     }
 
     pub fn open_since(&self, node: NodeId) -> Option<Instant> {
-        self.open.contains(&node).then(|| self.asked[&node])
+        self.open.contains_key(&node).then(|| self.asked[&node])
     }
 
     pub fn overdue(&self, now: Instant) -> Option<NodeId> {
-        self.open.iter().copied().find(|node| now >= self.asked[node] + SURVEY_TIMEOUT)
+        self.open.iter().find(|&(_, &timeout)| now >= timeout).map(|(&node, _)| node)
+    }
+
+    pub fn last_round(&self) -> Instant {
+        self.last_round
     }
 
     pub fn next_round(&self) -> Instant {
@@ -73,7 +94,7 @@ impl Surveys {
     }
 
     pub fn alarm(&self) -> Option<Instant> {
-        let timeouts = self.open.iter().map(|node| self.asked[node] + SURVEY_TIMEOUT);
+        let timeouts = self.open.values().copied();
         timeouts.chain((!self.wanted.is_empty()).then_some(self.next_round)).min()
     }
 }

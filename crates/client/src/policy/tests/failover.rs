@@ -60,7 +60,7 @@ fn a_cut_off_leader_that_still_answers_is_left_too() {
     story.put();
     story.elect(B, 2);
     story.beliefs.insert(A, (Some(A), 1));
-    story.wait_ms(600);
+    story.wait_ms(1000);
     assert_eq!(story.sent_to(), [A, B]);
 }
 
@@ -79,7 +79,7 @@ fn a_connection_that_has_gone_dead_is_replaced() {
     let mut story = Story::new();
     story.freeze(A);
     story.put();
-    story.wait_ms(2100);
+    story.wait_ms(2300);
     story.beliefs.insert(A, (Some(A), 1));
     story.wait_ms(600);
     assert_eq!(story.hangups, [A]);

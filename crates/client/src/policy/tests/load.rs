@@ -7,7 +7,7 @@ fn a_client_with_nothing_to_do_sets_no_alarm() {
     let mut story = Story::new();
     story.put();
     story.answer(committed());
-    story.wait_ms(200);
+    story.wait_ms(400);
     assert_eq!(story.dispatcher.alarm(), None);
     assert_eq!(story.dispatcher.counts().surveys, 0);
 }
@@ -19,6 +19,32 @@ fn a_slow_leader_gets_no_second_copy() {
     story.wait_ms(9000);
     assert_eq!(story.sent_to(), [A]);
     assert_eq!(story.finished[&call], (start + TIMEOUT, unknown(Doubt::TimedOut)));
+}
+
+#[test]
+fn a_leader_with_a_long_queue_is_checked_on_once_a_second() {
+    let mut story = Story::new();
+    for _ in 0..200 {
+        story.put();
+    }
+    for copy in 0..1000 {
+        story.put();
+        story.wait_ms(10);
+        story.answer_copy(copy, committed());
+    }
+    let counts = story.dispatcher.counts();
+    assert_eq!(story.sent.len(), 1200);
+    assert!((1..=10).contains(&counts.surveys), "{counts:?}");
+}
+
+#[test]
+fn a_client_that_was_itself_held_up_blames_no_node() {
+    let mut story = Story::new();
+    story.put();
+    story.now = story.now + Duration::from_millis(900);
+    story.step(Input::Alarm);
+    story.put();
+    assert_eq!((story.sent_to(), story.dispatcher.counts().surveys), (vec![A, A], 0));
 }
 
 #[test]
