@@ -33,6 +33,13 @@ pub struct Cluster {
 impl Cluster {
     /// Starts every node, and waits until every partition has a leader.
     pub fn start(options: Options) -> Result<Self, Error> {
+        let mut cluster = Self::launch(options)?;
+        cluster.wait_ready()?;
+        Ok(cluster)
+    }
+
+    /// Starts every node, and does not wait.
+    pub fn launch(options: Options) -> Result<Self, Error> {
         let (dir, temporary) = match &options.dir {
             Some(dir) => (dir.clone(), None),
             None => {
@@ -52,7 +59,6 @@ impl Cluster {
             _temporary: temporary,
         };
         (0..cluster.nodes()).try_for_each(|node| cluster.restart(node))?;
-        cluster.wait_ready()?;
         Ok(cluster)
     }
 

@@ -1,0 +1,82 @@
+//! `kore dev`, and the first five minutes.
+
+use std::io::{BufRead, BufReader};
+use std::net::TcpStream;
+use std::path::Path;
+use std::process::{Child, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+
+use crate::support::command::{Finished, command, finish};
+use crate::support::until;
+
+struct Dev {
+    process: Child,
+    nodes: Vec<Value>,
+    /// The commands that it said to try.
+    suggestions: Vec<String>,
+}
+
+impl Dev {
+    fn start(flags: &str, home: &Path) -> Self {
+        let mut dev = command(&format!("dev --json {flags}"));
+        dev.env("XDG_STATE_HOME", home).env("TMPDIR", home).current_dir(home);
+        let mut process = dev.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let mut suggestions = Vec::new();
+        for line in BufReader::new(process.stderr.take().unwrap()).lines().map(Result::unwrap) {
+            eprintln!("{line}");
+            suggestions.extend(line.strip_prefix("  kore ").map(String::from));
+            if line.ends_with("cluster status") {
+                break;
+            }
+        }
+        let ready = BufReader::new(process.stdout.take().unwrap()).lines().next();
+        let ready: Value = serde_json::from_str(&ready.unwrap().unwrap()).unwrap();
+        Self { process, nodes: ready["nodes"].as_array().unwrap().clone(), suggestions }
+    }
+
+    fn is_listening(&self) -> bool {
+        self.nodes.iter().any(|node| TcpStream::connect(node["address"].as_str().unwrap()).is_ok())
+    }
+}
+
+impl Drop for Dev {
+    fn drop(&mut self) {
+        _ = self.process.kill();
+        _ = self.process.wait();
+    }
+}
+
+/// From another directory, and with no address.
+fn run(line: &str, home: &Path) -> Finished {
+    finish(command(line).arg("--timeout=60s").env("XDG_STATE_HOME", home).current_dir("/"))
+}
+
+#[test]
+fn what_it_suggests_works_and_ctrl_c_leaves_nothing_behind() {
+    let home = tempfile::tempdir().unwrap();
+    let mut dev = Dev::start("", home.path());
+    assert_eq!(dev.nodes.len(), 3);
+    let said: String =
+        dev.suggestions.iter().map(|line| run(line, home.path()).text().to_owned()).collect();
+    assert!(said.contains("\tmerchant/3\torder 7 is paid\n"), "{said}");
+
+    kill_process(Pid::from_child(&dev.process), Signal::INT).unwrap();
+    assert!(dev.process.wait().unwrap().success());
+    assert!(!Path::new(dev.nodes[0]["dir"].as_str().unwrap()).exists());
+    assert_eq!(home.path().join("kore/dev").read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test]
+async fn its_nodes_die_with_it_and_its_directory_brings_them_back() {
+    let home = tempfile::tempdir().unwrap();
+    let mut dev = Dev::start("--nodes 3 --partitions 4 --dir data", home.path());
+    run("table create kept", home.path()).text();
+    run("table put kept k survives", home.path()).text();
+    dev.process.kill().unwrap();
+    until("its nodes are gone", async || !dev.is_listening()).await;
+
+    let _again = Dev::start("--dir data", home.path());
+    assert!(run("table get kept k", home.path()).text().contains("survives"));
+}

@@ -1,0 +1,17 @@
+//! Kore as its users meet it: real processes, sockets and disks, through the public API alone.
+//!
+//! Tests wait for conditions, never for speeds, so that they mean the same on any machine.
+
+mod support;
+
+mod bad_input;
+mod batches;
+mod commands;
+mod crashes;
+mod dev;
+mod joining;
+mod outages;
+mod request_ids;
+mod streams;
+mod tables;
+mod undecided;

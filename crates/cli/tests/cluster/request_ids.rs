@@ -1,0 +1,126 @@
+//! A request ID is applied at most once, and every copy gets the first answer.
+
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use kore_local::Options;
+use kore_model::{Add, Batch, Doubt, Expect, Invalid, Offset, Outcome, RequestId};
+
+use crate::support::{Kore, STREAM, committed, key, until};
+
+const HOUR: Duration = Duration::from_secs(3600);
+
+/// Its home is partition 0. Run twice, it would fail its own claim.
+fn payment(kore: &Kore, name: &str) -> Batch {
+    let claim = kore.key_on(1, name);
+    Batch::new()
+        .expect(claim.clone(), Expect::Absent)
+        .read(key("total"))
+        .put(claim, "claimed")
+        .add(key("total"), Add::unbounded(1))
+        .append(STREAM, kore.event_on(0, name))
+        .append(STREAM, kore.event_on(2, name))
+}
+
+/// One with a minted ID, and one with a chosen ID that lives away from home.
+fn payments(kore: &Kore) -> [Batch; 2] {
+    let (minted, chosen) = (payment(kore, "minted"), payment(kore, "chosen"));
+    let (id, name) = (kore.client.mint_id(&minted), kore.key_on(3, "id").bytes);
+    [minted.with_id(id), chosen.with_id(RequestId::Chosen { name, keep: HOUR })]
+}
+
+async fn assert_paid_twice(kore: &Kore) {
+    assert_eq!(kore.value(&key("total")).await.unwrap(), "2");
+    assert_eq!([kore.end(0).await, kore.end(2).await], [Offset(2); 2]);
+}
+
+#[tokio::test]
+async fn copies_sent_at_once_on_other_connections_apply_once_and_agree() {
+    let kore = Kore::start(3).await;
+    let clients = join_all((0..8).map(|_| kore.stranger())).await;
+    for batch in payments(&kore) {
+        let answers = join_all(clients.iter().map(|client| client.commit(batch.clone()))).await;
+        assert_eq!(answers, vec![Outcome::Committed(committed(answers[0].clone())); 8]);
+    }
+    assert_paid_twice(&kore).await;
+}
+
+#[tokio::test]
+async fn a_retry_gets_the_first_answer_after_each_failover_and_a_full_restart() {
+    let mut kore = Kore::start(3).await;
+    let batches = payments(&kore);
+    let send = async |kore: &Kore| {
+        let client = kore.stranger().await;
+        join_all(batches.clone().map(|batch| client.commit(batch))).await
+    };
+    let first = send(&kore).await;
+    for node in 0..3 {
+        kore.settle().await;
+        kore.nodes.kill(node);
+        assert_eq!(send(&kore).await, first, "without node {node}");
+        kore.nodes.restart(node).unwrap();
+    }
+    kore.nodes.kill_all();
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    kore.settle().await;
+    assert_eq!(send(&kore).await, first);
+    assert_paid_twice(&kore).await;
+}
+
+#[tokio::test]
+async fn a_rejection_is_final_though_its_condition_comes_true_and_its_leader_dies() {
+    let mut kore = Kore::start(3).await;
+    let batches = payments(&kore).map(|batch| batch.expect(key("open"), Expect::Present));
+    let first = join_all(batches.clone().map(|batch| kore.client.commit(batch))).await;
+    assert!(first.iter().all(|outcome| matches!(outcome, Outcome::Rejected(_))), "{first:?}");
+
+    kore.client.put(key("open"), "yes").await.unwrap();
+    kore.settle().await;
+    kore.nodes.kill(0);
+    assert_eq!(join_all(batches.map(|batch| kore.client.commit(batch))).await, first);
+    assert_eq!(kore.value(&key("total")).await, None);
+}
+
+#[tokio::test]
+async fn an_id_is_refused_for_another_body_even_one_with_another_home() {
+    let kore = Kore::start(3).await;
+    for first in payments(&kore) {
+        committed(kore.client.commit(first.clone()).await);
+        for partition in 0..Kore::PARTITIONS {
+            let other = kore.key_on(partition, "other");
+            let second = Batch { id: first.id.clone(), ..Batch::new().put(other.clone(), "v") };
+            assert_eq!(
+                kore.client.commit(second).await,
+                Outcome::Refused(Invalid::IdReused.into())
+            );
+            assert_eq!(kore.value(&other).await, None);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_minted_id_past_the_window_is_too_old_and_is_never_run_again() {
+    let id_window = Some(Duration::from_secs(5));
+    let kore = Kore::start_with(Options { id_window, ..Kore::options(3) }).await;
+    let count = Batch::new().add(key("total"), Add::unbounded(1));
+    let [sent, unsent] = [(); 2].map(|()| count.clone().with_id(kore.client.mint_id(&count)));
+    let first = Outcome::Committed(committed(kore.client.commit(sent.clone()).await));
+
+    until("it is forgotten", async || kore.client.commit(sent.clone()).await != first).await;
+    assert_eq!(kore.client.commit(sent).await, Outcome::Unknown(Doubt::TooOld));
+    assert_eq!(kore.client.commit(unsent).await, Outcome::Unknown(Doubt::TooOld));
+    assert_eq!(kore.value(&key("total")).await.unwrap(), "1");
+}
+
+#[tokio::test]
+async fn a_chosen_id_is_new_again_only_after_the_time_that_it_was_kept_for() {
+    let kore = Kore::start(3).await;
+    let keep = Duration::from_secs(2);
+    let id = RequestId::Chosen { name: "daily report".into(), keep };
+    let batch = Batch::new().put(key("report"), "sent").with_id(id);
+    let sent = Instant::now();
+    let first = committed(kore.client.commit(batch.clone()).await);
+    until("it runs again", async || committed(kore.client.commit(batch.clone()).await) != first)
+        .await;
+    assert!(sent.elapsed() >= keep);
+}

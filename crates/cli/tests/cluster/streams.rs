@@ -1,0 +1,134 @@
+//! Appending, fetching and tailing.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt};
+use kore_client::{Delivery, Fetch, Position, Start};
+use kore_model::{Event, Header, Invalid, Offset, Placed, Retention, StreamPartition, Timestamp};
+
+use crate::support::{Kore, PATIENCE, STREAM, soon, until};
+
+const FIRST: StreamPartition = StreamPartition(0);
+
+#[tokio::test]
+async fn each_event_is_found_where_its_answer_said() {
+    let kore = Kore::start(3).await;
+    let events: Vec<_> =
+        (0..200).map(|n| Event::new(format!("m{}", n % 17), n.to_string())).collect();
+    let places =
+        join_all(events.iter().map(|event| kore.client.append(STREAM, event.clone()))).await;
+    let replays = join_all((0..Kore::PARTITIONS).map(|partition| kore.replay(partition))).await;
+    assert_eq!(replays.concat().len(), events.len());
+    for (event, placed) in events.iter().zip(places) {
+        let Placed { partition, offset } = placed.unwrap();
+        assert_eq!(&replays[partition.0 as usize][offset.0 as usize].event, event);
+    }
+}
+
+#[tokio::test]
+async fn absent_and_empty_stay_apart_and_headers_keep_their_order() {
+    let kore = Kore::start(1).await;
+    let header = |name: &str, value| Header { name: name.into(), value };
+    let headers =
+        vec![header("b", Some("1".into())), header("a", None), header("b", Some("".into()))];
+    for event in [Event::default(), Event::new("", ""), Event { headers, ..Event::default() }] {
+        let placed = kore.client.append(STREAM, event.clone()).await.unwrap();
+        assert_eq!(kore.replay(placed.partition.0).await[placed.offset.0 as usize].event, event);
+    }
+}
+
+#[tokio::test]
+async fn a_fetch_starts_at_an_offset_or_a_time_and_no_limit_hides_an_event() {
+    let kore = Kore::start(1).await;
+    for n in 0..5 {
+        kore.client.append(STREAM, kore.event_on(0, n)).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let all = kore.replay(0).await;
+    assert!(all.is_sorted_by(|a, b| a.time < b.time));
+    let from = |start| Fetch::new(STREAM, FIRST, start);
+    let fetch = async |fetch| {
+        let page = kore.client.fetch(fetch).await.unwrap();
+        page.records().map(Result::unwrap).collect::<Vec<_>>()
+    };
+    assert_eq!(fetch(from(Start::OLDEST)).await, all);
+    assert_eq!(fetch(from(Start::Offset(Offset(3)))).await, all[3..]);
+    assert_eq!(fetch(from(Start::Time(all[2].time))).await, all[2..]);
+    assert_eq!(fetch(from(Start::Time(Timestamp(all[2].time.0 + 1)))).await, all[3..]);
+    assert_eq!(fetch(from(Start::Time(Timestamp(u64::MAX)))).await, []);
+    assert_eq!(fetch(from(Start::Offset(Offset(u64::MAX)))).await, []);
+    assert_eq!(fetch(from(Start::End)).await, []);
+    assert_eq!(fetch(Fetch { max_bytes: 1, ..from(Start::Offset(Offset(1))) }).await[0], all[1]);
+}
+
+#[tokio::test]
+async fn a_fetch_at_the_end_waits_for_the_next_event() {
+    let kore = Kore::start(3).await;
+    let fetch = Fetch { wait: PATIENCE, ..Fetch::new(STREAM, FIRST, Start::Offset(Offset(0))) };
+    let append = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        kore.client.append(STREAM, kore.event_on(0, "late")).await.unwrap();
+    };
+    let (page, ()) = tokio::join!(kore.client.fetch(fetch), append);
+    assert_eq!(page.unwrap().next, Offset(1));
+}
+
+#[tokio::test]
+async fn a_tail_goes_from_the_past_into_the_present() {
+    let kore = Kore::start(3).await;
+    let append = async |partition, value| {
+        kore.client.append(STREAM, kore.event_on(partition, value)).await.unwrap();
+    };
+    append(0, "older").await;
+    append(0, "old").await;
+    let second = vec![Position { partition: FIRST, start: Start::Offset(Offset(1)) }];
+    let one = kore.client.tail_from(STREAM, second).await.unwrap();
+    let all = kore.client.tail(STREAM, Start::End).await.unwrap();
+    append(1, "elsewhere").await;
+    append(0, "new").await;
+
+    let value = |delivery: Delivery| delivery.record.event.value.unwrap();
+    let one: Vec<_> = soon(one.take(2).map_ok(value).try_collect()).await.unwrap();
+    assert_eq!(one, ["old", "new"]);
+    let mut all: Vec<_> = soon(all.take(2).map_ok(value).try_collect()).await.unwrap();
+    all.sort();
+    assert_eq!(all, ["elsewhere", "new"]);
+}
+
+#[tokio::test]
+async fn a_narrow_stream_numbers_its_own_partitions() {
+    let kore = Kore::start(3).await;
+    let retention = Retention { age: Duration::from_secs(3600), bytes: Some(1 << 30) };
+    kore.client.create_stream("audit", Some(2), retention).await.unwrap();
+    let audit = kore.client.streams().await.unwrap()["audit"];
+    assert_eq!((audit.partitions, audit.retention), (2, retention));
+
+    let tail = kore.client.tail("audit", Start::OLDEST).await.unwrap();
+    let mut places = Vec::new();
+    for n in 0..20 {
+        places.push(kore.client.append("audit", Event::new(n.to_string(), "")).await.unwrap());
+    }
+    assert!(places.iter().all(|placed| placed.partition.0 < 2));
+    for Delivery { partition, record } in soon(tail.take(20).try_collect::<Vec<_>>()).await.unwrap()
+    {
+        let n = places.iter().position(|&it| it == Placed { partition, offset: record.offset });
+        assert_eq!(record.event.key.unwrap(), n.unwrap().to_string());
+    }
+}
+
+#[tokio::test]
+async fn dropping_a_stream_ends_its_tails_and_a_new_one_starts_from_zero() {
+    let kore = Kore::start(3).await;
+    kore.client.append(STREAM, kore.event_on(0, "old")).await.unwrap();
+    let mut tail = kore.stranger().await.tail(STREAM, Start::End).await.unwrap();
+    kore.client.drop_stream(STREAM).await.unwrap();
+    let unknown = Err(Invalid::UnknownStream(STREAM.into()).into());
+    until("it is gone", async || kore.client.end_offset(STREAM, FIRST).await == unknown).await;
+
+    kore.client.create_stream(STREAM, None, Retention::default()).await.unwrap();
+    let placed = kore.client.append(STREAM, kore.event_on(0, "new")).await;
+    assert_eq!(placed, Ok(Placed { partition: FIRST, offset: Offset(0) }));
+    assert_eq!(kore.values(0).await, ["new"]);
+    assert_eq!(soon(tail.next()).await.unwrap().err(), unknown.err());
+}

@@ -1,0 +1,74 @@
+//! Runs the `kore` command, as a shell would.
+
+use std::io::{Seek, Write};
+use std::process::Command;
+
+use serde_json::Value;
+
+use super::{BINARY, Kore};
+
+#[derive(Debug)]
+pub struct Finished {
+    pub code: i32,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+/// With no cluster to talk to, unless `line` names one.
+pub fn command(line: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(shlex::split(line).unwrap()).env_remove("KORE_SERVERS");
+    command
+}
+
+pub fn finish(command: &mut Command) -> Finished {
+    let output = command.output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).expect("all output is UTF-8");
+    let code = output.status.code().unwrap();
+    Finished { code, stdout: text(output.stdout), stderr: text(output.stderr) }
+}
+
+impl Kore {
+    /// It is patient, unless `line` sets a timeout.
+    pub fn command(&self, line: &str) -> Command {
+        let mut command = command(line);
+        if !line.contains("--timeout") {
+            command.arg("--timeout=60s");
+        }
+        command.env("KORE_SERVERS", self.nodes.addresses().join(","));
+        command
+    }
+
+    pub fn run(&self, line: &str) -> Finished {
+        finish(&mut self.command(line))
+    }
+
+    pub fn feed(&self, line: &str, input: &[u8]) -> Finished {
+        let mut file = tempfile::tempfile().unwrap();
+        file.write_all(input).and_then(|()| file.rewind()).unwrap();
+        finish(self.command(line).stdin(file))
+    }
+}
+
+impl Finished {
+    /// Its stdout, once it is known to have succeeded.
+    #[track_caller]
+    pub fn text(&self) -> &str {
+        assert_eq!(self.code, 0, "{self:?}");
+        &self.stdout
+    }
+
+    #[track_caller]
+    pub fn json(&self) -> Value {
+        serde_json::from_str(self.text()).unwrap()
+    }
+
+    /// Checks the exit code, and that stderr says all of this.
+    #[track_caller]
+    pub fn failed(&self, code: i32, phrases: &[&str]) {
+        assert_eq!(self.code, code, "{self:?}");
+        for phrase in phrases {
+            assert!(self.stderr.contains(phrase), "`{phrase}` is not in:\n{}", self.stderr);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! A cluster of one's own, with a table, a stream and a patient client.
+//!
+//! Nodes are counted from 0. Partition `p` lies on node `p` and the next two, wrapping around,
+//! and node `p` leads it when all is well.
+
+use std::sync::LazyLock;
+use std::thread::{available_parallelism, panicking};
+
+use bytes::Bytes;
+use kore_client::{Client, Fetch, Record, ReplicaStatus, Start};
+use kore_control::GroupId;
+use kore_local::{Cluster, Options};
+use kore_model::{Event, Key, Offset, PartitionId, Retention, StreamPartition};
+use kore_wire::pb::kore_client::KoreClient;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tonic::transport::Channel;
+
+use super::{BINARY, PATIENCE, STREAM, TABLE, key, until};
+
+/// Bounds the clusters that run at once, and with them memory and disk.
+static ROOM: LazyLock<Semaphore> = LazyLock::new(|| {
+    Semaphore::new(available_parallelism().map_or(1, |cores| cores.get().clamp(1, 8)))
+});
+
+/// When dropped, it fails the test if a node has died by itself.
+pub struct Kore {
+    pub nodes: Cluster,
+    pub client: Client,
+    _room: SemaphorePermit<'static>,
+}
+
+impl Kore {
+    pub const PARTITIONS: u32 = 5;
+
+    pub fn options(nodes: usize) -> Options {
+        Options { nodes, partitions: Self::PARTITIONS, shards: Some(2), ..Options::new(BINARY) }
+    }
+
+    pub async fn start(nodes: usize) -> Self {
+        Self::start_with(Self::options(nodes)).await
+    }
+
+    pub async fn start_with(options: Options) -> Self {
+        let room = ROOM.acquire().await.unwrap();
+        let nodes = Cluster::start(options).unwrap_or_else(|error| panic!("{error}"));
+        let client = Client::builder().timeout(PATIENCE).connect(nodes.addresses()).await.unwrap();
+        let kore = Self { nodes, client, _room: room };
+        kore.client.create_table(TABLE).await.unwrap();
+        kore.client.create_stream(STREAM, None, Retention::default()).await.unwrap();
+        kore
+    }
+
+    /// A client that has learned nothing yet.
+    pub async fn stranger(&self) -> Client {
+        Client::builder().timeout(PATIENCE).connect(self.nodes.addresses()).await.unwrap()
+    }
+
+    /// Talks to one node, with no routing and no retries.
+    pub async fn plain(&self, node: usize) -> KoreClient<Channel> {
+        KoreClient::connect(format!("http://{}", self.nodes.address(node))).await.unwrap()
+    }
+
+    /// A key that starts with `name`, and belongs to the partition.
+    pub fn key_on(&self, partition: u32, name: &str) -> Key {
+        let map = self.client.map();
+        let fits = |key: &Key| map.catalog.partition_of_key(&key.bytes).0 == partition;
+        (0..).map(|n| key(format!("{name}/{n}"))).find(fits).unwrap()
+    }
+
+    pub fn event_on(&self, partition: u32, value: impl ToString) -> Event {
+        Event::new(self.key_on(partition, "merchant").bytes, value.to_string())
+    }
+
+    pub async fn value(&self, key: &Key) -> Option<Bytes> {
+        self.client.get(key.clone()).await.unwrap().map(|row| row.value)
+    }
+
+    pub async fn end(&self, partition: u32) -> Offset {
+        self.client.end_offset(STREAM, StreamPartition(partition)).await.unwrap()
+    }
+
+    /// All of one partition of the stream, checked for gaps.
+    pub async fn replay(&self, partition: u32) -> Vec<Record> {
+        let (end, mut records) = (self.end(partition).await, Vec::new());
+        while (records.len() as u64) < end.0 {
+            let next = Start::Offset(Offset(records.len() as u64));
+            let fetch = Fetch::new(STREAM, StreamPartition(partition), next);
+            let page = self.client.fetch(Fetch { wait: PATIENCE, ..fetch }).await.unwrap();
+            assert!(
+                !page.is_empty(),
+                "partition {partition} ends at {end}, and {next:?} is absent"
+            );
+            records.extend(page.records().map(Result::unwrap));
+        }
+        assert!((0..).zip(&records).all(|(due, record)| record.offset == Offset(due)));
+        records
+    }
+
+    /// The values of [`Self::replay`].
+    pub async fn values(&self, partition: u32) -> Vec<Bytes> {
+        self.replay(partition).await.into_iter().filter_map(|record| record.event.value).collect()
+    }
+
+    pub async fn replica(&self, node: usize, partition: u32) -> ReplicaStatus {
+        let status = self.client.node_status(self.nodes.address(node)).await.unwrap();
+        let group = GroupId::from(PartitionId(partition));
+        status.replicas.into_iter().find(|replica| replica.group == group).unwrap()
+    }
+
+    /// Waits until every replica takes part, and every group is led by its first.
+    pub async fn settle(&mut self) {
+        self.nodes.wait_ready().unwrap_or_else(|error| panic!("{error}"));
+        until("the cluster has settled", async || {
+            let status = self.client.status().await;
+            let (map, leaders) = (&status.map, status.leaders());
+            let first = |group| map.placement(group).map(|placement| placement.replicas[0]);
+            let takes_part = |replica: &ReplicaStatus| replica.waiting_for.is_empty();
+            let mut answers = status.members.iter().map(|member| member.status.as_ref());
+            leaders.len() == map.partitions.len() + 1
+                && leaders.iter().all(|(&group, &leader)| first(group) == Some(leader))
+                && answers.all(|answer| answer.is_ok_and(|it| it.replicas.iter().all(takes_part)))
+        })
+        .await;
+    }
+
+    /// Waits until no node that answers holds anything of an unfinished batch.
+    pub async fn drain(&self) {
+        until("no intent or record is left", async || {
+            let members = self.client.status().await.members;
+            let answers = members.into_iter().filter_map(|member| member.status.ok());
+            answers.flat_map(|status| status.replicas).all(|it| it.intents + it.records == 0)
+        })
+        .await;
+    }
+}
+
+impl Drop for Kore {
+    fn drop(&mut self) {
+        if !panicking() {
+            return self.nodes.check().unwrap_or_else(|error| panic!("{error}"));
+        }
+        for node in 0..self.nodes.nodes() {
+            let log = std::fs::read_to_string(self.nodes.log_file(node)).unwrap_or_default();
+            eprintln!("--- the log of node {node} ---\n{log}");
+        }
+    }
+}

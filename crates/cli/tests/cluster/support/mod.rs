@@ -1,0 +1,42 @@
+//! What the tests share.
+
+pub mod command;
+mod kore;
+pub mod load;
+
+use std::time::{Duration, Instant};
+
+use kore_model::{Key, Outcome, Receipt};
+
+pub use self::kore::Kore;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_kore");
+/// For anything that should happen. Only a failing test waits this long.
+pub const PATIENCE: Duration = Duration::from_secs(60);
+/// Every test cluster starts with these.
+pub const TABLE: &str = "orders";
+pub const STREAM: &str = "payments";
+
+pub fn key(name: impl ToString) -> Key {
+    Key::new(TABLE, name.to_string())
+}
+
+#[track_caller]
+pub fn committed(outcome: Outcome) -> Receipt {
+    match outcome {
+        Outcome::Committed(receipt) => receipt,
+        other => panic!("the batch did not commit: {other:?}"),
+    }
+}
+
+pub async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let began = Instant::now();
+    while !holds().await {
+        assert!(began.elapsed() < PATIENCE, "waited in vain until {what}");
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+pub async fn soon<T>(future: impl Future<Output = T>) -> T {
+    tokio::time::timeout(PATIENCE, future).await.expect("it should not take this long")
+}

@@ -1,0 +1,146 @@
+//! A batch that is prepared and cannot be decided holds its own keys, and nothing else.
+//!
+//! Its home is partition 0, on nodes 0, 1 and 2. It also has a key and an event on partition 3,
+//! which is on nodes 3, 4 and 0 and so keeps a majority throughout.
+
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use kore_client::Start;
+use kore_local::Cluster;
+use kore_model::{Batch, Key, Offset, Outcome, PartitionId, RequestId};
+use kore_wire::pb;
+
+use crate::support::{Kore, PATIENCE, STREAM, committed, soon, until};
+
+const BRIEFLY: Duration = Duration::from_secs(2);
+
+struct Stuck {
+    batch: Batch,
+    at_home: Key,
+    away: Key,
+    /// What its keys and events hold.
+    value: String,
+}
+
+impl Stuck {
+    /// Freezes home's followers, and gives its leader the batch before it has missed them. A busy
+    /// machine can lose that race, and then it starts over. Nobody stays to retry the batch.
+    async fn new(kore: &mut Kore) -> Self {
+        for round in 0..20 {
+            kore.settle().await;
+            kore.drain().await;
+            let (stuck, mut leader) = (Self::plan(kore, round), kore.plain(0).await);
+            let options = Some(kore_wire::Options { timeout: PATIENCE, direct: true }.into());
+            let request = pb::BatchRequest { batch: Some(stuck.batch.clone().into()), options };
+            set_followers(&mut kore.nodes, Cluster::freeze);
+            _ = tokio::time::timeout(BRIEFLY, leader.batch(request)).await;
+            if kore.replica(3, 3).await.intents == 1 {
+                return stuck;
+            }
+            set_followers(&mut kore.nodes, Cluster::thaw);
+        }
+        panic!("no batch was caught between its two phases");
+    }
+
+    fn plan(kore: &Kore, round: u32) -> Self {
+        let value = format!("stuck{round}");
+        let (at_home, away) = (kore.key_on(0, &value), kore.key_on(3, &value));
+        let batch = Batch::new()
+            .with_id(RequestId::Chosen { name: at_home.bytes.clone(), keep: 60 * PATIENCE })
+            .put(at_home.clone(), value.clone())
+            .put(away.clone(), value.clone())
+            .append(STREAM, kore.event_on(0, &value))
+            .append(STREAM, kore.event_on(3, &value));
+        Self { batch, at_home, away, value }
+    }
+
+    /// How often each of its four parts shows.
+    async fn parts(&self, kore: &Kore) -> Vec<usize> {
+        let rows = kore.client.get_many([self.at_home.clone(), self.away.clone()]).await.unwrap();
+        let mut parts: Vec<_> = rows.iter().map(|row| row.iter().count()).collect();
+        for partition in [0, 3] {
+            parts.push(kore.values(partition).await.iter().filter(|it| **it == self.value).count());
+        }
+        parts
+    }
+
+    async fn assert_settles(self, kore: &Kore) {
+        until("its intent is settled", async || kore.replica(3, 3).await.intents == 0).await;
+        let parts = self.parts(kore).await;
+        assert!(parts == [0; 4] || parts == [1; 4], "it is torn: {parts:?}");
+        committed(kore.client.commit(self.batch.clone()).await);
+        assert_eq!(self.parts(kore).await, [1; 4]);
+    }
+}
+
+fn set_followers(nodes: &mut Cluster, state: fn(&mut Cluster, usize)) {
+    state(nodes, 1);
+    state(nodes, 2);
+}
+
+#[tokio::test]
+async fn it_delays_no_other_event_and_is_settled_after_its_coordinator_dies() {
+    let mut kore = Kore::start(5).await;
+    let stuck = Stuck::new(&mut kore).await;
+
+    let mut tail = kore.client.tail(STREAM, Start::OLDEST).await.unwrap();
+    let began = Instant::now();
+    let mut next = 0;
+    while next < 20 || began.elapsed() < BRIEFLY {
+        let event = kore.event_on(3, next);
+        let mut batch =
+            Batch::new().put(kore.key_on(3, "other"), "").put(kore.key_on(4, "other"), "");
+        // At home on the stuck batch's partition, and staged there behind its event, by turns.
+        batch.home = Some(PartitionId(3 + next as u32 % 2));
+        let receipt = committed(kore.client.commit(batch.append(STREAM, event.clone())).await);
+        assert_eq!(receipt.events[0].offset, Offset(next));
+        assert_eq!(soon(tail.next()).await.unwrap().unwrap().record.event, event);
+        next += 1;
+    }
+    let hasty = kore.client.with_timeout(BRIEFLY);
+    let (read, write) = tokio::join!(
+        hasty.get(stuck.away.clone()),
+        hasty.commit(Batch::new().put(stuck.away.clone(), "barged in"))
+    );
+    assert!(read.is_err() && matches!(write, Outcome::Refused(_)), "{read:?} {write:?}");
+    assert!(kore.replica(3, 3).await.oldest_intent > Some(BRIEFLY));
+    assert!(
+        kore.run("cluster status")
+            .text()
+            .contains("Undecided batches hold keys in 1 partition (3)")
+    );
+
+    kore.nodes.kill(0);
+    set_followers(&mut kore.nodes, Cluster::thaw);
+    stuck.assert_settles(&kore).await;
+}
+
+#[tokio::test]
+async fn it_is_settled_while_its_coordinator_is_frozen_and_stays_so_when_that_wakes() {
+    let mut kore = Kore::start(5).await;
+    let stuck = Stuck::new(&mut kore).await;
+    kore.nodes.freeze(0);
+    set_followers(&mut kore.nodes, Cluster::thaw);
+    until("its intent is settled", async || kore.replica(3, 3).await.intents == 0).await;
+    let parts = stuck.parts(&kore).await;
+
+    kore.nodes.thaw(0);
+    kore.settle().await;
+    kore.drain().await;
+    assert_eq!(stuck.parts(&kore).await, parts);
+    stuck.assert_settles(&kore).await;
+}
+
+#[tokio::test]
+async fn it_is_aborted_if_its_decision_died_with_its_coordinator() {
+    let mut kore = Kore::start(5).await;
+    let stuck = Stuck::new(&mut kore).await;
+    // The followers go too, and with them the decision that was waiting in their sockets.
+    (0..3).for_each(|node| kore.nodes.kill(node));
+    kore.nodes.wipe(0).unwrap();
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    until("its intent is settled", async || kore.replica(3, 3).await.intents == 0).await;
+    assert_eq!(stuck.parts(&kore).await, [0; 4]);
+    stuck.assert_settles(&kore).await;
+}
