@@ -4,6 +4,7 @@
 //! Kore's crates, so that this one builds in seconds, and even when they do not.
 
 mod faults;
+mod sim;
 mod test;
 mod tidy;
 mod tools;
@@ -18,6 +19,7 @@ use xshell::Shell;
 #[command(bin_name = "cargo xtask", about = "Chores for Kore's developers")]
 enum Chore {
     Faults(faults::Args),
+    Sim(sim::Args),
     Test(test::Args),
     Tidy(tidy::Args),
 }
@@ -27,6 +29,7 @@ fn main() -> Result<()> {
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
     match Chore::parse() {
         Chore::Faults(args) => args.run(&sh),
+        Chore::Sim(args) => args.run(&sh),
         Chore::Test(args) => args.run(&sh),
         Chore::Tidy(args) => args.run(&sh),
     }

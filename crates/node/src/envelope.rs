@@ -44,6 +44,10 @@ impl Envelope {
         self.group
     }
 
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self.body, Body::Heartbeat(_))
+    }
+
     /// The commit protocol's message, if that is what this carries.
     pub fn commit_message(&self) -> Option<&kore_commit::Message> {
         match &self.body {

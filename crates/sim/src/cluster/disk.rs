@@ -1,0 +1,163 @@
+//! The real write-ahead log on a host's disk, with group commit and the time that a sync takes.
+//!
+//! A flush is carried out when its time is up. A process that ends sooner gets part of the way.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_control::GroupId;
+use kore_node::{Input, Span, WorkerId};
+use kore_storage::{Error, Health, Wal, WalConfig};
+use tracing::info;
+
+use super::{Cluster, Due, HostId, Sight};
+
+/// Between tries on a disk that is full or hung.
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+pub(super) struct Log {
+    wal: Wal,
+    chunks: Vec<Bytes>,
+    writers: Vec<WorkerId>,
+    /// How many of the chunks are in the flush under way, if there is one.
+    flushing: Option<usize>,
+    is_full: bool,
+    /// The damage is to be forgotten once this many more chunks are synced.
+    repaired_after: Option<usize>,
+}
+
+impl Log {
+    pub fn health(&self) -> Health {
+        self.wal.health()
+    }
+}
+
+impl Cluster {
+    /// Recovers the log, and returns it with all its chunks.
+    pub(super) fn open_log(&mut self, host: HostId) -> Option<(Log, Vec<(u64, Bytes)>)> {
+        let config = WalConfig { segment_bytes: self.shape.segment_bytes };
+        let opened = Wal::open(Arc::new(self[host].disk.clone()), config)
+            .and_then(|wal| Ok((wal.replay().collect::<Result<Vec<_>, _>>()?, wal)));
+        let (chunks, wal) = opened.inspect_err(|error| self.halt(host, error)).ok()?;
+        let last = chunks.last().map(|(position, _)| *position);
+        let beats = self[host].beats;
+        let flushes = &mut self[host].flushes;
+        flushes.retain(|(position, _)| Some(*position) <= last);
+        // The last process may have written a flush that it never saw synced.
+        flushes.extend(last.map(|last| (last, beats)));
+        let (flushing, repaired_after) = (None, None);
+        let log =
+            Log { wal, chunks: vec![], writers: vec![], flushing, is_full: false, repaired_after };
+        Some((log, chunks))
+    }
+
+    pub(super) fn write(&mut self, host: HostId, writer: WorkerId, chunk: Bytes) {
+        self.digest(&chunk);
+        let log = &mut self.running(host).log;
+        log.chunks.push(chunk);
+        log.writers.push(writer);
+        self.begin_flush(host);
+    }
+
+    pub(super) fn forget_damage(&mut self, host: HostId) {
+        let log = &mut self.running(host).log;
+        log.repaired_after = Some(log.chunks.len());
+        self.begin_flush(host);
+    }
+
+    pub(super) fn read(&mut self, host: HostId, group: GroupId, ticket: u64, spans: &[Span]) {
+        let delay = self.sync_time(host);
+        let process = self.running(host);
+        match process.log.wal.reader().read(spans.iter().map(|span| (span.position, span.len))) {
+            Ok(spans) => {
+                let input = Box::new(Input::Read { group, ticket, spans });
+                let due = Due::Input(host, process.incarnation, process.worker_of(group), input);
+                self.agenda.after(delay, due);
+            }
+            Err(error) => self.halt(host, &error),
+        }
+    }
+
+    fn begin_flush(&mut self, host: HostId) {
+        let process = self.running(host);
+        let log = &mut process.log;
+        if log.flushing.is_none() && (!log.chunks.is_empty() || log.repaired_after.is_some()) {
+            log.flushing = Some(log.chunks.len());
+            let due = Due::Flushed(host, process.incarnation);
+            let delay = self.sync_time(host);
+            self.agenda.after(delay, due);
+            self.sights.push_back(Sight::Flushing(host));
+        }
+    }
+
+    pub(super) fn finish_flush(&mut self, host: HostId) {
+        let is_hung = self[host].is_disk_hung;
+        let retry = Due::Flushed(host, self.running(host).incarnation);
+        if is_hung || self.running(host).is_paused {
+            return self.agenda.after(RETRY_PAUSE, retry);
+        }
+        match self.flush(host) {
+            Ok(()) => {
+                self.report_space(host, false);
+                self.running(host).log.flushing = None;
+                self.begin_flush(host);
+            }
+            Err(Error::Full) => {
+                self.report_space(host, true);
+                self.agenda.after(RETRY_PAUSE, retry);
+            }
+            Err(error) => self.halt(host, &error),
+        }
+    }
+
+    fn flush(&mut self, host: HostId) -> Result<(), Error> {
+        let (prepares, beats) = (self.chance.percent(10), self[host].beats);
+        let log = &mut self.running(host).log;
+        if prepares {
+            log.wal.preparer().prepare()?;
+        }
+        let count = log.flushing.expect("a flush is under way");
+        let positions = log.wal.flush(&log.chunks[..count])?;
+        log.chunks.drain(..count);
+        log.flushing = Some(0);
+        log.repaired_after = log.repaired_after.map(|chunks| chunks.saturating_sub(count));
+        let writers: Vec<WorkerId> = log.writers.drain(..count).collect();
+        self[host].flushes.extend(positions.first().map(|&first| (first, beats)));
+        for (writer, position) in writers.into_iter().zip(positions) {
+            self.post(host, writer, Input::Written { position });
+        }
+        let log = &mut self.running(host).log;
+        if log.repaired_after == Some(0) {
+            log.wal.forget_damage()?;
+            log.repaired_after = None;
+        }
+        Ok(())
+    }
+
+    /// The flush under way gets no further than a few steps, which may be all that it needs.
+    pub(super) fn interrupt_flush(&mut self, host: HostId, log: &mut Log) {
+        if let Some(count) = log.flushing {
+            let anywhere = self.chance.within(0..20);
+            let steps = self.chance.pick(&[0, 1, 1, 1, 2, anywhere]);
+            self[host].disk.halt_after(steps);
+            let _nobody_hears = log.wal.flush(&log.chunks[..count]);
+        }
+    }
+
+    fn report_space(&mut self, host: HostId, is_full: bool) {
+        let process = self.running(host);
+        if std::mem::replace(&mut process.log.is_full, is_full) != is_full {
+            process.workers().for_each(|worker| self.post(host, worker, Input::DiskFull(is_full)));
+        }
+    }
+
+    fn halt(&mut self, host: HostId, error: &Error) {
+        info!("{host} halts: {error}");
+        self.kill(host);
+    }
+
+    fn sync_time(&mut self, host: HostId) -> Duration {
+        self.chance.micros(self[host].sync_micros.clone())
+    }
+}

@@ -1,0 +1,126 @@
+//! One machine, and how its process starts and ends.
+
+use std::ops::Range;
+
+use kore_control::{ClusterMap, DiskId};
+use kore_model::{Instant, NodeId, Timestamp};
+use kore_node::{DiskState, Incarnation, Now};
+use kore_storage::MemoryDisk;
+use tracing::info;
+
+use super::{Cluster, HostId, Process, Sight};
+use crate::wall_clock;
+
+/// How long a sound disk takes to sync, in microseconds.
+pub const SYNC_MICROS: Range<u64> = 100..2000;
+
+pub struct Host {
+    /// How far ahead its wall clock is.
+    pub clock_error_ms: i64,
+    pub sync_micros: Range<u64>,
+    /// No flush finishes meanwhile.
+    pub is_disk_hung: bool,
+    pub disk: MemoryDisk,
+    pub(super) life: Life,
+    pub(super) disk_id: DiskId,
+    /// The node's ID and first map, once the disk has joined.
+    pub(super) identity: Option<(NodeId, ClusterMap)>,
+    /// How many rounds of heartbeats its stewards have sent, all told.
+    pub(super) beats: u64,
+    /// The position of the first chunk of each flush in its log, and `beats` at the sync.
+    pub(super) flushes: Vec<(u64, u64)>,
+}
+
+pub(super) enum Life {
+    /// The machine answers nothing at all.
+    Off,
+    /// The machine refuses connections.
+    Idle,
+    /// A process with an empty disk listens, and asks to be admitted.
+    Joining {
+        incarnation: Incarnation,
+        disk: DiskState,
+    },
+    Running(Box<Process>),
+}
+
+impl Host {
+    pub(super) fn founder(node: NodeId, disk_id: DiskId, map: &ClusterMap) -> Self {
+        Self {
+            clock_error_ms: 0,
+            sync_micros: SYNC_MICROS,
+            is_disk_hung: false,
+            disk: MemoryDisk::new(),
+            life: Life::Idle,
+            disk_id,
+            identity: Some((node, map.clone())),
+            beats: 0,
+            flushes: Vec::new(),
+        }
+    }
+
+    pub fn process(&self) -> Option<&Process> {
+        if let Life::Running(process) = &self.life { Some(process) } else { None }
+    }
+
+    pub fn has_power(&self) -> bool {
+        !matches!(self.life, Life::Off)
+    }
+
+    pub fn node(&self) -> Option<NodeId> {
+        self.identity.as_ref().map(|(node, _)| *node)
+    }
+
+    pub fn incarnation(&self) -> Option<Incarnation> {
+        match &self.life {
+            Life::Off | Life::Idle => None,
+            Life::Joining { incarnation, .. } => Some(*incarnation),
+            Life::Running(process) => Some(process.incarnation),
+        }
+    }
+}
+
+impl Cluster {
+    /// Powers the host up and starts its process, unless it has one.
+    pub fn start(&mut self, host: HostId) {
+        if self[host].incarnation().is_none() {
+            info!("{host} starts");
+            self[host].life = Life::Idle;
+            match self[host].identity {
+                Some(_) => self.boot(host, DiskState::Intact),
+                None => self.begin_joining(host),
+            }
+        }
+    }
+
+    /// As `kill -9` does: the kernel keeps what was written, and closes the sockets.
+    pub fn kill(&mut self, host: HostId) {
+        if self[host].has_power() {
+            info!("{host} is killed");
+            self.stop(host, Life::Idle);
+            self[host].disk.resume();
+        }
+    }
+
+    /// Nobody is told, and whatever was not synced may be lost or torn.
+    pub fn cut_power(&mut self, host: HostId) {
+        info!("{host} loses power");
+        self.stop(host, Life::Off);
+        let luck = self.chance.bits();
+        self[host].disk.crash(luck);
+    }
+
+    fn stop(&mut self, host: HostId, after: Life) {
+        if let Life::Running(mut process) = std::mem::replace(&mut self[host].life, after) {
+            self.interrupt_flush(host, &mut process.log);
+            self.close_lines(host, &process);
+            self.sights.push_back(Sight::Stopped(host));
+        }
+    }
+
+    pub(super) fn clocks(&self, host: HostId) -> Now {
+        let origin = self[host].incarnation().map_or(0, |incarnation| incarnation.0 >> 30);
+        let wall = wall_clock(self.now()).0.saturating_add_signed(self[host].clock_error_ms);
+        Now { instant: Instant(origin) + self.now(), wall: Timestamp(wall) }
+    }
+}

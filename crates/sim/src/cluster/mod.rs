@@ -1,0 +1,216 @@
+//! Machines, each with a disk, a clock and at most one Kore process, and the network between them.
+//!
+//! This is a driver in the sense of [`kore_node::Input`] and [`kore_node::Effect`]. It takes every
+//! liberty that those allow, and no other.
+
+mod disk;
+mod forgetting;
+mod host;
+mod joining;
+mod network;
+mod process;
+
+use std::collections::VecDeque;
+use std::fmt;
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_control::{ClusterId, ClusterMap, DiskId, GroupId};
+use kore_model::{Event, NodeId, Offset, PartitionId, Response, StreamId, Timestamp};
+use kore_node::{Caller, DiskState, Incarnation, Input, Job, WorkerId};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use forgetting::{DiskCopy, Harm};
+pub use host::{Host, SYNC_MICROS};
+pub use network::{Fate, Network, Parcel, Party, Weather};
+pub use process::Process;
+
+use self::host::Life;
+use crate::agenda::Agenda;
+use crate::chance::Chance;
+use crate::trace::set_scene;
+use crate::{Shape, Time};
+
+/// A machine, shown as a letter. It keeps its address when it loses its disk and its node ID.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct HostId(pub usize);
+
+pub struct Cluster {
+    pub network: Network,
+    pub(crate) agenda: Agenda<Due>,
+    /// What the outside has yet to be shown.
+    pub(crate) sights: VecDeque<Sight>,
+    shape: Shape,
+    chance: Chance,
+    hosts: Vec<Host>,
+    /// The newest that any node has had.
+    map: Arc<ClusterMap>,
+    last_caller: Caller,
+    /// Of every envelope and chunk so far, and of its time.
+    hash: u64,
+}
+
+/// Whatever is due for a process that has since ended is dropped.
+pub(crate) enum Due {
+    Tick(HostId, Incarnation),
+    Wake(HostId, Incarnation, WorkerId),
+    Input(HostId, Incarnation, WorkerId, Box<Input>),
+    Flushed(HostId, Incarnation),
+    Join(HostId, Incarnation),
+    /// For whichever process runs as its node when it arrives.
+    Arrival(Box<Parcel>),
+}
+
+/// What can be seen of a cluster from outside.
+#[derive(Debug)]
+pub enum Sight {
+    Replied {
+        host: HostId,
+        caller: Caller,
+        response: Response,
+    },
+    Published {
+        host: HostId,
+        lane: (StreamId, PartitionId),
+        first: Offset,
+        stamp: Timestamp,
+        events: Vec<Event>,
+    },
+    Mapped(Arc<ClusterMap>),
+    Flushing(HostId),
+    Elected(HostId),
+    Stopped(HostId),
+}
+
+impl Cluster {
+    pub(crate) fn found(shape: Shape, mut chance: Chance) -> Self {
+        let hosts = (0..shape.settings.nodes as usize).map(HostId);
+        let founders = hosts.map(|host| (DiskId(chance.bits()), host.to_string())).collect();
+        let map = ClusterMap::found(ClusterId(chance.bits()), shape.settings, founders);
+        let hosts = map.nodes().map(|(node, member)| Host::founder(node, member.disk, &map));
+        let mut cluster = Self {
+            network: Network::default(),
+            agenda: Agenda::new(),
+            sights: VecDeque::new(),
+            shape,
+            chance,
+            hosts: hosts.collect(),
+            map: Arc::new(map),
+            last_caller: Caller(0),
+            hash: 0,
+        };
+        for host in cluster.hosts() {
+            cluster[host].clock_error_ms = cluster.chance.within(-5..=5);
+            cluster.boot(host, DiskState::New);
+        }
+        cluster
+    }
+
+    pub fn now(&self) -> Time {
+        self.agenda.now()
+    }
+
+    pub fn shape(&self) -> &Shape {
+        &self.shape
+    }
+
+    pub fn hosts(&self) -> impl Iterator<Item = HostId> + Clone + use<> {
+        (0..self.hosts.len()).map(HostId)
+    }
+
+    pub fn map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    /// Two runs with one hash did the same things at the same times.
+    pub fn hash(&self) -> u64 {
+        self.hash
+    }
+
+    /// Where the node is, or was.
+    pub fn host_of(&self, node: NodeId) -> HostId {
+        let address = self.map.members[&node].address.as_bytes();
+        HostId(usize::from(address[0] - b'A'))
+    }
+
+    /// The running hosts that believe they lead the group, the one with the latest term first.
+    pub fn leaders(&self, group: GroupId) -> Vec<HostId> {
+        let claim = |host| Some((self[host].process()?.term_led(group)?, host));
+        let mut claims: Vec<_> = self.hosts().filter_map(claim).collect();
+        claims.sort_unstable();
+        claims.into_iter().rev().map(|(_, host)| host).collect()
+    }
+
+    /// Gives a job to the host's process, which must be running.
+    pub(crate) fn submit(&mut self, host: HostId, job: Job, timeout: Duration) -> Caller {
+        self.last_caller.0 += 1;
+        let (caller, deadline) = (self.last_caller, self.clocks(host).instant + timeout);
+        let worker = self.running(host).worker_of(job.group());
+        self.post(host, worker, Input::Job { caller, job, deadline });
+        caller
+    }
+
+    /// Does the next thing that is due.
+    pub(crate) fn step(&mut self) {
+        let Some(due) = self.agenda.pop() else { return };
+        let (host, incarnation) = match due {
+            Due::Arrival(parcel) => return self.deliver(*parcel),
+            Due::Tick(host, incarnation)
+            | Due::Wake(host, incarnation, _)
+            | Due::Input(host, incarnation, ..)
+            | Due::Flushed(host, incarnation)
+            | Due::Join(host, incarnation) => (host, incarnation),
+        };
+        if self[host].incarnation() != Some(incarnation) {
+            return;
+        }
+        set_scene(self.now(), Some(host));
+        match due {
+            Due::Tick(..) => self.tick(host),
+            Due::Wake(.., worker) => self.wake(host, worker),
+            Due::Input(.., worker, input) => self.post(host, worker, *input),
+            Due::Flushed(..) => self.finish_flush(host),
+            Due::Join(..) => self.try_to_join(host),
+            Due::Arrival(_) => unreachable!("it has been delivered"),
+        }
+        set_scene(self.now(), None);
+    }
+
+    fn running(&mut self, host: HostId) -> &mut Process {
+        match &mut self[host].life {
+            Life::Running(process) => process,
+            _ => panic!("{host} has no process"),
+        }
+    }
+
+    fn digest(&mut self, bytes: &[u8]) {
+        self.hash = xxh3_64_with_seed(bytes, self.hash ^ self.now().as_nanos() as u64);
+    }
+}
+
+impl Index<HostId> for Cluster {
+    type Output = Host;
+
+    fn index(&self, host: HostId) -> &Host {
+        &self.hosts[host.0]
+    }
+}
+
+impl IndexMut<HostId> for Cluster {
+    fn index_mut(&mut self, host: HostId) -> &mut Host {
+        &mut self.hosts[host.0]
+    }
+}
+
+impl fmt::Display for HostId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        char::from(b'A' + self.0 as u8).fmt(f)
+    }
+}
+
+impl fmt::Debug for HostId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}

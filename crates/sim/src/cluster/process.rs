@@ -1,0 +1,228 @@
+//! One run of a node: its workers, each as if on a thread of its own, and their effects.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::sync::Arc;
+
+use kore_control::{ClusterMap, GroupId};
+use kore_model::NodeId;
+use kore_node::{
+    Caller, Config, DiskState, Effect, Incarnation, Input, ReplicaStatus, Worker, WorkerId,
+};
+use kore_storage::Health;
+use kore_wire::{Description, Leadership};
+use tracing::{debug, info};
+
+use super::disk::Log;
+use super::host::Life;
+use super::network::Line;
+use super::{Cluster, Due, HostId, Sight};
+
+pub struct Process {
+    pub node: NodeId,
+    pub incarnation: Incarnation,
+    pub map: Arc<ClusterMap>,
+    pub is_paused: bool,
+    pub(super) log: Log,
+    /// The steward's connections.
+    pub(super) lines: BTreeMap<NodeId, Line>,
+    /// Jobs from hosts that want to join. They watch the map, and ignore the replies.
+    pub(super) admissions: BTreeSet<Caller>,
+    threads: Vec<Thread>,
+    leaders: BTreeMap<GroupId, Leadership>,
+}
+
+struct Thread {
+    worker: Worker,
+    inbox: Vec<Input>,
+    is_waking: bool,
+}
+
+impl Process {
+    pub fn term_led(&self, group: GroupId) -> Option<u64> {
+        let belief = self.leaders.get(&group)?;
+        (belief.leader == Some(self.node)).then_some(belief.term)
+    }
+
+    pub fn describe(&self, known_version: u64) -> Description {
+        Description {
+            cluster: self.map.cluster,
+            node: self.node,
+            map: (self.map.version > known_version).then(|| self.map.clone()),
+            leaders: self.leaders.values().copied().collect(),
+        }
+    }
+
+    pub(super) fn worker_of(&self, group: GroupId) -> WorkerId {
+        WorkerId::of(group, self.threads.len() - 1)
+    }
+
+    pub(super) fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
+        (0..self.threads.len()).map(WorkerId)
+    }
+}
+
+impl Cluster {
+    /// As `SIGSTOP` does: clocks and sockets go on, and inputs pile up.
+    pub fn pause(&mut self, host: HostId) {
+        if let Life::Running(process) = &mut self[host].life {
+            info!("{host} is paused");
+            process.is_paused = true;
+        }
+    }
+
+    pub fn resume(&mut self, host: HostId) {
+        if let Life::Running(process) = &mut self[host].life
+            && take(&mut process.is_paused)
+        {
+            info!("{host} resumes");
+            process.workers().for_each(|worker| self.rouse(host, worker));
+        }
+    }
+
+    /// What the host would tell an operator: nothing, if it has no process.
+    pub fn status(&mut self, host: HostId) -> Vec<ReplicaStatus> {
+        let (now, mut effects) = (self.clocks(host), Vec::new());
+        if let Life::Running(process) = &mut self[host].life {
+            for thread in &mut process.threads {
+                thread.worker.step(now, Input::Status { caller: Caller(0) }, &mut effects);
+            }
+        }
+        let replicas = |effect| match effect {
+            Effect::Status { status, .. } => status.replicas,
+            effect => panic!("asking for status did {effect:?}"),
+        };
+        effects.into_iter().flat_map(replicas).collect()
+    }
+
+    /// An operator vouches for the host's disk.
+    pub fn trust_disk(&mut self, host: HostId) {
+        self.post(host, WorkerId::STEWARD, Input::TrustDisk);
+    }
+
+    /// Leaves the host idle if its disk fails meanwhile.
+    pub(super) fn boot(&mut self, host: HostId, if_intact: DiskState) {
+        let Some((log, chunks)) = self.open_log(host) else { return };
+        let (node, map) = self[host].identity.clone().expect("only a member boots");
+        let config = Config {
+            id: node,
+            incarnation: Incarnation(self.chance.bits()),
+            disk: if log.health() == Health::Intact { if_intact } else { DiskState::Damaged },
+            shards: self.chance.pick(&[1, 1, 2, 3]),
+            seed: self.chance.bits(),
+            log_cache_bytes: self.shape.log_cache_bytes,
+        };
+        debug!("{host} replays {} chunks as {config:?}", chunks.len());
+        let mut effects = Vec::new();
+        let threads = Worker::all(&config, map.clone()).into_iter().map(|mut worker| {
+            for (position, chunk) in &chunks {
+                worker.replay(*position, chunk, &mut effects).expect("the log verified the chunk");
+            }
+            Thread { worker, inbox: vec![Input::Start], is_waking: false }
+        });
+        let process = Process {
+            node,
+            incarnation: config.incarnation,
+            map: Arc::new(map),
+            is_paused: false,
+            log,
+            lines: BTreeMap::new(),
+            admissions: BTreeSet::new(),
+            threads: threads.collect(),
+            leaders: BTreeMap::new(),
+        };
+        let workers = process.workers();
+        self[host].life = Life::Running(Box::new(process));
+        self.carry_out(host, WorkerId::STEWARD, effects);
+        workers.for_each(|worker| self.rouse(host, worker));
+        self.agenda.after(self.shape.tick, Due::Tick(host, config.incarnation));
+    }
+
+    pub(super) fn post(&mut self, host: HostId, worker: WorkerId, input: Input) {
+        self.running(host).threads[worker.0].inbox.push(input);
+        self.rouse(host, worker);
+    }
+
+    pub(super) fn tick(&mut self, host: HostId) {
+        let period = self.shape.tick;
+        let process = self.running(host);
+        let (next, workers) = (Due::Tick(host, process.incarnation), process.workers());
+        if !process.is_paused {
+            workers.for_each(|worker| self.post(host, worker, Input::Tick));
+        }
+        self.agenda.after(period, next);
+    }
+
+    /// A thread is mostly quick to wake, and now and then kept waiting for a core.
+    fn rouse(&mut self, host: HostId, worker: WorkerId) {
+        let process = self.running(host);
+        if !std::mem::replace(&mut process.threads[worker.0].is_waking, true) {
+            let due = Due::Wake(host, process.incarnation, worker);
+            let micros = if self.chance.within(0..500) == 0 { 1000..40_000 } else { 4..128 };
+            self.agenda.after(self.chance.micros(micros), due);
+        }
+    }
+
+    pub(super) fn wake(&mut self, host: HostId, worker: WorkerId) {
+        let (now, mut effects) = (self.clocks(host), Vec::new());
+        let process = self.running(host);
+        let thread = &mut process.threads[worker.0];
+        thread.is_waking = false;
+        if !process.is_paused {
+            for input in thread.inbox.drain(..) {
+                thread.worker.step(now, input, &mut effects);
+            }
+            thread.worker.finish(now, &mut effects);
+            let beats = |it: &Effect| matches!(it, Effect::Send { envelope, .. } if envelope.is_heartbeat());
+            self[host].beats += u64::from(effects.iter().any(beats));
+            self.carry_out(host, worker, effects);
+        }
+    }
+
+    fn carry_out(&mut self, host: HostId, worker: WorkerId, effects: Vec<Effect>) {
+        for effect in effects {
+            let Life::Running(process) = &mut self.hosts[host.0].life else { return };
+            match effect {
+                Effect::Reply { caller, response } => {
+                    if !process.admissions.remove(&caller) {
+                        self.sights.push_back(Sight::Replied { host, caller, response });
+                    }
+                }
+                Effect::Status { .. } => panic!("{host} gave its status unasked"),
+                Effect::Send { to, envelope } => self.send(host, worker, to, envelope),
+                Effect::Pass { to, input } => self.post(host, to, *input),
+                Effect::Write(chunk) => self.write(host, worker, chunk),
+                Effect::Read { group, ticket, spans } => self.read(host, group, ticket, &spans),
+                Effect::Publish { stream, partition, first, time: stamp, events } => {
+                    let lane = (stream, partition);
+                    self.sights.push_back(Sight::Published { host, lane, first, stamp, events });
+                }
+                Effect::Unpublish { stream, partition } => {
+                    let is_named = self.map.catalog.streams.values().any(|s| s.id == stream);
+                    assert!(!is_named, "{host} unpublished live stream {stream} on {partition}");
+                }
+                Effect::Map(map) => {
+                    process.map = map.clone();
+                    self.compare_maps(map);
+                }
+                Effect::Leader { group, leader, term } => {
+                    process.leaders.insert(group, Leadership { group, leader, term });
+                    if leader == Some(process.node) {
+                        info!("leads {group} in term {term}");
+                        self.sights.push_back(Sight::Elected(host));
+                    }
+                }
+                Effect::Repaired => self.forget_damage(host),
+            }
+        }
+    }
+
+    fn compare_maps(&mut self, map: Arc<ClusterMap>) {
+        if map.version > self.map.version {
+            self.map = map.clone();
+            self.sights.push_back(Sight::Mapped(map));
+        } else if map.version == self.map.version {
+            assert_eq!(map, self.map, "two maps of one version differ");
+        }
+    }
+}

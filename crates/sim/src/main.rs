@@ -1,0 +1,84 @@
+//! Runs seeds on every core, or replays one.
+
+use std::process::ExitCode;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use clap::Parser;
+use indicatif::{ProgressBar, ProgressStyle};
+use kore_sim::Report;
+use rayon::prelude::*;
+use tracing::Level;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Simulate whole clusters under faults, and check every promise
+#[derive(Parser)]
+#[command(bin_name = "cargo xtask sim")]
+struct Args {
+    /// How many seeds to run. RAYON_NUM_THREADS limits the cores used
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// The first of them
+    #[arg(long, default_value_t = 0)]
+    from: u64,
+    /// Give up after this many have failed
+    #[arg(long, default_value_t = 10)]
+    failures: u64,
+    /// Run this seed alone
+    #[arg(long, conflicts_with_all = ["seeds", "from"])]
+    seed: Option<u64>,
+    /// Print faults and elections (info), requests too (debug), or envelopes too (trace)
+    #[arg(long, requires = "seed", num_args = 0..=1, default_missing_value = "debug")]
+    trace: Option<Level>,
+}
+
+fn main() -> ExitCode {
+    let args = Args::parse();
+    let seeds = args.seed.map_or(args.from..args.from + args.seeds, |seed| seed..seed + 1);
+    let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {eta} left");
+    let bar = match args.seed {
+        Some(_) => ProgressBar::hidden(),
+        None => ProgressBar::new(args.seeds).with_style(style.expect("the template is valid")),
+    };
+    let (began, failures) = (Instant::now(), AtomicU64::new(0));
+    let run = |seed| {
+        let judgement = kore_sim::run(seed, args.trace);
+        bar.inc(1);
+        judgement.unwrap_or_else(|violation| {
+            failures.fetch_add(1, Relaxed);
+            let replay = format!("cargo xtask sim --seed {seed} --trace");
+            bar.suspend(|| println!("seed {seed} failed: {violation}\n  replay: {replay}"));
+            Report::default()
+        })
+    };
+    let wanted = seeds.take_while(|_| failures.load(Relaxed) < args.failures);
+    let report = wanted.par_bridge().map(run).reduce(Report::default, Report::merge);
+    bar.finish_and_clear();
+    if report.runs > 0 {
+        summarise(&report, args.seed.is_none());
+    }
+    let failures = failures.into_inner();
+    println!("{} passed and {failures} failed, in {:.1?}", report.runs, began.elapsed());
+    if failures == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn summarise(report: &Report, with_paths: bool) {
+    if with_paths {
+        println!("Runs that reached each rare path:");
+        for path in kore_node::RARE_PATHS {
+            let runs = report.rare_paths.get(*path).map_or("NEVER".into(), u64::to_string);
+            println!("{runs:>10}  {path}");
+        }
+    }
+    let mean = |sum: f64| sum / report.runs as f64;
+    println!("Faults: {:?}", report.faults);
+    println!(
+        "On average: {:.1} simulated seconds, {:.0} commits, {:.1} faults. Trace hash {:016x}.",
+        mean(report.simulated.as_secs_f64()),
+        mean(report.commits as f64),
+        mean(report.faults.values().sum::<u64>() as f64),
+        report.hash,
+    );
+}

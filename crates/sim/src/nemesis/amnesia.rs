@@ -1,0 +1,138 @@
+//! Makes nodes forget, and keeps count of those that have yet to catch up.
+//!
+//! Each way of forgetting returns its victim, or `None` if Kore does not promise to survive it.
+
+use std::collections::BTreeMap;
+
+use kore_control::GroupId;
+use kore_node::Incarnation;
+use tracing::info;
+
+use crate::chance::Chance;
+use crate::{Cluster, DiskCopy, Harm, HostId};
+
+pub struct Amnesia {
+    chance: Chance,
+    copies: BTreeMap<HostId, DiskCopy>,
+    forgetful: BTreeMap<HostId, Loss>,
+}
+
+struct Loss {
+    /// The end of each group's longest log at the time.
+    marks: BTreeMap<GroupId, u64>,
+    /// A process that runs on, with damage that it has not met.
+    unaware: Option<Incarnation>,
+}
+
+impl Amnesia {
+    pub fn new(chance: Chance) -> Self {
+        Self { chance, copies: BTreeMap::new(), forgetful: BTreeMap::new() }
+    }
+
+    pub fn copy_disk(&mut self, cluster: &Cluster, host: HostId) {
+        info!("{host}'s disk is copied");
+        self.copies.insert(host, cluster.copy_disk(host));
+    }
+
+    pub fn put_back_a_copy(&mut self, cluster: &mut Cluster) -> Option<HostId> {
+        let host = self.chance.pick_if_any(&self.copies.keys().copied().collect::<Vec<_>>())?;
+        self.put_back(cluster, host, &self.copies[&host].clone())
+    }
+
+    pub fn wipe(&mut self, cluster: &mut Cluster, host: HostId) -> Option<HostId> {
+        let loss = self.allow(cluster, host)?;
+        self.stop(cluster, host);
+        cluster.wipe_disk(host);
+        self.forgetful.insert(host, loss);
+        Some(host)
+    }
+
+    pub fn damage(&mut self, cluster: &mut Cluster, host: HostId) -> Option<HostId> {
+        let mut files = cluster[host].disk.files();
+        files.retain(|(_, size)| *size > 0);
+        let (path, size) = self.chance.pick_if_any(&files)?;
+        let harm = match self.chance.within(0..5) {
+            0 => Harm::Delete { path },
+            1 => Harm::Truncate { path, size: self.chance.within(0..size) },
+            _ => Harm::FlipBit { path, bit: self.chance.within(0..8 * size) },
+        };
+        info!("{harm:?}");
+        let harmed = cluster.copy_disk(host).harmed(&harm);
+        if !harmed.shows_damage() || self.chance.percent(60) {
+            return self.put_back(cluster, host, &harmed);
+        }
+        let loss = self.allow(cluster, host)?;
+        harm.inflict(&cluster[host].disk);
+        self.forgetful.insert(host, Loss { unaware: cluster[host].incarnation(), ..loss });
+        Some(host)
+    }
+
+    /// Strikes off those that have caught up. The unaware find out sooner or later.
+    pub fn review(&mut self, cluster: &mut Cluster) {
+        self.forgetful.retain(|&host, loss| {
+            if !loss.is_unnoticed(cluster, host) {
+                return !loss.is_made_good(cluster, host);
+            }
+            if self.chance.percent(20) {
+                cluster.kill(host);
+            }
+            true
+        });
+    }
+
+    pub fn retire(self, cluster: &mut Cluster) {
+        for (host, loss) in self.forgetful {
+            if loss.is_unnoticed(cluster, host) {
+                cluster.kill(host);
+            }
+        }
+    }
+
+    fn put_back(&mut self, cluster: &mut Cluster, host: HostId, copy: &DiskCopy) -> Option<HostId> {
+        let loss = self.allow(cluster, host).filter(|_| cluster.can_notice(host, copy))?;
+        self.stop(cluster, host);
+        cluster.put_back(host, copy);
+        self.forgetful.insert(host, loss);
+        Some(host)
+    }
+
+    fn allow(&self, cluster: &mut Cluster, host: HostId) -> Option<Loss> {
+        let has_room = self.forgetful.len() < cluster.shape().forgetful_max();
+        if !has_room || self.forgetful.contains_key(&host) {
+            return None;
+        }
+        let mut marks = BTreeMap::new();
+        for replica in cluster.hosts().flat_map(|host| cluster.status(host)) {
+            let mark: &mut u64 = marks.entry(replica.group).or_default();
+            *mark = replica.last_index.max(*mark);
+        }
+        Some(Loss { marks, unaware: None })
+    }
+
+    fn stop(&mut self, cluster: &mut Cluster, host: HostId) {
+        if self.chance.percent(70) { cluster.kill(host) } else { cluster.cut_power(host) }
+    }
+}
+
+impl Loss {
+    fn is_unnoticed(&self, cluster: &Cluster, host: HostId) -> bool {
+        self.unaware.is_some() && self.unaware == cluster[host].incarnation()
+    }
+
+    /// Whether the host votes in all its groups, and has as much as anybody had when it forgot.
+    fn is_made_good(&self, cluster: &mut Cluster, host: HostId) -> bool {
+        let Some(node) = cluster[host].node().filter(|_| cluster.has_sound_log(host)) else {
+            return false;
+        };
+        let (replicas, map) = (cluster.status(host), cluster.map());
+        let placements = map.partitions.iter().chain([&map.control]);
+        replicas.len() == placements.filter(|placement| placement.replicas.contains(&node)).count()
+            && replicas.iter().all(|replica| {
+                replica.waiting_for.is_empty()
+                    && replica.leader.is_some()
+                    && replica.voters.contains(&node)
+                    && replica.voters.iter().all(|&voter| !map.is_retired(voter))
+                    && self.marks.get(&replica.group).is_none_or(|&at| replica.applied_index >= at)
+            })
+    }
+}

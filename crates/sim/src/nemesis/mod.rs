@@ -1,0 +1,350 @@
+//! Chooses faults, their victims and their moments.
+//!
+//! It stays inside Kore's promise in two ways only: a minority at most of any group has forgotten
+//! something and not yet caught up, and one clock at most is wrong. Anything else may overlap.
+
+mod amnesia;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kore_model::PartitionId;
+use tracing::info;
+
+use self::amnesia::Amnesia;
+use crate::agenda::Agenda;
+use crate::chance::Chance;
+use crate::cluster::SYNC_MICROS;
+use crate::traffic::Traffic;
+use crate::world::News;
+use crate::{Cluster, HostId, Party, Time, Weather, World};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fault {
+    Kill,
+    KillMany,
+    PowerCut,
+    PowerCutMany,
+    Pause,
+    Isolate,
+    CutOneWay,
+    CutSome,
+    CutClient,
+    BadWeather,
+    WrongClock,
+    SlowDisk,
+    HungDisk,
+    FullDisk,
+    FailingDisk,
+    DamagedDisk,
+    OldDisk,
+    EmptyDisk,
+}
+
+const FAULTS: [Fault; 18] = {
+    use Fault::*;
+    [
+        Kill,
+        KillMany,
+        PowerCut,
+        PowerCutMany,
+        Pause,
+        Isolate,
+        CutOneWay,
+        CutSome,
+        CutClient,
+        BadWeather,
+        WrongClock,
+        SlowDisk,
+        HungDisk,
+        FullDisk,
+        FailingDisk,
+        DamagedDisk,
+        OldDisk,
+        EmptyDisk,
+    ]
+};
+
+/// An ambush that nobody walks into is given up after this long.
+const AMBUSH_PATIENCE: Duration = Duration::from_millis(500);
+/// How often halted processes are started again, and forgetful ones looked at.
+const ROUNDS: Duration = Duration::from_millis(200);
+
+pub struct Nemesis {
+    inflicted: BTreeMap<Fault, u64>,
+    chance: Chance,
+    mix: Vec<Fault>,
+    mean_gap_ms: u64,
+    agenda: Agenda<Move>,
+    ambush: Option<Ambush>,
+    /// The one host whose clock may go wrong.
+    bad_clock: HostId,
+    amnesia: Amnesia,
+    /// Those that are down until a [`Move::Start`].
+    kept_down: Vec<HostId>,
+}
+
+type Stop = fn(&mut Cluster, HostId);
+
+enum Move {
+    Plan,
+    Rounds,
+    Start(HostId),
+    Undo(Box<dyn FnOnce(&mut Cluster)>),
+}
+
+/// A fault that waits for the middle of something, and strikes whoever is doing it.
+struct Ambush {
+    fault: Fault,
+    trigger: fn(&News) -> Option<HostId>,
+    spare: u32,
+    until: Time,
+}
+
+const TRIGGERS: [fn(&News) -> Option<HostId>; 4] = [
+    |news| if let News::Flushing(host) = news { Some(*host) } else { None },
+    |news| if let News::Published(host, _) = news { Some(*host) } else { None },
+    |news| if let News::Answered(host, ..) = news { Some(*host) } else { None },
+    |news| if let News::Elected(host) = news { Some(*host) } else { None },
+];
+
+impl Nemesis {
+    pub fn new(mut chance: Chance, cluster: &Cluster) -> Self {
+        let shape = cluster.shape();
+        let is_fair = |fault: &Fault| match fault {
+            Fault::WrongClock => shape.wrong_clock,
+            Fault::DamagedDisk | Fault::OldDisk | Fault::EmptyDisk => shape.forgetful_max() > 0,
+            _ => true,
+        };
+        let mut mix = chance.mix(&FAULTS.into_iter().filter(is_fair).collect::<Vec<_>>());
+        mix.extend([Fault::WrongClock; 4].into_iter().filter(is_fair));
+        let mut agenda = Agenda::new();
+        agenda.at(cluster.now() + chance.millis(10..1000), Move::Plan);
+        agenda.at(cluster.now(), Move::Rounds);
+        Self {
+            inflicted: BTreeMap::new(),
+            mean_gap_ms: chance.pick(&[400, 1000, 1000, 2000, 3000]),
+            bad_clock: HostId(chance.within(0..cluster.hosts().count())),
+            amnesia: Amnesia::new(chance.fork()),
+            chance,
+            mix,
+            agenda,
+            ambush: None,
+            kept_down: Vec::new(),
+        }
+    }
+
+    /// Follows every step of the world.
+    pub fn act(&mut self, world: &mut World, traffic: &mut Traffic) {
+        self.agenda.skip_to(world.now());
+        self.spring_ambush(world);
+        if self.agenda.next_due() > world.now() {
+            return;
+        }
+        let cluster = &mut world.cluster;
+        match self.agenda.pop().expect("a move is due") {
+            Move::Plan => self.plan(world, traffic),
+            Move::Rounds => self.make_rounds(cluster),
+            Move::Start(host) => self.start(cluster, host),
+            Move::Undo(undo) => undo(cluster),
+        }
+        world.set_timer(self.agenda.next_due());
+    }
+
+    /// Returns how many faults of each kind there were.
+    pub fn retire(self, cluster: &mut Cluster) -> BTreeMap<Fault, u64> {
+        self.amnesia.retire(cluster);
+        self.inflicted
+    }
+
+    fn plan(&mut self, world: &mut World, traffic: &mut Traffic) {
+        // Faults come in clumps, for a second one to hit the recovery from the first.
+        let gap = if self.chance.percent(30) {
+            self.chance.millis(1..600)
+        } else {
+            Duration::from_millis(self.chance.within(0..2 * self.mean_gap_ms))
+        };
+        self.agenda.after(gap, Move::Plan);
+        let fault = self.chance.pick(&self.mix);
+        if self.ambush.is_none() && self.chance.percent(60) {
+            let (trigger, spare) =
+                (self.chance.pick(&TRIGGERS), self.chance.pick(&[0, 0, 1, 3, 7]));
+            self.ambush =
+                Some(Ambush { fault, trigger, spare, until: world.now() + AMBUSH_PATIENCE });
+            traffic.surge(world);
+        } else {
+            let victim = self.victim(&world.cluster);
+            self.inflict(fault, victim, &mut world.cluster);
+        }
+    }
+
+    fn spring_ambush(&mut self, world: &mut World) {
+        let Some(ambush) = &mut self.ambush else { return };
+        let (fault, culprit) = (ambush.fault, world.news.iter().find_map(ambush.trigger));
+        if culprit.is_some() && ambush.spare > 0 {
+            ambush.spare -= 1;
+        } else if culprit.is_some() || world.now() > ambush.until {
+            self.ambush = None;
+            let culprit = culprit.filter(|_| self.chance.percent(80));
+            let victim = culprit.unwrap_or_else(|| self.victim(&world.cluster));
+            self.inflict(fault, victim, &mut world.cluster);
+            world.set_timer(self.agenda.next_due());
+        }
+    }
+
+    /// A leader, more often than not.
+    fn victim(&mut self, cluster: &Cluster) -> HostId {
+        let partition = PartitionId(self.chance.within(0..cluster.shape().settings.partitions));
+        let leader = cluster.leaders(partition.into()).first().copied();
+        let anyone = HostId(self.chance.within(0..cluster.hosts().count()));
+        leader.filter(|_| self.chance.percent(60)).unwrap_or(anyone)
+    }
+
+    fn inflict(&mut self, fault: Fault, victim: HostId, cluster: &mut Cluster) {
+        let span = match self.chance.percent(25) {
+            true => self.chance.millis(1..200),
+            false => self.chance.millis(200..5000),
+        };
+        info!("fault: {fault:?} at {victim} for {span:?}");
+        let others = cluster.hosts().filter(move |&host| host != victim);
+        match fault {
+            Fault::Kill => self.stop(cluster, victim, Cluster::kill, span),
+            Fault::PowerCut => self.stop(cluster, victim, Cluster::cut_power, span),
+            Fault::KillMany => self.stop_many(cluster, victim, Cluster::kill, span),
+            Fault::PowerCutMany => self.stop_many(cluster, victim, Cluster::cut_power, span),
+            Fault::Pause => {
+                cluster.pause(victim);
+                self.undo(span, move |cluster| cluster.resume(victim));
+            }
+            Fault::Isolate => {
+                let cuts = others.flat_map(|other| [(victim, other), (other, victim)]);
+                self.cut(cluster, cuts.collect(), span);
+            }
+            Fault::CutOneWay => {
+                let is_deaf = self.chance.percent(50);
+                let cuts =
+                    others.map(|other| if is_deaf { (other, victim) } else { (victim, other) });
+                self.cut(cluster, cuts.collect(), span);
+            }
+            Fault::CutSome => {
+                let pairs =
+                    cluster.hosts().flat_map(|one| (0..one.0).map(move |n| (one, HostId(n))));
+                let mut cuts = Vec::new();
+                for (one, other) in pairs {
+                    let both = [(one, other), (other, one)];
+                    cuts.extend(
+                        &both[self.chance.pick(&[0..0, 0..0, 0..0, 0..2, 0..2, 0..1, 1..2])],
+                    );
+                }
+                self.cut(cluster, cuts, span);
+            }
+            Fault::CutClient => {
+                let client = Party::Client(self.chance.within(0..cluster.shape().clients));
+                let cut = self.chance.pick(&[(client, victim.into()), (victim.into(), client)]);
+                self.cut(cluster, vec![cut], span);
+            }
+            Fault::BadWeather => {
+                cluster.network.weather = Weather {
+                    latency_micros: 50..self.chance.pick(&[400, 5000, 50_000]),
+                    loss_percent: self.chance.pick(&[0, 2, 10, 30]),
+                    repeat_percent: self.chance.pick(&[0, 10, 60]),
+                    straggler_percent: self.chance.pick(&[0, 2, 15]),
+                };
+                info!("{:?}", cluster.network.weather);
+                self.undo(2 * span, |cluster| cluster.network.weather = Weather::default());
+            }
+            Fault::WrongClock => {
+                let (host, error) = (self.bad_clock, self.chance.millis(100..200_000_000));
+                let error = self.chance.pick(&[error, error.min(2 * span)]).as_millis() as i64;
+                cluster[host].clock_error_ms = error * self.chance.pick(&[1, 1, -1]);
+                info!("{host}'s clock is {} ms ahead", cluster[host].clock_error_ms);
+                let span = span * self.chance.pick(&[1, 10]);
+                self.undo(span, move |cluster| cluster[host].clock_error_ms = 0);
+            }
+            Fault::SlowDisk => {
+                cluster[victim].sync_micros = 2000..self.chance.pick(&[20_000, 400_000]);
+                self.undo(span, move |cluster| cluster[victim].sync_micros = SYNC_MICROS);
+            }
+            Fault::HungDisk => {
+                cluster[victim].is_disk_hung = true;
+                self.undo(span, move |cluster| cluster[victim].is_disk_hung = false);
+            }
+            Fault::FullDisk => {
+                cluster[victim].disk.set_full(true);
+                self.undo(span, move |cluster| cluster[victim].disk.set_full(false));
+            }
+            Fault::FailingDisk if self.chance.percent(50) => cluster[victim].disk.fail_next_sync(),
+            Fault::FailingDisk => cluster[victim].disk.fail_next_write(),
+            Fault::DamagedDisk | Fault::OldDisk | Fault::EmptyDisk => {
+                let forgetful = match fault {
+                    Fault::DamagedDisk => self.amnesia.damage(cluster, victim),
+                    Fault::OldDisk => self.amnesia.put_back_a_copy(cluster),
+                    _ => self.amnesia.wipe(cluster, victim),
+                };
+                let Some(host) = forgetful else { return info!("that is outside the promise") };
+                self.keep_down(host, span);
+            }
+        }
+        *self.inflicted.entry(fault).or_default() += 1;
+    }
+
+    fn undo(&mut self, after: Duration, undo: impl FnOnce(&mut Cluster) + 'static) {
+        self.agenda.after(after, Move::Undo(Box::new(undo)));
+    }
+
+    fn cut<P>(&mut self, cluster: &mut Cluster, cuts: Vec<(P, P)>, span: Duration)
+    where
+        P: Into<Party> + Copy + std::fmt::Debug + 'static,
+    {
+        info!("cut: {cuts:?}");
+        cuts.iter().for_each(|&(from, to)| cluster.network.cut_one_way(from, to));
+        self.undo(span, move |cluster| {
+            info!("mended: {cuts:?}");
+            cuts.iter()
+                .for_each(|&(from, to)| cluster.network.mend_one_way(from.into(), to.into()));
+        });
+    }
+
+    fn stop(&mut self, cluster: &mut Cluster, host: HostId, how: Stop, span: Duration) {
+        how(cluster, host);
+        self.keep_down(host, span);
+    }
+
+    fn keep_down(&mut self, host: HostId, span: Duration) {
+        self.kept_down.push(host);
+        self.agenda.after(span, Move::Start(host));
+    }
+
+    /// All of them, or most.
+    fn stop_many(&mut self, cluster: &mut Cluster, first: HostId, how: Stop, span: Duration) {
+        let count = cluster.hosts().count();
+        for next in 0..self.chance.pick(&[count, count / 2 + 1]) {
+            let span = span.mul_f64(self.chance.within(0.1..1.0));
+            self.stop(cluster, HostId((first.0 + next) % count), how, span);
+        }
+    }
+
+    /// Now and then the power fails again in the middle of recovering the log.
+    fn start(&mut self, cluster: &mut Cluster, host: HostId) {
+        self.kept_down.retain(|&down| down != host);
+        if cluster[host].incarnation().is_none() && self.chance.percent(10) {
+            cluster[host].disk.halt_after(self.chance.within(0..16));
+            cluster.start(host);
+            cluster.cut_power(host);
+        }
+        cluster.start(host);
+    }
+
+    fn make_rounds(&mut self, cluster: &mut Cluster) {
+        self.agenda.after(ROUNDS, Move::Rounds);
+        cluster
+            .hosts()
+            .filter(|host| !self.kept_down.contains(host))
+            .for_each(|host| cluster.start(host));
+        self.amnesia.review(cluster);
+        if self.mix.contains(&Fault::OldDisk) && self.chance.percent(15) {
+            let host = self.victim(cluster);
+            self.amnesia.copy_disk(cluster, host);
+        }
+    }
+}

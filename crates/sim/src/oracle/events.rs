@@ -1,0 +1,171 @@
+//! Whether the streams hold all of each committed batch, in an order that agrees with the table.
+//!
+//! Two batches that share no key and overlap in time may land in different orders on different
+//! stream partitions. So offsets are no part of the serial order, and are checked here.
+
+use std::collections::BTreeMap;
+
+use kore_model::{
+    Batch, Condition, Found, Key, Name, Offset, Placed, Rejection, Request, Response, Row,
+    StreamPartition, Version, Written,
+};
+
+use super::history::{Lane, Operation};
+use super::{History, Judgement, OperationId, Violation, require};
+use crate::Time;
+
+pub fn check(history: &History) -> Judgement {
+    let visible = first_sightings(history);
+    let mut by_key: BTreeMap<(&Key, Lane), Vec<(Version, Offset)>> = BTreeMap::new();
+    for (id, operation) in history.each() {
+        for end in ends_seen(operation) {
+            check_end(history, &visible, id, end)?;
+        }
+        let Some(batch) = operation.batch().filter(|_| operation.committed_by().is_some()) else {
+            continue;
+        };
+        let places = check_whole(history, id, operation, batch)?;
+        let written = operation.receipt().map_or(&[][..], |receipt| &receipt.writes);
+        for (write, written) in batch.writes.iter().zip(written) {
+            if let Written::Version(version) = *written {
+                for &(lane, offset) in &places {
+                    by_key.entry((&write.key, lane)).or_default().push((version, offset));
+                }
+            }
+        }
+    }
+    for ((key, lane), mut events) in by_key {
+        events.sort_unstable();
+        let crossed = events.windows(2).find(|pair| pair[0].1 > pair[1].1);
+        require!(crossed.is_none(), "{lane:?} is not in the order of {key:?}: {crossed:?}");
+    }
+    check_real_time(history)
+}
+
+/// All of a committed batch's events are there, in its order, where its receipt says.
+fn check_whole(
+    history: &History,
+    id: OperationId,
+    operation: &Operation,
+    batch: &Batch,
+) -> Judgement<Vec<(Lane, Offset)>> {
+    let mut places: Vec<(Lane, Offset)> = Vec::new();
+    for (part, append) in batch.events.iter().enumerate() {
+        let Some((lane, (offset, _))) = history.lane_of(append).zip(operation.published[part])
+        else {
+            return Err(Violation(format!("{id} committed without its event {part}")));
+        };
+        let partition = history.catalog.streams[&append.stream].partition_of(append);
+        let told = operation.receipt().map(|receipt| receipt.events.get(part));
+        let truthful = told.is_none_or(|told| told == Some(&Placed { partition, offset }));
+        require!(truthful, "{id} was told {told:?}, but its event {part} is at {offset}");
+        let in_order = places.iter().all(|&(other, earlier)| other != lane || earlier < offset);
+        require!(in_order, "the events of {id} are out of order in {lane:?}");
+        places.push((lane, offset));
+    }
+    for condition in &batch.conditions {
+        if let Condition::NextOffset { stream, partition, offset } = condition {
+            let lane = lane(history, stream, *partition);
+            let first = places.iter().find(|(other, _)| Some(*other) == lane);
+            let kept = first.is_none_or(|(_, first)| first == offset);
+            require!(kept, "{id} expected offset {offset}, and landed at {first:?}");
+        }
+    }
+    Ok(places)
+}
+
+/// A batch that was acknowledged before another began comes first.
+fn check_real_time(history: &History) -> Judgement {
+    for (lane, events) in &history.lanes {
+        let mut latest_start = (Time::ZERO, OperationId(0));
+        for event in events {
+            let operation = &history.operations[event.by.0];
+            let (began, ahead) = latest_start;
+            let overtaken = operation.verdict.as_ref().is_some_and(|(at, _)| *at < began);
+            require!(!overtaken, "{ahead} overtook {} in {lane:?}", event.by);
+            latest_start = latest_start.max((operation.began().unwrap_or_default(), event.by));
+        }
+    }
+    Ok(())
+}
+
+/// A stream partition's next offset, as it was at some time between `from` and `to`.
+struct End<'a> {
+    stream: &'a Name,
+    partition: StreamPartition,
+    offset: Offset,
+    from: Time,
+    to: Time,
+}
+
+fn ends_seen(operation: &Operation) -> Vec<End<'_>> {
+    let mut ends = Vec::new();
+    if let Request::EndOffset { stream, partition } = &operation.request {
+        for copy in &operation.copies {
+            if let Some((to, Response::Offset(offset))) = copy.answer {
+                ends.push(End { stream, partition: *partition, offset, from: copy.at, to });
+            }
+        }
+    }
+    if let (Some(batch), Some(from), Some((to, verdict))) =
+        (operation.batch(), operation.began(), &operation.verdict)
+    {
+        for (index, condition) in batch.conditions.iter().enumerate() {
+            let Condition::NextOffset { stream, partition, offset } = condition else { continue };
+            let offset = match verdict {
+                Ok(_) => *offset,
+                Err(Rejection::ConditionFailed { condition, found: Found::NextOffset(found) })
+                    if *condition as usize == index =>
+                {
+                    *found
+                }
+                Err(_) => continue,
+            };
+            ends.push(End { stream, partition: *partition, offset, from, to: *to });
+        }
+    }
+    ends
+}
+
+/// An end covers every batch of which anything had been seen, and only what was published.
+fn check_end(history: &History, visible: &[Time], id: OperationId, end: End) -> Judgement {
+    if history.is_doomed(end.stream, end.to) {
+        return Ok(());
+    }
+    let lane = lane(history, end.stream, end.partition);
+    let events = lane.and_then(|lane| history.lanes.get(&lane)).map_or(&[][..], Vec::as_slice);
+    let offset = end.offset;
+    let Some((covered, beyond)) = events.split_at_checked(offset.0 as usize) else {
+        return Err(Violation(format!("{id} saw {lane:?} reach {offset}, and it never did")));
+    };
+    let missed = beyond.iter().find(|event| visible[event.by.0] < end.from).map(|event| event.by);
+    require!(missed.is_none(), "{id} saw {lane:?} end at {offset}, without {missed:?}");
+    let real = covered.last().is_none_or(|event| event.at <= end.to);
+    require!(real, "{id} saw {lane:?} reach {offset} before any replica had");
+    Ok(())
+}
+
+/// For each operation, when any part of it was first acknowledged, published or read.
+fn first_sightings(history: &History) -> Vec<Time> {
+    let mut visible: Vec<Time> =
+        history.operations.iter().map(|op| op.committed_by().unwrap_or(Time::MAX)).collect();
+    let copies = history.operations.iter().flat_map(|operation| &operation.copies);
+    for (at, answer) in copies.filter_map(|copy| copy.answer.as_ref()) {
+        let rows: &[Option<Row>] = match answer {
+            Response::Row(row) => std::slice::from_ref(row),
+            Response::Verdict(Ok(receipt)) => &receipt.reads,
+            _ => &[],
+        };
+        for (by, _) in rows.iter().flatten().filter_map(|row| OperationId::of_label(&row.value)) {
+            if let Some(first) = visible.get_mut(by.0) {
+                *first = (*first).min(*at);
+            }
+        }
+    }
+    visible
+}
+
+fn lane(history: &History, stream: &Name, partition: StreamPartition) -> Option<Lane> {
+    let stream = history.catalog.streams.get(stream)?;
+    Some((stream.id, history.catalog.locate(stream, partition).ok()?))
+}

@@ -1,0 +1,45 @@
+//! Judges a run by Kore's promises, from requests, answers and published events alone.
+//!
+//! It knows nothing of logs, locks or attempts. It does know exact times, and it stands at the
+//! server's door: a request begins when it reaches a node and ends when the node answers, even
+//! if the answer is then lost. That is stricter than any client could be.
+//!
+//! The workload keeps two rules for it. Every event's value names its operation, and every batch
+//! can be found out in the end: by asking again, or else by an event that it carries.
+
+mod answers;
+mod events;
+mod history;
+mod serial;
+mod transaction;
+mod versions;
+
+use thiserror::Error;
+
+pub use history::{CopyId, History, OperationId};
+
+/// A broken promise.
+#[derive(Clone, Debug, Error)]
+#[error("{0}")]
+pub struct Violation(pub String);
+
+pub type Judgement<T = ()> = Result<T, Violation>;
+
+macro_rules! require {
+    ($holds:expr, $($why:tt)+) => {
+        if !$holds {
+            return Err($crate::oracle::Violation(format!($($why)+)));
+        }
+    };
+}
+pub(crate) use require;
+
+impl History {
+    /// Checks all that could not be checked as it happened. The cluster must have settled.
+    pub fn judge(&self) -> Judgement {
+        answers::check(self)?;
+        let transactions = transaction::all(self)?;
+        events::check(self)?;
+        serial::find_order(self, transactions)
+    }
+}

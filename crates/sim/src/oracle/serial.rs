@@ -1,0 +1,219 @@
+//! Strict serializability: finds one order of all transactions that respects real time and in
+//! which a plain table, in one thread, gives every answer that the cluster gave.
+//!
+//! Versions fix most of the order, so the search seldom has a choice. It branches only where a
+//! change overlaps something that no version places: an unbounded add, a key seen absent, a
+//! batch whose receipt nobody got.
+
+use std::collections::HashSet;
+use std::fmt::Write as _;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
+use bytes::Bytes;
+use kore_model::{Change, Version};
+
+use super::transaction::{Seen, Touch, Transaction, allows};
+use super::versions::{Place, narrow, place};
+use super::{History, Judgement, Violation};
+use crate::Time;
+
+/// Hundreds of times what a sound history needs. An unsound one may have no end of dead ends.
+const BRANCHES_MAX: usize = 200_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Value<'a> {
+    Counter(i64),
+    Other(&'a Bytes),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Cell<'a> {
+    value: Option<Value<'a>>,
+    /// `None` if the writer was not told.
+    version: Option<Version>,
+    /// From then on the value may be gone.
+    mortal_from: Option<Time>,
+}
+
+struct Search<'a> {
+    history: &'a History,
+    /// By start.
+    transactions: Vec<Transaction<'a>>,
+    places: Vec<Vec<Place>>,
+}
+
+/// A prefix of a serial order.
+#[derive(Clone, Hash)]
+struct Prefix<'a> {
+    /// With each key, how many of its placed touches are in the prefix.
+    table: Vec<(Cell<'a>, u32)>,
+    /// The transactions that may come next, by end: none left out ended before these began.
+    open: Vec<usize>,
+    /// Those from here on are neither in the prefix nor open.
+    unopened: usize,
+}
+
+pub fn find_order<'a>(history: &'a History, mut transactions: Vec<Transaction<'a>>) -> Judgement {
+    narrow(&mut transactions)?;
+    transactions.sort_by_key(|transaction| transaction.from);
+    let (places, keys) = place(&transactions);
+    let search = Search { history, transactions, places };
+    let empty = Prefix { table: vec![Default::default(); keys], open: Vec::new(), unopened: 0 };
+    let mut longest = empty.clone();
+    let mut untried = vec![empty];
+    let mut tried = HashSet::new();
+    while let Some(mut prefix) = untried.pop() {
+        search.extend_without_choice(&mut prefix);
+        if prefix.open.is_empty() {
+            return Ok(());
+        }
+        if !tried.insert(BuildHasherDefault::<DefaultHasher>::new().hash_one(&prefix)) {
+            continue;
+        }
+        if tried.len() > BRANCHES_MAX {
+            break;
+        }
+        for &next in prefix.open.iter().rev() {
+            if let Some(cells) = search.run(&prefix, next) {
+                let mut longer = prefix.clone();
+                search.append(&mut longer, next, &cells);
+                untried.push(longer);
+            }
+        }
+        if prefix.unopened - prefix.open.len() >= longest.unopened - longest.open.len() {
+            longest = prefix;
+        }
+    }
+    Err(search.explain(&longest, untried.is_empty()))
+}
+
+impl<'a> Search<'a> {
+    fn extend_without_choice(&self, prefix: &mut Prefix<'a>) {
+        loop {
+            self.open_more(prefix);
+            let harmless = prefix.open.iter().find_map(|&next| {
+                let cells = self.run(prefix, next)?;
+                (!self.has_rival(prefix, next, &cells)).then_some((next, cells))
+            });
+            let Some((next, cells)) = harmless else { return };
+            self.append(prefix, next, &cells);
+        }
+    }
+
+    fn open_more(&self, prefix: &mut Prefix) {
+        let end = |&index: &usize| self.transactions[index].to;
+        while let Some(next) = self.transactions.get(prefix.unopened)
+            && prefix.open.first().is_none_or(|first| next.from < end(first))
+        {
+            let at = prefix.open.partition_point(|open| end(open) <= next.to);
+            prefix.open.insert(at, prefix.unopened);
+            prefix.unopened += 1;
+        }
+    }
+
+    /// Whether something that might have to come first cares about a key that `next` changes.
+    fn has_rival(&self, prefix: &Prefix, next: usize, cells: &[Cell]) -> bool {
+        let end = self.transactions[next].to;
+        let later = (prefix.unopened..self.transactions.len())
+            .take_while(|&index| self.transactions[index].from < end);
+        let others = prefix.open.iter().copied().filter(|&index| index != next).chain(later);
+        let mut changed = self.places[next]
+            .iter()
+            .zip(cells)
+            .filter(|(place, cell)| prefix.table[place.cell].0 != **cell);
+        changed.any(|(ours, _)| {
+            let mut theirs = others.clone().flat_map(|index| &self.places[index]);
+            theirs.any(|theirs| theirs.cell == ours.cell && theirs.after.and(ours.after).is_none())
+        })
+    }
+
+    /// What `next` would leave in its keys, if it can come next.
+    fn run(&self, prefix: &Prefix<'a>, next: usize) -> Option<Vec<Cell<'a>>> {
+        let transaction = &self.transactions[next];
+        let touches = transaction.touches.iter().zip(&self.places[next]);
+        touches
+            .map(|(touch, place)| {
+                let (cell, placed) = prefix.table[place.cell];
+                if place.after.is_some_and(|after| placed < after) {
+                    return None;
+                }
+                let mortal = cell.mortal_from.is_some_and(|from| from <= transaction.to)
+                    || self.history.is_doomed(&touch.key.table, transaction.to);
+                let born = transaction.from.saturating_sub(self.history.tolerance);
+                let expired = || mortal.then(|| Cell::default().after(touch, born))?;
+                cell.after(touch, born).or_else(expired)
+            })
+            .collect()
+    }
+
+    fn append(&self, prefix: &mut Prefix<'a>, next: usize, cells: &[Cell<'a>]) {
+        prefix.open.retain(|&open| open != next);
+        for (place, &cell) in self.places[next].iter().zip(cells) {
+            let placed = prefix.table[place.cell].1 + u32::from(place.after.is_some());
+            prefix.table[place.cell] = (cell, placed);
+        }
+    }
+
+    fn explain(&self, prefix: &Prefix, exhausted: bool) -> Violation {
+        let verdict = if exhausted { "there is no" } else { "the search gave up on a" };
+        let mut text = format!("{verdict} serial order. The longest stops short of the first of:");
+        for &open in prefix.open.iter().take(3) {
+            let Transaction { id, from, to, touches } = &self.transactions[open];
+            let _ = write!(text, "\n  {id}, from {from:?} to {to:?}");
+            for (touch, place) in touches.iter().zip(&self.places[open]) {
+                let (cell, _) = prefix.table[place.cell];
+                let _ = write!(text, "\n    {touch:?}\n      meets {cell:?}");
+            }
+        }
+        Violation(text)
+    }
+}
+
+impl<'a> Value<'a> {
+    fn of(bytes: &'a Bytes) -> Self {
+        let number = str::from_utf8(bytes).ok().and_then(|text| text.parse().ok());
+        number.map_or(Self::Other(bytes), Self::Counter)
+    }
+}
+
+impl<'a> Cell<'a> {
+    /// The whole meaning of the table. `born` is the earliest that a TTL can be counted from.
+    fn after(self, touch: &Touch<'a>, born: Time) -> Option<Self> {
+        if !touch.seen.iter().all(|&seen| self.shows(seen)) {
+            return None;
+        }
+        let version = touch.version;
+        Some(match touch.change {
+            None => self,
+            Some(Change::Delete) => Self::default(),
+            Some(Change::Put { value, ttl }) => {
+                Self { value: Some(Value::of(value)), version, mortal_from: ttl.map(|t| born + t) }
+            }
+            Some(Change::Add(add)) => {
+                let sum = self.counter()?.checked_add(add.delta)?;
+                let value = Some(Value::Counter(sum));
+                allows(*add, sum.into()).then_some(Self { value, version, ..self })?
+            }
+        })
+    }
+
+    fn shows(self, seen: Seen) -> bool {
+        match seen {
+            Seen::Absent => self.value.is_none(),
+            Seen::Present => self.value.is_some(),
+            Seen::Version(seen) => self.value.is_some() && self.version.is_none_or(|v| v == seen),
+            Seen::Value(seen) => self.value == Some(Value::of(seen)),
+            Seen::OtherThan(other) => self.value != Some(Value::of(other)),
+            Seen::Counter(seen) => self.counter() == Some(seen),
+            Seen::NotACounter => self.counter().is_none(),
+        }
+    }
+
+    fn counter(self) -> Option<i64> {
+        match self.value {
+            None => Some(0),
+            Some(Value::Counter(count)) => Some(count),
+            Some(Value::Other(_)) => None,
+        }
+    }
+}

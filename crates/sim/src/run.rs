@@ -1,0 +1,84 @@
+//! One seed, from the founding of its cluster to the oracle's judgement.
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tracing::{Level, info};
+
+use crate::chance::Chance;
+use crate::nemesis::{Fault, Nemesis};
+use crate::oracle::{Judgement, Violation};
+use crate::trace::Listener;
+use crate::traffic::Traffic;
+use crate::{Shape, World};
+
+/// How long faults and traffic go on, before the healing.
+const STORM: Duration = Duration::from_secs(20);
+
+/// What a run, or the sum of many, went through.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Report {
+    pub runs: u64,
+    pub simulated: Duration,
+    pub commits: u64,
+    pub faults: BTreeMap<Fault, u64>,
+    /// In how many runs each was reached.
+    pub rare_paths: BTreeMap<String, u64>,
+    /// Of all that the nodes sent and wrote, and when.
+    pub hash: u64,
+}
+
+impl Report {
+    pub fn merge(mut self, other: Self) -> Self {
+        self.runs += other.runs;
+        self.simulated += other.simulated;
+        self.commits += other.commits;
+        self.hash ^= other.hash;
+        for (fault, count) in other.faults {
+            *self.faults.entry(fault).or_default() += count;
+        }
+        for (path, count) in other.rare_paths {
+            *self.rare_paths.entry(path).or_default() += count;
+        }
+        self
+    }
+}
+
+/// Prints what happens, down to `trace`. A panic is a violation like any other.
+pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
+    let listener = Arc::new(Listener::new(trace));
+    let simulate = || tracing::subscriber::with_default(listener.clone(), || simulate(seed));
+    let report = catch_unwind(AssertUnwindSafe(simulate)).map_err(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str);
+        Violation(format!("panic: {}", message.or(panic.downcast_ref().copied()).unwrap_or("?")))
+    })??;
+    let rare_paths = listener.rare_paths().into_iter().map(|path| (path, 1)).collect();
+    Ok(Report { rare_paths, ..report })
+}
+
+fn simulate(seed: u64) -> Judgement<Report> {
+    let mut chance = Chance::new(seed);
+    let shape = Shape::draw(&mut chance);
+    let mut world = World::new(shape, chance.bits())?;
+    info!("{shape:?}");
+    let mut traffic = Traffic::new(chance.fork(), shape.settings.id_window);
+    let mut nemesis = Nemesis::new(chance.fork(), &world.cluster);
+    let end = world.now() + STORM;
+    while world.now() < end {
+        world.step()?;
+        traffic.act(&mut world)?;
+        nemesis.act(&mut world, &mut traffic);
+    }
+    let faults = nemesis.retire(&mut world.cluster);
+    world.settle()?;
+    Ok(Report {
+        runs: 1,
+        simulated: world.now(),
+        commits: world.history.commits() as u64,
+        faults,
+        rare_paths: BTreeMap::new(),
+        hash: world.cluster.hash(),
+    })
+}

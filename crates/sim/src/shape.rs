@@ -1,0 +1,65 @@
+//! A cluster's size and settings.
+
+use std::time::Duration;
+
+use kore_control::Settings;
+use kore_node::TICK;
+
+use crate::chance::Chance;
+use crate::workload::FOR_EVER;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub settings: Settings,
+    pub clients: usize,
+    /// Workers go by the clock, so fewer ticks only make their timers coarser, and a run cheaper.
+    pub tick: Duration,
+    pub segment_bytes: u64,
+    pub log_cache_bytes: usize,
+    /// Whether one node's wall clock may go wrong.
+    pub wrong_clock: bool,
+}
+
+impl Shape {
+    /// For a script: three replicas of each partition, and nothing unusual.
+    pub fn plain(nodes: u32, partitions: u32) -> Self {
+        Self {
+            settings: Settings { partitions, replicas: 3, nodes, id_window: FOR_EVER },
+            clients: 1,
+            tick: TICK,
+            segment_bytes: 64 << 10,
+            log_cache_bytes: 1 << 20,
+            wrong_clock: false,
+        }
+    }
+
+    pub(crate) fn draw(chance: &mut Chance) -> Self {
+        let nodes = chance.pick(&[1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7]);
+        let short_window = chance.millis(1000..8000).as_millis() as u64;
+        let settings = Settings {
+            nodes,
+            partitions: chance.pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 6, 7, 8]),
+            replicas: chance.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5]),
+            id_window: chance.pick(&[FOR_EVER, Duration::from_millis(short_window)]),
+        };
+        Self {
+            settings,
+            clients: chance.within(1..=4),
+            tick: TICK * chance.pick(&[1, 2, 2, 2, 4, 4, 5, 5]),
+            segment_bytes: 4096 << chance.within(0..6),
+            log_cache_bytes: chance.pick(&[0, 300, 4000, 1 << 20]),
+            // It takes two sound clocks to outvote a wrong one.
+            wrong_clock: nodes >= 3 && chance.percent(30),
+        }
+    }
+
+    /// How many nodes may have forgotten something at once: a minority of every group.
+    pub(crate) fn forgetful_max(&self) -> usize {
+        (self.settings.replicas.min(self.settings.nodes) as usize - 1) / 2
+    }
+
+    /// How much sooner than it should a key or a request ID may expire.
+    pub(crate) fn tolerance(&self) -> Duration {
+        Duration::from_millis(if self.wrong_clock { 1000 } else { 20 })
+    }
+}

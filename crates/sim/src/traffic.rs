@@ -1,0 +1,153 @@
+//! When the clients ask, and how they repeat themselves.
+//!
+//! Requests come in bursts, since those that overlap are the ones that can go wrong.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kore_model::{Request, Response};
+
+use crate::chance::Chance;
+use crate::oracle::{Judgement, OperationId};
+use crate::workload::Workload;
+use crate::world::{CallId, News};
+use crate::{Time, World};
+
+/// No new call begins while this many are open, which keeps a history easy to put in order.
+const OPEN_CALLS_MAX: usize = 24;
+const RECENT_MAX: usize = 32;
+
+pub struct Traffic {
+    chance: Chance,
+    workload: Workload,
+    next: Time,
+    left_in_burst: u32,
+    burst_max: u32,
+    calls: BTreeMap<CallId, OperationId>,
+    /// Operations to be sent again, whether or not they were answered.
+    recent: VecDeque<OperationId>,
+}
+
+impl Traffic {
+    pub fn new(mut chance: Chance, id_window: Duration) -> Self {
+        Self {
+            workload: Workload::new(chance.fork(), id_window),
+            burst_max: chance.pick(&[2, 6, 12, 20]),
+            chance,
+            next: Time::ZERO,
+            left_in_burst: 0,
+            calls: BTreeMap::new(),
+            recent: VecDeque::new(),
+        }
+    }
+
+    /// Starts a burst now, for a fault to fall into.
+    pub fn surge(&mut self, world: &mut World) {
+        (self.next, self.left_in_burst) = (world.now(), self.burst_max.max(6));
+        world.set_timer(self.next);
+    }
+
+    /// Follows every step of the world.
+    pub fn act(&mut self, world: &mut World) -> Judgement {
+        for index in 0..world.news.len() {
+            match &world.news[index] {
+                &News::Answered(_, id, ref response) => {
+                    self.workload.learn(&world.history[id], response);
+                    if matches!(response, Response::Verdict(Ok(_))) && self.chance.percent(10) {
+                        self.look_at(id, world);
+                    }
+                }
+                &News::Published(_, id) if self.chance.percent(15) => self.look_at(id, world),
+                News::Finished(call, response) => {
+                    let is_unknown = matches!(response, Response::Unknown(_));
+                    if let Some(id) = self.calls.remove(call)
+                        && is_unknown
+                        && self.chance.percent(60)
+                    {
+                        self.call(id, world);
+                    }
+                }
+                _ => {}
+            }
+        }
+        if world.now() >= self.next {
+            self.ask(world);
+            self.plan_next(world);
+            world.check_deadlines()?;
+        }
+        Ok(())
+    }
+
+    fn plan_next(&mut self, world: &mut World) {
+        let gap = if let Some(left) = self.left_in_burst.checked_sub(1) {
+            self.left_in_burst = left;
+            self.chance.micros(5..2000)
+        } else {
+            self.left_in_burst = self.chance.within(0..self.burst_max);
+            Duration::from_millis(self.chance.within(0..25 * u64::from(self.burst_max)))
+        };
+        self.next = world.now() + gap;
+        world.set_timer(self.next);
+    }
+
+    fn ask(&mut self, world: &mut World) {
+        let (catalog, now) = (&world.cluster.map().catalog, world.now());
+        let id = match self.chance.within(0..100) {
+            0 if world.open_calls() < OPEN_CALLS_MAX => {
+                let (amendment, client) = (self.workload.amendment(), self.client(world));
+                world.begin_amendment(client, amendment, Duration::from_secs(2));
+                return;
+            }
+            0..10 if !self.recent.is_empty() => self.chance.pick(self.recent.make_contiguous()),
+            _ if world.open_calls() >= OPEN_CALLS_MAX => return,
+            _ => {
+                let request = self.workload.request(world.history.next_id(), catalog, now);
+                let id = world.history.begin(request);
+                self.recent.truncate(RECENT_MAX - 1);
+                self.recent.push_front(id);
+                id
+            }
+        };
+        self.call(id, world);
+        if self.chance.percent(8) {
+            self.send_to_claimants(id, world);
+        }
+    }
+
+    /// Something of a batch has shown, so a reader who comes now must find all the rest.
+    fn look_at(&mut self, id: OperationId, world: &mut World) {
+        let Request::Batch(batch) = &world.history[id] else { return };
+        let gets = batch.writes.iter().map(|write| Request::Get(write.key.clone()));
+        let ends = batch.events.iter().filter_map(|append| {
+            let partition =
+                world.cluster.map().catalog.stream(&append.stream).ok()?.partition_of(append);
+            Some(Request::EndOffset { stream: append.stream.clone(), partition })
+        });
+        if let Some(read) = self.chance.pick_if_any(&gets.chain(ends).collect::<Vec<_>>()) {
+            let id = world.history.begin(read);
+            self.send_to_claimants(id, world);
+        }
+    }
+
+    /// Past any library's judgement, to every host that believes it leads: paused and cut-off
+    /// ones above all.
+    fn send_to_claimants(&mut self, id: OperationId, world: &mut World) {
+        if let Ok(partition) = world.cluster.map().catalog.route(&world.history[id]) {
+            for host in world.cluster.leaders(partition.into()) {
+                world.send_copy(host, id, self.chance.millis(20..3000));
+            }
+        }
+    }
+
+    fn call(&mut self, id: OperationId, world: &mut World) {
+        if world.open_calls() < OPEN_CALLS_MAX {
+            let millis = self.chance.pick(&[3, 40, 300, 300, 1000, 1000, 1000, 3000]);
+            let call = world.begin_call(self.client(world), id, Duration::from_millis(millis));
+            self.calls.insert(call, id);
+        }
+    }
+
+    fn client(&mut self, world: &World) -> usize {
+        self.chance.within(0..world.cluster.shape().clients)
+    }
+}

@@ -1,0 +1,310 @@
+//! The client library's own routing and retries, on simulated connections.
+//!
+//! A connection keeps its order and repeats nothing. Once it loses something it is dead: it
+//! carries no more, and the client learns so a while later. What it had sent may still arrive.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_client::policy::{Dispatcher, Effect, Input, Task};
+use kore_control::{ClusterMap, Proposal};
+use kore_model::{Instant, NodeId, Response};
+use kore_node::{Incarnation, Job};
+use tracing::debug;
+
+use super::{News, OpenJob, World};
+use crate::agenda::Agenda;
+use crate::chance::Chance;
+use crate::oracle::{Judgement, OperationId, require};
+use crate::trace::set_scene;
+use crate::{HostId, Party, Time, wall_clock};
+
+/// How late a call may finish: the library reviews its calls a few milliseconds apart.
+const LATENESS_MAX: Duration = Duration::from_millis(10);
+/// Between looks at whether a paused node can answer a survey yet.
+const SURVEY_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct CallId(u64);
+
+pub(super) struct Clients {
+    pub agenda: Agenda<Due>,
+    all: Vec<Client>,
+    calls: BTreeMap<CallId, Call>,
+    /// Numbers calls and connections.
+    last_number: u64,
+}
+
+struct Client {
+    dispatcher: Dispatcher<CallId>,
+    connections: BTreeMap<NodeId, Connection>,
+    /// The earliest [`Due::Alarm`] on the agenda.
+    alarm: Option<Time>,
+}
+
+struct Call {
+    client: usize,
+    operation: Option<OperationId>,
+    deadline: Time,
+}
+
+struct Connection {
+    number: u64,
+    /// `None` once it is dead.
+    far_end: Option<Incarnation>,
+    /// When the last thing sent either way arrives.
+    last_arrival: Time,
+}
+
+/// One client's connection to one node.
+#[derive(Clone, Copy)]
+pub(super) struct Route {
+    client: usize,
+    node: NodeId,
+    connection: u64,
+}
+
+/// The way back to a client, and its number for the copy.
+#[derive(Clone, Copy)]
+pub(super) struct ReturnPath(Route, u64);
+
+pub(super) enum Due {
+    /// Does nothing but make time stop here.
+    Timer,
+    Alarm(usize),
+    Submit(usize, Box<Input<CallId>>),
+    AtNode(Route, Incarnation, Question),
+    AtClient(Route, Box<Input<CallId>>),
+}
+
+pub(super) enum Question {
+    Call { number: u64, operation: OperationId, timeout: Duration },
+    Amend { number: u64, proposal: Proposal, timeout: Duration },
+    Survey { known_version: u64 },
+}
+
+impl Clients {
+    pub fn new(count: usize, map: &Arc<ClusterMap>, chance: &mut Chance) -> Self {
+        let client = |_| Client {
+            dispatcher: Dispatcher::new(map.clone(), chance.bits()),
+            connections: BTreeMap::new(),
+            alarm: None,
+        };
+        let all = (0..count).map(client).collect();
+        Self { agenda: Agenda::new(), all, calls: BTreeMap::new(), last_number: 0 }
+    }
+
+    pub fn check_deadlines(&self) -> Judgement {
+        for Call { operation, deadline, .. } in self.calls.values() {
+            let late = self.agenda.now().saturating_sub(*deadline);
+            require!(late < LATENESS_MAX, "a call of {operation:?} outlived its deadline");
+        }
+        Ok(())
+    }
+
+    fn connection(&mut self, route: Route) -> Option<&mut Connection> {
+        let connection = self.all[route.client].connections.get_mut(&route.node)?;
+        (connection.number == route.connection).then_some(connection)
+    }
+}
+
+impl World {
+    pub fn open_calls(&self) -> usize {
+        self.clients.calls.len()
+    }
+
+    /// Makes sure of a step at `time`, even if every process is down.
+    pub(crate) fn set_timer(&mut self, time: Time) {
+        self.clients.agenda.at(time, Due::Timer);
+    }
+
+    pub(crate) fn check_deadlines(&self) -> Judgement {
+        self.clients.check_deadlines()
+    }
+
+    pub(super) fn submit(
+        &mut self,
+        client: usize,
+        task: Task,
+        operation: Option<OperationId>,
+        timeout: Duration,
+    ) -> CallId {
+        self.clients.last_number += 1;
+        let (waiter, now) = (CallId(self.clients.last_number), self.now());
+        self.clients.calls.insert(waiter, Call { client, operation, deadline: now + timeout });
+        let input = Input::Submit { waiter, task, timeout, wall: wall_clock(now) };
+        self.clients.agenda.at(now, Due::Submit(client, Box::new(input)));
+        waiter
+    }
+
+    pub(super) fn step_clients(&mut self) {
+        let Some(due) = self.clients.agenda.pop() else { return };
+        self.cluster.agenda.skip_to(self.clients.agenda.now());
+        set_scene(self.now(), None);
+        match due {
+            Due::Timer => {}
+            Due::Alarm(client) => {
+                let now = self.now();
+                if self.clients.all[client].alarm.take_if(|alarm| *alarm <= now).is_some() {
+                    self.dispatch(client, Input::Alarm);
+                }
+            }
+            Due::Submit(client, input) => self.dispatch(client, *input),
+            Due::AtNode(route, incarnation, question) => self.receive(route, incarnation, question),
+            Due::AtClient(route, input) => {
+                if self.clients.connection(route).is_some() {
+                    if matches!(*input, Input::Broken(_) | Input::Unreachable(_)) {
+                        self.clients.all[route.client].connections.remove(&route.node);
+                    }
+                    self.dispatch(route.client, *input);
+                }
+            }
+        }
+    }
+
+    pub(super) fn answer(&mut self, path: Option<ReturnPath>, response: Response) {
+        if let Some(ReturnPath(route, number)) = path {
+            self.send_back(route, Input::Answered { node: route.node, number, response });
+        }
+    }
+
+    /// The host's process has ended.
+    pub(super) fn lose_connections(&mut self, host: HostId) {
+        let mut routes = Vec::new();
+        for (client, Client { connections, .. }) in self.clients.all.iter().enumerate() {
+            let there = connections.iter().filter(|(node, _)| self.cluster.host_of(**node) == host);
+            routes.extend(there.map(|(&node, c)| Route { client, node, connection: c.number }));
+        }
+        let micros = if self.cluster[host].has_power() { 50..400 } else { 100_000..4_000_000 };
+        for route in routes {
+            let delay = self.chance.micros(micros.clone());
+            self.break_connection(route, delay);
+        }
+    }
+
+    fn dispatch(&mut self, client: usize, input: Input<CallId>) {
+        let (now, mut effects) = (self.now(), Vec::new());
+        let Client { dispatcher, alarm, .. } = &mut self.clients.all[client];
+        dispatcher.step(Instant(0) + now, input, &mut effects);
+        let wanted = dispatcher.alarm().map(|at| at - Instant(0));
+        if let Some(wanted) = wanted.filter(|&wanted| alarm.is_none_or(|set| wanted < set)) {
+            *alarm = Some(wanted);
+            self.clients.agenda.at(wanted, Due::Alarm(client));
+        }
+        // Those that finish go last: until then, their copies can be told by their requests.
+        effects.sort_by_key(|effect| matches!(effect, Effect::Finish { .. }));
+        effects.into_iter().for_each(|effect| self.perform(client, effect));
+    }
+
+    fn perform(&mut self, client: usize, effect: Effect<CallId>) {
+        match effect {
+            Effect::Call { node, call } => {
+                let calls = self.clients.calls.values().filter(|open| open.client == client);
+                let mut sent = calls.filter_map(|open| open.operation);
+                let operation = sent.find(|&id| self.history[id] == call.request);
+                let operation = operation.expect("a client sends only what it was given");
+                let (number, timeout) = (call.number, call.options.timeout);
+                self.send(client, node, Question::Call { number, operation, timeout });
+            }
+            Effect::Amend { node, number, amend } => {
+                let (proposal, timeout) = (amend.proposal, amend.options.timeout);
+                self.send(client, node, Question::Amend { number, proposal, timeout });
+            }
+            Effect::Survey { node, known_version } => {
+                self.send(client, node, Question::Survey { known_version });
+            }
+            Effect::Hangup(node) => drop(self.clients.all[client].connections.remove(&node)),
+            Effect::Finish { waiter, response, .. } => {
+                let call = self.clients.calls.remove(&waiter).expect("a call finishes once");
+                if let Some(operation) = call.operation {
+                    debug!("client {client} finishes {operation}: {response:?}");
+                    if matches!(response, Response::Refused(_)) {
+                        self.history.refused(operation);
+                    }
+                }
+                self.news.push(News::Finished(waiter, response));
+            }
+        }
+    }
+
+    fn send(&mut self, client: usize, node: NodeId, question: Question) {
+        let route = self.connect(client, node);
+        let (from, to) = (Party::Client(client), self.cluster.host_of(node).into());
+        if let Some((arrival, far_end)) = self.carry(route, from, to) {
+            self.clients.agenda.at(arrival, Due::AtNode(route, far_end, question));
+        }
+    }
+
+    fn send_back(&mut self, route: Route, input: Input<CallId>) {
+        let (from, to) = (self.cluster.host_of(route.node).into(), Party::Client(route.client));
+        if let Some((arrival, _)) = self.carry(route, from, to) {
+            self.clients.agenda.at(arrival, Due::AtClient(route, Box::new(input)));
+        }
+    }
+
+    fn connect(&mut self, client: usize, node: NodeId) -> Route {
+        if let Some(connection) = self.clients.all[client].connections.get(&node) {
+            return Route { client, node, connection: connection.number };
+        }
+        self.clients.last_number += 1;
+        let (number, host) = (self.clients.last_number, self.cluster.host_of(node));
+        let route = Route { client, node, connection: number };
+        let answers = self.cluster[host].has_power()
+            && self.cluster.network.joins(Party::Client(client), host.into());
+        let far_end = self.cluster[host].process().filter(|_| answers).map(|p| p.incarnation);
+        let connection = Connection { number, far_end, last_arrival: Time::ZERO };
+        self.clients.all[client].connections.insert(node, connection);
+        if far_end.is_none() {
+            let delay = Duration::from_micros(if answers { 300 } else { 1_000_000 });
+            self.clients.agenda.after(delay, Due::AtClient(route, Input::Unreachable(node).into()));
+        }
+        route
+    }
+
+    /// When something sent now arrives, if it does.
+    fn carry(&mut self, route: Route, from: Party, to: Party) -> Option<(Time, Incarnation)> {
+        let network = &self.cluster.network;
+        if !network.reaches(from, to) || self.chance.percent(network.weather.loss_percent / 2) {
+            let delay = self.chance.millis(1..3000);
+            self.break_connection(route, delay);
+            return None;
+        }
+        let arrival = self.now() + network.weather.delay(&mut self.chance);
+        let connection = self.clients.connection(route)?;
+        connection.last_arrival = connection.last_arrival.max(arrival);
+        Some((connection.last_arrival, connection.far_end?))
+    }
+
+    fn break_connection(&mut self, route: Route, noticed_after: Duration) {
+        if self.clients.connection(route).and_then(|c| c.far_end.take()).is_some() {
+            let broken = Due::AtClient(route, Input::Broken(route.node).into());
+            self.clients.agenda.after(noticed_after, broken);
+        }
+    }
+
+    fn receive(&mut self, route: Route, incarnation: Incarnation, question: Question) {
+        let host = self.cluster.host_of(route.node);
+        let Some(process) = self.cluster[host].process().filter(|p| p.incarnation == incarnation)
+        else {
+            return;
+        };
+        match question {
+            Question::Call { number, operation, timeout } => {
+                self.admit(host, operation, timeout, Some(ReturnPath(route, number)));
+            }
+            Question::Amend { number, proposal, timeout } => {
+                let caller = self.cluster.submit(host, Job::amend(proposal), timeout);
+                let reply_to = Some(ReturnPath(route, number));
+                self.jobs.insert(caller, OpenJob { host, copy: None, reply_to });
+            }
+            Question::Survey { .. } if process.is_paused => {
+                self.clients.agenda.after(SURVEY_PAUSE, Due::AtNode(route, incarnation, question));
+            }
+            Question::Survey { known_version } => {
+                let description = process.describe(known_version);
+                self.send_back(route, Input::Described { node: route.node, description });
+            }
+        }
+    }
+}

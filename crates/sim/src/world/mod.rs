@@ -1,0 +1,260 @@
+//! A cluster, its clients and the record of what passes between them.
+//!
+//! A seeded run and a script drive the same world, and the same oracle watches both.
+
+mod clients;
+mod settling;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kore_client::policy::Task;
+use kore_control::{Amendment, Proposal};
+use kore_model::{Offset, PartitionId, Refusal, Request, Response, StreamId};
+use kore_node::{Caller, Job};
+use tracing::debug;
+
+pub use clients::CallId;
+
+use self::clients::{Clients, ReturnPath};
+use crate::chance::Chance;
+use crate::cluster::Sight;
+use crate::oracle::{CopyId, History, Judgement, OperationId, Violation, require};
+use crate::trace::set_scene;
+use crate::workload::Workload;
+use crate::{Cluster, HostId, Shape, Time};
+
+/// Ample for a cluster that is able to answer.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+
+pub struct World {
+    pub cluster: Cluster,
+    pub history: History,
+    /// What the last step showed.
+    pub(crate) news: Vec<News>,
+    chance: Chance,
+    clients: Clients,
+    /// The jobs that a running process has yet to reply to.
+    jobs: BTreeMap<Caller, OpenJob>,
+    /// For each host's process, the next offset of each stream partition.
+    published: Vec<BTreeMap<(StreamId, PartitionId), Offset>>,
+}
+
+struct OpenJob {
+    host: HostId,
+    copy: Option<CopyId>,
+    reply_to: Option<ReturnPath>,
+}
+
+pub(crate) enum News {
+    /// A node answered a copy of this operation. The answer may yet be lost.
+    Answered(HostId, OperationId, Response),
+    /// The first replica has published one of this operation's events.
+    Published(HostId, OperationId),
+    Flushing(HostId),
+    Elected(HostId),
+    Finished(CallId, Response),
+}
+
+impl World {
+    /// Founds a cluster, and runs it until it has the table and the streams of [`Workload`].
+    pub fn new(shape: Shape, seed: u64) -> Judgement<Self> {
+        set_scene(Time::ZERO, None);
+        let (mut chance, settings) = (Chance::new(seed), shape.settings);
+        let cluster = Cluster::found(shape, chance.fork());
+        let mut world = Self {
+            history: History::new(settings.partitions, settings.id_window, shape.tolerance()),
+            news: Vec::new(),
+            clients: Clients::new(shape.clients, cluster.map(), &mut chance),
+            jobs: BTreeMap::new(),
+            published: vec![BTreeMap::new(); settings.nodes as usize],
+            cluster,
+            chance,
+        };
+        for amendment in Workload::names(settings.partitions) {
+            let call = world.begin_amendment(0, amendment, PATIENCE);
+            let response = world.finish(call)?;
+            require!(matches!(response, Response::Changed { .. }), "no names: {response:?}");
+        }
+        world.expect("every node has the names", |world| {
+            let cluster = &world.cluster;
+            cluster
+                .hosts()
+                .all(|host| cluster[host].process().map(|p| &p.map) == Some(cluster.map()))
+        })?;
+        Ok(world)
+    }
+
+    pub fn now(&self) -> Time {
+        self.cluster.now()
+    }
+
+    /// Does the next thing that is due, in the cluster or among its clients.
+    pub fn step(&mut self) -> Judgement {
+        self.news.clear();
+        // Whatever a fault showed comes first, as it may have ended a process.
+        if self.cluster.sights.is_empty() {
+            if self.clients.agenda.next_due() < self.cluster.agenda.next_due() {
+                self.step_clients();
+            } else {
+                self.cluster.step();
+                self.clients.agenda.skip_to(self.now());
+            }
+        }
+        while let Some(sight) = self.cluster.sights.pop_front() {
+            self.see(sight)?;
+        }
+        Ok(())
+    }
+
+    pub fn run_for(&mut self, span: Duration) -> Judgement {
+        self.run_until(span, |_| false).map(drop)
+    }
+
+    /// Whether `is_done` came to hold within `limit`. It is asked after every step.
+    pub fn run_until(
+        &mut self,
+        limit: Duration,
+        mut is_done: impl FnMut(&mut Self) -> bool,
+    ) -> Judgement<bool> {
+        let end = self.now() + limit;
+        self.set_timer(end);
+        while self.now() < end {
+            if is_done(self) {
+                return Ok(true);
+            }
+            self.step()?;
+        }
+        Ok(is_done(self))
+    }
+
+    /// Runs until `holds`, which must come soon.
+    pub fn expect(&mut self, what: &str, holds: impl FnMut(&mut Self) -> bool) -> Judgement {
+        require!(self.run_until(PATIENCE, holds)?, "it never happened that {what}");
+        Ok(())
+    }
+
+    /// Has the first client send a request, and runs until the client is done with it.
+    pub fn call(&mut self, request: Request, timeout: Duration) -> Judgement<Response> {
+        let operation = self.history.begin(request);
+        let call = self.begin_call(0, operation, timeout);
+        self.finish(call)
+    }
+
+    /// Runs until a client is done with the call, which it must be by its deadline.
+    pub fn finish(&mut self, call: CallId) -> Judgement<Response> {
+        loop {
+            self.step()?;
+            for news in &self.news {
+                if let News::Finished(finished, response) = news
+                    && *finished == call
+                {
+                    return Ok(response.clone());
+                }
+            }
+            self.clients.check_deadlines()?;
+        }
+    }
+
+    /// Puts a copy of an operation straight to one host, whether it leads or not, and runs until
+    /// that answers. `None` if it does not within twice the timeout.
+    pub fn ask(
+        &mut self,
+        host: HostId,
+        request: Request,
+        timeout: Duration,
+    ) -> Judgement<Option<Response>> {
+        let operation = self.history.begin(request);
+        self.send_copy(host, operation, timeout);
+        self.run_until(2 * timeout, |world| world.history.last_answer(operation).is_some())?;
+        Ok(self.history.last_answer(operation).cloned())
+    }
+
+    /// Like [`Self::ask`], but only the history hears the answer.
+    pub fn send_copy(&mut self, host: HostId, operation: OperationId, timeout: Duration) {
+        self.history.called(operation);
+        self.admit(host, operation, timeout, None);
+    }
+
+    pub fn begin_amendment(
+        &mut self,
+        client: usize,
+        change: Amendment,
+        timeout: Duration,
+    ) -> CallId {
+        if let Amendment::DropTable { name } | Amendment::DropStream { name } = &change {
+            self.history.doom(name.clone(), self.now());
+        }
+        debug!("client {client} asks for {change:?}");
+        let proposal = Proposal { token: self.chance.bits(), amendment: change };
+        self.submit(client, Task::Amend(proposal), None, timeout)
+    }
+
+    pub fn begin_call(
+        &mut self,
+        client: usize,
+        operation: OperationId,
+        timeout: Duration,
+    ) -> CallId {
+        self.history.called(operation);
+        let request = self.history[operation].clone();
+        debug!("client {client} sends {operation}: {request:?}");
+        self.submit(client, Task::Request(request), Some(operation), timeout)
+    }
+
+    /// What a node's edge does with a request.
+    fn admit(
+        &mut self,
+        host: HostId,
+        id: OperationId,
+        timeout: Duration,
+        path: Option<ReturnPath>,
+    ) {
+        let Some(process) = self.cluster[host].process() else { return };
+        debug!("{id} reaches {host}");
+        match Job::new(&process.map, &self.history[id]) {
+            Ok(job) => {
+                let copy = Some(self.history.arrived(id, self.now()));
+                let caller = self.cluster.submit(host, job, timeout);
+                self.jobs.insert(caller, OpenJob { host, copy, reply_to: path });
+            }
+            Err(invalid) => self.answer(path, Response::Refused(Refusal::Invalid(invalid))),
+        }
+    }
+
+    fn see(&mut self, sight: Sight) -> Judgement {
+        let now = self.now();
+        match sight {
+            Sight::Replied { host, caller, response } => {
+                let unasked = || Violation(format!("{host} replied twice: {response:?}"));
+                let job = self.jobs.remove(&caller).ok_or_else(unasked)?;
+                if let Some(copy) = job.copy {
+                    debug!("{host} answers {}: {response:?}", copy.0);
+                    self.history.answered(copy, now, &response)?;
+                    self.news.push(News::Answered(host, copy.0, response.clone()));
+                }
+                self.answer(job.reply_to, response);
+            }
+            Sight::Published { host, lane, first, stamp, events } => {
+                let next = self.published[host.0].entry(lane).or_default();
+                require!(first == *next, "{host} published {lane:?} from {first}, not {next}");
+                for event in &events {
+                    if let Some(by) = self.history.published(lane, *next, stamp, event, now)? {
+                        debug!("{host} publishes an event of {by} at {next} of {lane:?}");
+                        self.news.push(News::Published(host, by));
+                    }
+                    next.0 += 1;
+                }
+            }
+            Sight::Mapped(map) => self.history.named(&map.catalog),
+            Sight::Flushing(host) => self.news.push(News::Flushing(host)),
+            Sight::Elected(host) => self.news.push(News::Elected(host)),
+            Sight::Stopped(host) => {
+                self.published[host.0].clear();
+                self.jobs.retain(|_, job| job.host != host);
+                self.lose_connections(host);
+            }
+        }
+        Ok(())
+    }
+}

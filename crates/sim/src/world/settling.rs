@@ -1,0 +1,188 @@
+//! Liveness: once every fault is over, the cluster gets all the way back by itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kore_control::GroupId;
+use kore_model::{
+    Append, Batch, Doubt, Event, Invalid, Key, Refusal, Request, RequestId, Response,
+    StreamPartition,
+};
+use kore_node::ReplicaStatus;
+use tracing::info;
+
+use super::World;
+use crate::cluster::SYNC_MICROS;
+use crate::oracle::{Judgement, OperationId, Violation, require};
+use crate::workload::{FOR_EVER, STREAM, TABLE};
+use crate::{HostId, wall_clock};
+
+/// For each stage of recovery. It covers stragglers, and a wrong clock's return to trust.
+const RECOVERY: Duration = Duration::from_secs(30);
+const POLL: Duration = Duration::from_millis(100);
+/// How long after its time a row may still be there, in a cluster that is well.
+const EXPIRY_LAG_MAX: Duration = Duration::from_secs(5);
+
+impl World {
+    /// Ends every fault, requires a full recovery with no operator, and judges the history.
+    pub fn settle(&mut self) -> Judgement {
+        self.heal();
+        self.poll("the calls under way finish", |world| {
+            world.check_deadlines()?;
+            require!(world.open_calls() == 0, "some are open");
+            Ok(())
+        })?;
+        self.commit_everywhere()?;
+        self.poll("the cluster comes to rest", Self::check_at_rest)?;
+        self.history.came_to_rest();
+        self.ask_again()?;
+        self.read_everything()?;
+        self.poll("the cluster comes to rest", Self::check_at_rest)?;
+        self.history.judge()
+    }
+
+    pub fn heal(&mut self) {
+        info!("all is healed");
+        let cluster = &mut self.cluster;
+        cluster.network.heal();
+        for id in cluster.hosts() {
+            let host = &mut cluster[id];
+            (host.sync_micros, host.is_disk_hung) = (SYNC_MICROS, false);
+            host.clock_error_ms = host.clock_error_ms.clamp(-5, 5);
+            host.disk.set_full(false);
+            host.disk.resume();
+            cluster.resume(id);
+            cluster.start(id);
+        }
+    }
+
+    /// Runs until `check` passes.
+    fn poll(&mut self, what: &str, mut check: impl FnMut(&mut Self) -> Judgement) -> Judgement {
+        let deadline = self.now() + RECOVERY;
+        while let Err(why) = check(self) {
+            require!(self.now() < deadline, "it never happened that {what}: {why}");
+            self.run_for(POLL)?;
+            // One that met damage or a failure on its disk has halted.
+            self.cluster.hosts().for_each(|host| self.cluster.start(host));
+        }
+        Ok(())
+    }
+
+    /// Sends an operation until `is_answer` accepts what comes back.
+    fn insist(&mut self, id: OperationId, is_answer: fn(&Response) -> bool) -> Judgement<Response> {
+        let deadline = self.now() + RECOVERY;
+        loop {
+            let call = self.begin_call(0, id, Duration::from_secs(3));
+            let response = self.finish(call)?;
+            if is_answer(&response) {
+                return Ok(response);
+            }
+            if self.now() > deadline {
+                let state = self.check_at_rest().err().map(|why| why.0).unwrap_or_default();
+                return Err(Violation(format!("{id} is stuck at {response:?}; {state}")));
+            }
+            self.run_for(POLL)?;
+            self.cluster.hosts().for_each(|host| self.cluster.start(host));
+        }
+    }
+
+    /// One new batch, with an event on every partition.
+    fn commit_everywhere(&mut self) -> Judgement {
+        let id = self.history.next_id();
+        let mut batch =
+            Batch::new().with_id(RequestId::Chosen { name: id.label(0), keep: FOR_EVER });
+        batch.events.extend((0..self.cluster.map().settings.partitions).map(|partition| Append {
+            stream: STREAM.into(),
+            partition: Some(StreamPartition(partition)),
+            event: Event { value: Some(id.label(partition as usize)), ..Event::default() },
+        }));
+        self.history.begin(Request::Batch(batch));
+        self.insist(id, |response| matches!(response, Response::Verdict(Ok(_)))).map(drop)
+    }
+
+    /// Every batch of unknown outcome gets its verdict, unless its ID is too old or is another's.
+    fn ask_again(&mut self) -> Judgement {
+        for id in self.history.unsettled().collect::<Vec<_>>() {
+            self.insist(id, |response| {
+                matches!(
+                    response,
+                    Response::Verdict(_)
+                        | Response::Unknown(Doubt::TooOld)
+                        | Response::Refused(Refusal::Invalid(
+                            Invalid::IdReused
+                                | Invalid::UnknownTable(_)
+                                | Invalid::UnknownStream(_)
+                        ))
+                )
+            })?;
+        }
+        Ok(())
+    }
+
+    /// All at one instant, for the oracle to find that nothing is lost.
+    fn read_everything(&mut self) -> Judgement {
+        let keys: BTreeSet<&Key> =
+            self.history.written().filter(|key| key.table == TABLE).collect();
+        if keys.is_empty() {
+            return Ok(());
+        }
+        let reads = Batch { reads: keys.into_iter().cloned().collect(), ..Batch::new() };
+        let deadline = self.now() + EXPIRY_LAG_MAX;
+        loop {
+            let id = self.history.begin(Request::Batch(reads.clone()));
+            let response = self.insist(id, |response| matches!(response, Response::Verdict(_)))?;
+            let Response::Verdict(Ok(receipt)) = response else { return Ok(()) };
+            let mut expiries = receipt.reads.iter().flatten().filter_map(|row| row.expires);
+            let Some(overdue) = expiries.find(|&at| at + EXPIRY_LAG_MAX < wall_clock(self.now()))
+            else {
+                return Ok(());
+            };
+            require!(self.now() < deadline, "a row that expired at {overdue} is still there");
+            self.run_for(5 * POLL)?;
+        }
+    }
+
+    /// Every job is answered, and every group's replicas are whole, equal and free of locks.
+    fn check_at_rest(&mut self) -> Judgement {
+        let mut groups: BTreeMap<GroupId, Vec<(HostId, ReplicaStatus)>> = BTreeMap::new();
+        for host in self.cluster.hosts() {
+            for replica in self.cluster.status(host) {
+                groups.entry(replica.group).or_default().push((host, replica));
+            }
+        }
+        let map = self.cluster.map();
+        for (group, replicas) in &groups {
+            let placement = map.placement(*group).expect("a group with replicas is placed");
+            let wanted: BTreeSet<_> = placement.replicas.iter().collect();
+            let essence = |r: &ReplicaStatus| (r.leader, r.applied_index, r.keys, r.request_ids);
+            let is_at_rest = |(_, replica): &(HostId, ReplicaStatus)| {
+                essence(replica) == essence(&replicas[0].1)
+                    && replica.leader.is_some()
+                    && replica.applied_index == replica.last_index
+                    && replica.voters.iter().collect::<BTreeSet<_>>() == wanted
+                    && replica.learners.is_empty()
+                    && replica.waiting_for.is_empty()
+                    && (replica.intents, replica.records) == (0, 0)
+            };
+            let is_whole = replicas.len() == wanted.len() && replicas.iter().all(is_at_rest);
+            require!(is_whole, "{group} should be on {wanted:?}, and is{}", list(replicas));
+        }
+        for host in self.cluster.hosts() {
+            require!(self.cluster.has_sound_log(host), "{host} is down, or still damaged");
+        }
+        require!(groups.len() == map.partitions.len() + 1, "a group has no replica");
+        for (lane @ (stream, partition), end) in self.history.ends() {
+            let is_named = map.catalog.streams.values().any(|named| named.id == stream);
+            for (host, _) in groups[&partition.into()].iter().filter(|_| is_named) {
+                let next = self.published[host.0].get(&lane).map_or(0, |next| next.0);
+                require!(next == end, "{host} has {next} of the {end} events of {lane:?}");
+            }
+        }
+        require!(self.jobs.is_empty(), "{} jobs have had no reply", self.jobs.len());
+        Ok(())
+    }
+}
+
+fn list(replicas: &[(HostId, ReplicaStatus)]) -> String {
+    replicas.iter().map(|(host, replica)| format!("\n  {host}: {replica:?}")).collect()
+}
