@@ -19,6 +19,7 @@ fn a_crash_leaves_the_old_or_the_new_and_a_read_settles_which() {
             } else {
                 disk.resume()
             }
+            disk.set_full(seed % 3 == 0);
             let found = identity::read(&disk).unwrap();
             assert!(found.as_deref() == Some(b"new") || (!finished && found == old));
             disk.crash(seed);

@@ -68,11 +68,14 @@ proptest! {
 
 #[test]
 fn a_crash_at_any_step_of_recovery_keeps_the_prefix_the_remains_and_the_verdict() {
-    for seed in 0..32 {
+    // With 8 flushes, all the evidence is in the segment that recovery blanks.
+    for (seed, flushes) in (0..64).zip([8, 14].into_iter().cycle()) {
         for halt in 0.. {
-            let (disk, kept) = filled(14);
+            let (disk, kept) = filled(flushes);
             disk.flip_bit(&segment(1), (HEADER_BYTES + 1024) * 8);
-            let originals = [1, 2, 3].map(|number| contents(&disk, &segment(number)));
+            let harmed = 1..flushes.div_ceil(4);
+            let originals: Vec<_> =
+                harmed.map(|number| contents(&disk, &segment(number))).collect();
 
             disk.halt_after(halt);
             let finished = open(&disk).is_ok();
@@ -104,6 +107,16 @@ fn damage_is_reported_until_it_is_forgotten() {
 }
 
 #[test]
+fn a_flush_that_ran_past_its_segment_is_cut_away_too() {
+    let (disk, mut kept) = filled(2);
+    open(&disk).unwrap().flush(&[noise(0, 9000)]).unwrap();
+    disk.flip_bit(&segment(0), (HEADER_BYTES + 1024) * 8);
+    kept.truncate(1);
+    open(&disk).unwrap().forget_damage().unwrap();
+    assert_eq!(recovered(&disk), (Health::Intact, kept));
+}
+
+#[test]
 fn a_last_segment_that_is_missing_or_short_is_damage() {
     let (disk, kept) = filled(7);
     let short = disk.copy();
@@ -123,8 +136,10 @@ fn an_old_copy_of_one_segment_is_damage() {
 #[test]
 fn a_flush_in_the_wrong_place_is_not_valid() {
     let (disk, kept) = filled(10);
+    let reader = open(&disk).unwrap().reader();
     let blocks = &contents(&disk, &segment(0))[HEADER_BYTES as usize..];
     overwrite(&disk, &segment(1), HEADER_BYTES, blocks);
+    assert!(matches!(reader.read([(kept[4].0, 600)]), Err(Error::Corrupt { .. })));
     assert_eq!(recovered(&disk), (Health::Damaged, kept[..4].to_vec()));
 }
 
