@@ -2,6 +2,7 @@
 
 mod admin;
 mod calls;
+mod feed;
 mod fetch;
 mod pages;
 mod pipeline;
@@ -31,6 +32,8 @@ use crate::threads::{BUSY, Charge};
 
 /// For requests that have a task of their own: all but a pipeline's `direct` calls.
 const TASK_BYTES_MAX: usize = 64 << 20;
+/// Each may hold one push that its consumer has yet to take.
+const SUBSCRIPTIONS_MAX: usize = 4096;
 /// On one connection.
 const STREAMS_MAX: u32 = 1024;
 /// Beyond this, the door waits.
@@ -41,6 +44,7 @@ const NEW_NAME_PATIENCE: Duration = Duration::from_millis(500);
 struct Api {
     node: Arc<Node>,
     room: Arc<Semaphore>,
+    subscriptions: Arc<Semaphore>,
     /// Made when first needed, and again for each new map.
     forwarder: Mutex<Option<(u64, Client)>>,
 }
@@ -54,7 +58,8 @@ struct Room {
 /// Serves every connection that is sent to the returned channel.
 pub fn start(node: Arc<Node>, runtime: &Handle) -> mpsc::Sender<std::net::TcpStream> {
     let room = Arc::new(Semaphore::new(TASK_BYTES_MAX));
-    let api = Arc::new(Api { node, room, forwarder: Mutex::default() });
+    let subscriptions = Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX));
+    let api = Arc::new(Api { node, room, subscriptions, forwarder: Mutex::default() });
     let service = KoreServer::new(Service(api)).max_decoding_message_size(MESSAGE_BYTES_MAX);
     let (door, mut arrivals) = mpsc::channel(ARRIVALS_MAX);
     let sockets =

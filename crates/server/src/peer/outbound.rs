@@ -170,11 +170,7 @@ impl Connection {
             tokio::select! {
                 () = self.behind.notified() => {}
                 writable = socket.writable(), if !is_clear => writable?,
-                // The peer never writes, so there is nothing to read but the end.
-                readable = socket.readable() => match readable.and_then(|()| socket.try_read(&mut [0])) {
-                    Err(error) if error.kind() == ErrorKind::WouldBlock => {}
-                    ended => return ended.map(drop),
-                }
+                ended = end_of(socket) => return ended,
             }
         }
     }
@@ -195,4 +191,9 @@ impl Connection {
         state.clear = Some(socket.clone());
         Ok(true)
     }
+}
+
+/// The peer never writes, so there is nothing to read but the end.
+async fn end_of(socket: &TcpStream) -> io::Result<()> {
+    socket.peek(&mut [0]).await.map(drop)
 }
