@@ -68,7 +68,7 @@ pub struct Orders {
     #[arg(long, default_value_t = 300)]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(EVENT_BYTES_MIN..=1_000_000))]
     event_bytes: usize,
-    /// For arrivals and merchants; keys and values are new in every run [default: random]
+    /// For the times of arrivals; keys and values are new in every run [default: random]
     #[arg(long)]
     seed: Option<u64>,
     /// Spoil one update on the benchmark's side, to see verification fail

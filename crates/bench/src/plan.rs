@@ -22,7 +22,7 @@ pub struct Plan {
     pub uniform: bool,
     pub hot_balance: bool,
     pub event_bytes: usize,
-    /// For arrivals, and the choice of merchants and clients.
+    /// For the arrivals.
     pub seed: u64,
     pub fault: Option<Fault>,
     pub plant: Option<Plant>,

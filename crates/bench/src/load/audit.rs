@@ -5,6 +5,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_client::{Client, Error};
 use kore_model::{Key, Offset, StreamPartition};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::Shared;
@@ -15,6 +16,10 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const BACK_OFF_MS: std::ops::Range<u64> = 100..500;
 /// Reads in flight, where there are many to make.
 const AT_ONCE: usize = 1024;
+
+/// Every update that times out leaves a check to be retried. Unbounded, those retries would
+/// outgrow the job itself, and keep a cluster that stumbled once from ever getting up.
+static RETRIES: Semaphore = Semaphore::const_new(1024);
 
 pub async fn key(shared: &Shared, client: &Client, key: &Key, put: Option<Stored>) {
     match patiently(|| client.get(key.clone())).await {
@@ -46,17 +51,21 @@ where
     F: Future<Output = Result<T, Error>>,
 {
     let deadline = Instant::now() + PATIENCE;
+    let mut result = call().await;
     loop {
-        match call().await {
+        match result {
             Err(Error::Refused(refusal)) if !refusal.is_retryable() => return Err(refusal.into()),
-            Err(_) if Instant::now() < deadline => back_off().await,
+            Err(_) if Instant::now() < deadline => result = retry(&call).await,
             result => return result,
         }
     }
 }
 
-pub async fn back_off() {
+/// Makes a call again, after a pause and in its turn.
+pub async fn retry<F: Future>(call: impl FnOnce() -> F) -> F::Output {
     sleep(Duration::from_millis(rand::random_range(BACK_OFF_MS))).await;
+    let _turn = RETRIES.acquire().await;
+    call().await
 }
 
 async fn balance(shared: &Shared, client: &Client, merchant: Merchant) {

@@ -120,8 +120,7 @@ impl Errand {
                 Outcome::Unknown(Doubt::TooOld) => {}
                 _ if self.shared().clock.now() > sent.at + SETTLED_WITHIN => {}
                 Outcome::Refused(_) | Outcome::Unknown(_) => {
-                    audit::back_off().await;
-                    outcome = self.send(sent).await;
+                    outcome = audit::retry(|| self.send(sent)).await;
                     continue;
                 }
             }

@@ -35,7 +35,7 @@ use crate::measure::{Latencies, Tally};
 use crate::plan::{Plan, cores};
 
 /// These keep a lane well under half busy, so that it adds little to the latency it measures.
-const UPDATES_PER_LANE: u64 = 8_000;
+const UPDATES_PER_LANE: u64 = 3_000;
 const DELIVERIES_PER_LANE: u64 = 50_000;
 /// For each lane. More at once could overflow a node's queue of new connections.
 const CONNECTING_AT_ONCE: usize = 8;

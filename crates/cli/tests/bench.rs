@@ -1,0 +1,65 @@
+//! `kore bench orders` and `kore demo`, on real processes. Nothing here asserts a speed.
+
+use std::process::Command;
+
+use serde_json::Value;
+
+const BRIEF: &str = "--rate 200 --warm-up 1s --duration 3s --clients 10 --partitions 8";
+
+/// The exit code and stdout. The run must leave no data behind.
+fn kore(words: &str) -> (i32, String) {
+    let scratch = tempfile::tempdir().unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_kore"));
+    let output = command.args(words.split(' ')).env("TMPDIR", scratch.path()).output().unwrap();
+    eprintln!("{}", String::from_utf8_lossy(&output.stderr));
+    assert_eq!(scratch.path().read_dir().unwrap().count(), 0, "data was left behind");
+    (output.status.code().unwrap(), String::from_utf8(output.stdout).unwrap())
+}
+
+fn bench(flags: &str) -> (i32, Value) {
+    let (code, stdout) = kore(&format!("bench orders --json {BRIEF} {flags}"));
+    (code, serde_json::from_str(stdout.lines().last().unwrap()).unwrap())
+}
+
+#[test]
+fn a_run_is_verified_and_gives_every_figure_that_it_measured() {
+    let (code, report) = bench("--local 3 --preload 1000 --hot-balance");
+    assert_eq!((code, &report["verified"]), (0, &Value::Bool(true)), "{report}");
+    let measured = "updates_per_s p50_ms p99_ms p999_ms max_ms consumer_p99_ms lateness_p99_ms \
+                    server_cpu_us_per_update peak_rss_mb attempts_per_commit fsync_ms cores";
+    for figure in measured.split(' ') {
+        assert!(report[figure].as_f64().is_some_and(|number| number >= 0.0), "{figure}: {report}");
+    }
+    for figure in ["write_pause_ms", "bystander_consumer_pause_ms", "recovery_s", "catch_up_s"] {
+        assert_eq!(report.get(figure), Some(&Value::Null), "{figure}");
+    }
+}
+
+#[test]
+fn a_run_is_verified_through_a_frozen_leader() {
+    let (code, report) = bench("--local 3 --preload 0 --fault freeze-hot-leader");
+    assert_eq!((code, &report["verified"]), (0, &Value::Bool(true)), "{report}");
+    assert!(report["write_pause_ms"].is_number(), "{report}");
+}
+
+#[test]
+fn each_planted_fault_fails_the_run() {
+    for (plant, symptoms) in [
+        ("lost-event", &["lost-event"][..]),
+        ("duplicate-event", &["stray-event"]),
+        ("missing-event", &["offset-taken", "wrong-event", "lost-event"]),
+        ("missing-status", &["wrong-version"]),
+    ] {
+        let (code, report) = bench(&format!("--local 1 --preload 0 --plant {plant}"));
+        assert_eq!((code, &report["verified"]), (1, &Value::Bool(false)), "{plant}: {report}");
+        let mut kinds = report["examples"].as_array().unwrap().iter().map(|seen| &seen["kind"]);
+        assert!(kinds.any(|kind| symptoms.iter().any(|s| kind == s)), "{plant}: {report}");
+    }
+}
+
+#[test]
+fn the_demo_survives_its_kill() {
+    let (code, story) = kore("demo --duration 3s");
+    assert_eq!(code, 0, "{story}");
+    assert!(story.contains("Every answer was verified"), "{story}");
+}
