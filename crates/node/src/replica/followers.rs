@@ -48,11 +48,11 @@ impl Replica {
             // After a restart the damage is found, and repaired from peers.
             other => panic!("the write-ahead log is damaged: {:?}", other.map(|(group, _)| group)),
         });
-        self.raft.mut_store().borrowed = entries.collect();
+        self.raft.mut_store().borrowed = Some(entries.collect());
         if self.is_leader() && self.raft.raft.prs().get(follower).is_some() {
             self.raft.raft.send_append(follower);
         }
-        self.raft.mut_store().borrowed = Vec::new();
+        self.raft.mut_store().borrowed = None;
     }
 
     /// The follower's log may match ours no further than `index`. Raft trusts an acknowledgement

@@ -20,8 +20,8 @@ pub(crate) struct Log {
     locations: Vec<Location>,
     tail: VecDeque<Entry>,
     tail_bytes: usize,
-    /// Old entries that were read back, lent for one message.
-    pub(super) borrowed: Vec<Entry>,
+    /// Old entries that were read back, lent for one message. Lending none lets an empty one go.
+    pub(super) borrowed: Option<Vec<Entry>>,
     /// As last written.
     pub(super) ballot: HardState,
     /// As last applied. `None` is the group's founders.
@@ -109,8 +109,8 @@ impl Storage for Log {
     ) -> raft::Result<Vec<Entry>> {
         let first = self.first_in_memory();
         if low < first {
-            let lent = self.borrowed.first().is_some_and(|entry| entry.index == low);
-            let lent = lent.then(|| self.borrowed.clone());
+            let fits = |lent: &Vec<Entry>| lent.first().is_none_or(|entry| entry.index == low);
+            let lent = self.borrowed.clone().filter(fits);
             return lent.ok_or(StorageError::LogTemporarilyUnavailable.into());
         }
         let (max, mut size) = (max_size.into().unwrap_or(u64::MAX), 0);

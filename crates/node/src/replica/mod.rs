@@ -178,6 +178,8 @@ impl Replica {
         for entry in committed.iter().map(LogEntry::from) {
             if entry.is_roster {
                 self.adopt(postcard::from_bytes(&entry.payload).expect("a leader wrote it"));
+                // Or a restart would bring back the old roster, whose majority may be gone by then.
+                self.write_ballot(turn);
             } else {
                 harvest.committed.push(entry);
             }
@@ -229,11 +231,15 @@ impl Replica {
             MessageType::MsgAppendResponse if message.reject => {
                 self.doubt_progress(from, message.reject_hint);
             }
+            // Raft finds out that appends were lost by sending another now, so it must be able to
+            // even if the follower's next entries have left memory.
+            MessageType::MsgHeartbeatResponse => self.raft.mut_store().borrowed = Some(Vec::new()),
             _ => {}
         }
         self.heard(from, turn);
         // It fails only for a sender that is not in the group.
         self.raft.step(message).ok();
+        self.raft.mut_store().borrowed = None;
         self.mend_progress(from);
     }
 
@@ -244,12 +250,8 @@ impl Replica {
             self.raft.mut_store().append(entry, location);
             chunk = Some(location.chunk);
         }
-        let ballot = self.raft.raft.hard_state();
-        if ready.must_sync() && ballot != self.raft.store().ballot {
-            let eraftpb::HardState { term, vote, commit, .. } = ballot;
-            let location = turn.node.wal.append(self.group, &Record::Ballot { term, vote, commit });
-            self.raft.mut_store().ballot = ballot;
-            chunk = Some(location.chunk);
+        if ready.must_sync() && self.raft.raft.hard_state() != self.raft.store().ballot {
+            chunk = Some(self.write_ballot(turn));
         }
         // The answer to a heartbeat promises nothing about the disk, and reads wait for it.
         let is_prompt = |it: &eraftpb::Message| it.msg_type == MessageType::MsgHeartbeatResponse;
@@ -261,6 +263,12 @@ impl Replica {
             Some(chunk) => self.unsynced.push_back(Unsynced { chunk, ready: number, messages }),
             None => self.raft.on_persist_ready(number),
         }
+    }
+
+    fn write_ballot(&mut self, turn: &mut Turn) -> Chunk {
+        let ballot @ eraftpb::HardState { term, vote, commit, .. } = self.raft.raft.hard_state();
+        self.raft.mut_store().ballot = ballot;
+        turn.node.wal.append(self.group, &Record::Ballot { term, vote, commit }).chunk
     }
 
     fn roster(&self) -> &Roster {
