@@ -12,7 +12,7 @@ use tracing::info;
 use super::{Cluster, HostId};
 
 /// The first heartbeat after a sync may tell of an earlier one. The second cannot.
-const BEATS_TO_TELL: u64 = 2;
+pub const BEATS_TO_TELL: u64 = 2;
 
 /// As a backup of a running node would be: all that a reader saw at one instant.
 #[derive(Clone, Debug)]

@@ -26,7 +26,7 @@ pub struct Host {
     /// The node's ID and first map, once the disk has joined.
     pub(super) identity: Option<(NodeId, ClusterMap)>,
     /// How many rounds of heartbeats its stewards have sent, all told.
-    pub(super) beats: u64,
+    pub beats: u64,
     /// The position of the first chunk of each flush in its log, and `beats` at the sync.
     pub(super) flushes: Vec<(u64, u64)>,
 }

@@ -9,6 +9,7 @@ use kore_node::Incarnation;
 use tracing::info;
 
 use crate::chance::Chance;
+use crate::cluster::BEATS_TO_TELL;
 use crate::{Cluster, DiskCopy, Harm, HostId};
 
 pub struct Amnesia {
@@ -22,6 +23,8 @@ struct Loss {
     marks: BTreeMap<GroupId, u64>,
     /// A process that runs on, with damage that it has not met.
     unaware: Option<Incarnation>,
+    /// The process that has caught up, and its count of heartbeats when it had.
+    caught_up: Option<(Option<Incarnation>, u64)>,
 }
 
 impl Amnesia {
@@ -106,7 +109,7 @@ impl Amnesia {
             let mark: &mut u64 = marks.entry(replica.group).or_default();
             *mark = replica.last_index.max(*mark);
         }
-        Some(Loss { marks, unaware: None })
+        Some(Loss { marks, unaware: None, caught_up: None })
     }
 
     fn stop(&mut self, cluster: &mut Cluster, host: HostId) {
@@ -119,8 +122,18 @@ impl Loss {
         self.unaware.is_some() && self.unaware == cluster[host].incarnation()
     }
 
+    /// Whether the host has caught up, and its disk has too.
+    fn is_made_good(&mut self, cluster: &mut Cluster, host: HostId) -> bool {
+        let (process, beats) = (cluster[host].incarnation(), cluster[host].beats);
+        self.caught_up.take_if(|(caught_up, _)| *caught_up != process);
+        if self.caught_up.is_none() && self.has_caught_up(cluster, host) {
+            self.caught_up = Some((process, beats));
+        }
+        self.caught_up.is_some_and(|(_, then)| beats >= then + BEATS_TO_TELL)
+    }
+
     /// Whether the host votes in all its groups, and has as much as anybody had when it forgot.
-    fn is_made_good(&self, cluster: &mut Cluster, host: HostId) -> bool {
+    fn has_caught_up(&self, cluster: &mut Cluster, host: HostId) -> bool {
         let Some(node) = cluster[host].node().filter(|_| cluster.has_sound_log(host)) else {
             return false;
         };
