@@ -1,0 +1,180 @@
+//! Partitions and their leaders, with a list in place of Raft and a bag in place of the network.
+//!
+//! Nothing happens unless it is asked for. The list keeps only Raft's promises: commands commit
+//! in order, and a new leader starts with all that has committed.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_commit::{Action, Context, Leader, Message, Plan};
+use kore_model::{Event, Instant, Offset, PartitionId, Response, Timestamp};
+use kore_partition::{Command, Output, Partition, Stamp};
+
+pub const PARTITIONS: u32 = 4;
+const ID_WINDOW: Duration = Duration::from_secs(10);
+
+/// One copy of a request.
+pub type Caller = usize;
+
+/// A partition's leader, or the one before, which has not heard that it was replaced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Seat {
+    Leader(PartitionId),
+    Deposed(PartitionId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Letter {
+    pub from: PartitionId,
+    pub to: PartitionId,
+    pub message: Message,
+}
+
+/// All that leaves the leaders.
+#[derive(Clone, Debug)]
+pub enum News {
+    Sent(Letter),
+    Replied(Caller, Response),
+    Published(PartitionId, Offset, Event),
+}
+
+#[derive(Clone, Debug)]
+pub struct Replica {
+    pub partition: Partition,
+    /// Proposed and not committed. A deposed leader's never will be.
+    pub tail: VecDeque<Command>,
+    leader: Leader<Caller>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub now: Duration,
+    /// Shared, because the model checker copies a cluster for every step.
+    pub seats: BTreeMap<Seat, Arc<Replica>>,
+    pub news: Vec<News>,
+}
+
+impl Cluster {
+    pub fn new(partitions: u32) -> Self {
+        let mut cluster = Self { now: Duration::ZERO, seats: BTreeMap::new(), news: Vec::new() };
+        (0..partitions)
+            .for_each(|id| cluster.open_term(Partition::new(PartitionId(id), ID_WINDOW)));
+        cluster
+    }
+
+    pub fn leader(&self, partition: PartitionId) -> &Replica {
+        &self.seats[&Seat::Leader(partition)]
+    }
+
+    pub fn time(&self) -> Timestamp {
+        Timestamp::default() + self.now
+    }
+
+    pub fn submit(&mut self, seat: Seat, caller: Caller, plan: Plan, timeout: Duration) {
+        let arrived = self.time();
+        self.act(seat, |leader, cx| leader.submit(caller, plan, arrived, cx.now + timeout, cx));
+    }
+
+    pub fn deliver(&mut self, seat: Seat, letter: Letter) {
+        self.act(seat, |leader, cx| leader.receive(letter.from, letter.message, cx));
+    }
+
+    pub fn tick(&mut self, seat: Seat) {
+        self.act(seat, Leader::tick);
+    }
+
+    pub fn propose(&mut self, partition: PartitionId, command: Command) {
+        self.replica(Seat::Leader(partition)).tail.push_back(command);
+    }
+
+    /// Commits and applies the next command, if there is one.
+    pub fn commit(&mut self, partition: PartitionId) -> Option<Command> {
+        let seat = Seat::Leader(partition);
+        let command = self.replica(seat).tail.pop_front()?;
+        let stamp = self.stamp();
+        let outputs = apply(&mut self.replica(seat).partition, command.clone(), stamp);
+        for output in outputs {
+            self.publish(partition, &output);
+            self.act(seat, |leader, cx| leader.observe(output, cx));
+        }
+        Some(command)
+    }
+
+    /// Begins a new term, whose leader has the first `kept` commands of the tail. The old leader
+    /// lives on, and sees none of them commit.
+    pub fn elect(&mut self, partition: PartitionId, kept: usize) {
+        let old = Arc::clone(&self.seats[&Seat::Leader(partition)]);
+        let mut state = old.partition.clone();
+        for command in old.tail.iter().take(kept) {
+            let outputs = apply(&mut state, command.clone(), self.stamp());
+            outputs.iter().for_each(|output| self.publish(partition, output));
+        }
+        self.seats.insert(Seat::Deposed(partition), old);
+        self.open_term(state);
+    }
+
+    /// The deposed leader hears of the new term.
+    pub fn resign(&mut self, partition: PartitionId) {
+        self.act(Seat::Deposed(partition), |leader, cx| leader.clone().resign(None, cx));
+        self.seats.remove(&Seat::Deposed(partition));
+    }
+
+    fn open_term(&mut self, mut partition: Partition) {
+        let (id, term) = (partition.id(), partition.term() + 1);
+        partition.begin_entry(term, None);
+        let (now, mut actions) = (self.instant(), Vec::new());
+        let leader =
+            Leader::new(term, &mut Context { now, partition: &partition, actions: &mut actions });
+        let replica = Replica { partition, tail: VecDeque::new(), leader };
+        self.seats.insert(Seat::Leader(id), Arc::new(replica));
+        self.carry_out(Seat::Leader(id), actions);
+    }
+
+    fn act(&mut self, seat: Seat, deed: impl FnOnce(&mut Leader<Caller>, &mut Context<Caller>)) {
+        let (now, mut actions) = (self.instant(), Vec::new());
+        let Replica { partition, leader, .. } = self.replica(seat);
+        deed(leader, &mut Context { now, partition, actions: &mut actions });
+        self.carry_out(seat, actions);
+    }
+
+    fn carry_out(&mut self, seat: Seat, actions: Vec<Action<Caller>>) {
+        let (Seat::Leader(from) | Seat::Deposed(from)) = seat;
+        for action in actions {
+            match action {
+                Action::Propose(command) => self.replica(seat).tail.push_back(command),
+                Action::Send { to, message, .. } => {
+                    self.news.push(News::Sent(Letter { from, to, message }));
+                }
+                Action::Reply { caller, response } => {
+                    self.news.push(News::Replied(caller, response));
+                }
+            }
+        }
+    }
+
+    fn publish(&mut self, partition: PartitionId, output: &Output) {
+        if let Output::Published { offset, event, .. } = output {
+            self.news.push(News::Published(partition, *offset, event.clone()));
+        }
+    }
+
+    fn replica(&mut self, seat: Seat) -> &mut Replica {
+        Arc::make_mut(self.seats.get_mut(&seat).expect("somebody has the seat"))
+    }
+
+    fn stamp(&self) -> Stamp {
+        Stamp { earliest: self.time(), latest: self.time() }
+    }
+
+    fn instant(&self) -> Instant {
+        Instant::default() + self.now
+    }
+}
+
+fn apply(partition: &mut Partition, command: Command, stamp: Stamp) -> Vec<Output> {
+    let mut outputs = Vec::new();
+    partition.begin_entry(partition.term(), Some(stamp));
+    partition.apply(command, &mut outputs);
+    outputs
+}

@@ -1,0 +1,94 @@
+//! Batches in a few words, such as `if order@1 absent, put order@1 paid, emit paid@0`.
+//!
+//! There is one table and one stream. A key or an event ends in the partition that it falls on.
+
+use std::error::Error;
+
+use bytes::Bytes;
+use kore_model::{
+    Add, Append, Batch, Catalog, Condition, Event, Expect, Key, Offset, PartitionId, Retention,
+    Stream, StreamId, StreamPartition, TableId, Version,
+};
+use kore_partition::RowKey;
+
+use crate::cluster::PARTITIONS;
+
+pub type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+pub const TABLE: TableId = TableId(1);
+pub const STREAM: StreamId = StreamId(2);
+
+pub fn catalog() -> Catalog {
+    let (first, retention) = (PartitionId(0), Retention::default());
+    let stream = Stream { id: STREAM, first, partitions: PARTITIONS, retention };
+    let (tables, streams) = ([("table".into(), TABLE)], [("stream".into(), stream)]);
+    Catalog { partitions: PARTITIONS, tables: tables.into(), streams: streams.into() }
+}
+
+pub fn batch(text: &str) -> Result<Batch> {
+    text.split(',').try_fold(Batch::new(), with_part)
+}
+
+/// The partition that a word ends in.
+pub fn place(word: &str) -> Result<PartitionId> {
+    let (_, partition) = word.split_once('@').ok_or(format!("`{word}` names no partition"))?;
+    Ok(PartitionId(partition.parse()?))
+}
+
+/// The word, behind a tag that routes it to its partition.
+pub fn routed(word: &str) -> Result<Bytes> {
+    let (catalog, partition) = (catalog(), place(word)?);
+    let mut tagged = (0..100).map(|tag| Bytes::from(format!("{{{tag}}}{word}")));
+    Ok(tagged.find(|key| catalog.partition_of_key(key) == partition).ok_or("no such partition")?)
+}
+
+pub fn row_key(word: &str) -> Result<RowKey> {
+    Ok(RowKey { table: TABLE, bytes: routed(word)? })
+}
+
+fn with_part(mut batch: Batch, part: &str) -> Result<Batch> {
+    let key = |word| routed(word).map(|bytes| Key::new("table", bytes));
+    let stream_partition = |word| place(word).map(|partition| StreamPartition(partition.0));
+    Ok(match *part.split_whitespace().collect::<Vec<_>>() {
+        ["if", word, "absent"] => batch.expect(key(word)?, Expect::Absent),
+        ["if", word, "present"] => batch.expect(key(word)?, Expect::Present),
+        ["if", word, "is", value] => batch.expect(key(word)?, Expect::Value(bytes(value))),
+        ["if", word, "version", version] => {
+            batch.expect(key(word)?, Expect::Version(Version(version.parse()?)))
+        }
+        ["if", word, "ends", "at", offset] => {
+            let (partition, offset) = (stream_partition(word)?, Offset(offset.parse()?));
+            let stream = "stream".into();
+            batch.conditions.push(Condition::NextOffset { stream, partition, offset });
+            batch
+        }
+        ["read", word] => batch.read(key(word)?),
+        ["put", word, value] => batch.put(key(word)?, bytes(value)),
+        ["put", word, value, "for", ttl] => {
+            batch.put_with_ttl(key(word)?, bytes(value), humantime::parse_duration(ttl)?)
+        }
+        ["delete", word] => batch.delete(key(word)?),
+        ["add", word, delta, ref bounds @ ..] => batch.add(key(word)?, add(delta, bounds)?),
+        ["emit", word] => {
+            let event = Event { value: Some(bytes(word)), ..Event::default() };
+            let partition = Some(stream_partition(word)?);
+            batch.events.push(Append { stream: "stream".into(), partition, event });
+            batch
+        }
+        _ => return Err(format!("`{part}` is no part of a batch").into()),
+    })
+}
+
+fn add(delta: &str, bounds: &[&str]) -> Result<Add> {
+    let add = Add::unbounded(delta.parse()?);
+    match bounds {
+        [] => Ok(add),
+        ["floor", floor] => Ok(Add { floor: Some(floor.parse()?), ..add }),
+        ["ceiling", ceiling] => Ok(Add { ceiling: Some(ceiling.parse()?), ..add }),
+        _ => Err("an add takes a floor or a ceiling".into()),
+    }
+}
+
+fn bytes(word: &str) -> Bytes {
+    word.to_owned().into()
+}

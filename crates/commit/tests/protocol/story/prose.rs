@@ -1,0 +1,104 @@
+//! Messages, commands and answers, as stories print them.
+
+use std::fmt;
+
+use kore_commit::Message;
+use kore_model::{Found, PartitionId, Receipt, Refusal, Rejection, Response, Row, Written};
+use kore_partition::{Ack, Command, Decision, Vote};
+
+use crate::cluster::{Cluster, Letter, PARTITIONS};
+
+impl Letter {
+    pub(super) fn matches(&self, pattern: &str) -> bool {
+        self.to_string().contains(pattern)
+    }
+}
+
+impl fmt::Display for Letter {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (what, attempt) = match &self.message {
+            Message::Prepare { attempt, .. } => ("prepare", attempt),
+            Message::Vote { attempt, vote: Vote::Yes { .. } } => ("vote yes", attempt),
+            Message::Vote { attempt, vote: Vote::No { .. } } => ("vote no", attempt),
+            Message::Vote { attempt, vote: Vote::Repeat(_) } => ("vote repeat", attempt),
+            Message::Vote { attempt, vote: Vote::Conflict } => ("vote conflict", attempt),
+            Message::Resolve { attempt, decision, .. } => (resolve(decision), attempt),
+            Message::Ack { attempt, ack: Ack::Placed(_) } => ("ack placed", attempt),
+            Message::Ack { attempt, ack: Ack::Settled } => ("ack settled", attempt),
+            Message::Inquire { attempt, .. } => ("inquire", attempt),
+        };
+        write!(f, "p{} → p{} {what} {attempt}", self.from, self.to)
+    }
+}
+
+pub fn command(command: &Command) -> String {
+    match command {
+        Command::Prepare { attempt, .. } => format!("prepare {attempt}"),
+        Command::Decide(decide) => format!("decide {}", decide.attempt),
+        Command::Complete { attempt, .. } => format!("complete {attempt}"),
+        Command::Resolve { attempt, decision, .. } => format!("{} {attempt}", resolve(decision)),
+        Command::Forget(attempts) => format!("forget {}", list(attempts)),
+        Command::Expire => "expire".into(),
+        Command::Drop(_) => "drop".into(),
+    }
+}
+
+pub fn response(response: &Response) -> String {
+    match response {
+        Response::Verdict(Ok(receipt)) => format!("committed: {}", results(receipt)),
+        Response::Verdict(Err(
+            rejection @ Rejection::ConditionFailed {
+                found: Found::Present { value: Some(value), .. },
+                ..
+            },
+        )) => format!("rejected: {rejection}, and is {}", value.escape_ascii()),
+        Response::Verdict(Err(rejection)) => format!("rejected: {rejection}"),
+        Response::Row(found) => format!("is {}", row(found.as_ref())),
+        Response::Offset(offset) => format!("is {offset}"),
+        Response::Refused(Refusal::Unavailable { partition: Some(partition) }) => {
+            format!("refused: p{partition} did not answer")
+        }
+        Response::Refused(refusal) => format!("refused: {refusal}"),
+        Response::Unknown(doubt) => format!("unknown: {doubt}"),
+        Response::Changed { .. } => unreachable!("stories have no control group"),
+    }
+}
+
+pub fn census(cluster: &Cluster) -> String {
+    let mut held = Vec::new();
+    for partition in (0..PARTITIONS).map(PartitionId) {
+        let census = cluster.leader(partition).partition.census();
+        let counts = [("intents", census.intents), ("records", census.records)];
+        let some = counts.into_iter().filter(|(_, count)| *count > 0);
+        held.extend(some.map(|(what, count)| format!("p{partition} {what}={count}")));
+    }
+    if held.is_empty() { "nothing is left open".into() } else { list(held) }
+}
+
+fn resolve(decision: &Decision) -> &'static str {
+    match decision {
+        Decision::Abort => "abort",
+        Decision::Place => "place",
+        Decision::Commit(_) => "commit",
+        Decision::Reject(_) => "reject",
+    }
+}
+
+fn results(receipt: &Receipt) -> String {
+    let reads = receipt.reads.iter().map(|found| format!("read {}", row(found.as_ref())));
+    let writes = receipt.writes.iter().map(|written| match written {
+        Written::Version(version) => format!("v{version}"),
+        Written::Counter { version, value } => format!("sum {value} v{version}"),
+        Written::Added => "added".into(),
+    });
+    let events = receipt.events.iter().map(|at| format!("p{} offset {}", at.partition, at.offset));
+    list(reads.chain(writes).chain(events))
+}
+
+fn row(row: Option<&Row>) -> String {
+    row.map_or("absent".into(), |row| format!("{} v{}", row.value.escape_ascii(), row.version))
+}
+
+fn list(items: impl IntoIterator<Item: ToString>) -> String {
+    items.into_iter().map(|item| item.to_string()).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,58 @@
+//! Gets and end offsets, served as a node does once it knows that it still leads.
+
+use std::mem::take;
+
+use kore_commit::Plan;
+use kore_model::{PartitionId, Response};
+use kore_partition::{Lookup, Position, RowKey};
+
+use super::{Story, TIMEOUT, prose};
+use crate::cluster::Seat;
+use crate::notation::{self, Result, STREAM};
+
+pub(super) struct Read {
+    word: String,
+    partition: PartitionId,
+    /// With none, the stream's end is wanted.
+    key: Option<RowKey>,
+    began: Position,
+}
+
+impl Story {
+    pub(super) fn read(&mut self, word: &str) -> Result<()> {
+        let partition = notation::place(word)?;
+        let key = (!word.starts_with("end@")).then_some(notation::row_key(word)?);
+        let began = self.cluster.leader(partition).partition.position();
+        if let Some(waiting) = self.serve(Read { word: word.into(), partition, key, began }) {
+            self.lines.push(format!("{word} waits"));
+            self.reads.push(waiting);
+        }
+        Ok(())
+    }
+
+    pub(super) fn serve_reads(&mut self) {
+        self.reads = take(&mut self.reads).into_iter().filter_map(|it| self.serve(it)).collect();
+    }
+
+    /// Returns the read if it has to wait.
+    fn serve(&mut self, read: Read) -> Option<Read> {
+        let partition = &self.cluster.leader(read.partition).partition;
+        let lookup = match &read.key {
+            Some(key) => partition.get(key, read.began).map(Response::Row),
+            None => partition.end_offset(STREAM, read.began).map(Response::Offset),
+        };
+        let said = match lookup {
+            Lookup::Wait => return Some(read),
+            Lookup::Found(response) => prose::response(&response),
+            Lookup::Dropped => "was dropped".into(),
+            Lookup::Lock => {
+                let plan = Plan::read(read.partition, read.key.expect("only a get locks"));
+                let caller = self.caller(read.word.clone());
+                self.cluster.submit(Seat::Leader(read.partition), caller, plan, TIMEOUT);
+                "takes a lock".into()
+            }
+        };
+        self.lines.push(format!("{} {said}", read.word));
+        None
+    }
+}

@@ -1,0 +1,110 @@
+//! What a story can say.
+//!
+//! A pattern picks the messages that contain it, as they are printed: `vote`, or `"p0 → p1"`.
+
+use std::error::Error;
+use std::fmt;
+use std::str::FromStr;
+
+use humantime::Duration;
+use kore_model::PartitionId;
+
+use crate::cluster::Seat;
+
+#[derive(goldenscript::Command)]
+pub enum Step {
+    /// Sends a batch to a leader, whose partition is its home. A name that was used before keeps
+    /// its request ID.
+    Send {
+        name: String,
+        to: Who,
+        parts: String,
+        /// Where the minted ID is remembered, if not at home.
+        #[arg(key)]
+        id: Option<Who>,
+        /// An ID of the caller's choosing instead, such as `invoice@2`, and how long to `keep` it.
+        #[arg(key)]
+        chosen: Option<String>,
+        #[arg(key)]
+        keep: Option<Duration>,
+        #[arg(key)]
+        timeout: Option<Duration>,
+    },
+    /// Sends another copy. Its reply is printed with a prime: `r1'`.
+    Retry {
+        name: String,
+        to: Who,
+        #[arg(key)]
+        timeout: Option<Duration>,
+    },
+    /// Reads keys, or with `end@1` the stream's end offset. One that waits is answered later.
+    Get(Vec<String>),
+
+    /// Delivers messages now, even held ones, and perhaps to a deposed leader.
+    Deliver {
+        pattern: String,
+        #[arg(key)]
+        to: Option<Who>,
+    },
+    Drop(String),
+    /// Puts the first such message that was ever sent back in the network.
+    Repeat(String),
+    /// Keeps such messages in the network until `heal`.
+    Hold(Vec<String>),
+    /// Takes a partition's majority away until `heal`.
+    Stall(Who),
+    Heal,
+
+    /// Commits all that a leader has proposed.
+    Commit(Who),
+    /// Begins a new term. Of the commands that had not committed, the first `keep` survive.
+    Elect {
+        who: Who,
+        #[arg(key, optional)]
+        keep: usize,
+    },
+    /// Tells a deposed leader of the new term.
+    Resign(Who),
+    /// Ends a deposed leader without a word.
+    Kill(Who),
+    /// Hands a deposed leader's proposals to its successor, as a Raft library likes to.
+    Forward(Who),
+    DropTable(Who),
+    DropStream(Who),
+
+    /// Commits and delivers all that is not stalled or held. No time passes.
+    Settle,
+    /// Lets time pass, and settles as it does.
+    Wait(Duration),
+    /// Counts the intents and records.
+    Census,
+}
+
+/// `p0` is the leader of partition 0, and `old-p0` the one that it deposed.
+#[derive(Clone, Copy)]
+pub struct Who(pub Seat);
+
+impl Who {
+    pub fn partition(self) -> PartitionId {
+        let (Seat::Leader(partition) | Seat::Deposed(partition)) = self.0;
+        partition
+    }
+}
+
+impl FromStr for Who {
+    type Err = Box<dyn Error>;
+
+    fn from_str(word: &str) -> Result<Self, Self::Err> {
+        match word.split_once('p') {
+            Some(("", number)) => Ok(Self(Seat::Leader(PartitionId(number.parse()?)))),
+            Some(("old-", number)) => Ok(Self(Seat::Deposed(PartitionId(number.parse()?)))),
+            _ => Err(format!("`{word}` is no leader").into()),
+        }
+    }
+}
+
+impl fmt::Display for Who {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "p{}", self.partition())
+    }
+}
