@@ -5,6 +5,7 @@
 
 mod faults;
 mod sim;
+mod mutants;
 mod test;
 mod tidy;
 mod tools;
@@ -20,6 +21,7 @@ use xshell::Shell;
 enum Chore {
     Faults(faults::Args),
     Sim(sim::Args),
+    Mutants(mutants::Args),
     Test(test::Args),
     Tidy(tidy::Args),
 }
@@ -30,6 +32,7 @@ fn main() -> Result<()> {
     match Chore::parse() {
         Chore::Faults(args) => args.run(&sh),
         Chore::Sim(args) => args.run(&sh),
+        Chore::Mutants(args) => args.run(&sh),
         Chore::Test(args) => args.run(&sh),
         Chore::Tidy(args) => args.run(&sh),
     }

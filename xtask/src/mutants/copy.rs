@@ -1,0 +1,70 @@
+//! A scratch copy of the working tree. It is kept between runs, so that builds are incremental.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use xshell::{Shell, cmd};
+
+use super::catalogue::Edit;
+use super::judge::{Finding, Judge};
+
+pub const LOGS: &str = "target/mutants/logs";
+
+pub struct Copy {
+    original: Shell,
+    scratch: Shell,
+}
+
+impl Copy {
+    pub fn new(root: &Path, number: usize) -> Result<Self> {
+        let (original, scratch) = (Shell::new()?, Shell::new()?);
+        original.change_dir(root);
+        let dir = original.create_dir(format!("target/mutants/{number}"))?;
+        scratch.change_dir(original.create_dir(dir.join("source"))?);
+        scratch.set_var("CARGO_TARGET_DIR", dir.join("target"));
+        Ok(Self { original, scratch })
+    }
+
+    /// Puts the source with these edits before the judge, and keeps its output under `name`.
+    pub fn try_out(&self, name: &str, edits: &[Edit], judge: &Judge) -> Result<(Finding, String)> {
+        self.mirror(edits).with_context(|| format!("planting {name}"))?;
+        let (finding, log) = judge.hear(&self.scratch)?;
+        self.original.write_file(Path::new(LOGS).join(name), &log)?;
+        Ok((finding, log))
+    }
+
+    /// Touches only the files that differ, as cargo goes by their times.
+    fn mirror(&self, edits: &[Edit]) -> Result<()> {
+        let listed =
+            cmd!(self.original, "git ls-files --cached --others --exclude-standard").read()?;
+        let wanted: BTreeSet<_> =
+            listed.lines().map(Path::new).filter(|file| self.original.path_exists(file)).collect();
+        for file in &wanted {
+            let mut contents = self.original.read_binary_file(file)?;
+            for edit in edits.iter().filter(|edit| edit.0 == *file) {
+                contents = edit.apply(str::from_utf8(&contents)?)?.into();
+            }
+            if self.scratch.read_binary_file(file).ok().as_ref() != Some(&contents) {
+                self.scratch.write_file(file, contents)?;
+            }
+        }
+        let root = self.scratch.current_dir();
+        for file in files_under(&root)? {
+            if !wanted.contains(file.strip_prefix(&root)?) {
+                fs::remove_file(file)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn files_under(dir: &Path) -> Result<Vec<PathBuf>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(dir)? {
+        let path = entry?.path();
+        files.extend(if path.is_dir() { files_under(&path)? } else { vec![path] });
+    }
+    Ok(files)
+}

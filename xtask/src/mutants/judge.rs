@@ -1,0 +1,61 @@
+//! The tests that must catch a mutant.
+
+use std::fmt;
+
+use anyhow::Result;
+use serde::Deserialize;
+use xshell::{Shell, cmd};
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Judge {
+    /// A file in `crates/commit/tests/stories`.
+    Story(String),
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Finding {
+    Passed,
+    Failed,
+    /// It does not compile, which proves nothing of the test.
+    Unbuilt,
+}
+
+impl Judge {
+    /// Builds and runs the test in `sh`'s directory. Returns its output too.
+    pub fn hear(&self, sh: &Shell) -> Result<(Finding, String)> {
+        let (build, run) = self.commands();
+        let (built, log) = cargo(sh, &build)?;
+        if !built {
+            return Ok((Finding::Unbuilt, log));
+        }
+        let (passed, log) = cargo(sh, &run)?;
+        Ok((if passed { Finding::Passed } else { Finding::Failed }, log))
+    }
+
+    fn commands(&self) -> (String, String) {
+        let protocol = |test: String| {
+            let target = "test -p kore-commit --test protocol";
+            (format!("{target} --no-run"), format!("{target} -- --exact {test}"))
+        };
+        match self {
+            Self::Story(name) => protocol(format!("stories::{name}")),
+        }
+    }
+}
+
+impl fmt::Display for Judge {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Story(name) => write!(f, "story {name}"),
+        }
+    }
+}
+
+fn cargo(sh: &Shell, words: &str) -> Result<(bool, String)> {
+    let words = words.split(' ');
+    let command = cmd!(sh, "cargo --quiet {words...}").env_remove("UPDATE_GOLDENFILES");
+    let output = command.quiet().ignore_status().output()?;
+    let log = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    Ok((output.status.success(), log))
+}
