@@ -26,7 +26,7 @@ pub(crate) enum Mode {
     Replace,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Lock {
     pub target: Target,
     pub mode: Mode,

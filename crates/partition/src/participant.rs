@@ -56,7 +56,7 @@ impl Partition {
             Vote::Yes { .. } => self.intent_mut(attempt).state = State::Voted(vote.clone()),
             Vote::No { position: Some(_), .. } => {
                 let id_alone = Arc::new(share.id_alone());
-                let is_id = |lock: &Lock| id_alone.locks().any(|id| id.target == lock.target);
+                let is_id = |lock: &Lock| id_alone.locks().any(|id| id == *lock);
                 self.unlock(attempt, share.locks().filter(|lock| !is_id(lock)));
                 let intent = self.intent_mut(attempt);
                 (intent.share, intent.state) = (id_alone, State::Voted(vote.clone()));
@@ -122,5 +122,33 @@ impl Partition {
             let verdict = verdict.expect("the ID's partition is told the verdict");
             self.request_ids.remember(&id, verdict, self.stamp);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::{Expect, PartitionId, TableId, Timestamp};
+
+    use super::*;
+    use crate::{Check, IdLifetime, IdShare, RowKey};
+
+    /// The hash of a lock is not secret, so a client can make a key collide with its own ID.
+    #[test]
+    fn a_vote_against_frees_a_key_that_collides_with_the_id() {
+        let lifetime = IdLifetime::Minted { created: Timestamp(0) };
+        let id = IdShare { digest: [0; 16], fingerprint: [0; 8], lifetime };
+        let bytes = 0xfc68_cca3_6bd4_aac8_u64.to_le_bytes().to_vec().into();
+        let check = Check::Row(RowKey { table: TableId(1), bytes }, Expect::Present);
+        let share = Share { id: Some(id), conditions: vec![(0, check)], ..Share::default() };
+        let targets: Vec<_> = share.locks().map(|lock| lock.target).collect();
+        assert_eq!(targets[0], targets[1]);
+
+        let mut partition = Partition::new(PartitionId(1), Default::default());
+        let attempt = Attempt { home: PartitionId(0), term: 1, sequence: 1 };
+        let priority = Priority { arrived: Timestamp(0), first: attempt };
+        let vote = partition.prepare(attempt, priority, Arc::new(share));
+        assert!(matches!(vote, Some(Vote::No { .. })));
+        partition.resolve(attempt, None, Decision::Abort, &mut Vec::new());
+        assert!(partition.locks.is_empty());
     }
 }
