@@ -29,7 +29,7 @@ const POLL_PERIOD: Duration = Duration::from_millis(100);
 const ROUND_PERIOD: Duration = Duration::from_secs(1);
 
 /// The end of a log. The greater of two is the more up to date, as Raft has it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Tip {
     pub term: u64,
     pub index: u64,
@@ -110,7 +110,9 @@ impl Replica {
         let report = Report {
             round: poll.round,
             term: self.raft.raft.term,
-            tip: self.tip(),
+            // A learner helps to commit nothing, and cannot stand: a floor that only it reaches
+            // would leave nobody to elect.
+            tip: if self.is_voter(turn) { self.tip() } else { Tip::default() },
             map_version: turn.node.map.version,
             incomplete: self.is_incomplete(turn),
         };
@@ -183,7 +185,11 @@ impl Replica {
 
     fn is_incomplete(&self, turn: &Turn) -> bool {
         let damaged = turn.node.config.disk == DiskState::Damaged && !self.is_proven();
-        damaged || !self.roster().voters.contains(&turn.id())
+        damaged || !self.is_voter(turn)
+    }
+
+    fn is_voter(&self, turn: &Turn) -> bool {
+        self.roster().voters.contains(&turn.id())
     }
 
     pub(super) fn tip(&self) -> Tip {
