@@ -9,8 +9,9 @@ use kore_partition::Stamp;
 
 /// A wall clock, as milliseconds ahead of our own monotonic one. It holds even if ours jumps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Reading(i64);
+struct Reading(i64);
 
+/// Bounds on one wall clock, or on the time that several agree on.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
     earliest: Reading,
@@ -18,7 +19,7 @@ pub(crate) struct Clock {
 }
 
 impl Reading {
-    pub fn new(wall: Timestamp, now: Instant) -> Self {
+    fn new(wall: Timestamp, now: Instant) -> Self {
         Self(i64::try_from(wall.0).unwrap_or(i64::MAX) - millis(now))
     }
 
@@ -28,9 +29,17 @@ impl Reading {
 }
 
 impl Clock {
-    pub(super) fn agree(mut readings: Vec<Reading>) -> Self {
-        readings.sort_unstable();
-        Self { earliest: readings[(readings.len() - 1) / 2], latest: readings[readings.len() / 2] }
+    /// A clock that showed `wall` at some instant from `after` to `by`. A heartbeat that was slow
+    /// on its way makes the bounds wide, and never wrong.
+    pub(super) fn read(wall: Timestamp, after: Instant, by: Instant) -> Self {
+        Self { earliest: Reading::new(wall, by), latest: Reading::new(wall, after) }
+    }
+
+    pub(super) fn agree(mut clocks: Vec<Self>) -> Self {
+        clocks.sort_unstable_by_key(|clock| clock.earliest);
+        let earliest = clocks[(clocks.len() - 1) / 2].earliest;
+        clocks.sort_unstable_by_key(|clock| clock.latest);
+        Self { earliest, latest: clocks[clocks.len() / 2].latest }
     }
 
     pub fn stamp(self, now: Instant) -> Stamp {
@@ -47,8 +56,9 @@ mod tests {
     use super::*;
 
     fn agreed(walls: &[u64]) -> (u64, u64) {
-        let readings = walls.iter().map(|&wall| Reading::new(Timestamp(wall), Instant(5_000)));
-        let stamp = Clock::agree(readings.collect()).stamp(Instant(6_000));
+        let now = Instant(5_000);
+        let clocks = walls.iter().map(|&wall| Clock::read(Timestamp(wall), now, now));
+        let stamp = Clock::agree(clocks.collect()).stamp(Instant(6_000));
         (stamp.earliest.0, stamp.latest.0)
     }
 

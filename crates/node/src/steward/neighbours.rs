@@ -9,7 +9,7 @@ use kore_control::GroupId;
 use kore_model::{Instant, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::clock::{Clock, Reading};
+use super::clock::Clock;
 use super::witness::{BLINK, Mark, Testimony, Witness};
 use crate::Incarnation;
 use crate::envelope::Body;
@@ -41,7 +41,7 @@ pub(super) struct Neighbours {
 #[derive(Debug, Default)]
 struct Peer {
     last: Option<(Instant, Heartbeat)>,
-    reading: Option<(Instant, Reading)>,
+    reading: Option<(Instant, Clock)>,
     witness: Witness,
     maps: Metronome,
 }
@@ -68,9 +68,9 @@ impl Neighbours {
         if peer.last.replace((now, heartbeat)).is_none_or(|(heard, _)| now - heard >= SILENCE) {
             peer.maps = Metronome::default();
         }
-        // One that was long on its way would make the peer's clock seem slow.
-        if sent_after.is_some_and(|sent| now - sent <= BLINK) {
-            peer.reading = Some((now, Reading::new(heartbeat.wall, now)));
+        // One that was long on its way says too little of the peer's clock.
+        if let Some(after) = sent_after.filter(|&after| now - after <= BLINK) {
+            peer.reading = Some((now, Clock::read(heartbeat.wall, after, now)));
         }
     }
 
@@ -108,7 +108,7 @@ impl Neighbours {
         if readings.is_empty() && !self.placed.is_empty() {
             return None;
         }
-        readings.push(Reading::new(turn.now.wall, now));
+        readings.push(Clock::read(turn.now.wall, now, now));
         Some(Clock::agree(readings))
     }
 }
