@@ -57,9 +57,4 @@ impl Shape {
     pub(crate) fn forgetful_max(&self) -> usize {
         (self.settings.replicas.min(self.settings.nodes) as usize - 1) / 2
     }
-
-    /// How much sooner than it should a key or a request ID may expire.
-    pub(crate) fn tolerance(&self) -> Duration {
-        Duration::from_millis(if self.wrong_clock { 1000 } else { 20 })
-    }
 }

@@ -334,13 +334,14 @@ impl Draft<'_> {
     }
 
     /// Whether the oracle needs an event to tell if the batch committed, or when: asking again may
-    /// not tell, or the answer would have no version.
+    /// not tell, or the answer would have no version. An event also makes a reused ID's body differ.
     fn needs_a_trace(&self, id: &RequestId, now: Time) -> bool {
         let soon = wall_clock(now + FOR_EVER / 2);
         let writes = &self.batch.writes;
         let is_unbounded =
             |change: &Change| matches!(change, Change::Add(add) if !add.is_bounded());
-        matches!(id, RequestId::Minted(id) if id.created() + self.workload.id_window < soon)
+        self.workload.recent_ids.contains(id)
+            || matches!(id, RequestId::Minted(id) if id.created() + self.workload.id_window < soon)
             || (!writes.is_empty() && writes.iter().all(|write| is_unbounded(&write.change)))
             || writes.iter().any(|write| write.key.table != TABLE)
     }

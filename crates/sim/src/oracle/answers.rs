@@ -1,12 +1,16 @@
 //! Whether each answer could be given to its request, whatever the order of things.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use kore_model::{Batch, Condition, Doubt, Invalid, Name, Refusal, Rejection, RequestId, Response};
 
 use super::history::Operation;
-use super::{History, Judgement, OperationId, require};
+use super::{History, Judgement, OperationId, SKEW, require};
 use crate::{Time, wall_clock};
+
+/// Doubt about the time keeps an ID alive, and sound clocks leave this much at most.
+const LAG_MAX: Duration = Duration::from_millis(1020);
 
 pub fn check(history: &History) -> Judgement {
     let mut sharing: HashMap<&RequestId, Vec<&Operation>> = HashMap::new();
@@ -56,18 +60,16 @@ fn check_age(
     request_id: &RequestId,
 ) -> Judgement {
     let closes = match request_id {
-        RequestId::Minted(minted) => Some(minted.created() + history.id_window),
+        RequestId::Minted(minted) => Some(minted.created() + history.shape.settings.id_window),
         RequestId::Chosen { .. } => None,
     };
-    let may_be_closed =
-        |at: Time| closes.is_some_and(|closes| wall_clock(at) + history.tolerance >= closes);
-    let is_closed =
-        |at: Time| closes.is_some_and(|closes| wall_clock(at) > closes + history.tolerance);
+    let may_be_closed = |at: Time| closes.is_some_and(|closes| wall_clock(at) + SKEW >= closes);
+    let is_closed = |at: Time| closes.is_some_and(|closes| wall_clock(at) > closes + LAG_MAX);
     for (at, answer) in operation.copies.iter().filter_map(|copy| copy.answer.as_ref()) {
         let too_old = *answer == Response::Unknown(Doubt::TooOld);
         require!(!too_old || may_be_closed(*at), "{id} was called too old at {at:?}");
     }
-    let born_too_old = operation.began().is_some_and(is_closed);
+    let born_too_old = !history.shape.wrong_clock && operation.began().is_some_and(is_closed);
     require!(!(born_too_old && is_decided(operation)), "{id} was run, though it was too old");
     Ok(())
 }

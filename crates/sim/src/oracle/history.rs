@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Index;
-use std::time::Duration;
 
 use bytes::Bytes;
 use derive_more::Display;
@@ -12,7 +11,7 @@ use kore_model::{
 };
 
 use super::{Judgement, Violation, require};
-use crate::Time;
+use crate::{Shape, Time};
 
 /// One request ID with one body, or one read, however often it is sent.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,9 +32,7 @@ pub struct History {
     pub(super) catalog: Catalog,
     /// When somebody first asked for each name to be dropped.
     pub(super) doomed: BTreeMap<Name, Time>,
-    pub(super) id_window: Duration,
-    /// How far ahead of the true time, or behind it, a partition may be.
-    pub(super) tolerance: Duration,
+    pub(super) shape: Shape,
 }
 
 pub(super) struct Operation {
@@ -117,14 +114,13 @@ impl Index<OperationId> for History {
 }
 
 impl History {
-    pub fn new(partitions: u32, id_window: Duration, tolerance: Duration) -> Self {
+    pub fn new(shape: &Shape) -> Self {
         Self {
             operations: Vec::new(),
             lanes: BTreeMap::new(),
-            catalog: Catalog::new(partitions),
+            catalog: Catalog::new(shape.settings.partitions),
             doomed: BTreeMap::new(),
-            id_window,
-            tolerance,
+            shape: *shape,
         }
     }
 

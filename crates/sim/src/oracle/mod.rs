@@ -14,9 +14,15 @@ mod serial;
 mod transaction;
 mod versions;
 
+use std::time::Duration;
+
 use thiserror::Error;
 
 pub use history::{CopyId, History, OperationId};
+
+/// How much sooner than it should a key or a request ID may expire: twice what sound clocks differ
+/// by. One wrong clock adds nothing to it.
+const SKEW: Duration = Duration::from_millis(20);
 
 /// A broken promise.
 #[derive(Clone, Debug, Error)]

@@ -14,7 +14,7 @@ use kore_model::{Change, Version};
 
 use super::transaction::{Seen, Touch, Transaction, allows};
 use super::versions::{Place, narrow, place};
-use super::{History, Judgement, Violation};
+use super::{History, Judgement, SKEW, Violation};
 use crate::Time;
 
 /// Hundreds of times what a sound history needs. An unsound one may have no end of dead ends.
@@ -139,7 +139,7 @@ impl<'a> Search<'a> {
                 }
                 let mortal = cell.mortal_from.is_some_and(|from| from <= transaction.to)
                     || self.history.is_doomed(&touch.key.table, transaction.to);
-                let born = transaction.from.saturating_sub(self.history.tolerance);
+                let born = transaction.from.saturating_sub(SKEW);
                 let expired = || mortal.then(|| Cell::default().after(touch, born))?;
                 cell.after(touch, born).or_else(expired)
             })

@@ -63,7 +63,7 @@ impl World {
         let (mut chance, settings) = (Chance::new(seed), shape.settings);
         let cluster = Cluster::found(shape, chance.fork());
         let mut world = Self {
-            history: History::new(settings.partitions, settings.id_window, shape.tolerance()),
+            history: History::new(&shape),
             news: Vec::new(),
             clients: Clients::new(shape.clients, cluster.map(), &mut chance),
             jobs: BTreeMap::new(),
