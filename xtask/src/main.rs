@@ -4,8 +4,8 @@
 //! Kore's crates, so that this one builds in seconds, and even when they do not.
 
 mod faults;
-mod sim;
 mod mutants;
+mod sim;
 mod test;
 mod tidy;
 mod tools;
@@ -20,8 +20,8 @@ use xshell::Shell;
 #[command(bin_name = "cargo xtask", about = "Chores for Kore's developers")]
 enum Chore {
     Faults(faults::Args),
-    Sim(sim::Args),
     Mutants(mutants::Args),
+    Sim(sim::Args),
     Test(test::Args),
     Tidy(tidy::Args),
 }
@@ -31,8 +31,8 @@ fn main() -> Result<()> {
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
     match Chore::parse() {
         Chore::Faults(args) => args.run(&sh),
-        Chore::Sim(args) => args.run(&sh),
         Chore::Mutants(args) => args.run(&sh),
+        Chore::Sim(args) => args.run(&sh),
         Chore::Test(args) => args.run(&sh),
         Chore::Tidy(args) => args.run(&sh),
     }

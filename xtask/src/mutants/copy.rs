@@ -24,6 +24,10 @@ impl Copy {
         let dir = original.create_dir(format!("target/mutants/{number}"))?;
         scratch.change_dir(original.create_dir(dir.join("source"))?);
         scratch.set_var("CARGO_TARGET_DIR", dir.join("target"));
+        // Each build is run once, so it had better be quick to make.
+        scratch.set_var("CARGO_INCREMENTAL", "1");
+        scratch.set_var("CARGO_PROFILE_RELEASE_LTO", "off");
+        scratch.set_var("CARGO_PROFILE_RELEASE_DEBUG", "none");
         Ok(Self { original, scratch })
     }
 

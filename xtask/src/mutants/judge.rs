@@ -11,6 +11,8 @@ use xshell::{Shell, cmd};
 pub enum Judge {
     /// A file in `crates/commit/tests/stories`.
     Story(String),
+    /// The simulator, on this many seeds from the first.
+    Seeds(u64),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -40,6 +42,10 @@ impl Judge {
         };
         match self {
             Self::Story(name) => protocol(format!("stories::{name}")),
+            Self::Seeds(seeds) => {
+                let target = "--release -p kore-sim";
+                (format!("build {target}"), format!("run {target} -- --seeds {seeds} --failures 1"))
+            }
         }
     }
 }
@@ -48,6 +54,7 @@ impl fmt::Display for Judge {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Story(name) => write!(f, "story {name}"),
+            Self::Seeds(seeds) => write!(f, "the simulator, within {seeds} seeds"),
         }
     }
 }
