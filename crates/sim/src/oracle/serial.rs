@@ -117,11 +117,14 @@ impl<'a> Search<'a> {
         let later = (prefix.unopened..self.transactions.len())
             .take_while(|&index| self.transactions[index].from < end);
         let others = prefix.open.iter().copied().filter(|&index| index != next).chain(later);
-        let mut changed = self.places[next]
-            .iter()
-            .zip(cells)
-            .filter(|(place, cell)| prefix.table[place.cell].0 != **cell);
-        changed.any(|(ours, _)| {
+        // A write counts even if it changes nothing now: it might, after its rival.
+        let mut changed =
+            (self.places[next].iter().zip(cells).zip(&self.transactions[next].touches)).filter(
+                |((place, cell), touch)| {
+                    touch.change.is_some() || prefix.table[place.cell].0 != **cell
+                },
+            );
+        changed.any(|((ours, _), _)| {
             let mut theirs = others.clone().flat_map(|index| &self.places[index]);
             theirs.any(|theirs| theirs.cell == ours.cell && theirs.after.and(ours.after).is_none())
         })
@@ -139,7 +142,7 @@ impl<'a> Search<'a> {
                 }
                 let mortal = cell.mortal_from.is_some_and(|from| from <= transaction.to)
                     || self.history.is_doomed(&touch.key.table, transaction.to);
-                let born = transaction.from.saturating_sub(SKEW);
+                let born = transaction.began.saturating_sub(SKEW);
                 let expired = || mortal.then(|| Cell::default().after(touch, born))?;
                 cell.after(touch, born).or_else(expired)
             })
@@ -158,7 +161,7 @@ impl<'a> Search<'a> {
         let verdict = if exhausted { "there is no" } else { "the search gave up on a" };
         let mut text = format!("{verdict} serial order. The longest stops short of the first of:");
         for &open in prefix.open.iter().take(3) {
-            let Transaction { id, from, to, touches } = &self.transactions[open];
+            let Transaction { id, from, to, touches, .. } = &self.transactions[open];
             let _ = write!(text, "\n  {id}, from {from:?} to {to:?}");
             for (touch, place) in touches.iter().zip(&self.places[open]) {
                 let (cell, _) = prefix.table[place.cell];

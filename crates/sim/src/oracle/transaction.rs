@@ -13,6 +13,8 @@ use crate::Time;
 #[derive(Debug)]
 pub struct Transaction<'a> {
     pub id: OperationId,
+    /// When it reached a node. A TTL counts from then, however late it took effect.
+    pub began: Time,
     pub from: Time,
     pub to: Time,
     pub touches: Vec<Touch<'a>>,
@@ -43,7 +45,7 @@ pub enum Seen<'a> {
 pub fn all(history: &History) -> Judgement<Vec<Transaction<'_>>> {
     let mut all = Vec::new();
     for (id, operation) in history.each() {
-        let span = |from, to| Transaction { id, from, to, touches: Vec::new() };
+        let span = |from, to| Transaction { id, began: from, from, to, touches: Vec::new() };
         if let Some(batch) = operation.batch().filter(|_| operation.is_once()) {
             let from = operation.began().unwrap_or_default();
             if let Some(to) = operation.committed_by() {
