@@ -139,7 +139,12 @@ impl Report {
             f,
             "fault       writes paused {writes}; bystanders' events took up to {bystanders}"
         )?;
-        writeln!(f, "            p99 recovered {recovery}; {attempts} attempts per commit")
+        writeln!(f, "            p99 recovered {recovery}; {attempts} attempts per commit")?;
+        if matches!(self.setting.fault, Some(Fault::RejoinEmpty | Fault::RollingRestart)) {
+            let took = self.catch_up_s.map_or("longer than the run".into(), |s| format!("{s} s"));
+            writeln!(f, "            catching up took {took}")?;
+        }
+        Ok(())
     }
 
     fn write_verdict(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -35,11 +35,14 @@ fn a_run_is_verified_and_gives_every_figure_that_it_measured() {
     }
 }
 
+/// The demo has the kill.
 #[test]
-fn a_run_is_verified_through_a_frozen_leader() {
-    let (code, report) = bench("--local 3 --preload 0 --fault freeze-hot-leader");
-    assert_eq!((code, &report["verified"]), (0, &Value::Bool(true)), "{report}");
-    assert!(report["write_pause_ms"].is_number(), "{report}");
+fn a_run_is_verified_through_each_fault() {
+    for fault in ["freeze-hot-leader", "rejoin-empty", "rolling-restart"] {
+        let (code, report) = bench(&format!("--local 3 --preload 0 --fault {fault}"));
+        assert_eq!((code, &report["verified"]), (0, &Value::Bool(true)), "{fault}: {report}");
+        assert!(report["write_pause_ms"].is_number(), "{fault}: {report}");
+    }
 }
 
 #[test]

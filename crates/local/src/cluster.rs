@@ -110,6 +110,19 @@ impl Cluster {
         self.processes[node] = None;
     }
 
+    /// SIGTERM, as for a planned stop. Kills the node if it outlasts the cluster's patience.
+    pub fn stop(&mut self, node: usize) {
+        self.signal(node, Signal::TERM);
+        let deadline = Instant::now() + self.options.patience;
+        while self.pid(node).is_some()
+            && self.exit_status(node).is_none()
+            && Instant::now() < deadline
+        {
+            sleep(POLL);
+        }
+        self.kill(node);
+    }
+
     /// Kills all nodes as nearly at once as signals allow.
     pub fn kill_all(&mut self) {
         (0..self.nodes()).for_each(|node| self.signal(node, Signal::KILL));

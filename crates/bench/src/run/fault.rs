@@ -1,10 +1,13 @@
 //! Harm done to a local cluster under load.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kore_client::{ClusterStatus, ReplicaStatus};
 use kore_control::GroupId;
 use kore_model::Instant;
 use serde::Serialize;
+use tokio::time::{sleep, timeout};
 
 use super::Run;
 use super::meter::Meter;
@@ -15,6 +18,7 @@ use crate::load::Shared;
 
 /// Retries are counted for this long after a fault.
 const AFTERMATH: Duration = Duration::from_secs(10);
+const POLL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -23,50 +27,127 @@ pub enum Fault {
     KillHotLeader,
     /// SIGSTOP that node for good, so that its connections stay open and silent
     FreezeHotLeader,
+    /// kill -9 that node, delete its data, and start it again
+    RejoinEmpty,
+    /// SIGTERM and start each node in turn, once the one before has caught up
+    RollingRestart,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct Strike {
     pub at: Instant,
     pub attempts_per_commit: Option<f64>,
+    /// Of the slowest node that was started again, if all caught up before the run ended.
+    pub catch_up: Option<Duration>,
 }
 
 impl Run<'_> {
+    /// Returns by the end of the measured span.
     pub(super) async fn strike(
         &self,
         fault: Fault,
         testbed: &Testbed,
         meter: &mut Meter,
     ) -> Result<Strike, Error> {
-        let Shared { clock, measured, payloads, pauses, struck, .. } = &*self.load.shared;
+        let Shared { clock, measured, pauses, .. } = &*self.load.shared;
         clock.sleep_until(measured.start + self.plan.duration / 3).await;
+        let victims = match fault {
+            Fault::RollingRestart => testbed.cluster.lock().addresses(),
+            _ => vec![self.single_out_hot_leader().await?],
+        };
+        pauses.iter().for_each(|pauses| _ = pauses.take_longest());
+        let (before, at) = (self.load.attempts(), clock.now());
+        let harm_each = async {
+            let mut slowest = None;
+            for address in &victims {
+                slowest = slowest.max(self.harm(fault, address, testbed, meter).await?);
+            }
+            Ok::<_, Error>(slowest)
+        };
+        let count_attempts = async {
+            clock.sleep_until(measured.end.min(at + AFTERMATH)).await;
+            self.load.attempts().per_commit_since(before)
+        };
+        let (catch_up, attempts_per_commit) =
+            tokio::join!(timeout(measured.end - at, harm_each), count_attempts);
+        Ok(Strike { at, attempts_per_commit, catch_up: catch_up.unwrap_or(Ok(None))? })
+    }
+
+    /// Returns its address, and tells the consumers which partitions it leads.
+    async fn single_out_hot_leader(&self) -> Result<String, Error> {
+        let Shared { payloads, struck, .. } = &*self.load.shared;
         let status = self.client.status().await;
         let leaders = status.leaders();
         let hot = payloads.catalog.partition_of_key(Merchant::HOT.name().as_bytes());
-        let victim = *leaders.get(&GroupId::Partition(hot)).ok_or(Error::NoHotLeader)?;
-        let address = &status.map.members.get(&victim).ok_or(Error::NoHotLeader)?.address;
-        let node = testbed.cluster.lock().node_at(address).ok_or(Error::NoHotLeader)?;
-        meter.close(address).await;
-
-        let led = leaders.iter().filter(|&(_, &leader)| leader == victim);
+        let victim = leaders.get(&GroupId::Partition(hot)).ok_or(Error::NoHotLeader)?;
+        let address = &status.map.members.get(victim).ok_or(Error::NoHotLeader)?.address;
+        let led = leaders.iter().filter(|&(_, leader)| leader == victim);
         let led = struck.get_or_init(|| led.filter_map(|(group, _)| group.partition()).collect());
-        pauses.iter().for_each(|pauses| _ = pauses.take_longest());
-        let (before, at) = (self.load.attempts(), clock.now());
-        let done = match fault {
-            Fault::KillHotLeader => {
-                testbed.cluster.lock().kill(node);
-                "Killed"
-            }
-            Fault::FreezeHotLeader => {
-                testbed.cluster.lock().freeze(node);
-                "Froze"
-            }
-        };
-        let count = led.len();
-        self.progress.say(format_args!(
-            "{done} node {victim}, which led {count} partitions, the hot one among them."
-        ));
-        clock.sleep_until(measured.end.min(at + AFTERMATH)).await;
-        Ok(Strike { at, attempts_per_commit: self.load.attempts().per_commit_since(before) })
+        let others = led.len() - 1;
+        self.progress.say(format_args!("{address} leads the hot partition and {others} others."));
+        Ok(address.clone())
     }
+
+    /// If the node is started again, returns how long it then took to catch up.
+    async fn harm(
+        &self,
+        fault: Fault,
+        address: &str,
+        Testbed { cluster, .. }: &Testbed,
+        meter: &mut Meter,
+    ) -> Result<Option<Duration>, Error> {
+        let node = cluster.lock().node_at(address).ok_or(Error::NoHotLeader)?;
+        meter.close(address).await;
+        let (done, ()) = match fault {
+            Fault::KillHotLeader => ("Killed", cluster.lock().kill(node)),
+            Fault::FreezeHotLeader => ("Froze", cluster.lock().freeze(node)),
+            Fault::RejoinEmpty => ("Wiped", cluster.lock().wipe(node)?),
+            Fault::RollingRestart => ("Stopped", cluster.lock().stop(node)),
+        };
+        self.progress.say(format_args!("{done} {address}."));
+        if matches!(fault, Fault::KillHotLeader | Fault::FreezeHotLeader) {
+            return Ok(None);
+        }
+        cluster.lock().restart(node)?;
+        meter.open(address);
+        let clock = self.load.shared.clock;
+        let restarted = clock.now();
+        self.wait_until_caught_up(address).await;
+        let took = clock.now() - restarted;
+        self.progress.say(format_args!("{address} has caught up, after {took:.1?}."));
+        Ok(Some(took))
+    }
+
+    async fn wait_until_caught_up(&self, address: &str) {
+        let mut earlier = self.client.status().await;
+        loop {
+            sleep(POLL).await;
+            let status = self.client.status().await;
+            if has_caught_up(address, &earlier, &status) {
+                return;
+            }
+            earlier = status;
+        }
+    }
+}
+
+/// Whether the node votes in all its groups, and has applied all that any node had a moment ago.
+fn has_caught_up(address: &str, earlier: &ClusterStatus, now: &ClusterStatus) -> bool {
+    let member = now.members.iter().find(|member| member.address == address);
+    let Some(Ok(status)) = member.map(|member| &member.status) else { return false };
+    let mut applied = BTreeMap::new();
+    for replica in
+        earlier.members.iter().flat_map(|member| &member.status).flat_map(|s| &s.replicas)
+    {
+        let most = applied.entry(replica.group).or_default();
+        *most = replica.applied_index.max(*most);
+    }
+    let is_whole = |replica: &&ReplicaStatus| {
+        replica.voters.contains(&status.node)
+            && replica.waiting_for.is_empty()
+            && applied.get(&replica.group).is_some_and(|&most| replica.applied_index >= most)
+    };
+    let placements = now.map.partitions.iter().chain([&now.map.control]);
+    let due = placements.filter(|placement| placement.replicas.contains(&status.node)).count();
+    due > 0 && status.replicas.iter().filter(is_whole).count() >= due
 }

@@ -53,7 +53,9 @@ impl Run<'_> {
             attempts_per_commit_after_fault: strike
                 .and_then(|strike| strike.attempts_per_commit)
                 .map(|ratio| round(ratio, 4)),
-            catch_up_s: None,
+            catch_up_s: strike
+                .and_then(|strike| strike.catch_up)
+                .map(|span| round(span.as_secs_f64(), 1)),
             verified: findings.is_verified(),
             passed: findings.is_verified()
                 && ran_in_full

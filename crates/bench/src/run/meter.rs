@@ -48,6 +48,11 @@ impl Meter {
         self.read().await;
         self.nodes.remove(address);
     }
+
+    /// For a node that has been started again.
+    pub fn open(&mut self, address: &str) {
+        self.nodes.insert(address.into(), Duration::ZERO);
+    }
 }
 
 pub fn own_cpu() -> Duration {
