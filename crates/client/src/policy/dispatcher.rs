@@ -204,7 +204,7 @@ impl<W> Dispatcher<W> {
         let is_latest = self.router.leader(GroupId::Control).is_none_or(|leader| leader == node);
         let is_served = |stage| matches!(stage, Stage::Refreshing(since) if asked >= Some(since));
         for mut call in self.take_calls(|stage| is_latest && is_served(stage)) {
-            let response = call.errand.refreshed(now, self.router.map());
+            let response = call.errand.refreshed(now, self.router.map(), &mut self.rng);
             self.proceed(now, call, response, effects);
         }
         self.review(now, effects);
@@ -337,13 +337,14 @@ impl<W> Dispatcher<W> {
 
     /// Returns when to look again.
     fn seek_map(&mut self, now: Instant) -> Instant {
-        if let Some(leader) = self.router.leader(GroupId::Control)
-            && self.surveys.open_since(leader).is_some_and(|asked| now >= asked + SILENCE)
-        {
-            self.router.suspect(leader);
+        if let Some(leader) = self.router.leader(GroupId::Control) {
+            match self.surveys.open_since(leader) {
+                None => return self.surveys.hurry(now, leader),
+                Some(asked) if now < asked + SILENCE => return asked + SILENCE,
+                Some(_) => self.router.suspect(leader),
+            }
         }
-        let leader = self.locate(GroupId::Control);
-        self.surveys.want(leader);
+        self.surveys.want(self.router.informants(GroupId::Control));
         self.surveys.next_round()
     }
 

@@ -109,7 +109,12 @@ impl Errand {
     }
 
     /// Takes the fresh map that it waited for. Returns the call's response if it is over.
-    pub fn refreshed(&mut self, now: Instant, map: &ClusterMap) -> Option<Response> {
+    pub fn refreshed(
+        &mut self,
+        now: Instant,
+        map: &ClusterMap,
+        rng: &mut impl Rng,
+    ) -> Option<Response> {
         if self.task == Task::Refresh {
             return Some(Response::Changed { map_version: map.version });
         }
@@ -119,7 +124,8 @@ impl Errand {
             Some(Refusal::Invalid(Invalid::UnknownStream(name))) => catalog.stream(name).err(),
             _ => None,
         };
-        self.stage = Stage::Ready(now);
+        let pause = self.attempts.checked_sub(1).map(|round| backoff(round, rng));
+        self.stage = Stage::Ready(now + pause.unwrap_or_default());
         missing.or_else(|| self.group(catalog).err()).map(|invalid| self.refuse(invalid.into()))
     }
 

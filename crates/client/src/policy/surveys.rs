@@ -2,6 +2,7 @@
 //!
 //! - Surveys go in rounds that grow apart while trouble lasts, however many calls are waiting.
 //! - A round asks one node that seems well, for news, and one suspect, to see if it is back.
+//! - A call that needs the latest map is no sign of trouble, and waits for no round.
 //! - A node has one survey open at most, and an untroubled client sends none.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +18,7 @@ use super::router::Router;
 const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 /// Trouble after this long without any is new trouble, and gets quick rounds again.
 const CALM: Duration = Duration::from_millis(500);
-
+const HURRIED_GAP: Duration = Duration::from_millis(5);
 /// Where on the curve of [`backoff`] the rounds start, and where it levels off. A survey costs
 /// several calls' work, and all of a cluster's clients tend to want one at the same moment.
 const FIRST_ROUND: u32 = 2;
@@ -26,6 +27,7 @@ const SLOWEST_ROUND: u32 = 5;
 #[derive(Debug, Default)]
 pub struct Surveys {
     wanted: BTreeSet<NodeId>,
+    hurried: Option<NodeId>,
     /// When each node was last asked.
     asked: BTreeMap<NodeId, Instant>,
     /// When each survey that is unanswered times out.
@@ -50,11 +52,27 @@ impl Surveys {
         self.open.values_mut().for_each(|timeout| *timeout = now + SURVEY_TIMEOUT);
     }
 
+    /// Has the node asked without waiting for a round, unless it has only just been. Returns when
+    /// to look again.
+    pub fn hurry(&mut self, now: Instant, node: NodeId) -> Instant {
+        let allowed = self.asked.get(&node).map_or(now, |&asked| asked + HURRIED_GAP);
+        self.hurried = (allowed <= now).then_some(node);
+        allowed
+    }
+
     /// The nodes to ask now.
     pub fn start(&mut self, now: Instant, router: &Router, rng: &mut impl Rng) -> Vec<NodeId> {
-        if self.wanted.is_empty() || now < self.next_round {
-            return Vec::new();
-        }
+        let nodes = match self.hurried.take() {
+            Some(node) => vec![node],
+            None if self.wanted.is_empty() || now < self.next_round => return Vec::new(),
+            None => self.begin_round(now, router, rng),
+        };
+        self.asked.extend(nodes.iter().map(|&node| (node, now)));
+        self.open.extend(nodes.iter().map(|&node| (node, now + SURVEY_TIMEOUT)));
+        nodes
+    }
+
+    fn begin_round(&mut self, now: Instant, router: &Router, rng: &mut impl Rng) -> Vec<NodeId> {
         let is_new = now > self.next_round + CALM;
         self.round = if is_new { FIRST_ROUND } else { SLOWEST_ROUND.min(self.round + 1) };
         (self.last_round, self.next_round) = (now, now + backoff(self.round, rng));
@@ -66,10 +84,7 @@ impl Surveys {
             free.filter(|&node| router.is_suspect(node) == suspect)
                 .min_by_key(|node| (self.asked.get(node), rng.random::<u32>()))
         };
-        let nodes: Vec<NodeId> = [stalest(false), stalest(true)].into_iter().flatten().collect();
-        self.asked.extend(nodes.iter().map(|&node| (node, now)));
-        self.open.extend(nodes.iter().map(|&node| (node, now + SURVEY_TIMEOUT)));
-        nodes
+        [stalest(false), stalest(true)].into_iter().flatten().collect()
     }
 
     /// Ends the node's open survey, and says when it began.

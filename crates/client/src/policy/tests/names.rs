@@ -30,6 +30,7 @@ fn a_node_that_has_yet_to_hear_of_a_table_is_asked_again() {
     story.amend(Amendment::CreateTable { name: "orders".into() });
     let call = story.put();
     story.answer(refused(Invalid::UnknownTable("orders".into())));
+    story.wait_ms(10);
     story.answer(committed());
     assert_eq!(story.response(call), Some(committed()));
 }
@@ -41,6 +42,16 @@ fn a_table_that_is_in_no_map_is_refused() {
     let missing = refused(Invalid::UnknownTable("orders".into()));
     story.answer(missing.clone());
     assert_eq!(story.response(call), Some(missing));
+}
+
+#[test]
+fn one_refresh_does_not_slow_the_next() {
+    let mut story = Story::new();
+    for _ in 0..10 {
+        let call = story.submit(Task::Refresh);
+        story.wait_ms(5);
+        assert!(story.response(call).is_some());
+    }
 }
 
 #[test]
