@@ -8,7 +8,7 @@ use derive_more::From;
 use kore_model::{Add, Change, Expect, Found, Placed, Rejection, Version, Written, limits};
 
 use crate::locks::{Mode, Target};
-use crate::table::PackedRow;
+use crate::table::RowRef;
 use crate::{Attempt, Check, Output, Partition, Repeat, Results, RowKey, Share, rare};
 
 #[derive(Debug, From)]
@@ -37,12 +37,12 @@ impl Partition {
             self.check(check).map_err(|found| Rejection::ConditionFailed { condition, found })?;
         }
         let rows = share.reads.iter().filter_map(|(_, key)| self.row(key));
-        if rows.map(|row| row.value().len()).sum::<usize>() > limits::READ_BYTES {
+        if rows.map(|row| row.value.len()).sum::<usize>() > limits::READ_BYTES {
             return Err(Rejection::ReadsTooLarge.into());
         }
         let mut results = Results::default();
         for (read, key) in &share.reads {
-            results.reads.push((*read, self.row(key).map(PackedRow::unpack)));
+            results.reads.push((*read, self.row(key).map(RowRef::to_row)));
         }
         for &(write, ref key, ref change) in &share.writes {
             let written = match change {
@@ -62,12 +62,12 @@ impl Partition {
             }
             Check::Row(key, expect) => match (self.row(key), expect) {
                 (None, Expect::Absent) | (Some(_), Expect::Present) => Ok(()),
-                (Some(row), Expect::Version(version)) if row.version() == *version => Ok(()),
-                (Some(row), Expect::Value(value)) if row.value() == value => Ok(()),
+                (Some(row), Expect::Version(version)) if row.version == *version => Ok(()),
+                (Some(row), Expect::Value(value)) if row.value == value => Ok(()),
                 (None, _) => Err(Found::Absent),
                 (Some(row), _) => Err(Found::Present {
-                    version: row.version(),
-                    value: (*expect == Expect::Absent).then(|| Bytes::copy_from_slice(row.value())),
+                    version: row.version,
+                    value: (*expect == Expect::Absent).then(|| Bytes::copy_from_slice(row.value)),
                 }),
             },
         }
@@ -110,7 +110,7 @@ impl Partition {
 
     /// `None` if the value is not a counter.
     fn counter(&self, key: &RowKey) -> Option<i64> {
-        self.row(key).map_or(Some(0), |row| str::from_utf8(row.value()).ok()?.parse().ok())
+        self.row(key).map_or(Some(0), |row| str::from_utf8(row.value).ok()?.parse().ok())
     }
 
     fn next_version(&mut self) -> Version {
@@ -140,23 +140,17 @@ impl Partition {
     }
 
     fn write(&mut self, key: &RowKey, change: &Change, version: Version) {
-        let row = match change {
-            Change::Put { value, ttl } => {
-                let expires = ttl.map(|ttl| self.stamp.latest + ttl);
-                Some(PackedRow::new(&key.bytes, value, version, expires))
-            }
+        let sum;
+        let (value, expires) = match change {
+            Change::Put { value, ttl } => (&value[..], ttl.map(|ttl| self.stamp.latest + ttl)),
             Change::Add(add) => {
-                let sum = self.counter(key).and_then(|current| current.checked_add(add.delta));
-                let sum = sum.expect("the add was evaluated").to_string();
-                let expires = self.row(key).and_then(PackedRow::expires);
-                Some(PackedRow::new(&key.bytes, sum.as_bytes(), version, expires))
+                let value = self.counter(key).and_then(|current| current.checked_add(add.delta));
+                sum = value.expect("the add was evaluated").to_string();
+                (sum.as_bytes(), self.row(key).and_then(|row| row.expires))
             }
-            Change::Delete => None,
+            Change::Delete => return self.tables.entry(key.table).or_default().delete(&key.bytes),
         };
-        let table = self.tables.entry(key.table).or_default();
-        match row {
-            Some(row) => table.put(row),
-            None => table.delete(&key.bytes),
-        }
+        let row = RowRef { key: &key.bytes, value, version, expires };
+        self.tables.entry(key.table).or_default().put(row);
     }
 }

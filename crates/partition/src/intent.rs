@@ -8,11 +8,12 @@
 use std::sync::Arc;
 
 use kore_model::Timestamp;
+use serde::{Deserialize, Serialize};
 
 use crate::locks::{Lock, Mode};
 use crate::{Attempt, Output, Partition, Position, Priority, Results, Ruling, Share, Vote, rare};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Intent {
     pub position: Position,
     pub since: Timestamp,
@@ -21,7 +22,7 @@ pub(crate) struct Intent {
     pub state: State,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum State {
     /// Behind younger batches, for at least one lock.
     Queued,

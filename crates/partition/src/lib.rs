@@ -4,6 +4,7 @@
 //! All of it is a function of the committed entries, time included, so every replica holds the
 //! same. This crate knows nothing of consensus, of messages or of who leads.
 
+mod checkpoint;
 mod command;
 mod evaluate;
 mod home;
@@ -19,6 +20,7 @@ mod results;
 mod share;
 mod table;
 
+pub use checkpoint::{Loader, Slice};
 pub use command::{Attempt, Command, Decide, Decision, Position, Priority, Stamp};
 pub use lookup::Lookup;
 pub use output::{Ack, Output, Ruling, Vote};

@@ -5,16 +5,17 @@
 
 use hashbrown::HashMap;
 use kore_model::{Change, StreamId, TableId};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Attempt, Check, Share};
 
 /// The hash of what is locked. A collision only makes two batches take turns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Target(u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Mode {
     /// Conditions and reads.
     Read,
@@ -101,6 +102,14 @@ impl Locks {
         if queue.last() != Some(&(attempt, lock.mode)) {
             queue.push((attempt, lock.mode));
         }
+    }
+
+    /// Every queue, each in its order.
+    pub fn claims(&self) -> impl Iterator<Item = (Target, Attempt, Mode)> {
+        let mut queues: Vec<_> = self.queues.iter().collect();
+        queues.sort_unstable_by_key(|(target, _)| **target);
+        let queues = queues.into_iter();
+        queues.flat_map(|(&target, queue)| queue.iter().map(move |&(by, mode)| (target, by, mode)))
     }
 
     /// Returns who is left in the queue.

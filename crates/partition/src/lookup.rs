@@ -7,7 +7,7 @@
 use kore_model::{Offset, Row, StreamId};
 
 use crate::locks::{Mode, Target};
-use crate::table::PackedRow;
+use crate::table::RowRef;
 use crate::{Collection, Partition, Position, RowKey};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,7 +34,7 @@ impl Partition {
                 return Lookup::Wait;
             }
         }
-        Lookup::Found(self.row(key).map(PackedRow::unpack))
+        Lookup::Found(self.row(key).map(RowRef::to_row))
     }
 
     pub fn end_offset(&self, stream: StreamId, began: Position) -> Lookup<Offset> {

@@ -8,7 +8,7 @@ use kore_model::{Event, Offset, PartitionId, StreamId, TableId, Timestamp};
 use crate::intent::Intent;
 use crate::locks::{Locks, Target};
 use crate::request_ids::RequestIds;
-use crate::table::{PackedRow, Table};
+use crate::table::{RowRef, Table};
 use crate::{
     Attempt, Collection, Command, IdShare, Output, Position, Record, Repeat, RowKey, Stamp, rare,
 };
@@ -21,13 +21,14 @@ const EXPIRED_MAX: usize = 8192;
 pub struct Partition {
     pub(crate) id: PartitionId,
     /// Of the entry being applied.
+    pub(crate) index: u64,
     pub(crate) term: u64,
     /// Of the entry being applied, but `earliest` never goes back.
     pub(crate) stamp: Stamp,
     /// The last one given out, as a position or as a version.
-    position: Position,
+    pub(crate) position: Position,
     pub(crate) tables: BTreeMap<TableId, Table>,
-    next_offsets: BTreeMap<StreamId, Offset>,
+    pub(crate) next_offsets: BTreeMap<StreamId, Offset>,
     pub(crate) dropped: BTreeSet<Collection>,
     pub(crate) request_ids: RequestIds,
     pub(crate) intents: BTreeMap<Attempt, Intent>,
@@ -40,6 +41,8 @@ pub struct Partition {
 /// How much a partition holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Census {
+    /// Of rows and request IDs: about what a whole checkpoint takes.
+    pub bytes: usize,
     pub keys: usize,
     pub request_ids: usize,
     pub intents: usize,
@@ -51,6 +54,7 @@ impl Partition {
     pub fn new(id: PartitionId, id_window: Duration) -> Self {
         Self {
             id,
+            index: 0,
             term: 0,
             stamp: Stamp::default(),
             position: Position::default(),
@@ -65,9 +69,9 @@ impl Partition {
         }
     }
 
-    /// Begins a committed entry. The empty one that opens a term has no stamp.
+    /// Begins the next committed entry. The empty one that opens a term has no stamp.
     pub fn begin_entry(&mut self, term: u64, stamp: Option<Stamp>) {
-        self.term = term;
+        (self.index, self.term) = (self.index + 1, term);
         if let Some(Stamp { earliest, latest }) = stamp {
             let earliest = earliest.max(self.stamp.earliest);
             self.stamp = Stamp { earliest, latest: latest.max(earliest) };
@@ -107,6 +111,11 @@ impl Partition {
     }
 
     /// Of the last entry applied.
+    pub fn index(&self) -> u64 {
+        self.index
+    }
+
+    /// Of the last entry applied.
     pub fn term(&self) -> u64 {
         self.term
     }
@@ -117,6 +126,10 @@ impl Partition {
 
     pub fn records(&self) -> &BTreeMap<Attempt, Record> {
         &self.records
+    }
+
+    pub fn next_offsets(&self) -> &BTreeMap<StreamId, Offset> {
+        &self.next_offsets
     }
 
     /// Why a batch under this ID must not run. An answer stays true on any replica, however late.
@@ -132,11 +145,12 @@ impl Partition {
 
     /// Whether [`Command::Expire`] would do anything at `now`.
     pub fn has_expired(&self, now: Timestamp) -> bool {
-        self.request_ids.has_expired(now) || self.expired_rows(now).next().is_some()
+        self.request_ids.expired(now).is_some() || self.expired_rows(now).next().is_some()
     }
 
     pub fn census(&self) -> Census {
         Census {
+            bytes: self.tables.values().map(Table::bytes).sum::<usize>() + self.request_ids.bytes(),
             keys: self.tables.values().map(Table::len).sum(),
             request_ids: self.request_ids.len(),
             intents: self.intents.len(),
@@ -150,7 +164,7 @@ impl Partition {
         self.position
     }
 
-    pub(crate) fn row(&self, key: &RowKey) -> Option<&PackedRow> {
+    pub(crate) fn row(&self, key: &RowKey) -> Option<RowRef<'_>> {
         self.tables.get(&key.table)?.get(&key.bytes)
     }
 

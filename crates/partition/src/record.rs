@@ -16,13 +16,13 @@ pub struct Participant {
     pub has_events: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub participants: Vec<Participant>,
     pub(crate) phase: Phase,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Phase {
     /// Committed, with every result but the offsets of events away from home.
     Placing(Results),

@@ -2,16 +2,23 @@
 //!
 //! A minted ID is forgotten only once the log's time has passed its creation by the window, and
 //! from then on it is too old to run. So it is never applied twice, whatever the clocks do.
+//!
+//! A hot partition remembers millions. They are kept in cohorts that expire together, and a
+//! minted ID's own age says which cohort it is in. So there is no one great table to outgrow,
+//! and nearly every lookup is in the newest cohort, which is in the cache.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::BuildHasher;
 use std::time::Duration;
 
-use hashbrown::HashMap;
+use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
 use kore_model::{Timestamp, Verdict};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{IdLifetime, IdShare, Stamp};
+
+const COHORT_MILLIS: u64 = 250;
 
 /// Why a batch is not run.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -27,29 +34,70 @@ pub enum Repeat {
 #[derive(Clone, Debug)]
 pub(crate) struct RequestIds {
     window: Duration,
-    answers: HashMap<[u8; 16], Answer>,
-    /// By the whole second from which they may be forgotten.
-    expiries: BTreeMap<Timestamp, Vec<[u8; 16]>>,
+    cohorts: BTreeMap<Due, Cohort>,
+    /// A chosen ID has no age to find its cohort by.
+    chosen: HashMap<Digest, Due>,
+    hasher: DefaultHashBuilder,
+    len: usize,
+    /// Cohorts with answers that no checkpoint has.
+    grown: BTreeSet<Due>,
+    /// Cohorts that a checkpoint has, and that have since expired.
+    tombstones: Vec<Due>,
 }
 
-#[derive(Clone, Debug)]
-struct Answer {
+type Digest = [u8; 16];
+
+/// Names a cohort by the earliest time at which it may go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Due(Timestamp);
+
+#[derive(Clone, Debug, Default)]
+struct Cohort {
+    /// Later than its name says if an ID was run late, for that too gets a whole window.
+    until: Timestamp,
+    answers: Vec<Answer>,
+    index: HashTable<u32>,
+    /// How many of the answers a checkpoint has.
+    saved: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    digest: Digest,
     fingerprint: [u8; 8],
-    /// Encoded, and inline for a batch of a few parts: there are millions of these.
+    /// Encoded, and inline for a batch of a few parts.
     verdict: SmallVec<[u8; 24]>,
+}
+
+/// What a checkpoint lacks.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum UnsavedId {
+    Tombstone(Due),
+    Answer { due: Due, until: Timestamp, is_chosen: bool, answer: Answer },
+}
+
+impl Due {
+    fn after(time: Timestamp) -> Self {
+        Self(Timestamp((time.0 - time.0 % COHORT_MILLIS).saturating_add(COHORT_MILLIS)))
+    }
 }
 
 impl RequestIds {
     pub fn new(window: Duration) -> Self {
-        Self { window, answers: HashMap::new(), expiries: BTreeMap::new() }
+        let (cohorts, chosen, hasher, grown, tombstones) = Default::default();
+        Self { window, cohorts, chosen, hasher, len: 0, grown, tombstones }
     }
 
     pub fn len(&self) -> usize {
-        self.answers.len()
+        self.len
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.len * size_of::<Answer>()
     }
 
     pub fn repeat(&self, id: &IdShare, now: Timestamp) -> Option<Repeat> {
-        match (self.answers.get(&id.digest), id.lifetime) {
+        match (self.answer(id), id.lifetime) {
             (Some(answer), _) if answer.fingerprint == id.fingerprint => {
                 let verdict = postcard::from_bytes(&answer.verdict).expect("we encoded it");
                 Some(Repeat::Answered(verdict))
@@ -63,34 +111,117 @@ impl RequestIds {
     }
 
     pub fn remember(&mut self, id: &IdShare, verdict: &Verdict, stamp: Stamp) {
-        let until = match id.lifetime {
-            IdLifetime::Minted { created } => created.max(stamp.latest) + self.window,
-            IdLifetime::Chosen { keep } => stamp.latest + keep,
-        };
-        let next_second = Timestamp(until.0 - until.0 % 1000) + Duration::from_secs(1);
-        self.expiries.entry(next_second).or_default().push(id.digest);
-        let verdict = postcard::to_extend(verdict, SmallVec::new()).expect("memory has no limit");
-        let old = self.answers.insert(id.digest, Answer { fingerprint: id.fingerprint, verdict });
-        assert!(old.is_none(), "a request ID gets one verdict");
-    }
-
-    pub fn has_expired(&self, now: Timestamp) -> bool {
-        self.expiries.first_key_value().is_some_and(|(&from, _)| from <= now)
-    }
-
-    /// Forgets at most `budget` IDs.
-    pub fn expire(&mut self, now: Timestamp, mut budget: usize) {
-        while budget > 0
-            && let Some(mut due) = self.expiries.first_entry().filter(|due| *due.key() <= now)
-        {
-            let kept = due.get().len().saturating_sub(budget);
-            for digest in due.get_mut().drain(kept..) {
-                self.answers.remove(&digest);
-                budget -= 1;
+        assert!(self.answer(id).is_none(), "a request ID gets one verdict");
+        let (due, until, is_chosen) = match id.lifetime {
+            IdLifetime::Minted { created } => {
+                (Due::after(created + self.window), stamp.latest + self.window, false)
             }
-            if kept == 0 {
-                due.remove();
+            IdLifetime::Chosen { keep } => (Due::after(stamp.latest + keep), stamp.latest, true),
+        };
+        let verdict = postcard::to_extend(verdict, SmallVec::new()).expect("memory has no limit");
+        let answer = Answer { digest: id.digest, fingerprint: id.fingerprint, verdict };
+        self.insert(due, until, is_chosen, answer);
+        self.grown.insert(due);
+    }
+
+    /// The first cohort whose time has come.
+    pub fn expired(&self, now: Timestamp) -> Option<Due> {
+        let mut due = self.cohorts.range(..=Due(now));
+        due.find(|(_, cohort)| cohort.until < now).map(|(&due, _)| due)
+    }
+
+    /// Forgets whole cohorts, until `budget` IDs are gone.
+    pub fn expire(&mut self, now: Timestamp, budget: usize) {
+        let enough = self.len.saturating_sub(budget);
+        while self.len > enough
+            && let Some(due) = self.expired(now)
+        {
+            self.grown.remove(&due);
+            if self.remove(due).is_some_and(|cohort| cohort.saved > 0) {
+                self.tombstones.push(due);
             }
         }
+    }
+
+    /// The next checkpoint starts from nothing.
+    pub fn unsave(&mut self) {
+        self.tombstones.clear();
+        self.grown = self.cohorts.keys().copied().collect();
+        self.cohorts.values_mut().for_each(|cohort| cohort.saved = 0);
+    }
+
+    pub fn unsaved(&self) -> usize {
+        let grown = self.grown.iter().map(|due| &self.cohorts[due]);
+        self.tombstones.len() + grown.map(|it| it.answers.len() - it.saved).sum::<usize>()
+    }
+
+    /// Gives `save` one change after another, until it returns false or none is left.
+    pub fn save(&mut self, mut save: impl FnMut(UnsavedId) -> bool) {
+        let mut has_room = true;
+        while has_room && let Some(due) = self.tombstones.pop() {
+            has_room = save(UnsavedId::Tombstone(due));
+        }
+        while has_room && let Some(&due) = self.grown.first() {
+            let cohort = self.cohorts.get_mut(&due).expect("a grown cohort exists");
+            let (until, answer) = (cohort.until, cohort.answers[cohort.saved].clone());
+            cohort.saved += 1;
+            if cohort.saved == cohort.answers.len() {
+                self.grown.pop_first();
+            }
+            let is_chosen = self.chosen.contains_key(&answer.digest);
+            has_room = save(UnsavedId::Answer { due, until, is_chosen, answer });
+        }
+    }
+
+    pub fn load(&mut self, change: UnsavedId) {
+        match change {
+            UnsavedId::Tombstone(due) => drop(self.remove(due)),
+            UnsavedId::Answer { due, until, is_chosen, answer } => {
+                self.insert(due, until, is_chosen, answer).saved += 1;
+            }
+        }
+    }
+
+    fn answer(&self, id: &IdShare) -> Option<&Answer> {
+        let due = match id.lifetime {
+            IdLifetime::Minted { created } => Due::after(created + self.window),
+            IdLifetime::Chosen { .. } => *self.chosen.get(&id.digest)?,
+        };
+        let Cohort { answers, index, .. } = self.cohorts.get(&due)?;
+        let is_it = |&at: &u32| answers[at as usize].digest == id.digest;
+        index.find(self.hasher.hash_one(id.digest), is_it).map(|&at| &answers[at as usize])
+    }
+
+    fn insert(
+        &mut self,
+        due: Due,
+        until: Timestamp,
+        is_chosen: bool,
+        answer: Answer,
+    ) -> &mut Cohort {
+        self.len += 1;
+        self.chosen.extend(is_chosen.then_some((answer.digest, due)));
+        let cohort = self.cohorts.entry(due).or_default();
+        let Cohort { answers, index, .. } = cohort;
+        // Doubling would leave a quarter of all this memory unused.
+        if answers.len() == answers.capacity() {
+            answers.reserve_exact(answers.len() / 4 + 2);
+        }
+        answers.push(answer);
+        let hash = |&at: &u32| self.hasher.hash_one(answers[at as usize].digest);
+        let at = answers.len() as u32 - 1;
+        index.insert_unique(hash(&at), at, hash);
+        cohort.until = cohort.until.max(until);
+        cohort
+    }
+
+    fn remove(&mut self, due: Due) -> Option<Cohort> {
+        let cohort = self.cohorts.remove(&due)?;
+        self.len -= cohort.answers.len();
+        if !self.chosen.is_empty() {
+            cohort.answers.iter().for_each(|answer| _ = self.chosen.remove(&answer.digest));
+            self.chosen.shrink_to(4 * self.chosen.len());
+        }
+        Some(cohort)
     }
 }

@@ -1,0 +1,193 @@
+//! A partition's state as a run of blocks, made while it goes on changing.
+//!
+//! Rows and request IDs that have changed are saved a slice at a time, and one that changes
+//! again is simply saved again: the later copy wins. When a slice leaves nothing behind, it takes
+//! in the rest of the state too, which is small, and ends with a *seal*. All the blocks up to a
+//! seal are then exactly the state at one index of the log.
+//!
+//! The next checkpoint carries on from there with what has changed since, so nothing is ever
+//! copied in memory, and nothing pauses for longer than a slice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::time::Duration;
+
+use kore_model::{Offset, PartitionId, StreamId, TableId};
+use serde::{Deserialize, Serialize};
+
+use crate::intent::Intent;
+use crate::locks::{Lock, Locks, Mode, Target};
+use crate::request_ids::UnsavedId;
+use crate::table::{RowRef, Table, Unsaved};
+use crate::{Attempt, Collection, Partition, Position, Record, Stamp};
+
+/// A block is closed once it is this large.
+const BLOCK_BYTES: usize = 256 << 10;
+
+#[derive(Debug, Serialize, Deserialize)]
+enum Item<'a> {
+    Row(TableId, #[serde(with = "serde_bytes")] &'a [u8]),
+    Tombstone(TableId, #[serde(with = "serde_bytes")] &'a [u8]),
+    RequestId(UnsavedId),
+    Intent(Attempt, Intent),
+    Claim(Target, Attempt, Mode),
+    Record(Attempt, Record),
+    Seal(Seal),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Seal {
+    index: u64,
+    term: u64,
+    stamp: Stamp,
+    position: Position,
+    tables: BTreeSet<TableId>,
+    next_offsets: BTreeMap<StreamId, Offset>,
+    dropped: BTreeSet<Collection>,
+}
+
+#[derive(Debug, Default)]
+pub struct Slice {
+    pub blocks: Vec<Vec<u8>>,
+    pub is_sealed: bool,
+}
+
+/// Builds a partition from blocks.
+#[derive(Debug)]
+pub struct Loader {
+    partition: Partition,
+    /// These are saved whole each time, and take effect at the seal.
+    intents: BTreeMap<Attempt, Intent>,
+    locks: Locks,
+    records: BTreeMap<Attempt, Record>,
+    is_sealed: bool,
+}
+
+impl Slice {
+    /// Returns the item's size.
+    fn push(&mut self, item: &Item) -> usize {
+        if self.blocks.last().is_none_or(|block| block.len() >= BLOCK_BYTES) {
+            self.blocks.push(Vec::new());
+        }
+        let block = self.blocks.last_mut().expect("there is a block with room");
+        let before = block.len();
+        postcard::to_io(item, &mut *block).expect("memory has no limit");
+        block.len() - before
+    }
+}
+
+impl Partition {
+    /// Makes the next checkpoint a whole one, which needs no earlier blocks.
+    pub fn unsave(&mut self) {
+        self.tables.values_mut().for_each(Table::unsave);
+        self.request_ids.unsave();
+    }
+
+    /// How many changes the next seal must wait for.
+    pub fn unsaved(&self) -> usize {
+        self.tables.values().map(Table::unsaved).sum::<usize>() + self.request_ids.unsaved()
+    }
+
+    /// The next slice, of about `budget` bytes. To be called between entries.
+    pub fn save(&mut self, budget: usize) -> Slice {
+        let (mut slice, mut spent) = (Slice::default(), 0);
+        let mut push = |item: Item| {
+            spent += slice.push(&item);
+            spent < budget
+        };
+        let mut has_room = true;
+        for (&id, table) in &mut self.tables {
+            if has_room {
+                table.save(|change| {
+                    has_room = push(match change {
+                        Unsaved::Tombstone(key) => Item::Tombstone(id, key),
+                        Unsaved::PackedRow(row) => Item::Row(id, row),
+                    });
+                    has_room
+                });
+            }
+        }
+        if has_room {
+            self.request_ids.save(|change| {
+                has_room = push(Item::RequestId(change));
+                has_room
+            });
+        }
+        if has_room {
+            self.seal(&mut slice);
+        }
+        slice
+    }
+
+    fn seal(&self, slice: &mut Slice) {
+        let intents = self.intents.iter().map(|(&attempt, it)| Item::Intent(attempt, it.clone()));
+        let claims = self.locks.claims().map(|(target, by, mode)| Item::Claim(target, by, mode));
+        let records = self.records.iter().map(|(&attempt, it)| Item::Record(attempt, it.clone()));
+        let seal = Item::Seal(Seal {
+            index: self.index,
+            term: self.term,
+            stamp: self.stamp,
+            position: self.position,
+            tables: self.tables.keys().copied().collect(),
+            next_offsets: self.next_offsets.clone(),
+            dropped: self.dropped.clone(),
+        });
+        intents.chain(claims).chain(records).chain([seal]).for_each(|item| _ = slice.push(&item));
+        slice.is_sealed = true;
+    }
+}
+
+impl Loader {
+    pub fn new(id: PartitionId, id_window: Duration) -> Self {
+        let (intents, locks, records) = Default::default();
+        Self { partition: Partition::new(id, id_window), intents, locks, records, is_sealed: true }
+    }
+
+    pub fn load(&mut self, mut block: &[u8]) -> postcard::Result<()> {
+        while !block.is_empty() {
+            let item;
+            (item, block) = postcard::take_from_bytes(block)?;
+            self.is_sealed = matches!(item, Item::Seal(_));
+            let tables = &mut self.partition.tables;
+            match item {
+                Item::Row(table, packed) => {
+                    let row =
+                        RowRef::unpack(packed).ok_or(postcard::Error::DeserializeBadEncoding)?;
+                    tables.entry(table).or_default().load(row);
+                }
+                Item::Tombstone(table, key) => _ = tables.entry(table).or_default().unload(key),
+                Item::RequestId(change) => self.partition.request_ids.load(change),
+                Item::Intent(attempt, intent) => _ = self.intents.insert(attempt, intent),
+                Item::Claim(target, attempt, mode) => {
+                    self.locks.enqueue(attempt, Lock { target, mode })
+                }
+                Item::Record(attempt, record) => _ = self.records.insert(attempt, record),
+                Item::Seal(seal) => self.seal(seal),
+            }
+        }
+        Ok(())
+    }
+
+    /// The index of the log that the blocks so far come to, if they end at a seal.
+    pub fn index(&self) -> Option<u64> {
+        self.is_sealed.then_some(self.partition.index)
+    }
+
+    /// `None` unless the blocks ended at a seal.
+    pub fn finish(self) -> Option<Partition> {
+        self.is_sealed.then_some(self.partition)
+    }
+
+    fn seal(&mut self, seal: Seal) {
+        let partition = &mut self.partition;
+        let mut tables = take(&mut partition.tables);
+        let kept = seal.tables.into_iter().map(|id| (id, tables.remove(&id).unwrap_or_default()));
+        partition.tables = kept.collect();
+        (partition.index, partition.term) = (seal.index, seal.term);
+        (partition.stamp, partition.position) = (seal.stamp, seal.position);
+        (partition.next_offsets, partition.dropped) = (seal.next_offsets, seal.dropped);
+        partition.intents = take(&mut self.intents);
+        partition.locks = take(&mut self.locks);
+        partition.records = take(&mut self.records);
+    }
+}

@@ -1,0 +1,123 @@
+//! Whatever happens between its slices, a checkpoint loads as the state at its seal.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_model::{Change, PartitionId, TableId, Timestamp};
+use kore_partition::{
+    Attempt, Command, Decide, IdLifetime, IdShare, Loader, Lookup, Partition, Position, Priority,
+    Results, RowKey, Share, Stamp,
+};
+use proptest::prelude::*;
+
+const ID: PartitionId = PartitionId(0);
+const WINDOW: Duration = Duration::from_secs(1);
+const KEYS: u8 = 24;
+
+#[derive(Clone, Debug)]
+enum Step {
+    Put { key: u8, len: usize, ttl: bool, chosen: bool },
+    Delete { key: u8 },
+    Expire { after_ms: u64 },
+    Save { budget: usize },
+    StartAfresh,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    let len = prop_oneof![0..20usize, 30_000..30_010usize];
+    prop_oneof![
+        8 => (0..KEYS, len, any::<bool>(), any::<bool>())
+            .prop_map(|(key, len, ttl, chosen)| Step::Put { key, len, ttl, chosen }),
+        3 => (0..KEYS).prop_map(|key| Step::Delete { key }),
+        2 => (0..900u64).prop_map(|after_ms| Step::Expire { after_ms }),
+        5 => prop_oneof![1..200usize, Just(1 << 20)].prop_map(|budget| Step::Save { budget }),
+        1 => Just(Step::StartAfresh),
+    ]
+}
+
+fn row_key(key: u8) -> RowKey {
+    RowKey { table: TableId(u32::from(key % 2)), bytes: vec![key].into() }
+}
+
+fn write(sequence: u64, key: u8, change: Change, id: IdShare) -> Command {
+    let attempt = Attempt { home: ID, term: 1, sequence };
+    let share = Share { id: Some(id), writes: vec![(0, row_key(key), change)], ..Share::default() };
+    Command::Decide(Decide {
+        attempt,
+        priority: Priority { arrived: Timestamp(0), first: attempt },
+        share: Arc::new(share),
+        tally: Ok(Results::default()),
+        participants: Vec::new(),
+    })
+}
+
+fn value(partition: &Partition, key: u8) -> Option<Bytes> {
+    let Lookup::Found(row) = partition.get(&row_key(key), Position(0)) else { panic!("no locks") };
+    row.map(|row| row.value)
+}
+
+proptest! {
+    #[test]
+    fn a_checkpoint_loads_as_the_state_at_its_seal(steps in prop::collection::vec(step(), 0..150)) {
+        let mut partition = Partition::new(ID, WINDOW);
+        let (mut blocks, mut ids, mut lasting) = (Vec::new(), Vec::new(), BTreeMap::new());
+        let mut now = Timestamp(1000);
+        for (sequence, step) in (0u64..).zip(steps) {
+            let mut id = |chosen: bool| {
+                // Chosen IDs come round again, before and after they are forgotten.
+                let (digest, lifetime) = match chosen {
+                    true => (u128::MAX - u128::from(sequence % 5), IdLifetime::Chosen { keep: WINDOW }),
+                    false => (sequence.into(), IdLifetime::Minted { created: now }),
+                };
+                let id = IdShare { digest: digest.to_be_bytes(), fingerprint: [0; 8], lifetime };
+                ids.push(id);
+                id
+            };
+            let command = match step {
+                Step::Put { key, len, ttl, chosen } => {
+                    let (value, id) = (Bytes::from(vec![sequence as u8; len]), id(chosen));
+                    if partition.repeat(&id).is_none() {
+                        lasting.insert(key, (!ttl).then(|| Some(value.clone())));
+                    }
+                    write(sequence, key, Change::Put { value, ttl: ttl.then_some(WINDOW) }, id)
+                }
+                Step::Delete { key } => {
+                    lasting.insert(key, Some(None));
+                    write(sequence, key, Change::Delete, id(false))
+                }
+                Step::Expire { after_ms } => {
+                    now.0 += after_ms;
+                    Command::Expire
+                }
+                Step::StartAfresh => {
+                    partition.unsave();
+                    blocks.clear();
+                    continue;
+                }
+                Step::Save { budget } => {
+                    let slice = partition.save(budget);
+                    blocks.extend(slice.blocks);
+                    let mut loader = Loader::new(ID, WINDOW);
+                    blocks.iter().for_each(|block| loader.load(block).unwrap());
+                    let loaded = loader.finish();
+                    prop_assert_eq!(loaded.is_some(), slice.is_sealed);
+                    if let Some(loaded) = loaded {
+                        prop_assert_eq!(loaded.census(), partition.census());
+                        prop_assert!((0..KEYS).all(|key| value(&loaded, key) == value(&partition, key)));
+                        prop_assert!(ids.iter().all(|id| loaded.repeat(id) == partition.repeat(id)));
+                        // It goes on from the same blocks, as after a restart.
+                        partition = loaded;
+                    }
+                    continue;
+                }
+            };
+            partition.begin_entry(1, Some(Stamp { earliest: now, latest: now }));
+            partition.apply(command, &mut Vec::new());
+            for (&key, expected) in &lasting {
+                prop_assert!(expected.as_ref().is_none_or(|it| *it == value(&partition, key)));
+            }
+        }
+    }
+}
