@@ -162,8 +162,9 @@ impl ClusterMap {
     /// number does not grow with the fleet. A node with no group leans on the control group.
     pub fn neighbours(&self, node: NodeId) -> BTreeSet<NodeId> {
         let groups = self.partitions.iter().chain([&self.control]);
-        let shared = groups.filter(|placement| placement.replicas.contains(&node));
-        let mut neighbours: BTreeSet<_> = shared.flat_map(|p| &p.replicas).copied().collect();
+        let shared = groups.filter(|placement| placement.holders().any(|holder| holder == node));
+        let mut neighbours: BTreeSet<_> = shared.flat_map(Placement::holders).collect();
+        neighbours.retain(|&other| !self.is_retired(other));
         if neighbours.len() <= 1 {
             neighbours.extend(&self.control.replicas);
         }

@@ -12,15 +12,27 @@ pub struct Placement {
     /// The voters that the group should have; its leader works towards them. The first leads
     /// when it can.
     pub replicas: Vec<NodeId>,
+    /// Former replicas, which keep their data until the newcomers have all of it.
+    pub leaving: Vec<NodeId>,
+    /// How often `replicas` has changed its members.
+    pub moves: u32,
 }
 
 impl Placement {
     pub(crate) fn new(replicas: Vec<NodeId>) -> Self {
-        Self { founders: replicas.clone(), replicas }
+        Self { founders: replicas.clone(), replicas, leaving: Vec::new(), moves: 0 }
+    }
+
+    /// The nodes that run a replica of the group.
+    pub fn holders(&self) -> impl Iterator<Item = NodeId> {
+        self.replicas.iter().chain(&self.leaving).copied()
     }
 
     pub(crate) fn replace(&mut self, old: NodeId, new: NodeId) {
-        self.replicas.iter_mut().filter(|node| **node == old).for_each(|node| *node = new);
+        self.leaving.retain(|node| *node != old);
+        if let Some(node) = self.replicas.iter_mut().find(|node| **node == old) {
+            (*node, self.moves) = (new, self.moves + 1);
+        }
     }
 }
 

@@ -21,6 +21,13 @@ pub struct Config {
     /// Bytes of applied entries that each shard keeps in memory for followers that lag. Older
     /// ones are read back from the write-ahead log.
     pub log_cache_bytes: usize,
+    /// The size to which checkpoints and trimming keep the write-ahead log. A larger log means
+    /// less checkpointing, a longer restart, and longer before a follower needs a transfer.
+    pub log_bytes: u64,
+    /// How much of a checkpoint is made, or sent, at a time. 256 KiB takes well under 1 ms.
+    pub slice_bytes: usize,
+    /// The most that the node receives of peers' checkpoints.
+    pub transfer_bytes_per_second: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -6,6 +6,7 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::{NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
+use crate::shard::TransferMessage;
 use crate::steward::Heartbeat;
 use crate::{Corrupt, replica};
 
@@ -21,6 +22,8 @@ pub(crate) enum Body {
     Replica(replica::Message),
     /// Between the leaders of two partitions.
     Commit(Letter),
+    /// Between the hosts of a partition.
+    Transfer(TransferMessage),
     /// Between stewards.
     Heartbeat(Heartbeat),
     Map(Arc<ClusterMap>),

@@ -1,6 +1,7 @@
 //! Everything that enters and leaves a worker. Whoever drives it keeps the rules given here;
 //! the server and the simulator are the two drivers.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -34,6 +35,20 @@ pub struct Span {
     pub len: u32,
 }
 
+/// A place between two blocks of a checkpoint file, in the driver's own terms.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    pub file: u64,
+    pub offset: u64,
+}
+
+/// Whole blocks of a checkpoint, verified, and none past its last seal.
+#[derive(Clone, Debug)]
+pub struct Piece {
+    pub blocks: Vec<Bytes>,
+    pub next: Cursor,
+}
+
 #[derive(Debug)]
 pub enum Input {
     /// The first input, once the write-ahead log has been replayed.
@@ -53,6 +68,22 @@ pub enum Input {
     Written { position: u64 },
     /// The bytes of each span of an [`Effect::Read`].
     Read { group: GroupId, ticket: u64, spans: Vec<Bytes> },
+    /// For every worker, at the start and whenever the write-ahead log has grown by about a
+    /// hundredth of its budget: by `bytes`, to `end`. Any chunk of this worker's that lies before
+    /// `end` has already been reported as [`Input::Written`].
+    LogGrew { bytes: u64, end: u64 },
+    /// The partition's [`Effect::Save`] is done.
+    Saved { partition: PartitionId },
+    /// Answers an [`Effect::ReadCheckpoint`]. `None` if that file is gone or damaged.
+    CheckpointRead {
+        partition: PartitionId,
+        to: NodeId,
+        from: Option<Cursor>,
+        piece: Option<Piece>,
+    },
+    /// The partition's checkpoint file has been found damaged. Until a fresh one begins, saves
+    /// that would add to it are to be answered without being kept.
+    CheckpointLost { partition: PartitionId },
     /// For every worker, whenever the disk fills up or has room again.
     DiskFull(bool),
     /// For the steward: an operator vouches that this node's disk has forgotten nothing.
@@ -112,8 +143,42 @@ pub enum Effect {
         ticket: u64,
         spans: Vec<Span>,
     },
-    /// Committed events, for consumers. A node publishes each stream partition from offset 0,
-    /// without gaps, once in each incarnation.
+    /// This worker needs nothing before this position of the write-ahead log. What no worker
+    /// needs may be dropped. Until it says so, a worker needs everything.
+    Trim {
+        before: u64,
+    },
+    /// Add these blocks to the partition's checkpoint file, or if `fresh`, to a new file, which
+    /// replaces the old at its first seal. With a `seal`, first sync the partition's events up to
+    /// those offsets, and then the file: after a crash it ends at a seal, this one or an earlier.
+    /// A partition has one save under way at a time. A full disk only delays it.
+    Save {
+        partition: PartitionId,
+        fresh: bool,
+        blocks: Vec<Bytes>,
+        seal: Option<BTreeMap<StreamId, Offset>>,
+    },
+    /// Read at least one block if there is one, from the start of the file with no cursor.
+    ReadCheckpoint {
+        partition: PartitionId,
+        to: NodeId,
+        from: Option<Cursor>,
+        max_bytes: usize,
+    },
+    /// The partition has moved to other nodes. Delete its checkpoint and its events, after any
+    /// save that is under way, and answer that save all the same.
+    Discard {
+        partition: PartitionId,
+    },
+    /// The partition goes on from a checkpoint, and will publish from these offsets. Any earlier
+    /// events that this node lacks are for the driver to fetch from other replicas.
+    Resume {
+        partition: PartitionId,
+        next_offsets: BTreeMap<StreamId, Offset>,
+    },
+    /// Committed events, for consumers. They follow those last published, or the last
+    /// [`Effect::Resume`], or else start at 0. So a restart may publish an event again: always
+    /// the same, and in the same company.
     Publish {
         stream: StreamId,
         partition: PartitionId,
@@ -128,6 +193,8 @@ pub enum Effect {
     },
     /// A newer map. The first follows [`Input::Start`].
     Map(Arc<ClusterMap>),
+    /// About once a second: a time that has surely come, even if one clock is wrong.
+    Time(Timestamp),
     /// This node's replica has a new belief about who leads its group.
     Leader {
         group: GroupId,

@@ -21,6 +21,10 @@ pub struct ReplicaStatus {
     pub learners: Vec<NodeId>,
     /// The replica takes no part until it has heard from these, as its disk may be an old one.
     pub waiting_for: Vec<NodeId>,
+    /// It follows the log, but its disk does not yet have the state before that.
+    pub restoring: bool,
+    /// Of rows and request IDs.
+    pub bytes: u64,
     pub keys: u64,
     pub request_ids: u64,
     /// Shares of batches that hold locks here, or wait for them.

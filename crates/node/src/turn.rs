@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{ClusterMap, GroupId};
+use kore_control::{ClusterMap, GroupId, Placement};
 use kore_model::{Instant, NodeId, Refusal, Response};
 use kore_partition::Stamp;
 use rand::SeedableRng;
@@ -13,7 +13,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::envelope::Body;
 use crate::notice::News;
 use crate::steward::Clock;
-use crate::wal::Wal;
+use crate::wal::{Location, Wal};
 use crate::{Caller, Config, DiskState, Effect, Envelope, Input, Notice, Now, WorkerId};
 
 /// What a worker knows of its node and of the cluster. The steward keeps the shards' up to date.
@@ -91,6 +91,21 @@ impl Turn<'_> {
         self.node.map.placement(group).map_or(&[], |placement| &placement.replicas)
     }
 
+    pub fn holds(&self, group: GroupId) -> bool {
+        self.holders(group).any(|node| node == self.id())
+    }
+
+    /// The other nodes that hold the group, and still have their disks.
+    pub fn fellows(&self, group: GroupId) -> Vec<NodeId> {
+        let is_gone = |node| self.node.blank.contains(&node) || self.node.map.is_retired(node);
+        self.holders(group).filter(|&node| node != self.id() && !is_gone(node)).collect()
+    }
+
+    /// How much of the log's budget the node has written since the record.
+    pub fn age(&self, location: Location) -> f64 {
+        self.node.wal.age(location) as f64 / self.node.config.log_bytes as f64
+    }
+
     pub fn send(&mut self, to: NodeId, group: GroupId, body: Body) {
         let envelope = Envelope { group, body };
         if to == self.id() {
@@ -111,6 +126,10 @@ impl Turn<'_> {
 
     pub fn refuse(&mut self, caller: Caller, refusal: Refusal) {
         self.reply(caller, Response::Refused(refusal));
+    }
+
+    fn holders(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
+        self.node.map.placement(group).into_iter().flat_map(Placement::holders)
     }
 
     fn pass(&mut self, to: WorkerId, input: Input) {

@@ -12,13 +12,15 @@ use kore_model::Instant;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use crate::replica::LogEntry;
+use crate::replica::{Anchor, LogEntry};
 use crate::steward::Mark;
 use crate::{Effect, Span};
 
 /// A disk that has synced nothing for this long is taken to be hung, and its replicas stand
 /// aside. Well above what a busy disk takes, since a false alarm costs elections.
 const STALL: Duration = Duration::from_secs(2);
+/// The share of the log's budget after which a record that is still needed is written again.
+pub(crate) const STALE: f64 = 0.5;
 const HEADER_BYTES: usize = 4 + 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -37,6 +39,9 @@ pub(crate) enum Record {
     },
     Map(Box<ClusterMap>),
     Mark(Mark),
+    Anchor(Box<Anchor>),
+    /// The replica has been removed, and its earlier records are void.
+    Discard,
 }
 
 /// Counts the chunks that one worker has seen, replayed ones included.
@@ -53,8 +58,15 @@ pub(crate) struct Location {
 
 #[derive(Debug, Default)]
 pub(crate) struct Wal {
-    /// Of each chunk that is synced.
-    positions: Vec<u64>,
+    /// How many chunks have been trimmed.
+    trimmed: usize,
+    /// The position of each later chunk that is synced, and `grown` at the time.
+    synced: VecDeque<(u64, u64)>,
+    /// How many bytes the whole node has put in the log, and up to what position.
+    grown: u64,
+    end: u64,
+    /// As last told to the driver.
+    needed_from: u64,
     /// When each later chunk was handed over, and the groups that wait for it.
     unsynced: VecDeque<(Instant, Vec<GroupId>)>,
     open: Vec<u8>,
@@ -84,7 +96,7 @@ impl Wal {
         if self.open_groups.last() != Some(&group) {
             self.open_groups.push(group);
         }
-        let chunk = Chunk(self.positions.len() + self.unsynced.len());
+        let chunk = Chunk(self.next_synced().0 + self.unsynced.len());
         let offset = start.try_into().expect("a turn writes less than 4 GiB");
         Location { chunk, offset, len: (self.open.len() - start) as u32 }
     }
@@ -101,8 +113,39 @@ impl Wal {
     /// Returns the chunk that is now synced, and the groups that wrote to it.
     pub fn synced(&mut self, position: u64) -> (Chunk, Vec<GroupId>) {
         let (_, groups) = self.unsynced.pop_front().expect("a write was asked for");
-        self.positions.push(position);
-        (Chunk(self.positions.len() - 1), groups)
+        let chunk = self.next_synced();
+        self.synced.push_back((position, self.grown));
+        (chunk, groups)
+    }
+
+    pub fn grew(&mut self, bytes: u64, end: u64) {
+        (self.grown, self.end) = (self.grown + bytes, end);
+    }
+
+    /// Whatever is not yet synced will lie past this position.
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    /// How many bytes the node has written since.
+    pub fn age(&self, location: Location) -> u64 {
+        self.chunk(location).map_or(0, |(_, grown)| self.grown - grown)
+    }
+
+    /// Of the record's chunk, if that is synced.
+    pub fn position(&self, location: Location) -> Option<u64> {
+        self.chunk(location).map(|(position, _)| position)
+    }
+
+    /// Gives up all that lies before the least of `needs`.
+    pub fn trim(&mut self, needs: impl Iterator<Item = u64>, effects: &mut Vec<Effect>) {
+        let before = needs.fold(self.end, u64::min);
+        if before > self.needed_from {
+            let chunks = self.synced.partition_point(|&(position, _)| position < before);
+            self.synced.drain(..chunks);
+            (self.trimmed, self.needed_from) = (self.trimmed + chunks, before);
+            effects.push(Effect::Trim { before });
+        }
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {
@@ -110,8 +153,8 @@ impl Wal {
     }
 
     pub fn span(&self, location: Location) -> Span {
-        let position = self.positions[location.chunk.0] + u64::from(location.offset);
-        Span { position, len: location.len }
+        let chunk = self.position(location).expect("what has left memory is synced");
+        Span { position: chunk + u64::from(location.offset), len: location.len }
     }
 
     /// The records of an old chunk that belong to the groups that are `ours`.
@@ -121,7 +164,7 @@ impl Wal {
         bytes: &[u8],
         ours: impl Fn(GroupId) -> bool,
     ) -> Result<Vec<(GroupId, Record, Location)>, Corrupt> {
-        let chunk = Chunk(self.positions.len());
+        let chunk = self.next_synced();
         let mut records = Vec::new();
         let mut rest = bytes;
         while !rest.is_empty() {
@@ -134,9 +177,19 @@ impl Wal {
             rest = &rest[framed.len()..];
         }
         if !records.is_empty() {
-            self.positions.push(position);
+            self.synced.push_back((position, self.grown));
         }
+        self.grown += bytes.len() as u64;
         Ok(records)
+    }
+
+    fn next_synced(&self) -> Chunk {
+        Chunk(self.trimmed + self.synced.len())
+    }
+
+    fn chunk(&self, location: Location) -> Option<(u64, u64)> {
+        let kept = location.chunk.0.checked_sub(self.trimmed).expect("what is needed is kept");
+        self.synced.get(kept).copied()
     }
 }
 

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kore_control::ClusterMap;
+use kore_model::PartitionId;
 
 use crate::shard::Shard;
 use crate::steward::Steward;
@@ -34,7 +36,22 @@ impl Worker {
         (0..=config.shards).map(WorkerId).map(worker).collect()
     }
 
-    /// Before [`Input::Start`], every worker is given every chunk of the write-ahead log, in
+    /// First of all, each checkpoint file goes to the worker of its partition: its blocks, up to
+    /// the last seal. They may stop short at damage. Then, if they stop at a seal, later saves
+    /// may add to the file from there.
+    pub fn load(
+        &mut self,
+        partition: PartitionId,
+        blocks: impl Iterator<Item = Bytes>,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Corrupt> {
+        match &mut self.role {
+            Role::Shard(shard) => shard.load(partition, blocks, &self.node, effects),
+            Role::Steward(_) => unreachable!("the steward has no partitions"),
+        }
+    }
+
+    /// Next, before [`Input::Start`], every worker is given every chunk of the write-ahead log, in
     /// order. Each skips what is not its own. The only effects are to publish and unpublish.
     pub fn replay(
         &mut self,
@@ -58,6 +75,7 @@ impl Worker {
             // Its disk was lost once, so a copy that has come back is an old one.
             Input::Peer { from, .. } if self.node.map.is_retired(*from) => return,
             Input::DiskFull(full) => self.node.disk_full = *full,
+            Input::LogGrew { bytes, end } => self.node.wal.grew(*bytes, *end),
             Input::Notice(notice) => self.node.learn(&notice.0),
             _ => {}
         }

@@ -68,6 +68,7 @@ impl Replica {
     pub(super) fn tick_election(&mut self, turn: &mut Turn) {
         self.election.ticks += 1;
         if self.is_leader() {
+            self.retry_skips();
             self.raft.tick();
             if self.election.ticks.is_multiple_of(CHECK_TICKS) && self.is_leader() {
                 self.check_preferred(turn);
@@ -93,7 +94,8 @@ impl Replica {
     pub(super) fn may_stand(&self, turn: &Turn) -> bool {
         let log = &self.raft.raft.raft_log;
         let is_synced = self.unsynced.is_empty() && log.persisted == log.last_index();
-        self.is_proven() && is_synced && !turn.is_stalled() && self.raft.raft.promotable()
+        let is_whole = self.is_proven() && !self.is_restoring();
+        is_whole && is_synced && !turn.is_stalled() && self.raft.raft.promotable()
     }
 
     /// The survivors stand in turn, a tick apart, until the term moves on.

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use kore_model::NodeId;
 use kore_partition::rare;
-use raft::ProgressState;
+use raft::{ProgressState, SnapshotStatus};
 
 use super::{Replica, node_id};
 use crate::Effect;
@@ -21,20 +21,23 @@ impl Replica {
         let log = self.raft.store();
         for (&follower, progress) in self.raft.raft.prs().iter() {
             let has_room = !progress.is_paused() && progress.ins.count() < READS_IN_FLIGHT;
-            if progress.next_idx >= log.first_in_memory()
+            let on_disk = progress.next_idx..log.first_in_memory();
+            if on_disk.is_empty()
+                || on_disk.start < log.first()
                 || !has_room
                 || follower == self.raft.raft.id
-                || !self.reading_for.insert(follower)
+                || self.reading_for.contains_key(&follower)
             {
                 continue;
             }
             let mut bytes = 0;
-            let locations = log.locations(progress.next_idx).iter().take_while(|location| {
+            let locations = on_disk.filter_map(|index| log.location(index)).take_while(|it| {
                 let fits = bytes < READ_BYTES;
-                bytes += location.len;
+                bytes += it.len;
                 fits
             });
-            let spans = locations.map(|&location| turn.node.wal.span(location)).collect();
+            let spans = locations.map(|location| turn.node.wal.span(location)).collect();
+            self.reading_for.insert(follower, self.needs_from);
             turn.effects.push(Effect::Read { group: self.group, ticket: follower, spans });
         }
     }
@@ -42,7 +45,9 @@ impl Replica {
     /// Sends what [`Self::read_for_laggards`] asked for, if it is still wanted.
     pub fn send_old_entries(&mut self, follower: u64, spans: &[Bytes]) {
         rare!("old entries were read back for a follower");
-        self.reading_for.remove(&follower);
+        if self.reading_for.remove(&follower).is_none() {
+            return;
+        }
         let entries = spans.iter().map(|span| match read_record(span) {
             Ok((group, Record::Entry(entry))) if group == self.group => entry.into(),
             // After a restart the damage is found, and repaired from peers.
@@ -77,11 +82,21 @@ impl Replica {
         }
     }
 
+    /// A follower skips only when it has room for a transfer, and Raft would wait for ever.
+    pub(super) fn retry_skips(&mut self) {
+        let waiting =
+            self.raft.raft.prs().iter().filter(|(_, it)| it.state == ProgressState::Snapshot);
+        for follower in waiting.map(|(&follower, _)| follower).collect::<Vec<_>>() {
+            self.raft.report_snapshot(follower, SnapshotStatus::Failure);
+        }
+    }
+
     pub(super) fn is_caught_up(&self, follower: NodeId) -> bool {
-        self.raft.raft.prs().get(follower.0.into()).is_some_and(|progress| {
-            progress.state == ProgressState::Replicate
-                && progress.matched >= self.election.benchmark
-        })
+        !self.restoring_peers.contains(&follower)
+            && self.raft.raft.prs().get(follower.0.into()).is_some_and(|progress| {
+                progress.state == ProgressState::Replicate
+                    && progress.matched >= self.election.benchmark
+            })
     }
 
     /// The last index that no live follower still needs.

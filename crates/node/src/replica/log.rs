@@ -5,32 +5,55 @@
 
 use std::collections::VecDeque;
 
+use bytes::Bytes;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use super::{LogEntry, Roster};
-use crate::Corrupt;
+use super::anchor::{Anchor, Summary};
+use super::{LogEntry, Roster, Tip};
 use crate::wal::{Location, Record};
 
 #[derive(Debug, Default)]
 pub(crate) struct Log {
-    /// The first index of each term.
+    /// The entry before the first that we have.
+    base: Tip,
+    /// The first index of each later term.
     terms: Vec<(u64, u64)>,
-    /// Of every entry, from index 1.
-    locations: Vec<Location>,
+    locations: VecDeque<Location>,
     tail: VecDeque<Entry>,
     tail_bytes: usize,
     /// Old entries that were read back, lent for one message. Lending none lets an empty one go.
     pub(super) borrowed: Option<Vec<Entry>>,
     /// As last written.
     pub(super) ballot: HardState,
-    /// As last applied. `None` is the group's founders.
+    /// The last entry handed out as committed.
+    pub(super) applied: u64,
+    /// As of `applied`. `None` is the group's founders.
     pub(super) roster: Option<Roster>,
+    /// As of `applied`, for a group whose state is small enough to need no checkpoint.
+    pub(super) state: Bytes,
+    /// The index of the last anchor, and where it is. Before the first, our oldest record.
+    pub(super) anchor: Option<(u64, Location)>,
+    /// Replay has met entries whose forerunners were trimmed, and no anchor for them yet.
+    is_adrift: bool,
+}
+
+/// What a record from before the restart has to tell the group's state.
+#[derive(Default)]
+pub(crate) struct Replayed {
+    /// Those that it shows committed. Some may be missing before them.
+    pub committed: Vec<LogEntry>,
+    /// If it is an anchor: its index, and the state that it carries.
+    pub anchored: Option<(u64, Bytes)>,
 }
 
 impl Log {
+    pub fn first(&self) -> u64 {
+        self.base.index + 1
+    }
+
     pub fn last(&self) -> u64 {
-        self.locations.len() as u64
+        self.base.index + self.locations.len() as u64
     }
 
     pub fn first_in_memory(&self) -> u64 {
@@ -41,63 +64,144 @@ impl Log {
         self.tail_bytes
     }
 
-    /// Of the entries from `index` that have left memory.
-    pub fn locations(&self, index: u64) -> &[Location] {
-        &self.locations[index as usize - 1..self.first_in_memory() as usize - 1]
+    pub fn is_blank(&self) -> bool {
+        self.anchor.is_none()
+    }
+
+    pub fn location(&self, index: u64) -> Option<Location> {
+        self.locations.get(index.checked_sub(self.first())? as usize).copied()
+    }
+
+    pub(super) fn tip_at(&self, index: u64) -> Option<Tip> {
+        let term = self.terms.iter().rfind(|&&(first, _)| first <= index).map(|&(_, term)| term);
+        let tip = Tip { term: term.unwrap_or(self.base.term), index };
+        (self.base.index..=self.last()).contains(&index).then_some(tip)
+    }
+
+    pub(super) fn unapplied(&self) -> impl Iterator<Item = &Entry> {
+        self.tail.iter().filter(|entry| entry.index > self.applied)
+    }
+
+    pub(super) fn summary(&self) -> Summary {
+        Summary {
+            applied: self.tip_at(self.applied).expect("the log reaches back to what is applied"),
+            roster: self.roster.clone().expect("a replica starts with a roster"),
+            state: self.state.clone(),
+        }
     }
 
     pub fn append(&mut self, entry: Entry, location: Location) {
         assert!((self.first_in_memory()..=self.last() + 1).contains(&entry.index));
         while self.last() >= entry.index {
-            self.locations.pop();
+            self.locations.pop_back();
             self.tail_bytes -= self.tail.pop_back().map_or(0, |old| old.data.len());
         }
         self.terms.truncate(self.terms.partition_point(|&(first, _)| first < entry.index));
         if self.terms.last().is_none_or(|&(_, term)| term != entry.term) {
             self.terms.push((entry.index, entry.term));
         }
-        self.locations.push(location);
+        self.anchor.get_or_insert((0, location));
+        self.locations.push_back(location);
         self.tail_bytes += entry.data.len();
         self.tail.push_back(entry);
     }
 
-    /// Takes the oldest entry out of memory, unless it is past `applied`.
-    pub fn evict(&mut self, applied: u64) -> Option<Entry> {
-        self.tail.front().filter(|entry| entry.index <= applied)?;
+    pub fn set_ballot(&mut self, ballot: HardState, location: Location) {
+        self.anchor.get_or_insert((0, location));
+        self.ballot = ballot;
+    }
+
+    /// Takes the oldest entry out of memory, unless it is past `index`.
+    pub fn evict(&mut self, index: u64) -> Option<Entry> {
+        self.tail.front().filter(|entry| entry.index <= index)?;
         self.tail.pop_front().inspect(|entry| self.tail_bytes -= entry.data.len())
     }
 
-    /// Takes a record from before the restart, and returns the entries that it shows committed.
-    pub fn replay(&mut self, record: Record, at: Location) -> Result<Vec<LogEntry>, Corrupt> {
-        match record {
-            Record::Entry(entry)
-                if (self.first_in_memory()..=self.last() + 1).contains(&entry.index) =>
-            {
-                self.append(entry.into(), at);
-            }
-            Record::Ballot { term, vote, commit }
-                if (self.ballot.commit..=self.last()).contains(&commit) =>
-            {
-                self.ballot = HardState { term, vote, commit, ..HardState::default() };
-            }
-            _ => return Err(Corrupt::new("a record does not follow from those before it")),
+    /// Drops the entries up to `base`, which are applied.
+    pub(super) fn forget(&mut self, base: Tip) {
+        while self.evict(base.index).is_some() {}
+        self.locations.drain(..(base.index - self.base.index) as usize);
+        self.locations.shrink_to(2 * self.locations.len());
+        let current = self.terms.partition_point(|&(first, _)| first <= base.index);
+        self.terms.drain(..current);
+        self.base = base;
+    }
+
+    /// Drops every entry, and goes on after `base`.
+    pub(super) fn restart(&mut self, base: Tip) {
+        (self.terms, self.locations, self.tail, self.tail_bytes) = Default::default();
+        self.base = base;
+    }
+
+    pub(super) fn take_up(&mut self, summary: Summary) {
+        if summary.applied.index >= self.applied {
+            self.applied = summary.applied.index;
+            (self.roster, self.state) = (Some(summary.roster), summary.state);
         }
-        let mut committed = Vec::new();
-        while let Some(entry) = self.evict(self.ballot.commit).as_ref().map(LogEntry::from) {
+    }
+
+    /// Takes a record from before the restart. The write-ahead log is trimmed wherever all groups
+    /// allow, so ours may start in mid-air. Its last anchor, and all after that, are always there.
+    pub fn replay(&mut self, record: Record, at: Location) -> postcard::Result<Replayed> {
+        let mut replayed = Replayed::default();
+        match record {
+            Record::Entry(entry) => {
+                if !(self.first_in_memory()..=self.last() + 1).contains(&entry.index) {
+                    self.restart(Tip { term: 0, index: entry.index.saturating_sub(1) });
+                    self.is_adrift = true;
+                }
+                if entry.index > 0 {
+                    self.append(entry.into(), at);
+                }
+            }
+            Record::Ballot { term, vote, commit } => {
+                self.set_ballot(HardState { term, vote, commit, ..HardState::default() }, at);
+                self.commit(commit, &mut replayed.committed)?;
+            }
+            Record::Anchor(anchor) => {
+                let Anchor { base, skipped, summary } = *anchor;
+                if skipped || base.index > self.last() {
+                    self.restart(base);
+                }
+                self.commit(summary.applied.index, &mut replayed.committed)?;
+                if base.index >= self.base.index {
+                    self.forget(base);
+                    self.is_adrift = false;
+                }
+                self.anchor = Some((base.index, at));
+                replayed.anchored = Some((base.index, summary.state.clone()));
+                self.take_up(summary);
+            }
+            Record::Discard | Record::Map(_) | Record::Mark(_) => {}
+        }
+        Ok(replayed)
+    }
+
+    /// Damage can cut off the anchor that made sense of what came before it. Then only the term
+    /// and the vote are worth keeping.
+    pub(super) fn end_replay(&mut self) {
+        if self.is_adrift || self.ballot.commit.max(self.applied) > self.last() {
+            let anchor = self.anchor.map(|(_, location)| (0, location));
+            *self = Self { ballot: self.ballot.clone(), anchor, ..Self::default() };
+        }
+        self.ballot.commit = self.applied;
+    }
+
+    fn commit(&mut self, index: u64, committed: &mut Vec<LogEntry>) -> postcard::Result<()> {
+        while let Some(entry) = self.evict(index).as_ref().map(LogEntry::from) {
             if entry.is_roster {
                 self.roster = Some(postcard::from_bytes(&entry.payload)?);
-            } else {
-                committed.push(entry);
             }
+            self.applied = entry.index;
+            committed.push(entry);
         }
-        Ok(committed)
+        Ok(())
     }
 }
 
 impl Storage for Log {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        let roster = self.roster.as_ref().expect("a replica starts with a roster");
-        Ok(RaftState::new(self.ballot.clone(), roster.into()))
+        Ok(RaftState::new(self.ballot.clone(), (&self.summary().roster).into()))
     }
 
     fn entries(
@@ -123,14 +227,11 @@ impl Storage for Log {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        if index > self.last() {
-            return Err(StorageError::Unavailable.into());
-        }
-        Ok(self.terms.iter().rfind(|&&(first, _)| first <= index).map_or(0, |&(_, term)| term))
+        self.tip_at(index).map(|tip| tip.term).ok_or(StorageError::Unavailable.into())
     }
 
     fn first_index(&self) -> raft::Result<u64> {
-        Ok(1)
+        Ok(self.first())
     }
 
     fn last_index(&self) -> raft::Result<u64> {
@@ -138,6 +239,6 @@ impl Storage for Log {
     }
 
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+        Ok(self.summary().into())
     }
 }

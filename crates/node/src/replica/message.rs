@@ -6,6 +6,7 @@ use kore_model::NodeId;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
+use super::anchor::Summary;
 use super::probation::{Poll, Report};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +37,9 @@ pub(crate) struct RaftMessage {
     reject_hint: u64,
     context: Bytes,
     entries: Vec<LogEntry>,
+    summary: Option<Box<Summary>>,
+    /// Of the sender.
+    pub(super) is_restoring: bool,
 }
 
 /// The kinds that cross the network. Proposals are not among them: a Decide that was forwarded
@@ -51,9 +55,10 @@ enum Kind {
     Vote,
     VoteResponse,
     TimeoutNow,
+    Skip,
 }
 
-const KINDS: [(Kind, MessageType); 9] = [
+const KINDS: [(Kind, MessageType); 10] = [
     (Kind::Append, MessageType::MsgAppend),
     (Kind::AppendResponse, MessageType::MsgAppendResponse),
     (Kind::Heartbeat, MessageType::MsgHeartbeat),
@@ -63,7 +68,25 @@ const KINDS: [(Kind, MessageType); 9] = [
     (Kind::Vote, MessageType::MsgRequestVote),
     (Kind::VoteResponse, MessageType::MsgRequestVoteResponse),
     (Kind::TimeoutNow, MessageType::MsgTimeoutNow),
+    (Kind::Skip, MessageType::MsgSnapshot),
 ];
+
+impl Message {
+    pub fn is_append(&self) -> bool {
+        matches!(self, Self::Raft(message) if message.kind == Kind::Append)
+    }
+
+    pub fn is_skip(&self) -> bool {
+        matches!(self, Self::Raft(message) if message.kind == Kind::Skip)
+    }
+}
+
+impl LogEntry {
+    /// What the entry has for the group's state.
+    pub fn business(&self) -> Option<&[u8]> {
+        (!self.is_roster && !self.payload.is_empty()).then_some(&self.payload)
+    }
+}
 
 impl From<&Entry> for LogEntry {
     fn from(entry: &Entry) -> Self {
@@ -84,11 +107,11 @@ impl From<LogEntry> for Entry {
     }
 }
 
-impl From<eraftpb::Message> for RaftMessage {
-    fn from(message: eraftpb::Message) -> Self {
+impl RaftMessage {
+    pub fn new(message: eraftpb::Message, is_restoring: bool) -> Self {
         let kind = KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type);
         Self {
-            kind: kind.expect("only a leader proposes or reads, and no log is trimmed").0,
+            kind: kind.expect("only a leader proposes or reads").0,
             term: message.term,
             log_term: message.log_term,
             index: message.index,
@@ -97,12 +120,12 @@ impl From<eraftpb::Message> for RaftMessage {
             reject: message.reject,
             reject_hint: message.reject_hint,
             entries: message.entries.iter().map(LogEntry::from).collect(),
+            summary: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
+            is_restoring,
             context: message.context,
         }
     }
-}
 
-impl RaftMessage {
     pub fn into_raft(self, from: NodeId, to: NodeId) -> eraftpb::Message {
         eraftpb::Message {
             msg_type: KINDS[self.kind as usize].1,
@@ -117,6 +140,7 @@ impl RaftMessage {
             reject_hint: self.reject_hint,
             context: self.context,
             entries: self.entries.into_iter().map(Entry::from).collect(),
+            snapshot: self.summary.map(|summary| (*summary).into()).into(),
             ..Default::default()
         }
     }

@@ -4,6 +4,7 @@
 //! - No vote and no acknowledgement leaves before what it promises is synced.
 //! - Only a leader proposes, and only into its own log.
 
+mod anchor;
 mod election;
 mod followers;
 mod log;
@@ -11,17 +12,21 @@ mod message;
 mod probation;
 mod roster;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::NodeId;
 use kore_partition::rare;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, RawNode, ReadState, Ready, StateRole};
 
+pub(crate) use self::anchor::Anchor;
+use self::anchor::Summary;
 pub(crate) use self::election::RAFT_TICK;
 use self::election::{ELECTION_TICKS, Election, HEARTBEAT_TICKS};
 pub(crate) use self::log::Log;
+use self::message::RaftMessage;
 pub(crate) use self::message::{LogEntry, Message};
 use self::probation::{Probation, Tip};
 use self::roster::Roster;
@@ -36,8 +41,11 @@ pub(crate) struct Replica {
     probation: Option<Probation>,
     election: Election,
     unsynced: VecDeque<Unsynced>,
-    /// The followers for which old entries are being read.
-    reading_for: BTreeSet<u64>,
+    /// The followers for which old entries are being read, and `needs_from` when that began.
+    reading_for: BTreeMap<u64, u64>,
+    restoring_peers: BTreeSet<NodeId>,
+    saved: u64,
+    needs_from: u64,
     /// Entries stay in memory for a tick after they are applied, in case we are soon to lead.
     applied_by_last_tick: u64,
     announced: (Option<NodeId>, u64),
@@ -53,6 +61,8 @@ struct Unsynced {
 /// What has come out of the group. The entries must be applied before anything else is asked.
 #[derive(Default)]
 pub(crate) struct Harvest {
+    /// The log has skipped to this index, and the group's state there, if it is small, is this.
+    pub skipped: Option<(u64, Bytes)>,
     pub committed: Vec<LogEntry>,
     pub confirmed: Vec<ReadState>,
 }
@@ -62,12 +72,15 @@ fn node_id(raft_id: u64) -> NodeId {
 }
 
 impl Replica {
-    pub fn new(group: GroupId, mut log: Log, turn: &Turn) -> Self {
-        let founders = &turn.node.map.placement(group).expect("the group is placed").founders;
-        log.roster.get_or_insert_with(|| Roster::of(founders));
+    /// `saved` is the index that the group's checkpoint reaches.
+    pub fn new(group: GroupId, mut log: Log, saved: u64, turn: &Turn) -> Self {
+        let placement = turn.node.map.placement(group).expect("the group is placed");
+        let is_newcomer = log.is_blank() && placement.moves > 0;
+        log.end_replay();
+        log.roster.get_or_insert_with(|| Roster::of(&placement.founders));
         let config = raft::Config {
             id: turn.id().0.into(),
-            applied: log.ballot.commit,
+            applied: log.applied,
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: ELECTION_TICKS.start,
             max_election_tick: ELECTION_TICKS.end,
@@ -83,10 +96,13 @@ impl Replica {
         Self {
             group,
             raft: RawNode::new(&config, log, &logger).expect("the settings are valid"),
-            probation: Some(Probation::new(turn)),
+            probation: Some(Probation::new(is_newcomer, turn)),
             election: Election::default(),
             unsynced: VecDeque::new(),
-            reading_for: BTreeSet::new(),
+            reading_for: BTreeMap::new(),
+            restoring_peers: BTreeSet::new(),
+            saved,
+            needs_from: 0,
             applied_by_last_tick: 0,
             announced: (None, 0),
         }
@@ -106,7 +122,7 @@ impl Replica {
     }
 
     pub fn applied(&self) -> u64 {
-        self.raft.raft.raft_log.applied
+        self.raft.store().applied
     }
 
     pub fn bytes_in_memory(&self) -> usize {
@@ -131,7 +147,13 @@ impl Replica {
 
     pub fn receive(&mut self, from: NodeId, message: Message, turn: &mut Turn) {
         match message {
-            Message::Raft(message) => self.step(message.into_raft(from, turn.id()), turn),
+            Message::Raft(message) => {
+                match message.is_restoring {
+                    true => self.restoring_peers.insert(from),
+                    false => self.restoring_peers.remove(&from),
+                };
+                self.step(message.into_raft(from, turn.id()), turn);
+            }
             Message::Poll(poll) => self.answer_poll(from, poll, turn),
             Message::Report(report) => self.take_report(from, report, turn),
         }
@@ -144,6 +166,7 @@ impl Replica {
             let term = self.raft.raft.term;
             self.raft.raft.become_follower(term, INVALID_ID);
         }
+        self.release_log(turn);
         self.poll(turn);
         self.tick_election(turn);
         let applied = self.applied();
@@ -158,6 +181,7 @@ impl Replica {
             self.raft.on_persist_ready(ready);
             self.send_raft(messages, turn);
         }
+        self.report_applied();
     }
 
     /// Writes and sends what Raft has ready. Call it until it returns `None`.
@@ -173,19 +197,20 @@ impl Replica {
         let mut ready = self.raft.ready();
         self.send_raft(ready.take_messages(), turn);
         let (committed, confirmed) = (ready.take_committed_entries(), ready.take_read_states());
-        self.persist(ready, turn);
-        let mut harvest = Harvest { committed: Vec::new(), confirmed };
-        for entry in committed.iter().map(LogEntry::from) {
+        let skip = Some(ready.snapshot()).filter(|it| !it.is_empty()).map(Summary::from);
+        let skipped = skip.as_ref().map(|summary| (summary.applied.index, summary.state.clone()));
+        self.persist(ready, skip, turn);
+        let committed: Vec<_> = committed.iter().map(LogEntry::from).collect();
+        for entry in &committed {
             if entry.is_roster {
                 self.adopt(postcard::from_bytes(&entry.payload).expect("a leader wrote it"));
                 // Or a restart would bring back the old roster, whose majority may be gone by then.
-                self.write_ballot(turn);
-            } else {
-                harvest.committed.push(entry);
+                self.write_ballot(self.raft.raft.hard_state(), turn);
             }
+            self.raft.mut_store().applied = entry.index;
         }
-        self.raft.advance_apply();
-        Some(harvest)
+        self.report_applied();
+        Some(Harvest { skipped, committed, confirmed })
     }
 
     /// All but what the group's entries mean.
@@ -200,6 +225,8 @@ impl Replica {
             voters: roster.voters.union(&roster.outgoing).copied().collect(),
             learners: roster.learners.iter().copied().collect(),
             waiting_for: self.waiting_for(turn),
+            restoring: self.is_restoring(),
+            bytes: 0,
             keys: 0,
             request_ids: 0,
             intents: 0,
@@ -220,7 +247,11 @@ impl Replica {
             {
                 return rare!("a replica on probation denied a short log its vote");
             }
-            MessageType::MsgTimeoutNow if !self.is_proven() => return,
+            MessageType::MsgTimeoutNow
+                if !self.is_proven() || self.is_restoring() || self.is_skipping() =>
+            {
+                return;
+            }
             // The leader goes by what we once acknowledged, which we may have forgotten. Only an
             // entry of its own term shows how far our log is the same as its.
             MessageType::MsgHeartbeat => {
@@ -243,15 +274,17 @@ impl Replica {
         self.mend_progress(from);
     }
 
-    fn persist(&mut self, mut ready: Ready, turn: &mut Turn) {
+    fn persist(&mut self, mut ready: Ready, skip: Option<Summary>, turn: &mut Turn) {
         let mut chunk = self.unsynced.back().map(|waiting| waiting.chunk);
-        for entry in ready.take_entries() {
-            let location = turn.node.wal.append(self.group, &Record::Entry((&entry).into()));
-            self.raft.mut_store().append(entry, location);
-            chunk = Some(location.chunk);
+        if let Some(summary) = skip {
+            chunk = Some(self.skip(summary, turn));
         }
-        if ready.must_sync() && self.raft.raft.hard_state() != self.raft.store().ballot {
-            chunk = Some(self.write_ballot(turn));
+        for entry in ready.take_entries() {
+            chunk = Some(self.write_entry(entry, turn));
+        }
+        let ballot = self.raft.raft.hard_state();
+        if ready.must_sync() && ballot != self.raft.store().ballot {
+            chunk = Some(self.write_ballot(ballot, turn));
         }
         // The answer to a heartbeat promises nothing about the disk, and reads wait for it.
         let is_prompt = |it: &eraftpb::Message| it.msg_type == MessageType::MsgHeartbeatResponse;
@@ -265,10 +298,28 @@ impl Replica {
         }
     }
 
-    fn write_ballot(&mut self, turn: &mut Turn) -> Chunk {
-        let ballot @ eraftpb::HardState { term, vote, commit, .. } = self.raft.raft.hard_state();
-        self.raft.mut_store().ballot = ballot;
-        turn.node.wal.append(self.group, &Record::Ballot { term, vote, commit }).chunk
+    fn write_entry(&mut self, entry: eraftpb::Entry, turn: &mut Turn) -> Chunk {
+        let location = turn.node.wal.append(self.group, &Record::Entry((&entry).into()));
+        self.raft.mut_store().append(entry, location);
+        location.chunk
+    }
+
+    fn write_ballot(&mut self, ballot: eraftpb::HardState, turn: &mut Turn) -> Chunk {
+        let eraftpb::HardState { term, vote, commit, .. } = ballot;
+        let location = turn.node.wal.append(self.group, &Record::Ballot { term, vote, commit });
+        self.raft.mut_store().set_ballot(ballot, location);
+        location.chunk
+    }
+
+    /// Whether a skip has yet to reach the disk.
+    fn is_skipping(&self) -> bool {
+        self.raft.snap().is_some() || self.applied() > self.raft.raft.raft_log.persisted
+    }
+
+    fn report_applied(&mut self) {
+        if !self.is_skipping() {
+            self.raft.advance_apply_to(self.applied());
+        }
     }
 
     fn roster(&self) -> &Roster {
@@ -290,7 +341,11 @@ impl Replica {
 
     fn send_raft(&self, messages: impl IntoIterator<Item = eraftpb::Message>, turn: &mut Turn) {
         for message in messages {
-            self.send(node_id(message.to), Message::Raft(message.into()), turn);
+            self.send(
+                node_id(message.to),
+                Message::Raft(RaftMessage::new(message, self.is_restoring())),
+                turn,
+            );
         }
     }
 

@@ -66,12 +66,20 @@ pub(super) struct Probation {
     /// `None` in the first stage.
     pub floor: Option<Tip>,
     polls: Metronome,
+    /// This node may have held the group before and discarded it, so a sound disk proves nothing.
+    is_newcomer: bool,
 }
 
 impl Probation {
-    pub fn new(turn: &Turn) -> Self {
+    pub fn new(is_newcomer: bool, turn: &Turn) -> Self {
         let round = Round { incarnation: turn.node.config.incarnation, began: turn.now.instant };
-        Self { round, reports: BTreeMap::new(), floor: None, polls: Metronome::default() }
+        Self {
+            round,
+            reports: BTreeMap::new(),
+            floor: None,
+            polls: Metronome::default(),
+            is_newcomer,
+        }
     }
 }
 
@@ -93,11 +101,12 @@ impl Replica {
         let (now, tip) = (turn.now.instant, self.tip());
         let Some(probation) = &mut self.probation else { return };
         if now - probation.round.began > ROUND_PERIOD && probation.floor.is_some() {
-            *probation = Probation { floor: probation.floor, ..Probation::new(turn) };
+            *probation =
+                Probation { floor: probation.floor, ..Probation::new(probation.is_newcomer, turn) };
         }
         if probation.polls.is_due(now, POLL_PERIOD) {
             let poll = Poll { round: probation.round, tip };
-            let others = self.others(turn);
+            let others = turn.fellows(self.group);
             others.into_iter().for_each(|peer| self.send(peer, Message::Poll(poll), turn));
         }
     }
@@ -143,7 +152,8 @@ impl Replica {
             // Each full round gives a safe floor. The lowest spares us chasing a growing log.
             probation.floor = Some(probation.floor.map_or(longest, |floor| floor.min(longest)));
         }
-        if turn.node.trusted || probation.floor.is_some_and(|floor| self.tip() >= floor) {
+        let is_trusted = turn.node.trusted && !probation.is_newcomer;
+        if is_trusted || probation.floor.is_some_and(|floor| self.tip() >= floor) {
             self.election.hurry_if_preferred(self.raft.raft.term);
         } else {
             self.probation = Some(probation);
@@ -162,13 +172,8 @@ impl Replica {
         }
     }
 
-    fn others(&self, turn: &Turn) -> Vec<NodeId> {
-        let replicas = turn.replicas(self.group).iter().copied();
-        replicas.filter(|node| *node != turn.id() && !turn.node.blank.contains(node)).collect()
-    }
-
     fn unheard(&self, probation: &Probation, turn: &Turn) -> Vec<NodeId> {
-        let mut others = self.others(turn);
+        let mut others = turn.fellows(self.group);
         others.retain(|node| !probation.reports.contains_key(node));
         others
     }

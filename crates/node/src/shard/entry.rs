@@ -38,11 +38,11 @@ pub(super) fn apply(
     effects: &mut Vec<Effect>,
     mut observe: impl FnMut(Output, &Partition),
 ) -> Result<(), Corrupt> {
-    if entry.payload.is_empty() {
+    let Some(payload) = entry.business() else {
         partition.begin_entry(entry.term, None);
         return Ok(());
-    }
-    let (stamp, mut rest) = postcard::take_from_bytes(&entry.payload)?;
+    };
+    let (stamp, mut rest) = postcard::take_from_bytes(payload)?;
     partition.begin_entry(entry.term, Some(stamp));
     let (mut published, mut outputs) = (Vec::new(), Vec::new());
     while !rest.is_empty() {

@@ -3,15 +3,19 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use kore_model::{Instant, Refusal};
+use kore_model::{Instant, NodeId, Refusal};
 use kore_partition::Partition;
 
-use super::entry;
+use super::Replayed;
+use super::ledger::Ledger;
 use super::routes::Routes;
+use super::saver::Saver;
 use super::tenure::{BUSY, Tenure};
+use super::transfer::Transfer;
+use super::upkeep::Allowance;
 use crate::envelope::{Body, Letter};
 use crate::job::Work;
-use crate::replica::{Log, Replica};
+use crate::replica::{self, Replica};
 use crate::turn::Turn;
 use crate::{Caller, ReplicaStatus};
 
@@ -21,7 +25,9 @@ const HOLD: Duration = Duration::from_millis(300);
 
 pub(super) struct Host {
     pub replica: Replica,
-    partition: Partition,
+    pub ledger: Ledger,
+    pub saver: Saver,
+    pub transfer: Option<Box<Transfer>>,
     tenure: Option<Box<Tenure>>,
     held: VecDeque<(Instant, Arrival)>,
     /// Whether the shard is to call [`Self::settle`] at the end of the turn.
@@ -35,24 +41,47 @@ pub(super) enum Arrival {
 }
 
 impl Host {
-    pub fn new(partition: Partition, log: Log, turn: &Turn) -> Self {
-        let replica = Replica::new(partition.id().into(), log, turn);
-        Self { replica, partition, tenure: None, held: VecDeque::new(), stirred: false }
+    pub fn new(Replayed { ledger, log, checkpoint }: Replayed, turn: &mut Turn) -> Self {
+        let saved = checkpoint.map_or(0, |(index, _)| index);
+        Self {
+            replica: Replica::new(ledger.partition.id().into(), log, saved, turn),
+            ledger,
+            saver: Saver::new(checkpoint.map(|(_, bytes)| bytes), turn),
+            transfer: None,
+            tenure: None,
+            held: VecDeque::new(),
+            stirred: false,
+        }
+    }
+
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        message: replica::Message,
+        allowance: &mut Allowance,
+        turn: &mut Turn,
+    ) {
+        // After a skip the tail piles up until the transfer is done, so one waits for the other.
+        let must_wait = (message.is_skip() && !self.start_transfer(allowance, turn))
+            || ((message.is_skip() || message.is_append()) && self.ledger.is_swamped());
+        if !must_wait {
+            self.replica.receive(from, message, turn);
+        }
     }
 
     pub fn admit(&mut self, arrival: Arrival, turn: &mut Turn) {
         let now = turn.now.instant;
-        let (id, leader) = (self.partition.id(), self.replica.leader());
+        let (id, leader) = (self.ledger.partition.id(), self.replica.leader());
         let tenure = self.tenure.as_mut().filter(|_| self.replica.is_leader());
         match (arrival, tenure, leader.filter(|leader| *leader != turn.id())) {
             (Arrival::Job { caller, deadline, .. }, ..) if deadline <= now => {
                 turn.refuse(caller, BUSY);
             }
             (Arrival::Job { caller, work, deadline }, Some(tenure), _) => {
-                tenure.submit(caller, work, deadline, &self.partition, turn);
+                tenure.submit(caller, work, deadline, &self.ledger.partition, turn);
             }
             (Arrival::Letter(letter), Some(tenure), _) => {
-                tenure.receive(letter.from, letter.message, &self.partition, now);
+                tenure.receive(letter.from, letter.message, &self.ledger.partition, now);
             }
             (Arrival::Job { caller, .. }, ..) if !self.replica.is_leader() => {
                 turn.refuse(caller, Refusal::NotLeader { partition: Some(id), leader });
@@ -72,7 +101,7 @@ impl Host {
         while self.held.front().is_some_and(|(since, _)| turn.now.instant - *since > HOLD) {
             self.held.pop_front().expect("it is there").1.turn_away(turn);
         }
-        self.tenure.as_mut().is_some_and(|tenure| tenure.tick(&self.partition, turn))
+        self.tenure.as_mut().is_some_and(|tenure| tenure.tick(&self.ledger.partition, turn))
     }
 
     /// Goes round from proposing to applying until nothing more can happen without an input.
@@ -80,8 +109,8 @@ impl Host {
         loop {
             self.review_tenure(routes, turn);
             if let Some(tenure) = &mut self.tenure {
-                tenure.serve_reads(&self.partition, self.replica.applied(), turn);
-                tenure.carry_out(self.partition.id(), routes, turn);
+                tenure.serve_reads(&self.ledger.partition, self.replica.applied(), turn);
+                tenure.carry_out(self.ledger.partition.id(), routes, turn);
                 while self.replica.can_propose()
                     && let Some(draft) = tenure.drafts.pop()
                 {
@@ -93,14 +122,13 @@ impl Host {
             }
             let Some(harvest) = self.replica.advance(turn) else { return };
             let now = turn.now.instant;
-            for entry in &harvest.committed {
+            for entry in harvest.committed {
                 let observe = |output, partition: &Partition| {
                     if let Some(tenure) = &mut self.tenure {
                         tenure.observe(output, partition, now);
                     }
                 };
-                entry::apply(entry, &mut self.partition, turn.effects, observe)
-                    .expect("a leader wrote it");
+                self.ledger.feed(entry, turn.effects, observe).expect("a leader wrote it");
             }
             if let Some(tenure) = &mut self.tenure {
                 for state in harvest.confirmed {
@@ -111,9 +139,10 @@ impl Host {
     }
 
     pub fn status(&self, turn: &Turn) -> ReplicaStatus {
-        let census = self.partition.census();
+        let census = self.ledger.partition.census();
         let now = turn.stamp().map(|stamp| stamp.earliest);
         ReplicaStatus {
+            bytes: census.bytes as u64,
             keys: census.keys as u64,
             request_ids: census.request_ids as u64,
             intents: census.intents as u64,
@@ -123,14 +152,23 @@ impl Host {
         }
     }
 
+    /// Answers all who wait, before the host is dropped.
+    pub fn close(self, routes: &mut Routes, turn: &mut Turn) {
+        if let Some(tenure) = self.tenure {
+            tenure.end(None, &self.ledger.partition, routes, turn);
+        }
+        self.held.into_iter().for_each(|(_, arrival)| arrival.turn_away(turn));
+    }
+
     fn review_tenure(&mut self, routes: &mut Routes, turn: &mut Turn) {
         // A leader that cannot tell the time must not stamp entries.
         let term = self.replica.established_term().filter(|_| turn.node.clock.is_some());
         if let Some(ended) = self.tenure.take_if(|tenure| Some(tenure.term) != term) {
-            ended.end(self.replica.leader(), &self.partition, routes, turn);
+            ended.end(self.replica.leader(), &self.ledger.partition, routes, turn);
         }
         if let (None, Some(term)) = (&self.tenure, term) {
-            self.tenure = Some(Box::new(Tenure::new(term, &self.partition, turn.now.instant)));
+            self.tenure =
+                Some(Box::new(Tenure::new(term, &self.ledger.partition, turn.now.instant)));
         }
         let is_led = self.replica.leader().is_some() && !self.replica.is_leader();
         if is_led || self.tenure.is_some() {

@@ -2,18 +2,28 @@
 
 mod entry;
 mod host;
+mod ledger;
 mod reads;
 mod routes;
+mod saver;
 mod tenure;
+mod transfer;
+mod upkeep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{NodeId, PartitionId, Refusal};
-use kore_partition::Partition;
+use kore_partition::{Loader, Partition, rare};
+use rand::Rng;
 
 use self::host::{Arrival, Host};
+use self::ledger::Ledger;
 use self::routes::Routes;
+pub(crate) use self::transfer::Message as TransferMessage;
+use self::transfer::Pace;
+use self::upkeep::Allowance;
 use crate::envelope::Body;
 use crate::notice::News;
 use crate::replica::{Log, RAFT_TICK};
@@ -24,17 +34,55 @@ use crate::{Corrupt, Effect, Envelope, Input, Status, WorkerId};
 #[derive(Default)]
 pub(crate) struct Shard {
     hosts: BTreeMap<PartitionId, Box<Host>>,
-    /// Read from the write-ahead log, and waiting for a map that places them here.
-    replayed: BTreeMap<PartitionId, (Partition, Log)>,
+    /// Read from the disk, and waiting for the first map.
+    replayed: BTreeMap<PartitionId, Replayed>,
+    /// Discarded with a save still at the disk.
+    closing: BTreeSet<PartitionId>,
     /// The hosts that this turn has touched.
     stirred: Vec<PartitionId>,
     routes: Routes,
+    allowance: Allowance,
+    pace: Pace,
     raft_ticks: Metronome,
     /// The version of a map by which we have yet to tell the steward that all is proven.
     unreported: Option<u64>,
 }
 
+struct Replayed {
+    ledger: Ledger,
+    log: Log,
+    /// Its index, and the size of its blocks.
+    checkpoint: Option<(u64, usize)>,
+}
+
+impl Replayed {
+    fn empty(id: PartitionId, node: &Setting) -> Self {
+        let ledger = Ledger::new(Partition::new(id, node.map.settings.id_window));
+        Self { ledger, log: Log::default(), checkpoint: None }
+    }
+}
+
 impl Shard {
+    pub fn load(
+        &mut self,
+        id: PartitionId,
+        blocks: impl Iterator<Item = Bytes>,
+        node: &Setting,
+        effects: &mut Vec<Effect>,
+    ) -> Result<(), Corrupt> {
+        let (mut loader, mut bytes) = (Loader::new(id, node.map.settings.id_window), 0);
+        for block in blocks {
+            loader.load(&block)?;
+            bytes += block.len();
+        }
+        let replayed = self.replayed.entry(id).or_insert_with(|| Replayed::empty(id, node));
+        if let Some(partition) = loader.finish().filter(|_| bytes > 0) {
+            replayed.checkpoint = Some((partition.index(), bytes));
+            replayed.ledger.replace(partition, effects);
+        }
+        Ok(())
+    }
+
     pub fn replay(
         &mut self,
         group: GroupId,
@@ -44,10 +92,17 @@ impl Shard {
         effects: &mut Vec<Effect>,
     ) -> Result<(), Corrupt> {
         let id = group.partition().expect("a shard replays only partitions");
-        let (partition, log) = self.replayed.entry(id).or_insert_with(|| empty(id, node));
-        for entry in log.replay(record, location)? {
-            entry::apply(&entry, partition, effects, |_, _| {})?;
+        let replayed = self.replayed.entry(id).or_insert_with(|| Replayed::empty(id, node));
+        if matches!(record, Record::Discard) {
+            // Any checkpoint is a later one, or else is as true as it ever was.
+            replayed.log = Log::default();
+            return Ok(());
         }
+        let news = replayed.log.replay(record, location)?;
+        for entry in news.committed {
+            replayed.ledger.feed(entry, effects, |_, _| {})?;
+        }
+        news.anchored.into_iter().for_each(|(index, _)| replayed.ledger.pass_over(index));
         Ok(())
     }
 
@@ -56,7 +111,7 @@ impl Shard {
             Input::Tick => self.tick(turn),
             Input::Job { caller, job, deadline } => {
                 let group = job.group();
-                let Some(host) = self.stir(group) else {
+                let Some(host) = stir(&mut self.hosts, &mut self.stirred, group) else {
                     let leader =
                         group.partition().and_then(|id| self.routes.choose(id, false, turn));
                     let leader = leader.filter(|leader| *leader != turn.id());
@@ -69,24 +124,36 @@ impl Shard {
             Input::Written { position } => {
                 let (chunk, groups) = turn.node.wal.synced(position);
                 for group in groups {
-                    self.stir(group).expect("a host wrote it").replica.synced(chunk, turn);
+                    self.with_host(group, |host| host.replica.synced(chunk, turn));
                 }
             }
             Input::Read { group, ticket, spans } => {
-                self.stir(group).expect("a host asked").replica.send_old_entries(ticket, &spans);
+                self.with_host(group, |host| host.replica.send_old_entries(ticket, &spans));
+            }
+            Input::Saved { partition } if self.closing.remove(&partition) => self.follow_map(turn),
+            Input::Saved { partition } => self.with_host(partition.into(), |it| it.saved(turn)),
+            Input::CheckpointRead { partition, to, from, piece } => {
+                self.with_host(partition.into(), |host| host.send_piece(to, from, piece, turn));
+            }
+            Input::CheckpointLost { partition } => {
+                self.with_host(partition.into(), Host::lose_checkpoint);
             }
             Input::Status { caller } => {
                 let replicas = self.hosts.values().map(|host| host.status(turn)).collect();
                 turn.effects.push(Effect::Status { caller, status: Status { replicas } });
             }
             Input::Notice(notice) => self.hear(notice.0, turn),
-            Input::Start | Input::Link { .. } | Input::DiskFull(_) | Input::TrustDisk => {}
+            Input::Start
+            | Input::Link { .. }
+            | Input::LogGrew { .. }
+            | Input::DiskFull(_)
+            | Input::TrustDisk => {}
         }
     }
 
     pub fn finish(&mut self, turn: &mut Turn) {
         for id in self.stirred.drain(..) {
-            let host = self.hosts.get_mut(&id).expect("it was stirred");
+            let Some(host) = self.hosts.get_mut(&id) else { continue };
             host.stirred = false;
             host.settle(&mut self.routes, turn);
         }
@@ -102,26 +169,19 @@ impl Shard {
         if let Body::Commit(letter) = &body {
             self.routes.confirm(letter.from, letter.author, turn.now.instant);
         }
-        match (self.stir(group), body) {
-            (Some(host), Body::Replica(message)) => host.replica.receive(from, message, turn),
-            (Some(host), Body::Commit(letter)) => host.admit(Arrival::Letter(letter), turn),
-            _ => {}
+        let Some(host) = stir(&mut self.hosts, &mut self.stirred, group) else { return };
+        match body {
+            Body::Replica(message) => host.receive(from, message, &mut self.allowance, turn),
+            Body::Commit(letter) => host.admit(Arrival::Letter(letter), turn),
+            Body::Transfer(message) => host.receive_transfer(from, message, &mut self.pace, turn),
+            Body::Heartbeat(_) | Body::Map(_) => {}
         }
     }
 
     fn hear(&mut self, news: News, turn: &mut Turn) {
         match news {
             News::Map(map) => {
-                for id in (0..map.catalog.partitions).map(PartitionId) {
-                    let ours = WorkerId::of(id.into(), turn.node.config.shards) == turn.node.worker
-                        && turn.replicas(id.into()).contains(&turn.id());
-                    if ours && !self.hosts.contains_key(&id) {
-                        let (partition, log) =
-                            self.replayed.remove(&id).unwrap_or_else(|| empty(id, turn.node));
-                        self.hosts.insert(id, Box::new(Host::new(partition, log, turn)));
-                        self.stir(id.into());
-                    }
-                }
+                self.follow_map(turn);
                 self.unreported = Some(map.version);
             }
             News::Down(peer) => {
@@ -139,11 +199,21 @@ impl Shard {
             let budget = turn.node.config.log_cache_bytes;
             let bytes: usize = self.hosts.values().map(|host| host.replica.bytes_in_memory()).sum();
             let share = if bytes > budget { budget / self.hosts.len() } else { usize::MAX };
+            let mut allowance = Allowance::left(self.hosts.values().map(|host| &**host));
             self.visit_all(|host| {
                 host.replica.tick(host.replica.bytes_in_memory() > share, turn);
                 true
             });
+            // From a different host each time, or the last would never get a turn.
+            let mut hosts: Vec<_> = self.hosts.values_mut().collect();
+            let first = turn.node.rng.random_range(0..hosts.len().max(1));
+            hosts.rotate_left(first);
+            hosts.into_iter().for_each(|host| host.start_upkeep(&mut allowance, turn));
+            self.allowance = allowance;
+            let needs = self.hosts.values().map(|host| host.replica.needs_from());
+            turn.node.wal.trim(needs.chain((!self.replayed.is_empty()).then_some(0)), turn.effects);
         }
+        self.hosts.values_mut().for_each(|host| host.pursue_transfer(&self.pace, turn));
         self.visit_all(|host| host.tick(turn));
     }
 
@@ -156,16 +226,56 @@ impl Shard {
         }
     }
 
-    fn stir(&mut self, group: GroupId) -> Option<&mut Host> {
-        let id = group.partition()?;
-        let host = self.hosts.get_mut(&id)?;
-        if !std::mem::replace(&mut host.stirred, true) {
-            self.stirred.push(id);
+    /// Opens the partitions that have come to this shard, and discards those that have left.
+    fn follow_map(&mut self, turn: &mut Turn) {
+        let (shards, worker) = (turn.node.config.shards, turn.node.worker);
+        for id in (0..turn.node.map.partitions.len() as u32).map(PartitionId) {
+            if WorkerId::of(id.into(), shards) != worker {
+                continue;
+            }
+            let replayed = self.replayed.remove(&id);
+            match (turn.holds(id.into()), self.hosts.get(&id)) {
+                (true, Some(_)) => {}
+                // A save that is under way must be answered before the partition comes back.
+                (true, None) if self.closing.contains(&id) => {}
+                (true, None) => {
+                    let replayed = replayed.unwrap_or_else(|| Replayed::empty(id, turn.node));
+                    self.hosts.insert(id, Box::new(Host::new(replayed, turn)));
+                    self.with_host(id.into(), |_| {});
+                }
+                (false, None) if replayed.is_none() => {}
+                (false, _) => self.discard(id, turn),
+            }
         }
-        Some(host)
+    }
+
+    fn discard(&mut self, id: PartitionId, turn: &mut Turn) {
+        rare!("a replica was discarded");
+        if let Some(host) = self.hosts.remove(&id) {
+            self.closing.extend(host.saver.is_busy().then_some(id));
+            host.close(&mut self.routes, turn);
+        }
+        turn.node.wal.append(id.into(), &Record::Discard);
+        turn.effects.push(Effect::Discard { partition: id });
+        turn.effects.push(Effect::Leader { group: id.into(), leader: None, term: 0 });
+    }
+
+    fn with_host(&mut self, group: GroupId, act: impl FnOnce(&mut Host)) {
+        if let Some(host) = stir(&mut self.hosts, &mut self.stirred, group) {
+            act(host);
+        }
     }
 }
 
-fn empty(id: PartitionId, node: &Setting) -> (Partition, Log) {
-    (Partition::new(id, node.map.settings.id_window), Log::default())
+fn stir<'a>(
+    hosts: &'a mut BTreeMap<PartitionId, Box<Host>>,
+    stirred: &mut Vec<PartitionId>,
+    group: GroupId,
+) -> Option<&'a mut Host> {
+    let id = group.partition()?;
+    let host = hosts.get_mut(&id)?;
+    if !std::mem::replace(&mut host.stirred, true) {
+        stirred.push(id);
+    }
+    Some(host)
 }

@@ -18,6 +18,8 @@ const BUSY: Refusal = Refusal::Busy { retry_after: Duration::from_millis(100) };
 pub(super) struct Control {
     /// What the log has come to so far. The node may have had a newer one from a neighbour.
     pub map: ClusterMap,
+    /// The entry that `map` reaches.
+    index: u64,
     pub replica: Option<Replica>,
     /// Until there is a replica.
     replayed: Log,
@@ -32,20 +34,49 @@ struct Waiting {
 
 impl Control {
     pub fn new(first: ClusterMap) -> Self {
-        Self { map: first, replica: None, replayed: Log::default(), waiting: VecDeque::new() }
+        Self {
+            map: first,
+            index: 0,
+            replica: None,
+            replayed: Log::default(),
+            waiting: VecDeque::new(),
+        }
     }
 
     pub fn replay(&mut self, record: Record, location: Location) -> Result<(), Corrupt> {
-        for entry in self.replayed.replay(record, location)? {
-            self.apply(&entry)?;
+        if matches!(record, Record::Discard) {
+            *self = Self::new(self.map.first());
+            return Ok(());
+        }
+        let news = self.replayed.replay(record, location)?;
+        for entry in &news.committed {
+            self.apply(entry)?;
+        }
+        if let Some((_, state)) = news.anchored {
+            self.take_up(&state)?;
         }
         Ok(())
     }
 
-    pub fn follow_map(&mut self, turn: &Turn) {
-        if self.replica.is_none() && turn.replicas(GroupId::Control).contains(&turn.id()) {
-            let log = std::mem::take(&mut self.replayed);
-            self.replica = Some(Replica::new(GroupId::Control, log, turn));
+    /// Opens or discards the replica.
+    pub fn follow_map(&mut self, turn: &mut Turn) {
+        match (turn.holds(GroupId::Control), &self.replica) {
+            (true, None) => {
+                let log = std::mem::take(&mut self.replayed);
+                let replica =
+                    self.replica.insert(Replica::new(GroupId::Control, log, u64::MAX, turn));
+                // Damage may have left a log that starts over.
+                if replica.applied() != self.index {
+                    (self.map, self.index) = (self.map.first(), 0);
+                }
+                self.share_state();
+            }
+            (false, replica) if replica.is_some() || !self.replayed.is_blank() => {
+                let waiting = std::mem::take(&mut self.waiting);
+                *self = Self { waiting, ..Self::new(self.map.first()) };
+                turn.node.wal.append(GroupId::Control, &Record::Discard);
+            }
+            _ => {}
         }
     }
 
@@ -73,6 +104,9 @@ impl Control {
     pub fn settle(&mut self, turn: &mut Turn) -> Vec<(Caller, Response)> {
         let mut replies = Vec::new();
         while let Some(harvest) = self.replica.as_mut().and_then(|replica| replica.advance(turn)) {
+            if let Some((_, state)) = &harvest.skipped {
+                self.take_up(state).expect("a leader wrote it");
+            }
             for entry in &harvest.committed {
                 let Some((token, result)) = self.apply(entry).expect("a leader wrote it") else {
                     continue;
@@ -83,6 +117,9 @@ impl Control {
                 };
                 self.answer(|waiting| waiting.token == token, &response, &mut replies);
             }
+            if harvest.skipped.is_some() || !harvest.committed.is_empty() {
+                self.share_state();
+            }
         }
         let (now, leads) =
             (turn.now.instant, self.replica.as_ref().is_some_and(Replica::is_leader));
@@ -92,11 +129,27 @@ impl Control {
     }
 
     fn apply(&mut self, entry: &LogEntry) -> Result<Option<Applied>, Corrupt> {
-        if entry.payload.is_empty() {
+        // Entries after a gap are covered by an anchor that is still to be replayed.
+        if entry.index != self.index + 1 {
             return Ok(None);
         }
-        let proposal: Proposal = postcard::from_bytes(&entry.payload)?;
-        Ok(Some((proposal.token, self.map.amend(proposal))))
+        self.index = entry.index;
+        let proposal = entry.business().map(postcard::from_bytes::<Proposal>).transpose()?;
+        Ok(proposal.map(|proposal| (proposal.token, self.map.amend(proposal))))
+    }
+
+    /// The map is small, so it needs no checkpoint: anchors and skips carry it whole.
+    fn share_state(&mut self) {
+        let state = postcard::to_stdvec(&(self.index, &self.map)).expect("memory has no limit");
+        self.replica.iter_mut().for_each(|replica| replica.set_state(state.clone().into()));
+    }
+
+    fn take_up(&mut self, state: &[u8]) -> Result<(), Corrupt> {
+        let (index, map) = postcard::from_bytes(state)?;
+        if index > self.index {
+            (self.index, self.map) = (index, map);
+        }
+        Ok(())
     }
 
     fn answer(

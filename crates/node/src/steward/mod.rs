@@ -24,7 +24,7 @@ use crate::job::Work;
 use crate::notice::News;
 use crate::replica::{RAFT_TICK, Replica};
 use crate::turn::{Metronome, Turn};
-use crate::wal::{Chunk, Location, Record};
+use crate::wal::{Location, Record, STALE};
 use crate::{Config, Corrupt, DiskState, Effect, Input, Link, Status, WorkerId};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
@@ -34,17 +34,21 @@ pub(crate) struct Steward {
     neighbours: Neighbours,
     /// The newest map that we know of, until the end of the turn makes it the node's.
     next_map: Option<Arc<ClusterMap>>,
+    /// Where the map and the last synced mark are in the log.
+    map_at: Option<Location>,
+    mark_at: Option<Location>,
     started: Instant,
     /// The last mark that an earlier run left on the disk.
     inherited: Option<Mark>,
     marks: u64,
     /// The mark that is on its way to the disk, and then to our neighbours.
-    marking: Option<(Chunk, Mark)>,
+    marking: Option<(Location, Mark)>,
     /// For each shard, the version of the last map by which it is proven.
     proven: Vec<Option<u64>>,
     awaits_repair: bool,
     heartbeats: Metronome,
     raft_ticks: Metronome,
+    seconds: Metronome,
 }
 
 impl Steward {
@@ -53,6 +57,8 @@ impl Steward {
             control: Control::new(map.first()),
             neighbours: Neighbours::default(),
             next_map: Some(Arc::clone(map)),
+            map_at: None,
+            mark_at: None,
             started: Instant::default(),
             inherited: None,
             marks: 0,
@@ -61,13 +67,14 @@ impl Steward {
             awaits_repair: config.disk == DiskState::Damaged,
             heartbeats: Metronome::default(),
             raft_ticks: Metronome::default(),
+            seconds: Metronome::default(),
         }
     }
 
     pub fn replay(&mut self, record: Record, location: Location) -> Result<(), Corrupt> {
         match record {
-            Record::Map(map) => self.next_map = Some(map.into()),
-            Record::Mark(mark) => self.inherited = Some(mark),
+            Record::Map(map) => (self.next_map, self.map_at) = (Some(map.into()), Some(location)),
+            Record::Mark(mark) => (self.inherited, self.mark_at) = (Some(mark), Some(location)),
             record => self.control.replay(record, location)?,
         }
         Ok(())
@@ -91,7 +98,8 @@ impl Steward {
             Input::Written { position } => {
                 let (chunk, _) = turn.node.wal.synced(position);
                 self.with_replica(|replica| replica.synced(chunk, turn));
-                if let Some((_, mark)) = self.marking.take_if(|(ours, _)| *ours == chunk) {
+                if let Some((at, mark)) = self.marking.take_if(|(at, _)| at.chunk == chunk) {
+                    self.mark_at = Some(at);
                     self.neighbours.beat(mark, turn);
                     if mark.proven && std::mem::take(&mut self.awaits_repair) {
                         rare!("a damaged log was repaired");
@@ -114,7 +122,10 @@ impl Steward {
                 }
                 _ => unreachable!("all other news comes from the steward"),
             },
-            Input::DiskFull(_) => {}
+            Input::DiskFull(_) | Input::LogGrew { .. } => {}
+            Input::Saved { .. } | Input::CheckpointRead { .. } | Input::CheckpointLost { .. } => {
+                unreachable!("the control group has no checkpoint")
+            }
         }
     }
 
@@ -124,8 +135,10 @@ impl Steward {
             self.next_map = Some(Arc::new(self.control.map.clone()));
         }
         let map = self.next_map.take();
-        if let Some(map) = &map {
-            turn.node.wal.append(GroupId::Control, &Record::Map(ClusterMap::clone(map).into()));
+        if map.is_some() || self.map_at.is_some_and(|location| turn.age(location) > STALE) {
+            let record =
+                Record::Map(ClusterMap::clone(map.as_ref().unwrap_or(&turn.node.map)).into());
+            self.map_at = Some(turn.node.wal.append(GroupId::Control, &record));
         }
         if self.marking.is_none() && self.heartbeats.is_due(turn.now.instant, HEARTBEAT_PERIOD) {
             self.mark(turn);
@@ -149,7 +162,7 @@ impl Steward {
                 }
             }
             Body::Map(map) if map.version > self.newest_version(turn) => self.next_map = Some(map),
-            Body::Map(_) | Body::Commit(_) => {}
+            Body::Map(_) | Body::Commit(_) | Body::Transfer(_) => {}
         }
     }
 
@@ -181,6 +194,22 @@ impl Steward {
             if let Some(clock) = self.neighbours.clock(turn) {
                 announce(News::Clock(clock), turn);
             }
+            self.release_log(turn);
+        }
+        if let Some(stamp) = turn.stamp()
+            && self.seconds.is_due(turn.now.instant, Duration::from_secs(1))
+        {
+            turn.effects.push(Effect::Time(stamp.earliest));
+        }
+    }
+
+    fn release_log(&mut self, turn: &mut Turn) {
+        let wal = &mut turn.node.wal;
+        let ours = [self.map_at, self.mark_at].into_iter().flatten().map(|it| wal.position(it));
+        // A record that is not yet synced leaves the one before it needed.
+        if let Some(positions) = ours.collect::<Option<Vec<_>>>() {
+            let control = self.control.replica.as_ref().map(Replica::needs_from);
+            wal.trim(positions.into_iter().chain(control), turn.effects);
         }
     }
 
@@ -191,7 +220,7 @@ impl Steward {
         self.marks += 1;
         let mark = Mark { incarnation: turn.node.config.incarnation, count: self.marks, proven };
         let location = turn.node.wal.append(GroupId::Control, &Record::Mark(mark));
-        self.marking = Some((location.chunk, mark));
+        self.marking = Some((location, mark));
     }
 
     fn take_up(&mut self, map: Arc<ClusterMap>, turn: &mut Turn) {

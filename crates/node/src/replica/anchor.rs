@@ -1,0 +1,154 @@
+//! Lets go of old entries, and lets a follower that needs them skip them.
+//!
+//! An *anchor* is a record from which a group's log can be replayed with nothing before it. One
+//! is written after each checkpoint, and again whenever the last grows old, so a quiet group does
+//! not pin the write-ahead log. Nor does a follower: if its entries are gone, the leader tells it
+//! to *skip* to the present. It then takes the live tail at once, while its host fetches the state
+//! that it skipped. So however fast the log grows, one transfer is enough.
+
+use bytes::Bytes;
+use kore_partition::rare;
+use raft::eraftpb::{Entry, HardState, Snapshot};
+use serde::{Deserialize, Serialize};
+
+use super::{Replica, Roster, Tip};
+use crate::turn::Turn;
+use crate::wal::{Chunk, Location, Record, STALE};
+
+/// The share of the log's budget for which entries are kept, though a checkpoint has them, for followers that lag.
+const KEPT: f64 = 0.75;
+
+/// What stands for the entries up to `applied`, apart from a checkpoint. Raft's snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    pub(super) applied: Tip,
+    pub(super) roster: Roster,
+    pub(super) state: Bytes,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Anchor {
+    /// The entries up to this one are no longer the log's to keep.
+    pub(super) base: Tip,
+    /// If so, whatever entries we had are void. If not, a checkpoint reaches the base.
+    pub(super) skipped: bool,
+    pub(super) summary: Summary,
+}
+
+impl From<Summary> for Snapshot {
+    fn from(summary: Summary) -> Self {
+        let mut snapshot = Self::default();
+        let metadata = snapshot.mut_metadata();
+        (metadata.index, metadata.term) = (summary.applied.index, summary.applied.term);
+        metadata.set_conf_state((&summary.roster).into());
+        snapshot.data = postcard::to_stdvec(&summary).expect("memory has no limit").into();
+        snapshot
+    }
+}
+
+impl From<&Snapshot> for Summary {
+    fn from(snapshot: &Snapshot) -> Self {
+        postcard::from_bytes(&snapshot.data).expect("it was made from a summary")
+    }
+}
+
+impl Replica {
+    /// Whether our disk lacks the state before our log. Such a replica follows and votes, but
+    /// does not lead, and no other replica is let go on the strength of it.
+    pub fn is_restoring(&self) -> bool {
+        self.saved < self.anchor_index()
+    }
+
+    /// The index that the group's checkpoint on this disk reaches.
+    pub fn saved(&self) -> u64 {
+        self.saved
+    }
+
+    pub fn set_saved(&mut self, index: u64) {
+        self.saved = index;
+    }
+
+    /// For a group with no checkpoint: its whole state, to go in anchors and summaries.
+    pub fn set_state(&mut self, state: Bytes) {
+        self.raft.mut_store().state = state;
+    }
+
+    /// How much of the log's budget has gone by since the first entry that is not yet saved.
+    pub fn unsaved_age(&self, turn: &Turn) -> f64 {
+        self.raft.store().location(self.saved + 1).map_or(0.0, |location| turn.age(location))
+    }
+
+    /// Moves the anchor up to the checkpoint, if that lets entries go.
+    pub fn follow_checkpoint(&mut self, turn: &mut Turn) {
+        let index = self.saved.min(self.applied());
+        if index > self.anchor_index() {
+            self.drop_anchor(index, turn);
+        }
+    }
+
+    /// The position before which the write-ahead log has nothing that we need.
+    pub fn needs_from(&self) -> u64 {
+        self.reading_for.values().copied().fold(self.needs_from, u64::min)
+    }
+
+    pub(super) fn release_log(&mut self, turn: &mut Turn) {
+        let log = self.raft.store();
+        let Some((anchored, anchor)) = log.anchor else {
+            return self.needs_from = turn.node.wal.end();
+        };
+        // Until the new anchor is synced, the old one is needed.
+        let Some(position) = turn.node.wal.position(anchor) else { return };
+        let is_older = |index, age| log.location(index).is_some_and(|it| turn.age(it) > age);
+        let unwanted = (log.first()..=anchored).take_while(|&index| is_older(index, KEPT)).last();
+        let is_stuck = is_older(anchored + 1, STALE) && anchored == self.applied();
+        let is_overtaken =
+            is_older(anchored + 1, STALE) && self.saved.min(self.applied()) > anchored;
+        if let Some(base) = unwanted.and_then(|index| log.tip_at(index)) {
+            self.raft.mut_store().forget(base);
+        }
+        let log = self.raft.store();
+        let first = log.location(log.first()).and_then(|first| turn.node.wal.position(first));
+        self.needs_from = position.min(first.unwrap_or(u64::MAX));
+        if self.is_settled() && (is_stuck || is_overtaken || turn.age(anchor) > STALE) {
+            self.drop_anchor(anchored.max(self.saved.min(self.applied())), turn);
+            if is_stuck {
+                rare!("entries that cannot commit were written again");
+                let tail: Vec<Entry> = self.raft.store().unapplied().cloned().collect();
+                tail.into_iter().for_each(|entry| _ = self.write_entry(entry, turn));
+            }
+        }
+    }
+
+    pub(super) fn skip(&mut self, summary: Summary, turn: &mut Turn) -> Chunk {
+        rare!("a follower skipped entries that were gone");
+        let log = self.raft.mut_store();
+        log.restart(summary.applied);
+        log.take_up(summary.clone());
+        self.write_anchor(Anchor { base: summary.applied, skipped: true, summary }, turn).chunk
+    }
+
+    fn anchor_index(&self) -> u64 {
+        self.raft.store().anchor.map_or(0, |(index, _)| index)
+    }
+
+    /// Whether the log that we store is Raft's whole log, and nothing committed is unapplied.
+    fn is_settled(&self) -> bool {
+        !self.raft.has_ready() && self.raft.raft.raft_log.committed == self.applied()
+    }
+
+    fn drop_anchor(&mut self, index: u64, turn: &mut Turn) {
+        let log = self.raft.store();
+        let base = log.tip_at(index).expect("no entry past the anchor is forgotten");
+        self.write_anchor(Anchor { base, skipped: false, summary: log.summary() }, turn);
+    }
+
+    /// With the ballot, as the last one written may be trimmed along with the last anchor.
+    fn write_anchor(&mut self, anchor: Anchor, turn: &mut Turn) -> Location {
+        let index = anchor.base.index;
+        let location = turn.node.wal.append(self.group, &Record::Anchor(anchor.into()));
+        self.raft.mut_store().anchor = Some((index, location));
+        let commit = self.applied();
+        self.write_ballot(HardState { commit, ..self.raft.store().ballot.clone() }, turn);
+        location
+    }
+}

@@ -1,0 +1,76 @@
+//! A partition's state, fed with committed entries that it may be ahead of, or behind.
+//!
+//! A checkpoint can be newer than the log, and then entries are passed over until the log has
+//! caught up. The log can also start after the state ends, and then entries wait in a backlog
+//! until a checkpoint from a peer closes the gap.
+
+use std::collections::VecDeque;
+
+use kore_partition::{Output, Partition};
+
+use super::entry;
+use crate::replica::LogEntry;
+use crate::{Corrupt, Effect};
+
+/// Ten seconds of the hottest partition that we expect. Beyond it we take no more entries, and
+/// skip again once the transfer is done.
+const BACKLOG_BYTES_MAX: usize = 512 << 20;
+
+pub(super) struct Ledger {
+    pub partition: Partition,
+    /// Consecutive entries, up to the last that was committed.
+    backlog: VecDeque<LogEntry>,
+    backlog_bytes: usize,
+}
+
+impl Ledger {
+    pub fn new(partition: Partition) -> Self {
+        Self { partition, backlog: VecDeque::new(), backlog_bytes: 0 }
+    }
+
+    /// The index that a checkpoint must reach to close the gap, if there is one.
+    pub fn gap(&self, applied: u64) -> Option<u64> {
+        let backlog = self.backlog.front().zip(self.backlog.back());
+        let backlog = backlog.filter(|(_, last)| last.index == applied);
+        let needed = backlog.map_or(applied, |(first, _)| first.index - 1);
+        (self.partition.index() < needed).then_some(needed)
+    }
+
+    pub fn is_swamped(&self) -> bool {
+        self.backlog_bytes > BACKLOG_BYTES_MAX
+    }
+
+    pub fn feed(
+        &mut self,
+        entry: LogEntry,
+        effects: &mut Vec<Effect>,
+        observe: impl FnMut(Output, &Partition),
+    ) -> Result<(), Corrupt> {
+        if self.backlog.back().is_some_and(|last| last.index + 1 != entry.index) {
+            self.pass_over(u64::MAX);
+        }
+        if entry.index == self.partition.index() + 1 {
+            entry::apply(&entry, &mut self.partition, effects, observe)?;
+        } else if entry.index > self.partition.index() {
+            self.backlog_bytes += entry.payload.len();
+            self.backlog.push_back(entry);
+        }
+        Ok(())
+    }
+
+    /// Drops the backlog up to `index`.
+    pub fn pass_over(&mut self, index: u64) {
+        let passed = self.backlog.partition_point(|entry| entry.index <= index);
+        let bytes = self.backlog.drain(..passed).map(|entry| entry.payload.len());
+        self.backlog_bytes -= bytes.sum::<usize>();
+    }
+
+    /// Goes on from a checkpoint.
+    pub fn replace(&mut self, partition: Partition, effects: &mut Vec<Effect>) {
+        let next_offsets = partition.next_offsets().clone();
+        effects.push(Effect::Resume { partition: partition.id(), next_offsets });
+        for entry in std::mem::replace(self, Self::new(partition)).backlog {
+            self.feed(entry, effects, |_, _| {}).expect("a leader wrote it");
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! Fetches a partition's checkpoint from a peer, a piece at a time.
+//!
+//! The receiver asks for each piece, so it sets the pace, a lost message costs one piece, and the
+//! sender keeps nothing. Followers are asked before the leader, which has other work.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_model::{Instant, NodeId, PartitionId};
+use kore_partition::{Loader, Partition, rare};
+use serde::{Deserialize, Serialize};
+
+use crate::envelope::Body;
+use crate::turn::Turn;
+use crate::{Cursor, Incarnation};
+
+const ASK_AGAIN: Duration = Duration::from_millis(400);
+/// How soon to ask a sender that is still making its checkpoint.
+const ASK_SOON: Duration = Duration::from_millis(40);
+const SILENCE: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Message {
+    /// The piece at `from`, or the first, of a checkpoint that reaches `index`.
+    Want {
+        index: u64,
+        from: Option<Bookmark>,
+    },
+    Piece {
+        from: Option<Bookmark>,
+        blocks: Vec<Bytes>,
+        next: Bookmark,
+    },
+    /// The checkpoint is being made.
+    Wait,
+    /// The file has been replaced, so start again.
+    Gone(Bookmark),
+    /// Our own state does not reach so far.
+    Behind,
+}
+
+/// A restarted sender may have another disk, on which the same cursor means something else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Bookmark {
+    pub incarnation: Incarnation,
+    pub cursor: Cursor,
+}
+
+pub(super) struct Transfer {
+    id: PartitionId,
+    loader: Loader,
+    /// How many senders have been tried before this one.
+    tries: usize,
+    sender: Option<NodeId>,
+    bookmark: Option<Bookmark>,
+    heard: Instant,
+    ask_at: Instant,
+}
+
+/// Holds all of a shard's transfers together to one rate.
+#[derive(Debug, Default)]
+pub(super) struct Pace {
+    /// When what has been received so far will have been paid for.
+    clear_at: Instant,
+}
+
+impl Pace {
+    fn charge(&mut self, bytes: usize, turn: &Turn) {
+        let config = &turn.node.config;
+        let seconds = (bytes * config.shards) as f64 / config.transfer_bytes_per_second as f64;
+        // Asking waits for a tick, so a tick or two of credit is kept.
+        let credit = Instant(turn.now.instant.0.saturating_sub(20_000));
+        self.clear_at = self.clear_at.max(credit) + Duration::from_secs_f64(seconds);
+    }
+}
+
+impl Transfer {
+    pub fn new(id: PartitionId, turn: &Turn) -> Self {
+        let (now, loader) = (turn.now.instant, Loader::new(id, turn.node.map.settings.id_window));
+        Self { id, loader, tries: 0, sender: None, bookmark: None, heard: now, ask_at: now }
+    }
+
+    /// Asks for the next piece, if it is time.
+    pub fn ask(&mut self, index: u64, leader: Option<NodeId>, pace: &Pace, turn: &mut Turn) {
+        let now = turn.now.instant;
+        if now < pace.clear_at {
+            return self.heard = self.heard.max(self.ask_at.min(now));
+        }
+        if now - self.heard > SILENCE {
+            rare!("a transfer's sender fell silent");
+            self.try_another(turn);
+        }
+        if self.sender.is_none() {
+            let mut peers = turn.fellows(self.id.into());
+            peers.sort_by_key(|&peer| Some(peer) == leader);
+            self.sender = peers.into_iter().cycle().nth(self.tries);
+        }
+        if let Some(sender) = self.sender.filter(|_| now >= self.ask_at) {
+            self.ask_at = now + ASK_AGAIN;
+            let want = Message::Want { index, from: self.bookmark };
+            turn.send(sender, self.id.into(), Body::Transfer(want));
+        }
+    }
+
+    /// Returns the partition, once it has reached `index`.
+    pub fn receive(
+        &mut self,
+        sender: NodeId,
+        message: Message,
+        index: u64,
+        pace: &mut Pace,
+        turn: &Turn,
+    ) -> Option<Partition> {
+        let now = turn.now.instant;
+        match message {
+            _ if self.sender != Some(sender) => {}
+            Message::Piece { from, blocks, next } if from == self.bookmark => {
+                (self.bookmark, self.heard, self.ask_at) = (Some(next), now, now);
+                for block in blocks {
+                    pace.charge(block.len(), turn);
+                    self.loader.load(&block).expect("a peer saved it, and checked it");
+                    if self.loader.index() >= Some(index) {
+                        return std::mem::replace(self, Self::new(self.id, turn)).loader.finish();
+                    }
+                }
+            }
+            Message::Wait => (self.heard, self.ask_at) = (now, now + ASK_SOON),
+            Message::Gone(bookmark) if Some(bookmark) == self.bookmark => {
+                rare!("a transfer had to start again");
+                *self = Self { tries: self.tries, ..Self::new(self.id, turn) };
+            }
+            // A follower is often a heartbeat behind, so it gets a moment.
+            Message::Behind if now - self.heard > ASK_AGAIN => self.try_another(turn),
+            Message::Behind => self.ask_at = now + ASK_SOON,
+            Message::Want { .. } | Message::Piece { .. } | Message::Gone(_) => {}
+        }
+        None
+    }
+
+    fn try_another(&mut self, turn: &Turn) {
+        *self = Self { tries: self.tries + 1, ..Self::new(self.id, turn) };
+    }
+}

@@ -1,0 +1,134 @@
+//! A host's work on checkpoints: making its own, lending it to peers, and fetching theirs.
+
+use kore_model::NodeId;
+use kore_partition::rare;
+
+use super::host::Host;
+use super::transfer::{Bookmark, Message, Pace, Transfer};
+use crate::envelope::Body;
+use crate::turn::Turn;
+use crate::{Cursor, Effect, Piece};
+
+/// How many more of each a shard may start. Each holds a slice or a backlog in memory.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Allowance {
+    pub saves: usize,
+    pub transfers: usize,
+}
+
+impl Allowance {
+    /// More for a shard with more partitions, since each is then smaller.
+    pub fn left<'a>(hosts: impl ExactSizeIterator<Item = &'a Host>) -> Self {
+        let limit = 4 + hosts.len() / 64;
+        hosts.fold(Self { saves: limit, transfers: limit }, |left, host| Self {
+            saves: left.saves.saturating_sub(host.saver.is_busy().into()),
+            transfers: left.transfers.saturating_sub(host.transfer.is_some().into()),
+        })
+    }
+}
+
+impl Host {
+    pub fn start_upkeep(&mut self, allowance: &mut Allowance, turn: &mut Turn) {
+        if self.gap().is_some() {
+            self.start_transfer(allowance, turn);
+            return;
+        }
+        self.transfer = None;
+        let partition = &mut self.ledger.partition;
+        if allowance.saves > 0 && self.saver.is_due(partition, &self.replica, turn) {
+            allowance.saves -= 1;
+            self.saver.begin(partition, turn);
+        }
+    }
+
+    /// Returns whether we have one now.
+    pub fn start_transfer(&mut self, allowance: &mut Allowance, turn: &Turn) -> bool {
+        if self.transfer.is_none() && allowance.transfers > 0 {
+            allowance.transfers -= 1;
+            self.transfer = Some(Transfer::new(self.ledger.partition.id(), turn).into());
+        }
+        self.transfer.is_some()
+    }
+
+    pub fn pursue_transfer(&mut self, pace: &Pace, turn: &mut Turn) {
+        let gap = self.transfer.as_ref().and_then(|_| self.gap());
+        if let Some((transfer, index)) = self.transfer.as_mut().zip(gap) {
+            transfer.ask(index, self.replica.leader(), pace, turn);
+        }
+    }
+
+    pub fn saved(&mut self, turn: &mut Turn) {
+        self.saver.written(&mut self.ledger.partition, &mut self.replica, turn);
+    }
+
+    /// Memory still has all that the file had.
+    pub fn lose_checkpoint(&mut self) {
+        rare!("a checkpoint was found damaged");
+        self.saver.void();
+        self.saver.hurry();
+        self.replica.set_saved(0);
+    }
+
+    pub fn receive_transfer(
+        &mut self,
+        peer: NodeId,
+        message: Message,
+        pace: &mut Pace,
+        turn: &mut Turn,
+    ) {
+        if let Message::Want { index, from } = message {
+            return self.lend(peer, index, from, turn);
+        }
+        let gap = self.gap();
+        let Some((transfer, index)) = self.transfer.as_mut().zip(gap) else { return };
+        match transfer.receive(peer, message, index, pace, turn) {
+            Some(partition) => {
+                rare!("a partition was restored from a peer");
+                self.transfer = None;
+                self.ledger.replace(partition, turn.effects);
+                self.saver.void();
+            }
+            None => self.pursue_transfer(pace, turn),
+        }
+    }
+
+    pub fn send_piece(
+        &self,
+        to: NodeId,
+        from: Option<Cursor>,
+        piece: Option<Piece>,
+        turn: &mut Turn,
+    ) {
+        let incarnation = turn.node.config.incarnation;
+        let bookmark = |cursor| Bookmark { incarnation, cursor };
+        let message = match (piece, from.map(bookmark)) {
+            (Some(Piece { blocks, next }), from) if !blocks.is_empty() => {
+                Message::Piece { from, blocks, next: bookmark(next) }
+            }
+            (None, Some(from)) => Message::Gone(from),
+            _ => Message::Wait,
+        };
+        turn.send(to, self.ledger.partition.id().into(), Body::Transfer(message));
+    }
+
+    fn lend(&mut self, to: NodeId, index: u64, from: Option<Bookmark>, turn: &mut Turn) {
+        let partition = self.ledger.partition.id();
+        let stale = from.filter(|from| from.incarnation != turn.node.config.incarnation);
+        let answer = if let Some(bookmark) = stale {
+            Message::Gone(bookmark)
+        } else if self.ledger.partition.index() < index || self.gap().is_some() {
+            Message::Behind
+        } else if self.saver.lend(turn.now.instant) && self.replica.saved() >= index {
+            let (from, max_bytes) = (from.map(|it| it.cursor), turn.node.config.slice_bytes);
+            return turn.effects.push(Effect::ReadCheckpoint { partition, to, from, max_bytes });
+        } else {
+            self.saver.hurry();
+            Message::Wait
+        };
+        turn.send(to, partition.into(), Body::Transfer(answer));
+    }
+
+    fn gap(&self) -> Option<u64> {
+        self.ledger.gap(self.replica.applied())
+    }
+}
