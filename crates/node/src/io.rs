@@ -68,8 +68,8 @@ pub enum Input {
     Written { position: u64 },
     /// The bytes of each span of an [`Effect::Read`].
     Read { group: GroupId, ticket: u64, spans: Vec<Bytes> },
-    /// For every worker, at the start and whenever the write-ahead log has grown by about a
-    /// hundredth of its budget: by `bytes`, to `end`. Any chunk of this worker's that lies before
+    /// For every worker, at the start and whenever the write-ahead log has grown by a small
+    /// part of its budget: by `bytes`, to `end`. Any chunk of this worker's that lies before
     /// `end` has already been reported as [`Input::Written`].
     LogGrew { bytes: u64, end: u64 },
     /// The partition's [`Effect::Save`] is done.
@@ -81,8 +81,8 @@ pub enum Input {
         from: Option<Cursor>,
         piece: Option<Piece>,
     },
-    /// The partition's checkpoint file has been found damaged. Until a fresh one begins, saves
-    /// that would add to it are to be answered without being kept.
+    /// The partition's checkpoint file has been found damaged. If a save found it so, this comes
+    /// before that save's answer.
     CheckpointLost { partition: PartitionId },
     /// For every worker, whenever the disk fills up or has room again.
     DiskFull(bool),

@@ -37,8 +37,7 @@ impl Worker {
     }
 
     /// First of all, each checkpoint file goes to the worker of its partition: its blocks, up to
-    /// the last seal. They may stop short at damage. Then, if they stop at a seal, later saves
-    /// may add to the file from there.
+    /// the last sound seal. Later saves may add to the file from there.
     pub fn load(
         &mut self,
         partition: PartitionId,

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::thread::available_parallelism;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use kore_control::Settings;
 use serde::Deserialize;
 
@@ -13,6 +14,9 @@ use crate::Error;
 
 const LISTEN: &str = "127.0.0.1:7420";
 const DATA_DIR: &str = "kore-data";
+const LOG_SIZE: ByteSize = ByteSize::gib(4);
+const CATCH_UP_RATE: ByteSize = ByteSize::mib(256);
+const SIZE_MIN: ByteSize = ByteSize::mib(1);
 const FOUNDING: &str = "When a cluster is founded (ignored afterwards)";
 
 /// Every flag is also a key of the config file. Where both are given, the flag wins.
@@ -38,6 +42,13 @@ pub struct ServeArgs {
     /// Threads that run partitions; as many again serve clients [default: half the cores]
     #[arg(long, value_name = "N")]
     pub shards: Option<NonZero<usize>>,
+    /// The size to which the write-ahead log is kept. More means fewer checkpoints and a slower
+    /// restart [default: 4GiB]
+    #[arg(long, value_name = "SIZE")]
+    pub log_size: Option<ByteSize>,
+    /// The most that this node takes each second while it catches up [default: 256MiB]
+    #[arg(long, value_name = "SIZE")]
+    pub catch_up_rate: Option<ByteSize>,
     /// Add this to every sync of the log, to try out a slower disk
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
@@ -66,6 +77,8 @@ pub(crate) struct Options {
     pub seeds: Vec<String>,
     pub data_dir: PathBuf,
     pub shards: usize,
+    pub log_bytes: u64,
+    pub catch_up_bytes_per_second: u64,
     pub fsync_delay: Duration,
     pub settings: Settings,
 }
@@ -85,12 +98,15 @@ impl ServeArgs {
         };
         settings.check().map_err(Error::Settings)?;
         let half_the_cores = available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
+        let catch_up_rate = self.catch_up_rate.or(file.catch_up_rate).unwrap_or(CATCH_UP_RATE);
         Ok(Options {
             listen: self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into()),
             advertise,
             seeds,
             data_dir: self.data_dir.or(file.data_dir).unwrap_or_else(|| DATA_DIR.into()),
             shards: self.shards.or(file.shards).map_or(half_the_cores, NonZero::get),
+            log_bytes: self.log_size.or(file.log_size).unwrap_or(LOG_SIZE).max(SIZE_MIN).as_u64(),
+            catch_up_bytes_per_second: catch_up_rate.max(SIZE_MIN).as_u64(),
             fsync_delay: self.fsync_delay.or(file.fsync_delay).unwrap_or_default(),
             settings,
         })

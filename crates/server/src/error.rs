@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use kore_model::Invalid;
+use kore_model::{Invalid, PartitionId};
 
 use crate::founding::Misfit;
 
@@ -27,6 +27,8 @@ pub enum Error {
     Storage(#[from] kore_storage::Error),
     #[error("cannot replay the write-ahead log at position {position}: {cause}")]
     Replay { position: u64, cause: kore_node::Corrupt },
+    #[error("the checkpoint of partition {partition} cannot be loaded: {cause}")]
+    Checkpoint { partition: PartitionId, cause: kore_node::Corrupt },
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, PartitionId, Response};
 use kore_node::{Config, Incarnation, Job, WorkerId};
-use kore_storage::EventStore;
+use kore_storage::{Checkpoints, EventStore};
 use tokio::sync::oneshot;
 
 use crate::api::ReplyTo;
@@ -20,11 +20,17 @@ pub struct Node {
     pub inboxes: Vec<Inbox>,
     pub view: View,
     pub events: EventStore,
+    pub checkpoints: Checkpoints,
     pub bells: Arc<Bells>,
 }
 
 impl Node {
-    pub fn new(config: &Config, map: ClusterMap, events: EventStore) -> Self {
+    pub fn new(
+        config: &Config,
+        map: ClusterMap,
+        events: EventStore,
+        checkpoints: Checkpoints,
+    ) -> Self {
         Self {
             id: config.id,
             incarnation: config.incarnation,
@@ -32,6 +38,7 @@ impl Node {
             bells: Arc::new(Bells::new(map.settings.partitions)),
             view: View::new(map),
             events,
+            checkpoints,
         }
     }
 
@@ -57,7 +64,8 @@ impl Node {
     }
 
     pub fn has_replica(&self, map: &ClusterMap, group: GroupId) -> bool {
-        map.placement(group).is_some_and(|placement| placement.replicas.contains(&self.id))
+        map.placement(group)
+            .is_some_and(|placement| placement.holders().any(|node| node == self.id))
     }
 
     /// Whether the partitions have been placed, and each replica here knows of a leader.

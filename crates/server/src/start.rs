@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 
 use kore_control::DiskId;
 use kore_node::{Config, DiskState, Worker};
-use kore_storage::{Disk, EventStore, EventStoreConfig, Health, RealDisk, Wal, WalConfig};
+use kore_storage::{
+    Checkpoints, Disk, EventStore, EventStoreConfig, Health, RealDisk, Wal, WalConfig,
+};
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::runtime::{Builder, Runtime};
 use tracing::{info, warn};
@@ -22,6 +24,7 @@ use crate::{Error, ServeArgs, api, joining};
 
 /// For all shards together: a second or so at full load.
 const LOG_CACHE_BYTES: usize = 256 << 20;
+const SLICE_BYTES: usize = 256 << 10;
 /// Room for every client to reconnect at once.
 const ACCEPT_BACKLOG: u32 = 4096;
 /// For each runtime's reads of the disk. Further reads wait their turn.
@@ -55,10 +58,10 @@ pub fn run(args: ServeArgs) -> Result<Infallible, Error> {
             peers.spawn(door.clone().accept(listener));
             let fit = peers.block_on(joining::check_fit(&door.presence(), &membership.map));
             fit.map_err(Error::Misfit)?;
-            (membership, Wal::open(disk.clone(), WalConfig::default())?)
+            (membership, Wal::open(disk.clone(), wal_config(&options))?)
         }
         None => {
-            let wal = open_empty_log(&disk)?;
+            let wal = open_empty_log(&disk, &options)?;
             identity.save(&*disk)?;
             peers.spawn(door.clone().accept(listener));
             (peers.block_on(join(&door, &*disk, &options))?, wal)
@@ -73,9 +76,13 @@ pub fn run(args: ServeArgs) -> Result<Infallible, Error> {
         shards: options.shards,
         seed: rand::random(),
         log_cache_bytes: LOG_CACHE_BYTES / options.shards,
+        log_bytes: options.log_bytes,
+        slice_bytes: SLICE_BYTES,
+        transfer_bytes_per_second: options.catch_up_bytes_per_second,
     };
+    let checkpoints = Checkpoints::open(disk.clone())?;
     let events = EventStore::open(disk, EventStoreConfig::default())?;
-    let node = Arc::new(Node::new(&config, map.clone(), events));
+    let node = Arc::new(Node::new(&config, map.clone(), events, checkpoints));
     let runtimes = Runtimes { clients: clients.handle().clone(), peers: peers.handle().clone() };
     let began = Instant::now();
     threads::start(&node, Worker::all(&config, map), wal, &runtimes, &options)?;
@@ -106,9 +113,14 @@ async fn listen(address: &str) -> std::io::Result<TcpListener> {
     socket.listen(ACCEPT_BACKLOG)
 }
 
+/// The log is trimmed by whole segments, so they must be a small part of it.
+fn wal_config(options: &Options) -> WalConfig {
+    WalConfig { segment_bytes: WalConfig::default().segment_bytes.min(options.log_bytes / 32) }
+}
+
 /// A log with no member to own it holds another node's votes, which must not become this one's.
-fn open_empty_log(disk: &Arc<dyn Disk>) -> Result<Wal, Error> {
-    let wal = Wal::open(disk.clone(), WalConfig::default())?;
+fn open_empty_log(disk: &Arc<dyn Disk>, options: &Options) -> Result<Wal, Error> {
+    let wal = Wal::open(disk.clone(), wal_config(options))?;
     let is_empty = wal.health() == Health::Intact && wal.replay().next().is_none();
     if is_empty { Ok(wal) } else { Err(Error::NoIdentity) }
 }

@@ -16,6 +16,8 @@ pub struct Shape {
     pub tick: Duration,
     pub segment_bytes: u64,
     pub log_cache_bytes: usize,
+    pub log_bytes: u64,
+    pub slice_bytes: usize,
     /// Whether one node's wall clock may go wrong.
     pub wrong_clock: bool,
 }
@@ -29,6 +31,8 @@ impl Shape {
             tick: TICK,
             segment_bytes: 64 << 10,
             log_cache_bytes: 1 << 20,
+            log_bytes: 1 << 30,
+            slice_bytes: 256 << 10,
             wrong_clock: false,
         }
     }
@@ -48,6 +52,9 @@ impl Shape {
             tick: TICK * chance.pick(&[1, 2, 2, 2, 4, 4, 5, 5]),
             segment_bytes: 4096 << chance.within(0..6),
             log_cache_bytes: chance.pick(&[0, 300, 4000, 1 << 20]),
+            // An idle node fills the least of these in a few seconds.
+            log_bytes: chance.pick(&[16 << 10, 64 << 10, 64 << 10, 256 << 10, 1 << 20, 1 << 30]),
+            slice_bytes: chance.pick(&[60, 200, 1000, 256 << 10]),
             // It takes two sound clocks to outvote a wrong one.
             wrong_clock: nodes >= 3 && chance.percent(30),
         }

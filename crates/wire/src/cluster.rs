@@ -55,6 +55,10 @@ pub struct ReplicaStatus {
     pub learners: Vec<NodeId>,
     /// The replica takes no part until it has heard from these, as its disk may be an old one.
     pub waiting_for: Vec<NodeId>,
+    /// It follows the log, but its disk does not yet have the state before that.
+    pub restoring: bool,
+    /// Of rows and request IDs.
+    pub bytes: u64,
     pub keys: u64,
     pub request_ids: u64,
     /// Shares of batches that hold locks here, or wait for them.
@@ -169,6 +173,8 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
             keys: replica.keys,
             request_ids: replica.request_ids,
             intents: replica.intents,
+            restoring: replica.restoring,
+            bytes: replica.bytes,
             oldest_intent_ms: replica.oldest_intent.map(millis),
             records: replica.records,
         }
@@ -189,6 +195,8 @@ impl From<pb::ReplicaStatus> for ReplicaStatus {
             keys: replica.keys,
             request_ids: replica.request_ids,
             intents: replica.intents,
+            restoring: replica.restoring,
+            bytes: replica.bytes,
             oldest_intent: replica.oldest_intent_ms.map(Duration::from_millis),
             records: replica.records,
         }

@@ -101,17 +101,20 @@ impl TryFrom<pb::Settings> for Settings {
 }
 
 impl From<&Placement> for pb::Placement {
-    fn from(Placement { founders, replicas }: &Placement) -> Self {
-        Self { replicas: node_numbers(replicas), founders: node_numbers(founders) }
+    fn from(Placement { founders, replicas, leaving, moves }: &Placement) -> Self {
+        let (founders, leaving) = (node_numbers(founders), node_numbers(leaving));
+        Self { replicas: node_numbers(replicas), founders, leaving, moves: *moves }
     }
 }
 
 impl TryFrom<pb::Placement> for Placement {
     type Error = Invalid;
 
-    fn try_from(pb::Placement { replicas, founders }: pb::Placement) -> Result<Self, Invalid> {
+    fn try_from(placement: pb::Placement) -> Result<Self, Invalid> {
+        let pb::Placement { replicas, founders, leaving, moves } = placement;
         required(replicas.first(), "a group's first replica")?;
-        Ok(Self { founders: nodes(founders), replicas: nodes(replicas) })
+        let (founders, leaving) = (nodes(founders), nodes(leaving));
+        Ok(Self { founders, replicas: nodes(replicas), leaving, moves })
     }
 }
 

@@ -45,6 +45,8 @@ fn replica_status(replica: kore_node::ReplicaStatus) -> ReplicaStatus {
         keys: replica.keys,
         request_ids: replica.request_ids,
         intents: replica.intents,
+        restoring: replica.restoring,
+        bytes: replica.bytes,
         oldest_intent: replica.oldest_intent,
         records: replica.records,
     }

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use kore_control::{ClusterId, ClusterMap, DiskId, Settings};
 use kore_model::NodeId;
 use kore_node::{Config, DiskState, Effect, Envelope, Incarnation, Input, Link, Worker, WorkerId};
-use kore_storage::{EventStore, EventStoreConfig, RealDisk};
+use kore_storage::{Checkpoints, EventStore, EventStoreConfig, RealDisk};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
@@ -30,7 +30,17 @@ fn map(address: &str) -> ClusterMap {
 
 fn config(id: u32) -> Config {
     let (id, incarnation, disk) = (NodeId(id), INCARNATION, DiskState::New);
-    Config { id, incarnation, disk, shards: 1, seed: 0, log_cache_bytes: 0 }
+    Config {
+        id,
+        incarnation,
+        disk,
+        shards: 1,
+        seed: 0,
+        log_cache_bytes: 0,
+        log_bytes: 1,
+        slice_bytes: 1,
+        transfer_bytes_per_second: 1,
+    }
 }
 
 /// Its workers do not run, so their mail can be read.
@@ -38,7 +48,8 @@ fn node(id: u32, address: &str) -> Arc<Node> {
     let dir = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(dir.path()).unwrap());
     let events = EventStore::open(disk, EventStoreConfig::default()).unwrap();
-    Arc::new(Node::new(&config(id), map(address), events))
+    let checkpoints = Checkpoints::open(Arc::new(MemoryDisk::new())).unwrap();
+    Arc::new(Node::new(&config(id), map(address), events, checkpoints))
 }
 
 async fn door(disk: DiskId) -> (Arc<Door>, String) {

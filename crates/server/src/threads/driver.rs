@@ -15,22 +15,31 @@ use slab::Slab;
 use tokio::sync::oneshot;
 
 use super::Runtimes;
+use super::checkpointer::{Checkpointer, Task};
 use super::flusher::Flusher;
 use super::inbox::Mail;
-use super::upkeep::met_full_disk;
+use super::upkeep::{Needs, met_full_disk};
 use crate::api::ReplyTo;
 use crate::founding::Misfit;
 use crate::node::Node;
 use crate::peer::Outbox;
 use crate::{Error, clock, halt};
 
+/// The ways to the disk, which all workers share.
+#[derive(Clone)]
+pub struct Disks {
+    pub flusher: Arc<Flusher>,
+    pub log: WalReader,
+    pub needs: Arc<Needs>,
+    pub checkpointer: Arc<Checkpointer>,
+}
+
 pub struct Driver {
     id: WorkerId,
     worker: Worker,
     effects: Vec<Effect>,
     node: Arc<Node>,
-    flusher: Arc<Flusher>,
-    log: WalReader,
+    disks: Disks,
     runtimes: Runtimes,
     /// By [`Caller`].
     jobs: Slab<ReplyTo>,
@@ -47,8 +56,7 @@ impl Driver {
         id: WorkerId,
         worker: Worker,
         node: &Arc<Node>,
-        flusher: Arc<Flusher>,
-        log: WalReader,
+        disks: Disks,
         runtimes: &Runtimes,
     ) -> Self {
         Self {
@@ -56,8 +64,7 @@ impl Driver {
             worker,
             effects: Vec::new(),
             node: node.clone(),
-            flusher,
-            log,
+            disks,
             runtimes: runtimes.clone(),
             jobs: Slab::new(),
             statuses: Slab::new(),
@@ -65,6 +72,19 @@ impl Driver {
             passes: node.inboxes.iter().map(|_| Vec::new()).collect(),
             replies: Vec::new(),
             published: Vec::new(),
+        }
+    }
+
+    pub fn load(&mut self) {
+        let (node, id) = (self.node.clone(), self.id);
+        let ours = |&partition: &PartitionId| node.worker_of(partition.into()) == id;
+        for partition in node.checkpoints.partitions().into_iter().filter(ours) {
+            let blocks = node.checkpoints.load(partition).unwrap_or_else(|error| halt(error));
+            let blocks = blocks.map(|block| block.unwrap_or_else(|error| halt(error)));
+            if let Err(cause) = self.worker.load(partition, blocks, &mut self.effects) {
+                halt(Error::Checkpoint { partition, cause });
+            }
+            self.carry_out_effects();
         }
     }
 
@@ -127,8 +147,17 @@ impl Driver {
             }
             Effect::Send { to, envelope } => self.outbox.put(to, &envelope),
             Effect::Pass { to, input } => self.passes[to.0].push(*input),
-            Effect::Write(chunk) => self.flusher.write(self.id, chunk),
+            Effect::Write(chunk) => self.disks.flusher.write(self.id, chunk),
             Effect::Read { group, ticket, spans } => self.read(group, ticket, spans),
+            Effect::Trim { before } => self.disks.needs.set(self.id, before),
+            Effect::Save { partition, fresh, blocks, seal } => {
+                self.disks.checkpointer.queue(partition, Task::Save { fresh, blocks, seal });
+            }
+            Effect::ReadCheckpoint { partition, to, from, max_bytes } => {
+                self.disks.checkpointer.queue(partition, Task::Read { to, from, max_bytes });
+            }
+            Effect::Discard { partition } => self.disks.checkpointer.queue(partition, Task::Remove),
+            Effect::Resume { .. } | Effect::Time(_) => {}
             Effect::Publish { stream, partition, first, time, events } => {
                 // On a full disk they stay in memory, and the sweeper stops the flow.
                 met_full_disk(node.events.append(stream, partition, first, time, &events));
@@ -140,12 +169,12 @@ impl Driver {
             Effect::Leader { group, leader, term } => {
                 node.view.set_leader(Leadership { group, leader, term });
             }
-            Effect::Repaired => self.flusher.forget_damage(),
+            Effect::Repaired => self.disks.flusher.forget_damage(),
         }
     }
 
     fn read(&self, group: GroupId, ticket: u64, spans: Vec<Span>) {
-        let (id, node, log) = (self.id, self.node.clone(), self.log.clone());
+        let (id, node, log) = (self.id, self.node.clone(), self.disks.log.clone());
         self.runtimes.peers.spawn_blocking(move || {
             let spans = log.read(spans.iter().map(|span| (span.position, span.len)));
             let spans = spans.unwrap_or_else(|error| halt(error));

@@ -13,6 +13,7 @@ use parking_lot::{Condvar, Mutex};
 
 use super::space::{Shortage, Space};
 use super::upkeep::met_full_disk;
+use crate::args::Options;
 use crate::halt;
 use crate::node::Node;
 
@@ -52,14 +53,21 @@ impl Flusher {
         self.arrived.notify_one();
     }
 
-    pub fn run(&self, mut wal: Wal, delay: Duration, node: &Node, space: &Space) {
+    pub fn run(&self, mut wal: Wal, options: &Options, node: &Node, space: &Space) {
+        let mut told = None;
         let mut by_worker: Vec<Vec<Input>> = node.inboxes.iter().map(|_| Vec::new()).collect();
         loop {
             let Queue { chunks, writers, repaired, .. } = self.take();
             let positions = flush(&mut wal, &chunks, space);
-            sleep(delay);
+            sleep(options.fsync_delay);
             for (writer, position) in writers.into_iter().zip(positions) {
                 by_worker[writer.0].push(Input::Written { position });
+            }
+            if told.is_none_or(|told| wal.grown() - told >= options.log_bytes / 256) {
+                let bytes = wal.grown() - told.replace(wal.grown()).unwrap_or(0);
+                by_worker
+                    .iter_mut()
+                    .for_each(|it| it.push(Input::LogGrew { bytes, end: wal.end() }));
             }
             for (inbox, written) in node.inboxes.iter().zip(&mut by_worker) {
                 if !written.is_empty() {

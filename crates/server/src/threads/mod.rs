@@ -1,6 +1,7 @@
 //! The threads that may compute or wait for the disk at length: one for each worker, the flusher,
-//! and two for upkeep. They run until the process ends.
+//! a few for checkpoints and two for upkeep. They run until the process ends.
 
+mod checkpointer;
 mod driver;
 mod flusher;
 mod inbox;
@@ -13,12 +14,14 @@ use kore_node::{Worker, WorkerId};
 use kore_storage::Wal;
 use tokio::runtime::Handle;
 
-use self::driver::Driver;
+use self::checkpointer::Checkpointer;
+use self::driver::{Disks, Driver};
 use self::flusher::Flusher;
 #[cfg(test)]
 pub use self::inbox::Mail;
 pub use self::inbox::{BUSY, Charge, Inbox};
 use self::space::Space;
+use self::upkeep::Needs;
 use crate::Error;
 use crate::args::Options;
 use crate::node::Node;
@@ -40,31 +43,39 @@ pub fn start(
 ) -> Result<(), Error> {
     let flusher = Arc::new(Flusher::default());
     let space = Arc::new(Space::new(node.clone()));
+    let needs = Arc::new(Needs::new(workers.len()));
+    let checkpointer = Arc::new(Checkpointer::start(node, &space)?);
     spawn("preparer", {
+        let needs = needs.clone();
         let (preparer, dir, space) = (wal.preparer(), options.data_dir.clone(), space.clone());
-        move || upkeep::prepare_segments(&preparer, &dir, &space)
+        move || upkeep::tend_log(&preparer, &needs, &dir, &space)
     })?;
     spawn("sweeper", {
         let (node, space) = (node.clone(), space.clone());
         move || upkeep::sweep_events(&node.events, &space)
     })?;
 
+    let disks = Disks { flusher: flusher.clone(), log: wal.reader(), needs, checkpointer };
     let replayed = Arc::new(Barrier::new(workers.len() + 1));
     for (id, worker) in (0..).map(WorkerId).zip(workers) {
         let name =
             if id == WorkerId::STEWARD { "steward".into() } else { format!("shard-{}", id.0) };
-        let mut driver = Driver::new(id, worker, node, flusher.clone(), wal.reader(), runtimes);
+        let mut driver = Driver::new(id, worker, node, disks.clone(), runtimes);
         let (chunks, replayed) = (wal.replay(), replayed.clone());
         spawn(&name, move || {
+            driver.load();
             driver.replay(chunks);
             replayed.wait();
             driver.run()
         })?;
     }
-    let (node, delay) = (node.clone(), options.fsync_delay);
-    spawn("flusher", move || flusher.run(wal, delay, &node, &space))?;
+    spawn("flusher", {
+        let (node, options) = (node.clone(), options.clone());
+        move || flusher.run(wal, &options, &node, &space)
+    })?;
     replayed.wait();
-    Ok(())
+    let node = node.clone();
+    spawn("scrubber", move || checkpointer::scrub(&node))
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {

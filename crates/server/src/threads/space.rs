@@ -13,6 +13,7 @@ use crate::node::Node;
 pub enum Shortage {
     Log,
     Events,
+    Checkpoints,
     /// Writes still succeed. Refusing now leaves room for elections and for batches under way.
     Reserve,
 }

@@ -1,9 +1,11 @@
 //! Disk work that is done ahead of need, so that no flush or append has to wait for it.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::Duration;
 
+use kore_node::WorkerId;
 use kore_storage::{Error, EventStore, Preparer};
 use rustix::fs::statvfs;
 
@@ -16,8 +18,26 @@ const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
 /// Or a twentieth of the disk, if that is less.
 const RESERVE_BYTES: u64 = 256 << 20;
 
-pub fn prepare_segments(preparer: &Preparer, dir: &Path, space: &Space) {
+/// For each worker, the position before which it needs nothing of the log.
+pub struct Needs(Vec<AtomicU64>);
+
+impl Needs {
+    pub fn new(workers: usize) -> Self {
+        Self((0..workers).map(|_| AtomicU64::new(0)).collect())
+    }
+
+    pub fn set(&self, worker: WorkerId, from: u64) {
+        self.0[worker.0].store(from, Relaxed);
+    }
+
+    fn least(&self) -> u64 {
+        self.0.iter().map(|from| from.load(Relaxed)).min().unwrap_or(0)
+    }
+}
+
+pub fn tend_log(preparer: &Preparer, needs: &Needs, dir: &Path, space: &Space) {
     loop {
+        met_full_disk(preparer.trim(needs.least()));
         let is_low = is_in_reserve(dir);
         space.report(Shortage::Reserve, is_low);
         let is_full = is_low || met_full_disk(preparer.prepare());

@@ -14,7 +14,7 @@ use tracing::info;
 use super::{Cluster, Due, HostId, Sight};
 
 /// Between tries on a disk that is full or hung.
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub(super) struct Log {
     wal: Wal,
@@ -23,6 +23,10 @@ pub(super) struct Log {
     /// How many of the chunks are in the flush under way, if there is one.
     flushing: Option<usize>,
     is_full: bool,
+    /// For each worker, the position before which it needs nothing.
+    pub needs: Vec<u64>,
+    /// How much growth the workers have been told of.
+    told: Option<u64>,
     /// The damage is to be forgotten once this many more chunks are synced.
     repaired_after: Option<usize>,
 }
@@ -47,8 +51,16 @@ impl Cluster {
         // The last process may have written a flush that it never saw synced.
         flushes.extend(last.map(|last| (last, beats)));
         let (flushing, repaired_after) = (None, None);
-        let log =
-            Log { wal, chunks: vec![], writers: vec![], flushing, is_full: false, repaired_after };
+        let log = Log {
+            wal,
+            chunks: vec![],
+            writers: vec![],
+            flushing,
+            is_full: false,
+            needs: vec![],
+            told: None,
+            repaired_after,
+        };
         Some((log, chunks))
     }
 
@@ -115,6 +127,7 @@ impl Cluster {
         let (prepares, beats) = (self.chance.percent(10), self[host].beats);
         let log = &mut self.running(host).log;
         if prepares {
+            log.wal.preparer().trim(log.needs.iter().copied().min().unwrap_or(0))?;
             log.wal.preparer().prepare()?;
         }
         let count = log.flushing.expect("a flush is under way");
@@ -127,6 +140,7 @@ impl Cluster {
         for (writer, position) in writers.into_iter().zip(positions) {
             self.post(host, writer, Input::Written { position });
         }
+        self.report_growth(host);
         let log = &mut self.running(host).log;
         if log.repaired_after == Some(0) {
             log.wal.forget_damage()?;
@@ -145,6 +159,18 @@ impl Cluster {
         }
     }
 
+    fn report_growth(&mut self, host: HostId) {
+        let step = self.shape.log_bytes / 16;
+        let process = self.running(host);
+        let (grown, end) = (process.log.wal.grown(), process.log.wal.end());
+        if process.log.told.is_none_or(|told| grown - told >= step) {
+            let bytes = grown - process.log.told.replace(grown).unwrap_or(0);
+            process
+                .workers()
+                .for_each(|worker| self.post(host, worker, Input::LogGrew { bytes, end }));
+        }
+    }
+
     fn report_space(&mut self, host: HostId, is_full: bool) {
         let process = self.running(host);
         if std::mem::replace(&mut process.log.is_full, is_full) != is_full {
@@ -152,12 +178,12 @@ impl Cluster {
         }
     }
 
-    fn halt(&mut self, host: HostId, error: &Error) {
+    pub(super) fn halt(&mut self, host: HostId, error: &Error) {
         info!("{host} halts: {error}");
         self.kill(host);
     }
 
-    fn sync_time(&mut self, host: HostId) -> Duration {
+    pub(super) fn sync_time(&mut self, host: HostId) -> Duration {
         self.chance.micros(self[host].sync_micros.clone())
     }
 }

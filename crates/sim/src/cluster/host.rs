@@ -113,6 +113,7 @@ impl Cluster {
     fn stop(&mut self, host: HostId, after: Life) {
         if let Life::Running(mut process) = std::mem::replace(&mut self[host].life, after) {
             self.interrupt_flush(host, &mut process.log);
+            self.interrupt_task(host, &process.checkpointer);
             self.close_lines(host, &process);
             self.sights.push_back(Sight::Stopped(host));
         }

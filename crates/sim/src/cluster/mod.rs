@@ -3,6 +3,7 @@
 //! This is a driver in the sense of [`kore_node::Input`] and [`kore_node::Effect`]. It takes every
 //! liberty that those allow, and no other.
 
+mod checkpoints;
 mod disk;
 mod forgetting;
 mod host;
@@ -10,7 +11,7 @@ mod joining;
 mod network;
 mod process;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
@@ -57,6 +58,7 @@ pub(crate) enum Due {
     Wake(HostId, Incarnation, WorkerId),
     Input(HostId, Incarnation, WorkerId, Box<Input>),
     Flushed(HostId, Incarnation),
+    Checkpointed(HostId, Incarnation),
     Join(HostId, Incarnation),
     /// For whichever process runs as its node when it arrives.
     Arrival(Box<Parcel>),
@@ -76,6 +78,12 @@ pub enum Sight {
         first: Offset,
         stamp: Timestamp,
         events: Vec<Event>,
+    },
+    /// The partition will publish from these offsets, or from 0 for a stream not among them.
+    Resumed {
+        host: HostId,
+        partition: PartitionId,
+        next_offsets: BTreeMap<StreamId, Offset>,
     },
     Mapped(Arc<ClusterMap>),
     Flushing(HostId),
@@ -160,6 +168,7 @@ impl Cluster {
             | Due::Wake(host, incarnation, _)
             | Due::Input(host, incarnation, ..)
             | Due::Flushed(host, incarnation)
+            | Due::Checkpointed(host, incarnation)
             | Due::Join(host, incarnation) => (host, incarnation),
         };
         if self[host].incarnation() != Some(incarnation) {
@@ -171,6 +180,7 @@ impl Cluster {
             Due::Wake(.., worker) => self.wake(host, worker),
             Due::Input(.., worker, input) => self.post(host, worker, *input),
             Due::Flushed(..) => self.finish_flush(host),
+            Due::Checkpointed(..) => self.finish_task(host),
             Due::Join(..) => self.try_to_join(host),
             Due::Arrival(_) => unreachable!("it has been delivered"),
         }

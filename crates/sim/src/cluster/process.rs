@@ -13,10 +13,12 @@ use kore_storage::Health;
 use kore_wire::{Description, Leadership};
 use tracing::{debug, info};
 
+use super::checkpoints::{Checkpointer, Task};
 use super::disk::Log;
 use super::host::Life;
 use super::network::Line;
 use super::{Cluster, Due, HostId, Sight};
+use crate::wall_clock;
 
 pub struct Process {
     pub node: NodeId,
@@ -24,6 +26,7 @@ pub struct Process {
     pub map: Arc<ClusterMap>,
     pub is_paused: bool,
     pub(super) log: Log,
+    pub(super) checkpointer: Checkpointer,
     /// The steward's connections.
     pub(super) lines: BTreeMap<NodeId, Line>,
     /// Jobs from hosts that want to join. They watch the map, and ignore the replies.
@@ -102,7 +105,8 @@ impl Cluster {
 
     /// Leaves the host idle if its disk fails meanwhile.
     pub(super) fn boot(&mut self, host: HostId, if_intact: DiskState) {
-        let Some((log, chunks)) = self.open_log(host) else { return };
+        let Some((mut log, chunks)) = self.open_log(host) else { return };
+        let Some((checkpointer, files)) = self.open_checkpoints(host) else { return };
         let (node, map) = self[host].identity.clone().expect("only a member boots");
         let config = Config {
             id: node,
@@ -111,10 +115,19 @@ impl Cluster {
             shards: self.chance.pick(&[1, 1, 2, 3]),
             seed: self.chance.bits(),
             log_cache_bytes: self.shape.log_cache_bytes,
+            log_bytes: self.shape.log_bytes,
+            slice_bytes: self.shape.slice_bytes,
+            transfer_bytes_per_second: self.chance.pick(&[100 << 10, 100 << 20]),
         };
+        log.needs = vec![0; config.shards + 1];
         debug!("{host} replays {} chunks as {config:?}", chunks.len());
         let mut effects = Vec::new();
-        let threads = Worker::all(&config, map.clone()).into_iter().map(|mut worker| {
+        let mut workers = Worker::all(&config, map.clone());
+        for (partition, blocks) in files {
+            let worker = &mut workers[WorkerId::of(partition.into(), config.shards).0];
+            worker.load(partition, blocks.into_iter(), &mut effects).expect("the file is verified");
+        }
+        let threads = workers.into_iter().map(|mut worker| {
             for (position, chunk) in &chunks {
                 worker.replay(*position, chunk, &mut effects).expect("the log verified the chunk");
             }
@@ -126,6 +139,7 @@ impl Cluster {
             map: Arc::new(map),
             is_paused: false,
             log,
+            checkpointer,
             lines: BTreeMap::new(),
             admissions: BTreeSet::new(),
             threads: threads.collect(),
@@ -193,6 +207,25 @@ impl Cluster {
                 Effect::Pass { to, input } => self.post(host, to, *input),
                 Effect::Write(chunk) => self.write(host, worker, chunk),
                 Effect::Read { group, ticket, spans } => self.read(host, group, ticket, &spans),
+                Effect::Trim { before } => process.log.needs[worker.0] = before,
+                Effect::Save { partition, fresh, blocks, seal } => {
+                    self.queue(host, partition, Task::Save { fresh, blocks, seal: seal.is_some() });
+                }
+                Effect::ReadCheckpoint { partition, to, from, max_bytes } => {
+                    self.queue(host, partition, Task::Read { to, from, max_bytes });
+                }
+                Effect::Discard { partition } => {
+                    self.queue(host, partition, Task::Remove);
+                    let next_offsets = BTreeMap::new();
+                    self.sights.push_back(Sight::Resumed { host, partition, next_offsets });
+                }
+                Effect::Resume { partition, next_offsets } => {
+                    self.sights.push_back(Sight::Resumed { host, partition, next_offsets });
+                }
+                Effect::Time(time) => {
+                    let truth = wall_clock(self.now()) + self.shape.tolerance();
+                    assert!(time <= truth, "{host} says that {time} has come, at {truth}");
+                }
                 Effect::Publish { stream, partition, first, time: stamp, events } => {
                     let lane = (stream, partition);
                     self.sights.push_back(Sight::Published { host, lane, first, stamp, events });

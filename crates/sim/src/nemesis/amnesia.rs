@@ -142,6 +142,7 @@ impl Loss {
         replicas.len() == placements.filter(|placement| placement.replicas.contains(&node)).count()
             && replicas.iter().all(|replica| {
                 replica.waiting_for.is_empty()
+                    && !replica.restoring
                     && replica.leader.is_some()
                     && replica.voters.contains(&node)
                     && replica.voters.iter().all(|&voter| !map.is_retired(voter))

@@ -246,6 +246,16 @@ impl World {
                     next.0 += 1;
                 }
             }
+            Sight::Resumed { host, partition, next_offsets } => {
+                let published = &mut self.published[host.0];
+                published.retain(|(_, other), _| *other != partition);
+                for (stream, next) in next_offsets {
+                    let known = self.history.ends().find(|(lane, _)| *lane == (stream, partition));
+                    let end = known.map_or(0, |(_, end)| end);
+                    require!(next.0 <= end, "{host} resumed {stream} of {partition} past its end");
+                    published.insert((stream, partition), next);
+                }
+            }
             Sight::Mapped(map) => self.history.named(&map.catalog),
             Sight::Flushing(host) => self.news.push(News::Flushing(host)),
             Sight::Elected(host) => self.news.push(News::Elected(host)),

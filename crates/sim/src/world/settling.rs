@@ -154,13 +154,15 @@ impl World {
         for (group, replicas) in &groups {
             let placement = map.placement(*group).expect("a group with replicas is placed");
             let wanted: BTreeSet<_> = placement.replicas.iter().collect();
-            let essence = |r: &ReplicaStatus| (r.leader, r.applied_index, r.keys, r.request_ids);
+            let essence =
+                |r: &ReplicaStatus| (r.leader, r.applied_index, r.keys, r.request_ids, r.bytes);
             let is_at_rest = |(_, replica): &(HostId, ReplicaStatus)| {
                 essence(replica) == essence(&replicas[0].1)
                     && replica.leader.is_some()
                     && replica.applied_index == replica.last_index
                     && replica.voters.iter().collect::<BTreeSet<_>>() == wanted
                     && replica.learners.is_empty()
+                    && !replica.restoring
                     && replica.waiting_for.is_empty()
                     && (replica.intents, replica.records) == (0, 0)
             };

@@ -12,6 +12,8 @@ const PATH: &str = "wal/manifest";
 pub struct Manifest {
     /// These must exist. Each is listed before a flush goes in it.
     pub segments: Range<u32>,
+    /// Of the last flush before the first of them.
+    pub digest: u32,
     /// Set before anything is cut from the log, so that no crash can make it look intact.
     pub damaged: bool,
 }

@@ -3,7 +3,8 @@
 //! - When [`Wal::flush`] returns, its chunks survive any crash.
 //! - A crash keeps or loses a flush whole, and only the last can be lost.
 //! - A flush starts on a fresh sector, so it never puts synced data at risk.
-//! - Whatever else happens to the files, what is replayed is a prefix of what was flushed.
+//! - Whatever else happens to the files, what is replayed is a prefix of what was flushed and
+//!   not trimmed.
 
 mod block;
 mod flush;
@@ -56,11 +57,11 @@ pub enum Health {
 #[derive(Debug)]
 pub struct Wal {
     supply: Arc<Supply>,
-    first_segment: u32,
     tail: Cursor,
     /// The segment of the last flush.
     segment: Option<Segment>,
     buffer: Aligned,
+    grown: u64,
 }
 
 impl Wal {
@@ -70,10 +71,15 @@ impl Wal {
     /// Creates the log, or verifies all of it and recovers it.
     pub fn open(disk: Arc<dyn Disk>, config: WalConfig) -> Result<Self> {
         assert!((1..=1 << 30).contains(&config.segment_bytes), "{config:?} is out of range");
-        let (manifest, tail) = recovery::recover(&disk)?;
-        let first_segment = manifest.segments.start;
-        let supply = Arc::new(Supply::new(disk, config.segment_bytes, manifest, tail.next.segment));
-        Ok(Self { supply, first_segment, tail, segment: None, buffer: Aligned::default() })
+        let (manifest, openings, tail) = recovery::recover(&disk)?;
+        let supply = Arc::new(Supply::new(
+            disk,
+            config.segment_bytes,
+            manifest,
+            openings,
+            tail.next.segment,
+        ));
+        Ok(Self { supply, tail, segment: None, buffer: Aligned::default(), grown: 0 })
     }
 
     pub fn health(&self) -> Health {
@@ -90,7 +96,17 @@ impl Wal {
 
     /// All that has been flushed so far, which is durable. Several replays can run at once.
     pub fn replay(&self) -> Replay {
-        Replay::new(Scan::new(self.supply.disk.clone(), self.first_segment), self.tail.next)
+        Replay::new(Scan::new(self.supply.disk.clone(), &self.supply.manifest()), self.tail.next)
+    }
+
+    /// Every chunk so far lies before this position, and every later one at or after it.
+    pub fn end(&self) -> u64 {
+        self.tail.next.position()
+    }
+
+    /// How many bytes of the disk this run's flushes have taken.
+    pub fn grown(&self) -> u64 {
+        self.grown
     }
 
     pub fn reader(&self) -> WalReader {
@@ -129,6 +145,10 @@ impl Wal {
         segment.file.sync()?;
         let next = segment.next_after(start.plus(stamp.blocks));
         self.tail = Cursor { next, digest: stamp.digest };
+        self.grown += len as u64;
+        if next.segment != start.segment {
+            self.supply.note_opening(self.tail);
+        }
         Ok(positions)
     }
 }

@@ -14,14 +14,15 @@ use super::block::Address;
 use super::manifest::Manifest;
 use super::scan::{Blocks, Cursor, Scan};
 use super::segment::{self, DIRECTORY, PIECE_BYTES, Segment};
+use super::supply::Openings;
 use crate::error::unless_full;
 use crate::{Disk, Error, File, Result};
 
 /// In the name of every file that was set aside.
 const ASIDE: &str = ".damaged-";
 
-/// Returns the manifest and the log's tail. Everything before the tail is durable.
-pub fn recover(disk: &Arc<dyn Disk>) -> Result<(Manifest, Cursor)> {
+/// Returns the manifest, the openings and the log's tail. Everything before the tail is durable.
+pub fn recover(disk: &Arc<dyn Disk>) -> Result<(Manifest, Openings, Cursor)> {
     disk.create_directory(DIRECTORY)?;
     let present = segment::list(&**disk)?;
     let saved = match Manifest::read(&**disk) {
@@ -34,10 +35,11 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(Manifest, Cursor)> {
     let end = present.last().map_or(0, |last| last.saturating_add(1));
     manifest.segments.end = manifest.segments.end.max(end);
 
-    let mut scan = Scan::new(disk.clone(), manifest.segments.start);
-    let mut last_flush = None;
+    let mut scan = Scan::new(disk.clone(), &manifest);
+    let (mut last_flush, mut openings) = (None, Openings::new());
     while let (start, Some(_)) = (scan.cursor.next, scan.next_flush()?) {
         last_flush = Some(start);
+        openings.entry(scan.cursor.next.segment).or_insert(scan.cursor.digest);
     }
     if let Some(start) = last_flush {
         // The process may have died between writing it and syncing it.
@@ -58,7 +60,7 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(Manifest, Cursor)> {
     } else if saved.as_ref() != Some(&manifest) {
         unless_full(manifest.write(&**disk))?;
     }
-    Ok((manifest, scan.cursor))
+    Ok((manifest, openings, scan.cursor))
 }
 
 /// Deletes all that was set aside.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::block::{Address, BLOCK_BYTES, PAYLOAD_BYTES, Stamp};
 use super::flush::{self, Placed};
+use super::manifest::Manifest;
 use super::segment::{self, PIECE_BYTES, Segment};
 use crate::{Disk, Result};
 
@@ -32,8 +33,9 @@ pub struct Blocks {
 }
 
 impl Scan {
-    pub fn new(disk: Arc<dyn Disk>, first_segment: u32) -> Self {
-        let cursor = Cursor { next: segment::start(first_segment), digest: 0 };
+    pub fn new(disk: Arc<dyn Disk>, manifest: &Manifest) -> Self {
+        let cursor =
+            Cursor { next: segment::start(manifest.segments.start), digest: manifest.digest };
         Self { disk, cursor, blocks: None }
     }
 

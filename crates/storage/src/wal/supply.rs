@@ -1,19 +1,29 @@
 //! Makes new segments: ahead of need if a thread calls [`Preparer::prepare`], else on the spot.
 //!
-//! A prepared segment is full of written zeroes, so syncing a flush in it changes no metadata.
-//! One made on the spot is just as safe, and its flushes are slower.
+//! A prepared segment has been written all over, so syncing a flush in it changes no metadata. It
+//! is a trimmed one if there is any, whose blocks are void under a new number, and else is filled
+//! with zeroes. One made on the spot is just as safe, and its flushes are slower.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 
+use super::block::Address;
 use super::manifest::Manifest;
+use super::scan::Cursor;
 use super::segment::{self, DIRECTORY, HEADER_BYTES, Header, Segment};
 use crate::{Disk, Error, File, Result};
 
 const SPARE: &str = "wal/spare";
 const DRAFT: &str = "wal/draft";
+
+/// Trimmed segments that are kept for reuse. Trimming comes in steps, and this evens them out.
+const RECYCLED_MAX: usize = 8;
+
+/// For each segment, the digest of the flush before its first.
+pub type Openings = BTreeMap<u32, u32>;
 
 /// What a log shares with its preparers.
 #[derive(Debug)]
@@ -22,14 +32,15 @@ pub struct Supply {
     segment_bytes: u64,
     /// Held while it is written, but never while zeroes are.
     manifest: Mutex<Manifest>,
-    /// Held by the one who is writing zeroes.
+    openings: Mutex<Openings>,
+    /// Held by the one who is writing zeroes, or trimming.
     spare: Mutex<()>,
     /// The first segment that the log has not begun to use.
     unused: AtomicU32,
     poisoned: AtomicBool,
 }
 
-/// Prepares segments for a [`super::Wal`], from another thread.
+/// Prepares and trims segments for a [`super::Wal`], from another thread.
 #[derive(Clone, Debug)]
 pub struct Preparer(pub(super) Arc<Supply>);
 
@@ -44,6 +55,13 @@ impl Preparer {
         }
         supply.guard(|| {
             let disk = &supply.disk;
+            if let Some(&old) = supply.trimmed()?.first() {
+                disk.rename(&segment::path(old), SPARE)?;
+                let file = disk.open(SPARE)?;
+                file.resize(supply.segment_bytes)?;
+                supply.install(&mut supply.manifest.lock(), SPARE, &*file)?;
+                return Ok(true);
+            }
             disk.create(SPARE)?.resize(supply.segment_bytes)?;
             let file = disk.open_direct(SPARE)?;
             if let Err(error) = segment::write_zeroes(&*file, 0..supply.segment_bytes) {
@@ -55,16 +73,42 @@ impl Preparer {
             Ok(true)
         })
     }
+
+    /// Drops the segments that lie wholly before `position`. No replay may be running.
+    pub fn trim(&self, position: u64) -> Result<()> {
+        let (supply, first) = (&self.0, Address::of(position).0.segment);
+        let _spare = supply.spare.lock();
+        let Some(digest) = supply.openings.lock().get(&first).copied() else { return Ok(()) };
+        supply.guard(|| {
+            let mut manifest = supply.manifest.lock();
+            if first <= manifest.segments.start {
+                return Ok(());
+            }
+            let shorter = Manifest { segments: first..manifest.segments.end, digest, ..*manifest };
+            supply.save(&mut manifest, shorter)?;
+            drop(manifest);
+            supply.openings.lock().retain(|&number, _| number > first);
+            let mut surplus = supply.trimmed()?.into_iter().skip(RECYCLED_MAX);
+            surplus.try_for_each(|old| supply.disk.remove(&segment::path(old)))
+        })
+    }
 }
 
 impl Supply {
-    pub fn new(disk: Arc<dyn Disk>, segment_bytes: u64, manifest: Manifest, tail: u32) -> Self {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        segment_bytes: u64,
+        manifest: Manifest,
+        openings: Openings,
+        tail: u32,
+    ) -> Self {
         let unused = manifest.segments.end.min(tail + 1);
         Self {
             disk,
             segment_bytes: segment_bytes.next_multiple_of(HEADER_BYTES as u64)
                 + HEADER_BYTES as u64,
             manifest: Mutex::new(manifest),
+            openings: Mutex::new(openings),
             spare: Mutex::new(()),
             unused: AtomicU32::new(unused),
             poisoned: AtomicBool::new(false),
@@ -94,6 +138,14 @@ impl Supply {
         Segment::open(&*self.disk, number)?.ok_or_else(damaged)
     }
 
+    pub fn manifest(&self) -> Manifest {
+        self.manifest.lock().clone()
+    }
+
+    pub fn note_opening(&self, opening: Cursor) {
+        self.openings.lock().insert(opening.next.segment, opening.digest);
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.manifest.lock().damaged
     }
@@ -102,6 +154,12 @@ impl Supply {
         let mut manifest = self.manifest.lock();
         let repaired = Manifest { damaged: false, ..manifest.clone() };
         self.save(&mut manifest, repaired)
+    }
+
+    /// The files that are left of segments before the first.
+    fn trimmed(&self) -> Result<Vec<u32>> {
+        let first = self.manifest.lock().segments.start;
+        Ok(segment::list(&*self.disk)?.into_iter().filter(|&number| number < first).collect())
     }
 
     /// Makes a blank file of full size the log's last segment.

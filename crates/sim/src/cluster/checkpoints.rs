@@ -1,0 +1,114 @@
+//! The real checkpoint files on a host's disk, served by one thread that takes its time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kore_model::{NodeId, PartitionId};
+use kore_node::{Cursor, Input, Piece};
+use kore_storage::{Checkpoints, Error, Place};
+
+use super::disk::RETRY_PAUSE;
+use super::{Cluster, Due, HostId};
+
+pub(super) enum Task {
+    Save { fresh: bool, blocks: Vec<Bytes>, seal: bool },
+    Read { to: NodeId, from: Option<Cursor>, max_bytes: usize },
+    Remove,
+}
+
+pub(super) struct Checkpointer {
+    files: Checkpoints,
+    /// The first is under way.
+    tasks: VecDeque<(PartitionId, Task)>,
+}
+
+type Files = Vec<(PartitionId, Vec<Bytes>)>;
+
+impl Checkpointer {
+    /// Does the first task, and returns the piece that it read, if any.
+    fn work(&self) -> Result<Option<Piece>, Error> {
+        let Some(&(partition, ref task)) = self.tasks.front() else { return Ok(None) };
+        match *task {
+            Task::Save { fresh, ref blocks, seal } => {
+                self.files.save(partition, fresh, blocks, seal).map(|()| None)
+            }
+            Task::Read { from, max_bytes, .. } => {
+                let from = from.map(|Cursor { file, offset }| Place { file, offset });
+                let read = self.files.read(partition, from, max_bytes)?;
+                Ok(read.map(|(blocks, Place { file, offset })| Piece {
+                    blocks,
+                    next: Cursor { file, offset },
+                }))
+            }
+            Task::Remove => self.files.remove(partition).map(|()| None),
+        }
+    }
+}
+
+impl Cluster {
+    pub(super) fn open_checkpoints(&mut self, host: HostId) -> Option<(Checkpointer, Files)> {
+        let opened = Checkpoints::open(Arc::new(self[host].disk.clone())).and_then(|files| {
+            let load =
+                |partition| Ok((partition, files.load(partition)?.collect::<Result<_, _>>()?));
+            let loaded = files.partitions().into_iter().map(load).collect::<Result<_, Error>>()?;
+            Ok((Checkpointer { files, tasks: VecDeque::new() }, loaded))
+        });
+        opened.inspect_err(|error| self.halt(host, error)).ok()
+    }
+
+    pub(super) fn queue(&mut self, host: HostId, partition: PartitionId, task: Task) {
+        let tasks = &mut self.running(host).checkpointer.tasks;
+        tasks.push_back((partition, task));
+        if tasks.len() == 1 {
+            self.begin_task(host);
+        }
+    }
+
+    pub(super) fn finish_task(&mut self, host: HostId) {
+        let is_hung = self[host].is_disk_hung;
+        let process = self.running(host);
+        let retry = Due::Checkpointed(host, process.incarnation);
+        let done = if is_hung || process.is_paused {
+            Err(Error::Full)
+        } else {
+            process.checkpointer.work()
+        };
+        let (piece, is_lost) = match done {
+            Ok(piece) => (piece, false),
+            Err(Error::Corrupt { .. } | Error::Missing { .. }) => (None, true),
+            Err(Error::Full) => return self.agenda.after(RETRY_PAUSE, retry),
+            Err(error) => return self.halt(host, &error),
+        };
+        let (partition, task) = process.checkpointer.tasks.pop_front().expect("one is under way");
+        let (worker, has_more) =
+            (process.worker_of(partition.into()), !process.checkpointer.tasks.is_empty());
+        let answer = match task {
+            Task::Save { .. } => Some(Input::Saved { partition }),
+            Task::Read { to, from, .. } => {
+                Some(Input::CheckpointRead { partition, to, from, piece })
+            }
+            Task::Remove => None,
+        };
+        let lost = is_lost.then_some(Input::CheckpointLost { partition });
+        lost.into_iter().chain(answer).for_each(|input| self.post(host, worker, input));
+        if has_more {
+            self.begin_task(host);
+        }
+    }
+
+    /// The task under way gets no further than a few steps, which may be all that it needs.
+    pub(super) fn interrupt_task(&mut self, host: HostId, checkpointer: &Checkpointer) {
+        if !checkpointer.tasks.is_empty() {
+            let steps = self.chance.within(0..8);
+            self[host].disk.resume();
+            self[host].disk.halt_after(steps);
+            let _nobody_hears = checkpointer.work();
+        }
+    }
+
+    fn begin_task(&mut self, host: HostId) {
+        let (delay, incarnation) = (self.sync_time(host), self.running(host).incarnation);
+        self.agenda.after(delay, Due::Checkpointed(host, incarnation));
+    }
+}

@@ -1,0 +1,192 @@
+//! One file for each partition, holding opaque blocks: a whole checkpoint, then later ones as
+//! what has changed since.
+//!
+//! - A file counts only up to its last *seal*. Whatever a crash or damage leaves after the last
+//!   sound one is cut off, so what loads is always some checkpoint, if perhaps an old one.
+//! - A fresh file is a draft until its first seal, and only then replaces the old one.
+//! - Nothing before a seal ever changes, so peers can read a file while it grows.
+
+mod frame;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kore_model::PartitionId;
+use parking_lot::Mutex;
+
+pub use self::frame::Place;
+use self::frame::{Frame, HEADER_BYTES};
+use crate::seal::{seal, unseal};
+use crate::{Disk, Error, File, Result};
+
+const DIRECTORY: &str = "checkpoints";
+/// A long save is synced as it goes, so that the log's flushes never queue behind all of it.
+const UNSYNCED_BYTES_MAX: u64 = 2 << 20;
+
+/// One thread at a time may load, save or remove a given partition. Any may read.
+#[derive(Debug)]
+pub struct Checkpoints {
+    disk: Arc<dyn Disk>,
+    state: Mutex<State>,
+}
+
+#[derive(Debug, Default)]
+struct State {
+    /// Where each partition's file ends, at its last seal.
+    sealed: BTreeMap<PartitionId, Place>,
+    /// Where the next block of each goes: in that file, or in a draft.
+    ends: BTreeMap<PartitionId, Place>,
+    last_file: u64,
+}
+
+impl Checkpoints {
+    /// Reads only the headers. A file is verified when it is loaded.
+    pub fn open(disk: Arc<dyn Disk>) -> Result<Self> {
+        disk.create_directory(DIRECTORY)?;
+        let mut state = State::default();
+        for name in disk.list(DIRECTORY)? {
+            let path = format!("{DIRECTORY}/{name}");
+            let header = disk.open(&path)?.read(0, 512)?;
+            let header = unseal(&path, &header)?.and_then(|it| postcard::from_bytes(it).ok());
+            match header.filter(|&(partition, _)| path == file_path(partition)) {
+                Some((partition, file)) => {
+                    state.sealed.insert(partition, Place::start(file));
+                    state.last_file = state.last_file.max(file);
+                }
+                None => disk.remove(&path)?,
+            }
+        }
+        // The last process may have died between renaming a draft and syncing that.
+        disk.sync_directory(DIRECTORY)?;
+        Ok(Self { disk, state: Mutex::new(state) })
+    }
+
+    /// Those that have a file.
+    pub fn partitions(&self) -> Vec<PartitionId> {
+        self.state.lock().sealed.keys().copied().collect()
+    }
+
+    /// Cuts the file at its last sound seal, makes that durable, and returns its blocks.
+    pub fn load(
+        &self,
+        partition: PartitionId,
+    ) -> Result<impl Iterator<Item = Result<Bytes>> + use<>> {
+        let (path, start) = (file_path(partition), self.state.lock().sealed[&partition]);
+        let file = self.disk.open(&path)?;
+        let (mut at, mut end, size) = (start, start, file.size()?);
+        while let Some(Frame { is_seal, next, .. }) = frame::read(&*file, at, size)? {
+            (at, end) = (next, if is_seal { next } else { end });
+        }
+        file.resize(end.offset)?;
+        file.sync()?;
+        let mut state = self.state.lock();
+        state.sealed.insert(partition, end);
+        state.ends.insert(partition, end);
+        let mut at = start;
+        Ok(std::iter::from_fn(move || {
+            let frame = (at != end).then(|| sound_frame(&*file, &path, at, end))?;
+            at = frame.as_ref().map_or(end, |frame| frame.next);
+            Some(frame.map(|frame| frame.block))
+        }))
+    }
+
+    /// Adds blocks to the partition's file, or if `fresh` to a new one. With `sealed` they end a
+    /// checkpoint, which is durable on return. After [`Error::Full`], make the same call again.
+    pub fn save(
+        &self,
+        partition: PartitionId,
+        fresh: bool,
+        blocks: &[Bytes],
+        sealed: bool,
+    ) -> Result<()> {
+        let start = if fresh { self.draft(partition)? } else { self.state.lock().ends[&partition] };
+        let current = self.state.lock().sealed.get(&partition).map(|place| place.file);
+        let is_draft = current != Some(start.file);
+        let path = if is_draft { draft_path(partition) } else { file_path(partition) };
+        let file = self.disk.open(&path)?;
+        let mut end = start;
+        for (count, block) in (1..).zip(blocks) {
+            end = frame::write(&*file, end, block, sealed && count == blocks.len())?;
+        }
+        if sealed || end.offset / UNSYNCED_BYTES_MAX > start.offset / UNSYNCED_BYTES_MAX {
+            file.sync()?;
+        }
+        // Held across the rename, so that a reader knows which file it has opened.
+        let mut state = self.state.lock();
+        if sealed && is_draft {
+            self.disk.rename(&path, &file_path(partition))?;
+        }
+        state.sealed.extend(sealed.then_some((partition, end)));
+        state.ends.insert(partition, end);
+        drop(state);
+        if sealed && is_draft { self.disk.sync_directory(DIRECTORY) } else { Ok(()) }
+    }
+
+    /// Sealed blocks from `from` or the start, until they come to `max_bytes`, and the place
+    /// after them. `None` if that file is no longer the partition's.
+    pub fn read(
+        &self,
+        partition: PartitionId,
+        from: Option<Place>,
+        max_bytes: usize,
+    ) -> Result<Option<(Vec<Bytes>, Place)>> {
+        let (path, state) = (file_path(partition), self.state.lock());
+        let end = state.sealed.get(&partition).copied();
+        let Some(end) = end.filter(|end| from.is_none_or(|from| from.file == end.file)) else {
+            return Ok(None);
+        };
+        let file = self.disk.open(&path)?;
+        drop(state);
+        if from.is_none() && unseal(&path, &file.read(0, 512)?)?.is_none() {
+            return Err(Error::Corrupt { path, at: 0 });
+        }
+        let start = from.unwrap_or(Place::start(end.file));
+        let (mut blocks, mut at) = (Vec::new(), start);
+        while at.offset < end.offset && at.offset - start.offset < max_bytes as u64 {
+            let Frame { block, next, .. } = sound_frame(&*file, &path, at, end)?;
+            blocks.push(block);
+            at = next;
+        }
+        Ok(Some((blocks, at)))
+    }
+
+    pub fn remove(&self, partition: PartitionId) -> Result<()> {
+        let mut state = self.state.lock();
+        state.sealed.remove(&partition);
+        state.ends.remove(&partition);
+        drop(state);
+        [file_path(partition), draft_path(partition)].iter().try_for_each(|path| {
+            match self.disk.remove(path) {
+                Err(Error::Missing { .. }) => Ok(()),
+                removed => removed,
+            }
+        })
+    }
+
+    fn draft(&self, partition: PartitionId) -> Result<Place> {
+        let number = {
+            let mut state = self.state.lock();
+            state.last_file += 1;
+            state.last_file
+        };
+        let file = self.disk.create(&draft_path(partition))?;
+        let header = postcard::to_stdvec(&(partition, number)).expect("numbers serialize");
+        file.write_at(0, &seal(&header))?;
+        file.resize(HEADER_BYTES)?;
+        Ok(Place::start(number))
+    }
+}
+
+fn sound_frame(file: &dyn File, path: &str, at: Place, end: Place) -> Result<Frame> {
+    let frame = frame::read(file, at, end.offset)?;
+    frame.ok_or_else(|| Error::Corrupt { path: path.into(), at: at.offset })
+}
+
+fn file_path(partition: PartitionId) -> String {
+    format!("{DIRECTORY}/{:05}.checkpoint", partition.0)
+}
+
+fn draft_path(partition: PartitionId) -> String {
+    format!("{DIRECTORY}/{:05}.draft", partition.0)
+}
