@@ -18,6 +18,7 @@ use super::disk::Log;
 use super::host::Life;
 use super::network::Line;
 use super::{Cluster, Due, HostId, Sight};
+use crate::oracle::SKEW;
 use crate::wall_clock;
 
 pub struct Process {
@@ -223,7 +224,7 @@ impl Cluster {
                     self.sights.push_back(Sight::Resumed { host, partition, next_offsets });
                 }
                 Effect::Time(time) => {
-                    let truth = wall_clock(self.now()) + self.shape.tolerance();
+                    let truth = wall_clock(self.now()) + SKEW;
                     assert!(time <= truth, "{host} says that {time} has come, at {truth}");
                 }
                 Effect::Publish { stream, partition, first, time: stamp, events } => {

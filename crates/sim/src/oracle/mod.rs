@@ -22,7 +22,7 @@ pub use history::{CopyId, History, OperationId};
 
 /// How much sooner than it should a key or a request ID may expire: twice what sound clocks differ
 /// by. One wrong clock adds nothing to it.
-const SKEW: Duration = Duration::from_millis(20);
+pub(crate) const SKEW: Duration = Duration::from_millis(20);
 
 /// A broken promise.
 #[derive(Clone, Debug, Error)]
