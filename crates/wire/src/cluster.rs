@@ -57,6 +57,8 @@ pub struct ReplicaStatus {
     pub waiting_for: Vec<NodeId>,
     /// It follows the log, but its disk does not yet have the state before that.
     pub restoring: bool,
+    /// Events that it should hold, and has yet to get from other replicas.
+    pub missing_events: u64,
     /// Of rows and request IDs.
     pub bytes: u64,
     pub keys: u64,
@@ -174,6 +176,7 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
             request_ids: replica.request_ids,
             intents: replica.intents,
             restoring: replica.restoring,
+            missing_events: replica.missing_events,
             bytes: replica.bytes,
             oldest_intent_ms: replica.oldest_intent.map(millis),
             records: replica.records,
@@ -196,6 +199,7 @@ impl From<pb::ReplicaStatus> for ReplicaStatus {
             request_ids: replica.request_ids,
             intents: replica.intents,
             restoring: replica.restoring,
+            missing_events: replica.missing_events,
             bytes: replica.bytes,
             oldest_intent: replica.oldest_intent_ms.map(Duration::from_millis),
             records: replica.records,

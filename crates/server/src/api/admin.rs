@@ -46,6 +46,7 @@ fn replica_status(replica: kore_node::ReplicaStatus) -> ReplicaStatus {
         request_ids: replica.request_ids,
         intents: replica.intents,
         restoring: replica.restoring,
+        missing_events: 0,
         bytes: replica.bytes,
         oldest_intent: replica.oldest_intent,
         records: replica.records,
