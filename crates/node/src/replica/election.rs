@@ -72,9 +72,11 @@ impl Replica {
             self.raft.tick();
             if self.election.ticks.is_multiple_of(CHECK_TICKS) && self.is_leader() {
                 self.check_preferred(turn);
+                self.election.benchmark = self.raft.raft.raft_log.committed;
             }
             return;
         }
+        self.election.benchmark = self.raft.raft.raft_log.committed;
         self.hurry(turn);
         let may_stand = self.may_stand(turn);
         let raft = &mut self.raft.raft;
@@ -128,6 +130,5 @@ impl Replica {
             self.raft.transfer_leader(preferred.0.into());
         }
         self.follow_map(turn);
-        self.election.benchmark = self.raft.raft.raft_log.committed;
     }
 }

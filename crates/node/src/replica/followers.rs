@@ -92,11 +92,9 @@ impl Replica {
     }
 
     pub(super) fn is_caught_up(&self, follower: NodeId) -> bool {
-        !self.restoring_peers.contains(&follower)
-            && self.raft.raft.prs().get(follower.0.into()).is_some_and(|progress| {
-                progress.state == ProgressState::Replicate
-                    && progress.matched >= self.election.benchmark
-            })
+        let progress = self.raft.raft.prs().get(follower.0.into());
+        progress.is_some_and(|progress| progress.matched >= self.election.benchmark.max(1))
+            && !self.restoring_peers.contains(&follower)
     }
 
     /// The last index that no live follower still needs.
