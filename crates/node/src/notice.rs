@@ -13,13 +13,15 @@ pub struct Notice(pub(crate) News);
 
 #[derive(Clone, Debug)]
 pub(crate) enum News {
-    /// From the steward, as are the next four.
+    /// From the steward, as are the next five.
     Map(Arc<ClusterMap>),
     Clock(Clock),
     /// The peer's process is known not to be running.
     Down(NodeId),
     /// An empty disk stands where the peer was.
     Blank(NodeId),
+    /// The peer has been heard after all. It was the empty disk, still joining.
+    Joined(NodeId),
     /// This node's disk has forgotten nothing.
     Trusted,
     /// To the steward: by this map, every replica of the shard is past its probation.

@@ -67,6 +67,7 @@ impl Setting {
             News::Map(map) => self.map = Arc::clone(map),
             News::Clock(clock) => self.clock = Some(*clock),
             News::Blank(peer) => _ = self.blank.insert(*peer),
+            News::Joined(peer) => _ = self.blank.remove(peer),
             News::Trusted => self.trusted = true,
             News::Down(_) | News::Proven { .. } | News::Met { .. } => {}
         }

@@ -7,6 +7,7 @@
 //! that it skipped. So however fast the log grows, one transfer is enough.
 
 use bytes::Bytes;
+use kore_model::NodeId;
 use kore_partition::rare;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use serde::{Deserialize, Serialize};
@@ -119,6 +120,29 @@ impl Replica {
         }
     }
 
+    /// The committed entry at `index`, which is not before the anchor.
+    pub fn committed_tip(&self, index: u64) -> Tip {
+        self.raft.store().tip_at(index).expect("no entry past the anchor is forgotten")
+    }
+
+    /// A peer that is restoring cannot lead. If its log is the longest, nobody can, and it is the
+    /// only one to tell us that we may apply as far as it needs.
+    pub fn learn_committed(&mut self, tip: Tip) {
+        if !self.is_leader() {
+            self.raft.raft.raft_log.maybe_commit(tip.index, tip.term);
+        }
+    }
+
+    /// A skip throws away a log, so a majority of the voters must be left that have not.
+    pub(super) fn may_skip(&self, follower: NodeId, turn: &Turn) -> bool {
+        let voters = &self.roster().voters;
+        let restoring = voters.intersection(&self.restoring_peers);
+        let others = restoring.filter(|&&voter| !turn.node.map.is_retired(voter)).count();
+        !voters.contains(&follower)
+            || self.restoring_peers.contains(&follower)
+            || others < ((voters.len() - 1) / 2).max(1)
+    }
+
     pub(super) fn skip(&mut self, summary: Summary, turn: &mut Turn) -> Chunk {
         rare!("a follower skipped entries that were gone");
         let log = self.raft.mut_store();
@@ -138,7 +162,7 @@ impl Replica {
 
     fn drop_anchor(&mut self, index: u64, turn: &mut Turn) {
         let log = self.raft.store();
-        let base = log.tip_at(index).expect("no entry past the anchor is forgotten");
+        let base = self.committed_tip(index);
         self.write_anchor(Anchor { base, skipped: false, summary: log.summary() }, turn);
     }
 

@@ -30,6 +30,8 @@ pub(crate) struct Log {
     pub(super) applied: u64,
     /// As of `applied`. `None` is the group's founders.
     pub(super) roster: Option<Roster>,
+    /// During replay, the index as of which the roster is known.
+    roster_index: u64,
     /// As of `applied`, for a group whose state is small enough to need no checkpoint.
     pub(super) state: Bytes,
     /// The index of the last anchor, and where it is. Before the first, our oldest record.
@@ -134,9 +136,10 @@ impl Log {
     }
 
     pub(super) fn take_up(&mut self, summary: Summary) {
-        if summary.applied.index >= self.applied {
-            self.applied = summary.applied.index;
-            (self.roster, self.state) = (Some(summary.roster), summary.state);
+        let index = summary.applied.index;
+        (self.applied, self.state) = (self.applied.max(index), summary.state);
+        if index >= self.roster_index {
+            (self.roster, self.roster_index) = (Some(summary.roster), index);
         }
     }
 
@@ -191,6 +194,7 @@ impl Log {
         while let Some(entry) = self.evict(index).as_ref().map(LogEntry::from) {
             if entry.is_roster {
                 self.roster = Some(postcard::from_bytes(&entry.payload)?);
+                self.roster_index = entry.index;
             }
             self.applied = entry.index;
             committed.push(entry);

@@ -28,7 +28,8 @@ use self::election::{ELECTION_TICKS, Election, HEARTBEAT_TICKS};
 pub(crate) use self::log::Log;
 use self::message::RaftMessage;
 pub(crate) use self::message::{LogEntry, Message};
-use self::probation::{Probation, Tip};
+use self::probation::Probation;
+pub(crate) use self::probation::Tip;
 use self::roster::Roster;
 use crate::envelope::Body;
 use crate::turn::Turn;
@@ -341,6 +342,11 @@ impl Replica {
 
     fn send_raft(&self, messages: impl IntoIterator<Item = eraftpb::Message>, turn: &mut Turn) {
         for message in messages {
+            if message.msg_type == MessageType::MsgSnapshot
+                && !self.may_skip(node_id(message.to), turn)
+            {
+                continue;
+            }
             self.send(
                 node_id(message.to),
                 Message::Raft(RaftMessage::new(message, self.is_restoring())),

@@ -30,7 +30,7 @@ const ROUND_PERIOD: Duration = Duration::from_secs(1);
 
 /// The end of a log. The greater of two is the more up to date, as Raft has it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Tip {
+pub(crate) struct Tip {
     pub term: u64,
     pub index: u64,
 }

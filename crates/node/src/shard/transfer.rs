@@ -11,6 +11,7 @@ use kore_partition::{Loader, Partition, rare};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Body;
+use crate::replica::Tip;
 use crate::turn::Turn;
 use crate::{Cursor, Incarnation};
 
@@ -21,9 +22,9 @@ const SILENCE: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    /// The piece at `from`, or the first, of a checkpoint that reaches `index`.
+    /// The piece at `from`, or the first, of a checkpoint that reaches this committed entry.
     Want {
-        index: u64,
+        reach: Tip,
         from: Option<Bookmark>,
     },
     Piece {
@@ -81,10 +82,11 @@ impl Transfer {
     }
 
     /// Asks for the next piece, if it is time.
-    pub fn ask(&mut self, index: u64, leader: Option<NodeId>, pace: &Pace, turn: &mut Turn) {
+    pub fn ask(&mut self, reach: Tip, leader: Option<NodeId>, pace: &Pace, turn: &mut Turn) {
         let now = turn.now.instant;
         if now < pace.clear_at {
-            return self.heard = self.heard.max(self.ask_at.min(now));
+            // The silence is ours.
+            return self.heard = now;
         }
         if now - self.heard > SILENCE {
             rare!("a transfer's sender fell silent");
@@ -97,7 +99,7 @@ impl Transfer {
         }
         if let Some(sender) = self.sender.filter(|_| now >= self.ask_at) {
             self.ask_at = now + ASK_AGAIN;
-            let want = Message::Want { index, from: self.bookmark };
+            let want = Message::Want { reach, from: self.bookmark };
             turn.send(sender, self.id.into(), Body::Transfer(want));
         }
     }

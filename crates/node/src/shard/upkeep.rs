@@ -53,7 +53,7 @@ impl Host {
     pub fn pursue_transfer(&mut self, pace: &Pace, turn: &mut Turn) {
         let gap = self.transfer.as_ref().and_then(|_| self.gap());
         if let Some((transfer, index)) = self.transfer.as_mut().zip(gap) {
-            transfer.ask(index, self.replica.leader(), pace, turn);
+            transfer.ask(self.replica.committed_tip(index), self.replica.leader(), pace, turn);
         }
     }
 
@@ -76,8 +76,9 @@ impl Host {
         pace: &mut Pace,
         turn: &mut Turn,
     ) {
-        if let Message::Want { index, from } = message {
-            return self.lend(peer, index, from, turn);
+        if let Message::Want { reach, from } = message {
+            self.replica.learn_committed(reach);
+            return self.lend(peer, reach.index, from, turn);
         }
         let gap = self.gap();
         let Some((transfer, index)) = self.transfer.as_mut().zip(gap) else { return };

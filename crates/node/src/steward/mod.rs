@@ -156,6 +156,9 @@ impl Steward {
             Body::Replica(message) => self.with_replica(|it| it.receive(from, message, turn)),
             Body::Heartbeat(heartbeat) => {
                 self.neighbours.hear(from, heartbeat, turn);
+                if turn.node.blank.contains(&from) {
+                    announce(News::Joined(from), turn);
+                }
                 if heartbeat.testimony.is_some_and(|testimony| self.convinces(testimony, turn)) {
                     rare!("a witness vouched for a disk");
                     announce(News::Trusted, turn);
