@@ -78,7 +78,11 @@ impl Cluster {
             Ok(piece) => (piece, false),
             Err(Error::Corrupt { .. } | Error::Missing { .. }) => (None, true),
             Err(Error::Full) => return self.agenda.after(RETRY_PAUSE, retry),
-            Err(error) => return self.halt(host, &error),
+            Err(error) => {
+                // The thread has met its end, and is not there to be interrupted.
+                process.checkpointer.tasks.clear();
+                return self.halt(host, &error);
+            }
         };
         let (partition, task) = process.checkpointer.tasks.pop_front().expect("one is under way");
         let (worker, has_more) =
