@@ -2,12 +2,13 @@
 
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use rayon::prelude::*;
 
 use crate::Error;
-use crate::record::{Call, Delivery, Fault, Record, Spell, Terms};
+use crate::record::{Call, Delivery, Fault, Micros, Record, Spell, Terms};
 
 /// Where there are several recorders, every call has been stretched at both ends by its
 /// recorder's clock error. So if one call ends before another begins here, it truly did.
@@ -20,6 +21,7 @@ pub struct History {
     pub faults: Vec<Fault>,
     pub outages: Vec<Spell>,
     pub services: Vec<Spell>,
+    pub times_in_doubt: Vec<Range<Micros>>,
 }
 
 impl History {
@@ -46,6 +48,7 @@ impl History {
             faults: Vec::new(),
             outages: Vec::new(),
             services: Vec::new(),
+            times_in_doubt: Vec::new(),
         };
         for recording in recordings {
             let error = if one_clock { 0 } else { terms_of(&recording)?.clock_error };
@@ -69,6 +72,7 @@ impl History {
             Record::Delivery(delivery) => {
                 self.deliveries.push(Delivery { received: delivery.received + error, ..delivery });
             }
+            Record::TimeInDoubt { from, until } => self.times_in_doubt.push(from..until),
             Record::Fault(fault) => self.faults.push(fault),
             Record::Outage(spell) => self.outages.push(Spell {
                 from: spell.from + error,

@@ -58,7 +58,7 @@ pub fn check(history: &History) -> Result<Report, Error> {
     let logs = &Logs::gather(history, operations, findings);
 
     let undecided = rayon::in_place_scope(|scope| {
-        scope.spawn(|_| requests::check(operations, &history.terms, findings));
+        scope.spawn(|_| requests::check(history, operations, findings));
         scope.spawn(|_| availability::check(history, operations, findings));
         scope.spawn(|_| counters::check(keys, operations, findings));
         scope.spawn(|_| cycles::check(chains, operations, findings));

@@ -21,6 +21,11 @@ pub enum Record {
     Outage(Spell),
     /// These partitions had a sound majority and were offered writes, so each must commit one.
     Service(Spell),
+    /// One clock was wrong, with too few others to outvote it. The ID window may then close late.
+    TimeInDoubt {
+        from: Micros,
+        until: Micros,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,10 +1,11 @@
 //! The promises about answers and request IDs that can be judged one ID at a time.
 
+use crate::History;
 use crate::operations::{Fate, Operation, Operations};
-use crate::record::{Answer, Batch, Change, Condition, Rejection, Terms};
+use crate::record::{Answer, Batch, Change, Condition, Micros, Rejection};
 use crate::report::{Findings, found};
 
-pub fn check(operations: &Operations, terms: &Terms, findings: &Findings) {
+pub fn check(history: &History, operations: &Operations, findings: &Findings) {
     for (_, op, batch) in operations.batches() {
         if let Some(other) = op.verdicts().find(|call| Some(&call.answer) != op.answer()) {
             found!(findings, RetriesDisagree, "{op}: {:?}, then {:?}", op.answer(), other.answer);
@@ -15,7 +16,7 @@ pub fn check(operations: &Operations, terms: &Terms, findings: &Findings) {
             found!(findings, FalseRejection, "{op}: {rejection:?}");
         }
         if let Some(minted) = batch.minted {
-            check_window(op, minted + terms.id_window, terms, findings);
+            check_window(op, minted + history.terms.id_window, history, findings);
         }
     }
     for bodies in operations.by_id.values() {
@@ -34,12 +35,15 @@ fn is_decided(op: &Operation) -> bool {
     op.happened() || op.fate == Fate::Rejected
 }
 
-fn check_window(op: &Operation, closes: u64, terms: &Terms, findings: &Findings) {
-    if is_decided(op) && op.sent > closes + terms.tolerance {
+fn check_window(op: &Operation, closes: Micros, history: &History, findings: &Findings) {
+    let tolerance = history.terms.tolerance;
+    let in_doubt =
+        || history.times_in_doubt.iter().any(|span| op.sent < span.end && span.start < op.known);
+    if is_decided(op) && op.sent > closes + tolerance && !in_doubt() {
         found!(findings, Window, "{op} was run, though its window had closed at {closes}");
     }
     for call in op.calls.iter().filter(|call| call.answer == Answer::TooOld) {
-        if call.answered + terms.tolerance < closes {
+        if call.answered + tolerance < closes {
             found!(findings, Window, "{op} was too old at {}, before {closes}", call.answered);
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::ValueEnum;
+use kore_check::record::Record;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -53,10 +54,14 @@ pub enum Scenario {
     EmptyDiskTrap,
     /// The same, with A's log damaged
     DamagedDiskTrap,
+    /// The same, with a bit flipped in A's last write, and B away only once it has vouched for A
+    LastWriteTrap,
     /// Fill the disk of one node, or of all
     FullDisk,
     /// Set one node's clock seconds to days off
     WrongClock,
+    /// The same with another node away, so that the wrong clock may not be outvoted
+    TwoClocks,
 }
 
 /// How a node comes to have forgotten.
@@ -77,7 +82,7 @@ impl Scenario {
             Self::Isolate | Self::OneWayCut | Self::PartialCut | Self::Loss | Self::FullDisk => {
                 lab.is_enclosed
             }
-            Self::WrongClock => lab.has_clocks(),
+            Self::WrongClock | Self::TwoClocks => lab.has_clocks(),
             _ => true,
         }
     }
@@ -133,16 +138,18 @@ impl Scenario {
                 let damage = pick(lab, &[Damage::FlipBit, Damage::Truncate, Damage::Delete]);
                 return trap(lab, [a, b, c], Amnesia::Damaged(damage)).await;
             }
+            Self::LastWriteTrap => {
+                return trap(lab, [a, b, c], Amnesia::Damaged(Damage::FlipLastBit)).await;
+            }
             Self::FullDisk => return fill_disks(lab, a).await,
             Self::WrongClock => {
-                let seconds = pick(lab, &[-1, 1]) * pick(lab, &[3, 10, 100, 3600, 86_400]);
-                lab.set_clock(a, seconds)?;
-                pause(lab, 3000, 3000).await?;
+                wrong_clock(lab, a).await?;
                 if lab.rng.random() {
                     lab.kill(a)?;
                     lab.revive(a)?;
                 }
             }
+            Self::TwoClocks => return two_clocks(lab, [a, b]).await,
         }
         pause(lab, 1000, 4000).await?;
         lab.expect_service().await
@@ -211,7 +218,7 @@ async fn forget(lab: &mut Lab, node: usize, amnesia: Amnesia) -> Result<()> {
         Amnesia::Old => lab.restore_disk(node),
         Amnesia::Empty => lab.empty_disk(node),
         Amnesia::Damaged(damage) => {
-            if lab.rng.random_ratio(3, 4) {
+            if matches!(damage, Damage::FlipLastBit) || lab.rng.random_ratio(3, 4) {
                 lab.kill(node)?;
             }
             lab.damage_disk(node, damage).await
@@ -223,9 +230,13 @@ async fn forget(lab: &mut Lab, node: usize, amnesia: Amnesia) -> Result<()> {
 async fn recover(lab: &mut Lab, node: usize, amnesia: Amnesia) -> Result<()> {
     forget(lab, node, amnesia).await?;
     lab.revive(node)?;
-    match lab.rng.random_range(0..3) {
+    match lab.rng.random_range(0..4) {
         0 => restart_in_turn(lab).await,
         1 => storm(lab).await,
+        2 => {
+            pause(lab, 0, 1000).await?;
+            lab.empty_disk(node)
+        }
         _ => Ok(()),
     }
 }
@@ -234,9 +245,10 @@ async fn recover(lab: &mut Lab, node: usize, amnesia: Amnesia) -> Result<()> {
 async fn trap(lab: &mut Lab, [a, b, c]: [usize; 3], amnesia: Amnesia) -> Result<()> {
     take_away(lab, c)?;
     forget(lab, a, amnesia).await?;
-    if lab.rng.random() {
+    if matches!(amnesia, Amnesia::Damaged(Damage::FlipLastBit)) || lab.rng.random() {
+        // B may speak for A, but is given no time to bring it up to date.
         lab.revive(a)?;
-        pause(lab, 0, 500).await?;
+        lab.catch_trusted(a, Duration::from_secs(5)).await;
     }
     let is_cut = lab.is_enclosed && lab.rng.random_ratio(1, 3);
     match lab.rng.random() {
@@ -261,6 +273,33 @@ async fn fill_disks(lab: &mut Lab, one: usize) -> Result<()> {
         .filter(|&node| is_all || node == one)
         .try_for_each(|node| lab.fill_disk(node))?;
     lab.load.flood(FLOOD_WRITES).await;
+    if lab.rng.random() {
+        lab.kill(one)?;
+        lab.revive(one)?;
+    }
     pause(lab, 1000, 3000).await?;
     if is_all { Ok(()) } else { lab.expect_service().await }
+}
+
+async fn wrong_clock(lab: &mut Lab, node: usize) -> Result<()> {
+    let seconds = pick(lab, &[-1, 1]) * pick(lab, &[3, 10, 100, 3600, 86_400]);
+    lab.set_clock(node, seconds)?;
+    pause(lab, 3000, 3000).await
+}
+
+async fn two_clocks(lab: &mut Lab, [wrong, away]: [usize; 2]) -> Result<()> {
+    let clients = lab.load.clients.clone();
+    let from = clients.recorder.now();
+    let played = async {
+        take_away(lab, away)?;
+        wrong_clock(lab, wrong).await?;
+        pause(lab, 3000, 5000).await?;
+        lab.expect_service().await?;
+        // Long enough for the clock to jump back, and for its peers to hear of it.
+        lab.set_clock(wrong, 0)?;
+        pause(lab, 3000, 3000).await
+    };
+    let played = played.await;
+    clients.recorder.write(&Record::TimeInDoubt { from, until: clients.recorder.now() });
+    played
 }

@@ -1,4 +1,4 @@
-//! Harm to a data directory. It knows no file format, only that the log is in `wal/`.
+//! Harm to a data directory. It knows no file format, only that the log's files end in `.wal`.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -11,11 +11,14 @@ use rand::seq::IndexedRandom;
 use xshell::{Shell, cmd};
 
 const ROOMY: &str = "size=50%";
+const HEADER_BYTES_MAX: u64 = 4096;
 const BALLAST: &str = "ballast";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Damage {
     FlipBit,
+    /// In the last thing that the log wrote, where it looks like a torn write.
+    FlipLastBit,
     Truncate,
     Delete,
 }
@@ -55,17 +58,24 @@ pub fn copy(sh: &Shell, from: &Path, to: &Path) -> Result<()> {
 
 /// Harms one file, most often of the log, and says what it did.
 pub fn damage(dir: &Path, damage: Damage, rng: &mut impl Rng) -> Result<String> {
-    let among = if rng.random_ratio(2, 3) { dir.join("wal") } else { dir.into() };
-    let files = files(&among)?;
-    let path = files.choose(rng).context("no file to damage")?;
-    // Files are made long before they are written, and harm to zeroes proves little.
-    let written = fs::read(path)?.iter().rposition(|&byte| byte != 0).unwrap_or(0) as u64;
-    let from = if rng.random_ratio(1, 3) { written.saturating_sub(8192) } else { 0 };
-    let at = rng.random_range(from..=written);
+    let is_last = matches!(damage, Damage::FlipLastBit);
+    let mut files = files(dir)?;
+    if is_last || rng.random_ratio(2, 3) {
+        files.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
+    }
+    let path = match is_last {
+        true => {
+            files.iter().rfind(|path| written(path).is_ok_and(|bytes| bytes > HEADER_BYTES_MAX))
+        }
+        false => files.choose(rng),
+    };
+    let path = path.context("no file to damage")?;
+    let written = written(path)?;
+    let at = if is_last { written } else { rng.random_range(0..=written) };
 
     let file = File::options().read(true).write(true).open(path)?;
     match damage {
-        Damage::FlipBit => {
+        Damage::FlipBit | Damage::FlipLastBit => {
             let mut byte = [0];
             file.read_exact_at(&mut byte, at)?;
             file.write_all_at(&[byte[0] ^ 1 << rng.random_range(0..8)], at)?;
@@ -74,6 +84,12 @@ pub fn damage(dir: &Path, damage: Damage, rng: &mut impl Rng) -> Result<String> 
         Damage::Delete => fs::remove_file(path)?,
     }
     Ok(format!("{damage:?} {} at byte {at} of {written}", path.strip_prefix(dir)?.display()))
+}
+
+/// Where its last byte other than zero is. Files are made long before they are written, and harm
+/// to zeroes proves little.
+fn written(path: &Path) -> io::Result<u64> {
+    Ok(fs::read(path)?.iter().rposition(|&byte| byte != 0).unwrap_or(0) as u64)
 }
 
 /// Those with anything in them, in a fixed order.

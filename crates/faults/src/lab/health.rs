@@ -2,12 +2,14 @@
 //! forgotten anything, and it finds what no client can see, such as a lock that is never freed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
 use kore_control::GroupId;
 use kore_model::NodeId;
-use kore_wire::ReplicaStatus;
+use kore_wire::{NodeStatus, ReplicaStatus};
+use tokio::time::{sleep, timeout};
 
 use super::{Lab, say};
 use crate::node::Node;
@@ -34,6 +36,20 @@ impl Lab {
         self.cluster.check()?;
         say!(self, "  {}", if recovered.is_ok() { "recovered" } else { "NOT RECOVERED" });
         recovered
+    }
+
+    /// Returns the moment that the node says it waits for nobody, or after `span`.
+    pub async fn catch_trusted(&self, node: usize, span: Duration) {
+        let node = &self.load.clients.nodes[node];
+        let is_trusted = |status: NodeStatus| {
+            !status.replicas.is_empty() && status.replicas.iter().all(|r| r.waiting_for.is_empty())
+        };
+        let watch = async {
+            while !node.status().await.is_ok_and(is_trusted) {
+                sleep(Duration::from_millis(5)).await;
+            }
+        };
+        _ = timeout(span, watch).await;
     }
 
     /// With the load over, no batch may be left half done.

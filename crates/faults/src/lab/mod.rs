@@ -235,10 +235,14 @@ impl Lab {
 
     /// Every partition that has a majority must commit and deliver, with no help.
     pub async fn expect_service(&mut self) -> Result<()> {
-        let served =
-            self.load.probe(self.partitions_where(|replicas| self.has_majority(replicas))).await;
+        let partitions = self.partitions_where(|replicas| self.has_majority(replicas));
+        let (count, served) = (partitions.len(), self.load.probe(partitions).await);
         self.cluster.check()?;
-        say!(self, "  {}", if served.is_ok() { "served" } else { "NOT SERVED" });
+        say!(
+            self,
+            "  {count} partitions {}",
+            if served.is_ok() { "serve" } else { "SHOULD SERVE" }
+        );
         served
     }
 

@@ -20,7 +20,8 @@ pub async fn any(mut actor: Actor) {
         30..42 => transfer_by_versions(actor).await,
         42..54 => transfer_by_adds(actor).await,
         54..60 => count_stock(actor).await,
-        60..85 => use_registers(actor).await,
+        60..80 => use_registers(actor).await,
+        80..85 => watch_a_commit(actor).await,
         85..93 => take_lease(actor).await,
         93..97 => append_at_end(actor).await,
         _ => abuse_an_id(actor).await,
@@ -161,6 +162,31 @@ async fn use_registers(actor: &mut Actor) -> Option<()> {
     let written = batch.writes.last().map(|write| write.key.clone());
     actor.commit(batch).await;
     actor.get(&written?).await.map(drop)
+}
+
+/// Polls one key of a batch as it commits, and asks for another part the moment that it shows.
+async fn watch_a_commit(actor: &mut Actor) -> Option<()> {
+    const LOOKS_MAX: usize = 8;
+    let (label, payments) = (actor.clients.label(), actor.clients.names.payments.clone());
+    let [near, far] = ["near", "far"].map(|side| format!("{side}/{label}"));
+    let (watched, other) = (actor.key(near.clone()), actor.key(far.clone()));
+    let batch = Batch::new()
+        .put(watched.clone(), actor.value())
+        .put(other.clone(), actor.value())
+        .append(payments.clone(), actor.event(&near))
+        .append(payments.clone(), actor.event(&far));
+    let away = actor.clients.map.catalog.streams[&payments].partition_of_key(far.as_bytes());
+
+    let (mut watcher, mut second) = (actor.fork(), actor.fork());
+    let watch = async {
+        for _ in 0..LOOKS_MAX {
+            if watcher.get(&watched).await?.is_some() {
+                return tokio::join!(watcher.end(&payments, away), second.get(&other)).0;
+            }
+        }
+        None
+    };
+    tokio::join!(actor.commit(batch), watch).1.map(drop)
 }
 
 /// Claims that expire, and are fought over as soon as they do.
