@@ -67,9 +67,10 @@ pub enum Input {
 pub enum Link {
     /// The connection on which the peer's steward sends reached its orderly end, after all that
     /// was sent on it was delivered. A live process never ends one so: it resets it, and does
-    /// that too rather than drop an envelope.
+    /// that too rather than drop an envelope. It must have carried a heartbeat, or else the last
+    /// one may have been lost with an earlier connection.
     Ended(Incarnation),
-    /// That connection failed in any other way.
+    /// That connection ended in any other way.
     Broken(Incarnation),
     /// Our steward sent to the peer, and its host said at once that nothing listens there.
     Refused,

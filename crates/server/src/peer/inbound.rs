@@ -58,20 +58,23 @@ async fn listen(mut socket: TcpStream, sender: Sender, node: &Node) -> io::Resul
     handshake::answer(&mut socket, &Answer::Welcome(node.incarnation)).await?;
     let outcome = deliver(&mut socket, sender.node, node).await;
     if sender.is_steward {
-        let link = if outcome.is_ok() { Link::Ended } else { Link::Broken }(sender.incarnation);
+        let is_whole = matches!(outcome, Ok(true));
+        let link = if is_whole { Link::Ended } else { Link::Broken }(sender.incarnation);
         node.inbox(WorkerId::STEWARD).post([Input::Link { peer: sender.node, link }]);
     }
-    outcome
+    outcome.map(drop)
 }
 
 /// Hands each worker all its envelopes from one read at once. While a worker is behind, nothing
-/// is read, and TCP holds the sender back.
-async fn deliver(socket: &mut TcpStream, from: NodeId, node: &Node) -> io::Result<()> {
+/// is read, and TCP holds the sender back. Returns whether any was a heartbeat.
+async fn deliver(socket: &mut TcpStream, from: NodeId, node: &Node) -> io::Result<bool> {
+    let mut had_heartbeat = false;
     let mut frames = Frames::new(Envelope::BYTES_MAX);
     let mut sorted: Vec<(Vec<Input>, usize)> = node.inboxes.iter().map(|_| (vec![], 0)).collect();
     while frames.fill(socket).await? {
         while let Some(body) = frames.take()? {
             let envelope = Envelope::decode(&body).map_err(malformed)?;
+            had_heartbeat |= envelope.is_heartbeat();
             let (inputs, bytes) = &mut sorted[node.worker_of(envelope.group()).0];
             inputs.push(Input::Peer { from, envelope });
             *bytes += body.len();
@@ -82,5 +85,5 @@ async fn deliver(socket: &mut TcpStream, from: NodeId, node: &Node) -> io::Resul
             }
         }
     }
-    Ok(())
+    Ok(had_heartbeat)
 }

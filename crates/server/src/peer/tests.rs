@@ -111,6 +111,7 @@ async fn only_an_orderly_end_between_frames_makes_a_witness() {
         (&whole[..whole.len() - 1], false, (0, Link::Broken(INCARNATION))),
         (&garbage[..], false, (0, Link::Broken(INCARNATION))),
         (&[], true, (0, Link::Broken(INCARNATION))),
+        (&[], false, (0, Link::Broken(INCARNATION))),
     ] {
         let mut socket = dial_as_steward(&address).await;
         socket.write_all(bytes).await.unwrap();
