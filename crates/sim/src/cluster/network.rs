@@ -70,6 +70,7 @@ pub struct Network {
 pub(super) struct Line {
     far_end: Incarnation,
     last_arrival: Time,
+    had_heartbeat: bool,
 }
 
 impl Default for Weather {
@@ -193,7 +194,11 @@ impl Cluster {
                 let earliest = line.as_ref().map_or(Time::ZERO, |line| line.last_arrival);
                 let arrival =
                     earliest.max(self.now() + self.network.weather.delay(&mut self.chance));
-                self.running(host).lines.insert(to, Line { far_end, last_arrival: arrival });
+                let had_heartbeat =
+                    envelope.is_heartbeat() || line.as_ref().is_some_and(|line| line.had_heartbeat);
+                self.running(host)
+                    .lines
+                    .insert(to, Line { far_end, last_arrival: arrival, had_heartbeat });
                 let input = Box::new(Input::Peer { from, envelope });
                 let worker = self.running(peer).worker_of(group);
                 self.agenda.at(arrival, Due::Input(peer, far_end, worker, input));
@@ -210,7 +215,8 @@ impl Cluster {
     pub(super) fn close_lines(&mut self, host: HostId, process: &Process) {
         for (&to, line) in &process.lines {
             let peer = self.host_of(to);
-            let is_orderly = self[host].has_power()
+            let is_orderly = line.had_heartbeat
+                && self[host].has_power()
                 && self.network.reaches(host.into(), peer.into())
                 && !self.chance.percent(self.network.weather.loss_percent);
             if is_orderly {

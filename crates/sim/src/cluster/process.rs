@@ -44,6 +44,11 @@ impl Process {
         (belief.leader == Some(self.node)).then_some(belief.term)
     }
 
+    /// Whether its steward has a connection to the peer that has lost nothing.
+    pub fn has_line_to(&self, peer: NodeId) -> bool {
+        self.lines.contains_key(&peer)
+    }
+
     pub fn describe(&self, known_version: u64) -> Description {
         Description {
             cluster: self.map.cluster,

@@ -1,0 +1,137 @@
+//! The parts that batches are made of, and their request IDs.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_model::{
+    Append, Batch, Catalog, Change, Condition, Event, Expect, Header, Key, MintedId, Name,
+    PartitionId, RequestId, StreamPartition, Timestamp, Write,
+};
+
+use super::{FOR_EVER, NARROW_STREAM, STREAM, TABLE, Workload};
+use crate::chance::Chance;
+use crate::oracle::OperationId;
+use crate::{Time, wall_clock};
+
+/// A batch in the making, with all that its parts are drawn from.
+pub struct Draft<'a> {
+    pub workload: &'a mut Workload,
+    pub catalog: &'a Catalog,
+    pub id: OperationId,
+    pub batch: Batch,
+}
+
+impl Draft<'_> {
+    pub fn finish(mut self, now: Time) -> Batch {
+        let partitions = self.catalog.partitions;
+        if self.chance().percent(15) {
+            self.batch.home = Some(PartitionId(self.chance().within(0..partitions)));
+        }
+        if self.batch.is_read_only() && self.chance().percent(90) {
+            return self.batch;
+        }
+        let id = self.request_id(now);
+        if self.batch.events.is_empty() && self.needs_a_trace(&id, now) {
+            let home = self.catalog.home(&self.batch).expect("the batch has a part");
+            self.append(STREAM.into(), Some(StreamPartition(home.0)), None);
+        }
+        let recent = &mut self.workload.recent_ids;
+        recent.truncate(7);
+        recent.insert(0, id.clone());
+        self.batch.with_id(id)
+    }
+
+    /// Whether the oracle needs an event to tell if the batch committed, or when: asking again may
+    /// not tell, or the answer would have no version. An event also makes a reused ID's body differ.
+    fn needs_a_trace(&self, id: &RequestId, now: Time) -> bool {
+        let soon = wall_clock(now + FOR_EVER / 2);
+        let writes = &self.batch.writes;
+        let is_unbounded =
+            |change: &Change| matches!(change, Change::Add(add) if !add.is_bounded());
+        self.workload.recent_ids.contains(id)
+            || matches!(id, RequestId::Minted(id) if id.created() + self.workload.id_window < soon)
+            || (!writes.is_empty() && writes.iter().all(|write| is_unbounded(&write.change)))
+            || writes.iter().any(|write| write.key.table != TABLE)
+    }
+
+    fn request_id(&mut self, now: Time) -> RequestId {
+        let home = self.catalog.home(&self.batch).expect("the batch has a part");
+        let Workload { chance, recent_ids, id_window, .. } = self.workload;
+        let anywhere = PartitionId(chance.within(0..self.catalog.partitions));
+        let (created, partition) = match chance.within(0..100) {
+            0..3 if !recent_ids.is_empty() => return chance.pick(recent_ids),
+            0..25 => return RequestId::Chosen { name: self.id.label(0), keep: FOR_EVER },
+            25..28 => {
+                let age = *id_window + chance.millis(1..20_000) - Duration::from_millis(500);
+                (Timestamp(wall_clock(now).0 - age.as_millis() as u64), home)
+            }
+            28..40 => (wall_clock(now), anywhere),
+            _ => (wall_clock(now), home),
+        };
+        RequestId::Minted(MintedId::new(created, partition, chance.bits()))
+    }
+
+    pub fn chance(&mut self) -> &mut Chance {
+        &mut self.workload.chance
+    }
+
+    pub fn key(&mut self, kind: &str) -> Key {
+        self.key_among(kind, self.workload.keys_of_a_kind)
+    }
+
+    pub fn key_among(&mut self, kind: &str, count: u32) -> Key {
+        Key::new(TABLE, format!("{kind}/{}", self.chance().within(0..count)))
+    }
+
+    pub fn any_key(&mut self) -> Key {
+        let kind =
+            self.chance().pick(&["order", "order", "claim", "lease", "account", "count", "huge"]);
+        self.key(kind)
+    }
+
+    pub fn lane(&mut self) -> (Name, StreamPartition) {
+        let stream = Name::from(self.chance().pick(&[STREAM, NARROW_STREAM]));
+        let partitions = self.catalog.streams[&stream].partitions;
+        (stream, StreamPartition(self.chance().within(0..partitions)))
+    }
+
+    pub fn expect(&mut self, key: Key, expect: Expect) {
+        self.batch.conditions.push(Condition::Key { key, expect });
+    }
+
+    pub fn expect_as_last_seen(&mut self, key: Key) {
+        let Workload { chance, versions, values, .. } = self.workload;
+        let by_value = values.get(&key).filter(|_| chance.percent(15)).cloned().map(Expect::Value);
+        let by_version = versions.get(&key).copied().map(Expect::Version);
+        self.expect(key, by_value.or(by_version).unwrap_or(Expect::Absent));
+    }
+
+    pub fn write(&mut self, key: Key, change: Change) {
+        if self.batch.writes.iter().all(|write| write.key != key) {
+            self.batch.writes.push(Write { key, change });
+        }
+    }
+
+    pub fn put(&mut self, key: Key) {
+        self.write(key, Change::Put { value: self.id.label(self.batch.writes.len()), ttl: None });
+    }
+
+    pub fn put_for_a_while(&mut self, key: Key) {
+        let ttl = Some(Duration::from_millis(self.chance().pick(&[1, 50, 300, 1500, 4000])));
+        self.write(key, Change::Put { value: self.id.label(self.batch.writes.len()), ttl });
+    }
+
+    pub fn put_or_delete(&mut self, key: Key) {
+        if self.chance().percent(20) { self.write(key, Change::Delete) } else { self.put(key) }
+    }
+
+    pub fn append(&mut self, stream: Name, partition: Option<StreamPartition>, key: Option<Bytes>) {
+        let mut event =
+            Event { key, value: Some(self.id.label(self.batch.events.len())), headers: Vec::new() };
+        if self.chance().percent(5) {
+            let padding = vec![b'.'; self.chance().within(0..3000)];
+            event.headers.push(Header { name: "padding".into(), value: Some(padding.into()) });
+        }
+        self.batch.events.push(Append { stream, partition, event });
+    }
+}

@@ -1,0 +1,175 @@
+//! The kinds of request.
+
+use kore_model::{Add, Change, Condition, Expect, Key, Name, Request};
+
+use super::draft::Draft;
+use super::{STREAM, TABLE};
+use crate::Time;
+
+#[derive(Clone, Copy, Debug)]
+pub enum Kind {
+    OrderUpdate,
+    Transfer,
+    Audit,
+    FanOut,
+    AppendAtOffset,
+    Count,
+    CountNearOverflow,
+    Lease,
+    Anything,
+    Scratch,
+    Get,
+    EndOffset,
+}
+
+pub const KINDS: [Kind; 12] = {
+    use Kind::*;
+    [
+        OrderUpdate,
+        Transfer,
+        Audit,
+        FanOut,
+        AppendAtOffset,
+        Count,
+        CountNearOverflow,
+        Lease,
+        Anything,
+        Scratch,
+        Get,
+        EndOffset,
+    ]
+};
+
+impl Draft<'_> {
+    pub fn request(mut self, kind: Kind, now: Time) -> Request {
+        match kind {
+            Kind::Get => return Request::Get(self.any_key()),
+            Kind::EndOffset => {
+                let (stream, partition) = self.lane();
+                return Request::EndOffset { stream, partition };
+            }
+            Kind::OrderUpdate => self.order_update(),
+            Kind::Transfer => self.transfer(),
+            Kind::Audit => self.audit(),
+            Kind::FanOut => self.fan_out(),
+            Kind::AppendAtOffset => self.append_at_offset(),
+            Kind::Count => self.count(),
+            Kind::CountNearOverflow => self.count_near_overflow(),
+            Kind::Lease => self.lease(),
+            Kind::Anything => self.anything(),
+            Kind::Scratch => self.scratch(),
+        }
+        Request::Batch(self.finish(now))
+    }
+
+    /// Tollgate's main job: claim an idempotency key, move an order on, and tell the merchant.
+    fn order_update(&mut self) {
+        if self.chance().percent(50) {
+            let claim = self.key_among("claim", 16);
+            self.expect(claim.clone(), Expect::Absent);
+            self.put_for_a_while(claim);
+        }
+        let order = self.key("order");
+        self.expect_as_last_seen(order.clone());
+        self.put(order);
+        let merchant = self.key("merchant").bytes;
+        self.append(STREAM.into(), None, Some(merchant));
+    }
+
+    fn transfer(&mut self) {
+        let amount = self.chance().within(1..100);
+        let (from, to) = (self.key("account"), self.key("account"));
+        let floor = Some(-150);
+        self.write(from, Change::Add(Add { delta: -amount, floor, ceiling: None }));
+        let ceiling = self.chance().pick(&[None, Some(300)]);
+        self.write(to, Change::Add(Add { delta: amount, floor: None, ceiling }));
+    }
+
+    fn audit(&mut self) {
+        let kind = self.chance().pick(&["account", "order", "count"]);
+        let keys =
+            (0..self.workload.keys_of_a_kind).map(|n| Key::new(TABLE, format!("{kind}/{n}")));
+        self.batch.reads.extend(keys);
+    }
+
+    fn fan_out(&mut self) {
+        for _ in 0..self.chance().within(0..3) {
+            let order = self.key("order");
+            self.put_or_delete(order);
+        }
+        for _ in 0..self.chance().within(1..5) {
+            let (stream, partition) = self.lane();
+            self.append(stream, Some(partition), None);
+        }
+    }
+
+    fn append_at_offset(&mut self) {
+        if self.chance().percent(40) {
+            self.fan_out();
+        }
+        let lane = self.lane();
+        let offset = self.workload.next_offsets.get(&lane).copied().unwrap_or_default();
+        let (stream, partition) = lane.clone();
+        self.batch.conditions.push(Condition::NextOffset { stream, partition, offset });
+        self.append(lane.0, Some(lane.1), None);
+    }
+
+    fn count(&mut self) {
+        for _ in 0..self.chance().within(1..3) {
+            let (key, delta) = (self.key("count"), self.chance().within(-999_999..=999_999));
+            self.write(key, Change::Add(Add::unbounded(delta)));
+        }
+    }
+
+    fn count_near_overflow(&mut self) {
+        let key = self.key_among("huge", 1);
+        let delta = self.chance().within(-300..1000);
+        let change = match self.chance().within(0..20) {
+            0..4 => Change::Put { value: (i64::MAX - 1000).to_string().into(), ttl: None },
+            4 => Change::Put { value: self.id.label(0), ttl: None },
+            5..7 => Change::Add(Add { delta, floor: Some(0), ceiling: None }),
+            _ => Change::Add(Add::unbounded(delta)),
+        };
+        if self.chance().percent(70) {
+            self.count();
+        }
+        self.write(key, change);
+    }
+
+    fn lease(&mut self) {
+        let lease = self.key("lease");
+        if self.chance().percent(70) {
+            self.expect_as_last_seen(lease.clone());
+        }
+        self.put_for_a_while(lease);
+    }
+
+    /// Conditions and reads on keys that the batch does not write are what show write skew.
+    fn anything(&mut self) {
+        for _ in 0..self.chance().within(1..6) {
+            let (order, any) = (self.key("order"), self.any_key());
+            match self.chance().within(0..8) {
+                0 => self.expect_as_last_seen(order),
+                1 => self.expect(any, Expect::Present),
+                2 | 3 => self.batch.reads.push(any),
+                4 | 5 => self.put_or_delete(order),
+                6 => self.count(),
+                _ => self.append(STREAM.into(), None, Some(any.bytes)),
+            }
+        }
+    }
+
+    /// Writes to a table and a stream that may be dropped at any moment, and to one that stays.
+    fn scratch(&mut self) {
+        let is_scratch = |name: &&Name| name.contains('-');
+        if let Some(table) = self.catalog.tables.keys().rfind(is_scratch).cloned() {
+            let key = Key { table, ..self.key("row") };
+            self.put(key);
+        }
+        if let Some(stream) = self.catalog.streams.keys().rfind(is_scratch).cloned() {
+            self.append(stream, None, None);
+        }
+        let order = self.key("order");
+        self.put(order);
+    }
+}

@@ -1,0 +1,226 @@
+//! The old-disk trap, and the ordinary restart that looks just like it.
+//!
+//! A and B commit a write that C misses. A forgets it, B goes away, and C comes back. A and C are
+//! a majority, and neither has the write. They must wait for B.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_control::GroupId;
+use kore_model::{Batch, Event, Key, NodeId, Request, RequestId, Response};
+use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, STREAM, Shape, TABLE, World};
+
+const A: HostId = HostId(0);
+const B: HostId = HostId(1);
+const C: HostId = HostId(2);
+const NODE_A: NodeId = NodeId(1);
+const NODE_C: NodeId = NodeId(3);
+
+/// Several heartbeats.
+const A_MOMENT: Duration = Duration::from_millis(300);
+
+#[test]
+fn an_old_disk_while_the_third_was_cut_off() -> Judgement {
+    the_trap(cut_off, Loss::OldCopy)
+}
+
+#[test]
+fn an_old_disk_while_the_third_was_stopped() -> Judgement {
+    the_trap(stopped, Loss::OldCopy)
+}
+
+#[test]
+fn an_old_disk_while_the_third_was_paused() -> Judgement {
+    the_trap(paused, Loss::OldCopy)
+}
+
+#[test]
+fn an_old_disk_while_the_third_was_lagging() -> Judgement {
+    the_trap(lagging, Loss::OldCopy)
+}
+
+#[test]
+fn an_empty_disk_while_the_third_was_cut_off() -> Judgement {
+    the_trap(cut_off, Loss::Everything)
+}
+
+#[test]
+fn an_empty_disk_while_the_third_was_stopped() -> Judgement {
+    the_trap(stopped, Loss::Everything)
+}
+
+#[test]
+fn an_empty_disk_while_the_third_was_lagging() -> Judgement {
+    the_trap(lagging, Loss::Everything)
+}
+
+/// C saw A's run end where the copy ends, but missed the whole of the next run.
+#[test]
+fn a_witness_of_an_earlier_run_does_not_vouch() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    world.cluster.kill(A);
+    let copy = world.cluster.copy_disk(A);
+    world.run_for(A_MOMENT)?;
+
+    cut_off(&mut world);
+    world.cluster.start(A);
+    commit(&mut world, "paid")?;
+
+    world.cluster.put_back(A, &copy);
+    only_b_knows(world)
+}
+
+/// C loses touch for less than a second. A reaches it again, and dies before its next heartbeat.
+#[test]
+fn a_witness_that_missed_the_last_heartbeats_does_not_vouch() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    world.cluster.network.intercept(|parcel| {
+        let is_missed = parcel.envelope.group() != GroupId::Control
+            || (parcel.from == NODE_A && parcel.envelope.is_heartbeat());
+        if parcel.to == NODE_C && is_missed { Fate::Drop } else { Fate::Pass }
+    });
+    let copy = world.cluster.copy_disk(A);
+    commit(&mut world, "paid")?;
+    world.run_for(A_MOMENT)?;
+    world.expect("A has a line to C again", |world| {
+        world.cluster[A].process().is_some_and(|a| a.has_line_to(NODE_C))
+    })?;
+
+    world.cluster.put_back(A, &copy);
+    only_b_knows(world)
+}
+
+#[test]
+fn a_restart_while_another_node_is_down_needs_no_operator() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    world.cluster.cut_power(B);
+    commit(&mut world, "paid")?;
+
+    world.cluster.kill(A);
+    world.run_for(5 * A_MOMENT)?;
+    world.cluster.start(A);
+
+    assert_eq!(status(&mut world)?, "paid");
+    commit(&mut world, "shipped")?;
+    world.settle()
+}
+
+/// A power cut leaves no witness, so this time somebody has to say that the disk is sound.
+#[test]
+fn a_power_cut_while_another_node_is_down_waits_for_an_operator() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    world.cluster.cut_power(B);
+    commit(&mut world, "paid")?;
+
+    world.cluster.cut_power(A);
+    world.cluster.start(A);
+    nothing_is_answered(&mut world)?;
+    assert!(world.cluster.status(A).iter().all(|replica| replica.waiting_for == [NodeId(2)]));
+
+    world.cluster.trust_disk(A);
+    assert_eq!(status(&mut world)?, "paid");
+    world.settle()
+}
+
+enum Loss {
+    OldCopy,
+    Everything,
+}
+
+fn the_trap(set_c_aside: fn(&mut World), loss: Loss) -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    set_c_aside(&mut world);
+    let copy = world.cluster.copy_disk(A);
+    commit(&mut world, "paid")?;
+    world.run_for(A_MOMENT)?;
+    match loss {
+        Loss::OldCopy => world.cluster.put_back(A, &copy),
+        Loss::Everything => world.cluster.wipe_disk(A),
+    }
+    only_b_knows(world)
+}
+
+/// Takes B away and brings A and C together. Once B is back, the order is paid.
+fn only_b_knows(mut world: World) -> Judgement {
+    world.cluster.cut_power(B);
+    world.cluster.network.heal();
+    world.cluster.resume(C);
+    world.cluster.start(C);
+    world.run_for(A_MOMENT)?;
+    world.cluster.start(A);
+    nothing_is_answered(&mut world)?;
+
+    world.cluster.start(B);
+    assert_eq!(status(&mut world)?, "paid");
+    world.settle()
+}
+
+fn cut_off(world: &mut World) {
+    world.cluster.isolate(C);
+}
+
+fn stopped(world: &mut World) {
+    world.cluster.kill(C);
+}
+
+/// What is sent to it piles up in its sockets, so its partition's entries are kept from it too.
+fn paused(world: &mut World) {
+    lagging(world);
+    world.cluster.pause(C);
+}
+
+/// It hears every heartbeat, and none of its partition's entries.
+fn lagging(world: &mut World) {
+    world.cluster.network.intercept(|parcel| match parcel.envelope.group() {
+        GroupId::Partition(_) if parcel.to == NODE_C => Fate::Drop,
+        _ => Fate::Pass,
+    });
+}
+
+fn an_order_that_is_pending() -> Judgement<World> {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    commit(&mut world, "pending")?;
+    world.run_for(3 * A_MOMENT)?;
+    Ok(world)
+}
+
+fn order() -> Key {
+    Key::new(TABLE, "order/7")
+}
+
+fn update(world: &World, status: &'static str) -> Request {
+    let label = world.history.next_id().label(0);
+    let id = RequestId::Chosen { name: label.clone(), keep: FOR_EVER };
+    let event = Event::new("merchant/1", label);
+    Request::Batch(Batch::new().with_id(id).put(order(), status).append(STREAM, event))
+}
+
+fn commit(world: &mut World, status: &'static str) -> Judgement {
+    let response = world.call(update(world, status), PATIENCE)?;
+    assert!(matches!(response, Response::Verdict(Ok(_))), "{status}: {response:?}");
+    Ok(())
+}
+
+fn status(world: &mut World) -> Judgement<Bytes> {
+    match world.call(Request::Get(order()), PATIENCE)? {
+        Response::Row(Some(row)) => Ok(row.value),
+        response => panic!("the order has no status: {response:?}"),
+    }
+}
+
+/// For longer than any election or testimony takes, neither node reads the order or takes a write.
+fn nothing_is_answered(world: &mut World) -> Judgement {
+    for _ in 0..10 {
+        for host in [A, C] {
+            let id = RequestId::Chosen { name: world.history.next_id().label(0), keep: FOR_EVER };
+            let write = Batch::new().with_id(id).delete(Key::new(TABLE, "other"));
+            for request in [Request::Batch(write), Request::Get(order())] {
+                let response = world.ask(host, request, A_MOMENT)?;
+                let is_answer = matches!(response, Some(Response::Row(_) | Response::Verdict(_)));
+                assert!(!is_answer, "{host} answered {response:?}");
+            }
+        }
+        world.run_for(3 * A_MOMENT)?;
+    }
+    Ok(())
+}

@@ -1,0 +1,32 @@
+//! The seeds that every change must pass.
+
+use rayon::prelude::*;
+
+const FIXED: u64 = 200;
+
+fn pass(seeds: impl ParallelIterator<Item = u64>) {
+    let failure = |seed| {
+        let violation = kore_sim::run(seed, None).err()?;
+        Some(format!("cargo xtask sim --seed {seed} --trace\n{violation}"))
+    };
+    let failures: Vec<String> = seeds.filter_map(failure).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn a_fixed_set_passes() {
+    pass((0..FIXED).into_par_iter());
+}
+
+#[test]
+fn every_seed_that_ever_failed_passes() {
+    let lines = include_str!("failed-seeds.txt").par_lines().filter(|line| !line.starts_with('#'));
+    pass(lines.flat_map_iter(str::split_whitespace).map(|seed| seed.parse().expect("a seed")));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    let report = |seed| kore_sim::run(seed, None).unwrap();
+    (0..12).into_par_iter().for_each(|seed| assert_eq!(report(seed), report(seed)));
+    assert_ne!(report(0).hash, report(1).hash);
+}
