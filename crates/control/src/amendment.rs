@@ -1,7 +1,13 @@
 //! The entries of the control group's log, and what each does to the map.
+//!
+//! A dropped name is free again only once every partition has logged the drop. Until then a leader
+//! with an old map could take the name for its old table, and acknowledge a write that is lost.
+
+use std::time::Duration;
 
 use kore_model::{
-    Invalid, Name, NodeId, PartitionId, Retention, Stream, StreamId, TableId, limits,
+    Collection, Invalid, Name, NodeId, PartitionId, Refusal, Retention, Stream, StreamId, TableId,
+    limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +18,7 @@ const RECENT_TOKENS_MAX: usize = 1024;
 /// Keeps the map, which travels whole, within a few megabytes.
 const NAMES_MAX: usize = 10_000;
 const ADDRESS_BYTES_MAX: usize = 300;
+const NAME_NOT_YET_FREE: Refusal = Refusal::Busy { retry_after: Duration::from_millis(100) };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Amendment {
@@ -36,6 +43,10 @@ pub enum Amendment {
     DropStream {
         name: Name,
     },
+    /// Every partition has logged this drop. Only the control group's own leader proposes it.
+    FreeName {
+        of: Collection,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +58,7 @@ pub struct Proposal {
 
 impl ClusterMap {
     /// On an error the map is unchanged.
-    pub fn amend(&mut self, proposal: Proposal) -> Result<(), Invalid> {
+    pub fn amend(&mut self, proposal: Proposal) -> Result<(), Refusal> {
         if self.recent_tokens.contains(&proposal.token) {
             return Ok(());
         }
@@ -58,14 +69,19 @@ impl ClusterMap {
                 self.catalog.tables.insert(name, TableId(id));
             }
             Amendment::DropTable { name } => {
-                self.catalog.tables.remove(&name).ok_or(Invalid::UnknownTable(name))?;
+                let id = self.catalog.table(&name)?;
+                self.catalog.tables.remove(&name);
+                self.dropping.insert(Collection::Table(id), name);
             }
             Amendment::CreateStream { name, partitions, retention } => {
                 self.create_stream(name, partitions, retention)?;
             }
             Amendment::DropStream { name } => {
-                self.catalog.streams.remove(&name).ok_or(Invalid::UnknownStream(name))?;
+                let id = self.catalog.stream(&name)?.id;
+                self.catalog.streams.remove(&name);
+                self.dropping.insert(Collection::Stream(id), name);
             }
+            Amendment::FreeName { of } => _ = self.dropping.remove(&of),
         }
         self.version += 1;
         if self.recent_tokens.len() == RECENT_TOKENS_MAX {
@@ -100,11 +116,11 @@ impl ClusterMap {
         name: Name,
         partitions: Option<u32>,
         retention: Retention,
-    ) -> Result<(), Invalid> {
+    ) -> Result<(), Refusal> {
         let all = self.catalog.partitions;
         let partitions = partitions.unwrap_or(all);
         if !(1..=all).contains(&partitions) {
-            return Err(Invalid::Malformed(format!("a stream has 1 to {all} partitions")));
+            return Err(Invalid::Malformed(format!("a stream has 1 to {all} partitions")).into());
         }
         let id = self.number(&name, self.catalog.streams.contains_key(&name))?;
         // Narrow streams start at different places, or partition 0 would carry them all.
@@ -116,15 +132,20 @@ impl ClusterMap {
     }
 
     /// Takes the next number for a new name.
-    fn number(&mut self, name: &Name, taken: bool) -> Result<u32, Invalid> {
+    fn number(&mut self, name: &Name, taken: bool) -> Result<u32, Refusal> {
         limits::check_name(name)?;
         if taken {
-            return Err(Invalid::AlreadyExists(name.clone()));
+            return Err(Invalid::AlreadyExists(name.clone()).into());
         }
-        let names = self.catalog.tables.len() + self.catalog.streams.len() + 1;
+        if self.dropping.values().any(|dropped| dropped == name) {
+            return Err(NAME_NOT_YET_FREE);
+        }
+        let names =
+            self.catalog.tables.len() + self.catalog.streams.len() + self.dropping.len() + 1;
         if names > NAMES_MAX {
             let what = "the number of tables and streams".into();
-            return Err(Invalid::TooLarge { what, size: names as u64, limit: NAMES_MAX as u64 });
+            let (size, limit) = (names as u64, NAMES_MAX as u64);
+            return Err(Invalid::TooLarge { what, size, limit }.into());
         }
         self.last_name_id += 1;
         Ok(self.last_name_id)
@@ -165,11 +186,23 @@ mod tests {
     }
 
     #[test]
+    fn a_dropped_name_is_not_free_at_once() {
+        let mut map = three_nodes(3);
+        let create =
+            |token| Proposal { token, amendment: Amendment::CreateTable { name: "t".into() } };
+        map.amend(create(1)).unwrap();
+        map.amend(Proposal { token: 2, amendment: Amendment::DropTable { name: "t".into() } })
+            .unwrap();
+        assert_eq!(map.amend(create(3)), Err(NAME_NOT_YET_FREE));
+    }
+
+    #[test]
     fn a_repeated_drop_spares_a_new_table_of_the_same_name() {
         let mut map = three_nodes(3);
         let create = Amendment::CreateTable { name: "t".into() };
         let drop = Amendment::DropTable { name: "t".into() };
-        for (token, amendment) in [(1, &create), (2, &drop), (3, &create), (2, &drop)] {
+        let free = Amendment::FreeName { of: Collection::Table(TableId(1)) };
+        for (token, amendment) in [(1, &create), (2, &drop), (3, &free), (4, &create), (2, &drop)] {
             map.amend(Proposal { token, amendment: amendment.clone() }).unwrap();
         }
         assert_eq!(map.catalog.table(&"t".into()), Ok(TableId(2)));

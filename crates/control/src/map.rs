@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use derive_more::{Display, From};
-use kore_model::{Catalog, Invalid, NodeId, PartitionId, limits};
+use kore_model::{Catalog, Collection, Invalid, Name, NodeId, PartitionId, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::{self, Placement};
@@ -64,6 +64,8 @@ pub struct ClusterMap {
     /// By partition. Empty until enough nodes have joined.
     pub partitions: Vec<Placement>,
     pub catalog: Catalog,
+    /// Dropped, but perhaps not yet in every partition's log. Their names are not free.
+    pub dropping: BTreeMap<Collection, Name>,
     /// The last number given to a table or a stream. One at or below it that is not in the
     /// catalog has been dropped.
     pub last_name_id: u32,
@@ -120,6 +122,7 @@ impl ClusterMap {
             members,
             partitions: Vec::new(),
             catalog: Catalog::new(settings.partitions),
+            dropping: BTreeMap::new(),
             last_name_id: 0,
             recent_tokens: VecDeque::new(),
         };

@@ -28,6 +28,13 @@ pub struct Stream {
     pub retention: Retention,
 }
 
+/// A table or a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Collection {
+    Table(TableId),
+    Stream(StreamId),
+}
+
 /// How much of a stream must be kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {

@@ -13,7 +13,7 @@ mod routing;
 mod time;
 
 pub use batch::{Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, Write};
-pub use catalog::{Catalog, Name, Retention, Stream};
+pub use catalog::{Catalog, Collection, Name, Retention, Stream};
 pub use ids::{NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Version};
 pub use outcome::{
     Doubt, Found, Invalid, Outcome, Placed, Receipt, Refusal, Rejection, Row, Verdict, Written,

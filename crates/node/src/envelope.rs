@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{NodeId, PartitionId};
+use kore_model::{Collection, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::steward::Heartbeat;
@@ -24,6 +24,8 @@ pub(crate) enum Body {
     /// Between stewards.
     Heartbeat(Heartbeat),
     Map(Arc<ClusterMap>),
+    /// From a partition's leader to the control group: these drops are in its log.
+    Dropped(PartitionId, Vec<Collection>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

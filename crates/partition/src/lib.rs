@@ -20,13 +20,14 @@ mod share;
 mod table;
 
 pub use command::{Attempt, Command, Decide, Decision, Position, Priority, Stamp};
+pub use kore_model::Collection;
 pub use lookup::Lookup;
 pub use output::{Ack, Output, Ruling, Vote};
 pub use partition::{Census, Partition};
 pub use record::{Participant, Record};
 pub use request_ids::Repeat;
 pub use results::Results;
-pub use share::{Check, Collection, IdLifetime, IdShare, RowKey, Share, StagedEvent};
+pub use share::{Check, IdLifetime, IdShare, RowKey, Share, StagedEvent};
 
 /// Notes that a path was taken which few runs reach. The simulator counts these, so that one it
 /// never reaches shows.

@@ -130,6 +130,11 @@ impl Partition {
         tables.chain(self.next_offsets.keys().copied().map(Collection::Stream))
     }
 
+    /// Whether the log has had a [`Command::Drop`] for it, so that no later batch can use it.
+    pub fn has_dropped(&self, collection: Collection) -> bool {
+        self.dropped.contains(&collection)
+    }
+
     /// Whether [`Command::Expire`] would do anything at `now`.
     pub fn has_expired(&self, now: Timestamp) -> bool {
         self.request_ids.has_expired(now) || self.expired_rows(now).next().is_some()

@@ -5,7 +5,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Change, Event, Expect, Offset, StreamId, StreamPartition, TableId, Timestamp};
+use kore_model::{
+    Change, Collection, Event, Expect, Offset, StreamId, StreamPartition, TableId, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,13 +51,6 @@ pub struct IdShare {
 pub enum IdLifetime {
     Minted { created: Timestamp },
     Chosen { keep: Duration },
-}
-
-/// A table or a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Collection {
-    Table(TableId),
-    Stream(StreamId),
 }
 
 impl Share {

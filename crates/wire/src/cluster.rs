@@ -76,6 +76,8 @@ impl From<Amend> for pb::AmendRequest {
                 Kind::CreateStream(CreateStream { name: name.into(), partitions, retention })
             }
             Amendment::DropStream { name } => Kind::DropStream(name.into()),
+            // No client may ask for it, so the API has no word for it, and it is refused.
+            Amendment::FreeName { .. } => return Self::default(),
         };
         Self { token: proposal.token, options: Some(options.into()), amendment: Some(amendment) }
     }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use kore_control::{ClusterId, ClusterMap, DiskId, Member, Placement, Settings};
-use kore_model::{Catalog, Invalid, NodeId, PartitionId, Retention, Stream, StreamId, TableId};
+use kore_model::{
+    Catalog, Collection, Invalid, Name, NodeId, PartitionId, Retention, Stream, StreamId, TableId,
+};
 
 use crate::field::{millis, node_numbers, nodes, required, try_each};
 use crate::pb;
@@ -35,6 +37,7 @@ impl From<&ClusterMap> for pb::ClusterMap {
                 .map(|(name, id)| pb::Table { name: name.to_string(), id: id.0 })
                 .collect(),
             streams: streams.collect(),
+            dropping: map.dropping.iter().map(Into::into).collect(),
             last_name_id: map.last_name_id,
             recent_tokens: map.recent_tokens.iter().copied().collect(),
             last_founder: map.last_founder.0,
@@ -62,6 +65,7 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             control: required(map.control, "the control group's placement")?.try_into()?,
             partitions: try_each(map.partitions)?,
             catalog: catalog(settings.partitions, map.tables, map.streams)?,
+            dropping: try_each(map.dropping)?.into_iter().collect(),
             last_name_id: map.last_name_id,
             recent_tokens: map.recent_tokens.into(),
             last_founder: NodeId(map.last_founder),
@@ -81,6 +85,28 @@ fn catalog(all: u32, tables: Vec<pb::Table>, streams: Vec<pb::Stream>) -> Result
         catalog.streams.insert(name.into(), stream);
     }
     Ok(catalog)
+}
+
+impl From<(&Collection, &Name)> for pb::Dropping {
+    fn from((collection, name): (&Collection, &Name)) -> Self {
+        let id = match collection {
+            Collection::Table(id) => pb::dropping::Id::Table(id.0),
+            Collection::Stream(id) => pb::dropping::Id::Stream(id.0),
+        };
+        Self { name: name.to_string(), id: Some(id) }
+    }
+}
+
+impl TryFrom<pb::Dropping> for (Collection, Name) {
+    type Error = Invalid;
+
+    fn try_from(pb::Dropping { name, id }: pb::Dropping) -> Result<Self, Invalid> {
+        let collection = match required(id, "the number of what was dropped")? {
+            pb::dropping::Id::Table(id) => Collection::Table(TableId(id)),
+            pb::dropping::Id::Stream(id) => Collection::Stream(StreamId(id)),
+        };
+        Ok((collection, name.into()))
+    }
 }
 
 impl From<Settings> for pb::Settings {

@@ -126,8 +126,8 @@ fn proposals() -> impl Iterator<Item = Proposal> {
         Amendment::DropTable { name: "t".into() },
         Amendment::CreateStream { name: "s".into(), partitions: None, retention },
         Amendment::DropStream { name: "s".into() },
-        Amendment::CreateTable { name: "t".into() },
-        Amendment::CreateStream { name: "s".into(), partitions: Some(3), retention },
+        Amendment::CreateTable { name: "u".into() },
+        Amendment::CreateStream { name: "r".into(), partitions: Some(3), retention },
     ];
     (1..).zip(amendments).map(|(token, amendment)| Proposal { token, amendment })
 }

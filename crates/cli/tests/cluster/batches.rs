@@ -2,12 +2,13 @@
 
 use std::cell::Cell;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join_all;
 use kore_client::Start;
 use kore_model::{
-    Add, Batch, Condition, Expect, Found, Key, Offset, Outcome, PartitionId, Placed, Rejection,
-    Retention, Row, StreamPartition, Written,
+    Add, Batch, Condition, Event, Expect, Found, Key, Offset, Outcome, PartitionId, Placed,
+    Rejection, Retention, Row, StreamPartition, Written, limits,
 };
 
 use crate::support::{Kore, STREAM, committed, key, soon};
@@ -175,4 +176,27 @@ async fn whoever_sees_the_event_sees_the_status_and_the_other_way_round() {
         }
     };
     tokio::join!(writer, consumer, poller);
+}
+
+#[tokio::test]
+async fn the_largest_batches_commit_side_by_side_and_survive_a_restart() {
+    let mut kore = Kore::start(3).await;
+    let value = Bytes::from(vec![7; limits::BATCH_BYTES / 4 - 100]);
+    let heavy: Vec<_> = (0..4).map(|partition| kore.key_on(partition, "heavy")).collect();
+    let put = |batch: Batch, key: &Key| batch.put(key.clone(), value.clone());
+    let swap = heavy.iter().cloned().fold(heavy.iter().fold(Batch::new(), put), Batch::read);
+    let wide = (0..limits::BATCH_PARTS / 2).fold(Batch::new(), |batch, n| {
+        batch.put(key(n), vec![1; 1000]).append(STREAM, Event::new(n.to_string(), vec![2; 1000]))
+    });
+    let batches = [swap, wide].into_iter().cycle().take(8);
+    for outcome in join_all(batches.map(|batch| kore.client.commit(batch))).await {
+        committed(outcome);
+    }
+
+    kore.nodes.kill_all();
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    let rows = kore.client.get_many(heavy).await.unwrap();
+    assert!(rows.into_iter().all(|row| row.unwrap().value == value));
+    let replays = join_all((0..Kore::PARTITIONS).map(|partition| kore.replay(partition))).await;
+    assert_eq!(replays.concat().len(), 4 * limits::BATCH_PARTS / 2);
 }

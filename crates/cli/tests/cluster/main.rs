@@ -11,6 +11,7 @@ mod crashes;
 mod dev;
 mod joining;
 mod outages;
+mod random;
 mod request_ids;
 mod streams;
 mod tables;

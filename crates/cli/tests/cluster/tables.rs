@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use kore_client::Error;
-use kore_model::{Add, Expect, Found, Invalid, Key, Rejection, Row, limits};
+use kore_model::{Add, Batch, Expect, Found, Invalid, Key, Rejection, Response, Row, limits};
+use kore_wire::{Answer, pb};
 
 use crate::support::{Kore, TABLE, key, until};
 
@@ -137,5 +138,32 @@ async fn a_write_straight_after_making_a_table_again_lands_in_the_new_one() {
             claimed.unwrap_or_else(|error| panic!("in round {round}: {error}"));
         }
         assert!(kore.client.get_many(keys).await.unwrap().iter().all(Option::is_some));
+    }
+}
+
+#[tokio::test]
+async fn a_leader_that_slept_through_the_remaking_of_a_table_does_not_write_to_the_old_one() {
+    let mut kore = Kore::start(3).await;
+    let key = kore.key_on(1, "k");
+    for round in 0..5 {
+        kore.settle().await;
+        let mut sleeper = kore.plain(1).await;
+        sleeper.describe(pb::DescribeRequest::default()).await.unwrap();
+        kore.nodes.freeze(1);
+        kore.client.drop_table(TABLE).await.unwrap();
+        kore.client.create_table(TABLE).await.unwrap();
+
+        let batch = Some(Batch::new().put(key.clone(), "new").into());
+        let put = sleeper.batch(pb::BatchRequest { batch, options: None });
+        let wake = async {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+            kore.nodes.thaw(1);
+        };
+        let (answer, ()) = tokio::join!(put, wake);
+        let response = Answer::try_from(answer.unwrap().into_inner()).unwrap().response;
+        kore.settle().await;
+        if let Response::Verdict(Ok(_)) = response {
+            assert_eq!(kore.value(&key).await, Some("new".into()), "in round {round}");
+        }
     }
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kore_commit::{Action, Context, Leader, Message, Plan};
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, Invalid, NodeId, PartitionId, Refusal, Response};
 use kore_partition::{Collection, Command, IdLifetime, Output, Partition, Stamp};
 
@@ -18,6 +18,8 @@ use crate::turn::{Metronome, Turn};
 
 /// How late an expiry may be. Each sweep that finds something to do costs a command.
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
+/// How often the control group is told of a drop, for as long as it keeps the name reserved.
+const REPORT_PERIOD: Duration = Duration::from_millis(500);
 pub(super) const BUSY: Refusal = Refusal::Busy { retry_after: Duration::from_millis(20) };
 
 pub(super) struct Tenure {
@@ -27,6 +29,7 @@ pub(super) struct Tenure {
     leader: Leader<Asker>,
     actions: Vec<Action<Asker>>,
     sweeps: Metronome,
+    reports: Metronome,
 }
 
 /// Who waits for a batch, and what they asked for.
@@ -40,8 +43,8 @@ impl Tenure {
     pub fn new(term: u64, partition: &Partition, now: Instant) -> Self {
         let mut actions = Vec::new();
         let leader = Leader::new(term, &mut Context { now, partition, actions: &mut actions });
-        let (drafts, reads, sweeps) = Default::default();
-        Self { term, drafts, reads, leader, actions, sweeps }
+        let (drafts, reads, sweeps, reports) = Default::default();
+        Self { term, drafts, reads, leader, actions, sweeps, reports }
     }
 
     pub fn submit(
@@ -98,8 +101,20 @@ impl Tenure {
         if self.sweeps.is_due(now, SWEEP_PERIOD) {
             let expire = partition.has_expired(stamp(turn).earliest).then_some(Command::Expire);
             let dropped = partition.collections().filter(|it| is_dropped(*it, &turn.node.map));
-            let commands = expire.into_iter().chain(dropped.map(Command::Drop));
+            // Even what holds nothing here must be dropped, so that it never will.
+            let (logged, unlogged): (Vec<_>, Vec<_>) =
+                turn.node.map.dropping.keys().partition(|it| partition.has_dropped(**it));
+            let commands = expire.into_iter().chain(dropped.chain(unlogged).map(Command::Drop));
             self.actions.extend(commands.map(Action::Propose));
+            if !logged.is_empty() && self.reports.is_due(now, REPORT_PERIOD) {
+                for node in turn.replicas(GroupId::Control).to_vec() {
+                    turn.send(
+                        node,
+                        GroupId::Control,
+                        Body::Dropped(partition.id(), logged.clone()),
+                    );
+                }
+            }
         }
         !self.actions.is_empty()
     }

@@ -1,10 +1,11 @@
 //! The node's replica of the control group, if it has one.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kore_control::{ClusterMap, GroupId, Proposal};
-use kore_model::{Doubt, Instant, Invalid, Refusal, Response};
+use kore_control::{Amendment, ClusterMap, GroupId, Proposal};
+use kore_model::{Collection, Doubt, Instant, PartitionId, Refusal, Response};
+use rand::Rng;
 
 use crate::replica::{Log, LogEntry, Replica};
 use crate::turn::Turn;
@@ -22,6 +23,8 @@ pub(super) struct Control {
     /// Until there is a replica.
     replayed: Log,
     waiting: VecDeque<Waiting>,
+    /// For each drop in the map, the partitions that are known to have logged it.
+    drops: BTreeMap<Collection, BTreeSet<PartitionId>>,
 }
 
 struct Waiting {
@@ -32,7 +35,8 @@ struct Waiting {
 
 impl Control {
     pub fn new(first: ClusterMap) -> Self {
-        Self { map: first, replica: None, replayed: Log::default(), waiting: VecDeque::new() }
+        let (replayed, waiting, drops) = Default::default();
+        Self { map: first, replica: None, replayed, waiting, drops }
     }
 
     pub fn replay(&mut self, record: Record, location: Location) -> Result<(), Corrupt> {
@@ -58,13 +62,29 @@ impl Control {
     ) {
         match &mut self.replica {
             Some(replica) if replica.can_propose() && self.waiting.len() < WAITING_MAX => {
-                replica.propose(postcard::to_stdvec(&proposal).expect("memory has no limit"));
+                propose(replica, &proposal);
                 self.waiting.push_back(Waiting { token: proposal.token, caller, deadline });
             }
             Some(replica) if replica.is_leader() => turn.refuse(caller, BUSY),
             other => {
                 let leader = other.as_ref().and_then(Replica::leader);
                 turn.refuse(caller, Refusal::NotLeader { partition: None, leader });
+            }
+        }
+    }
+
+    /// Frees a name once every partition has logged its drop. They repeat themselves until then,
+    /// so neither a lost proposal nor a new leader holds it up for long.
+    pub fn count_drops(&mut self, partition: PartitionId, drops: Vec<Collection>, turn: &mut Turn) {
+        self.drops.retain(|of, _| self.map.dropping.contains_key(of));
+        let Some(replica) = &mut self.replica else { return };
+        for of in drops.into_iter().filter(|of| self.map.dropping.contains_key(of)) {
+            let logged = self.drops.entry(of).or_default();
+            logged.insert(partition);
+            if logged.len() == self.map.partitions.len() && replica.can_propose() {
+                logged.clear();
+                let (token, amendment) = (turn.node.rng.random(), Amendment::FreeName { of });
+                propose(replica, &Proposal { token, amendment });
             }
         }
     }
@@ -79,7 +99,7 @@ impl Control {
                 };
                 let response = match result {
                     Ok(()) => Response::Changed { map_version: self.map.version },
-                    Err(invalid) => Response::Refused(invalid.into()),
+                    Err(refusal) => Response::Refused(refusal),
                 };
                 self.answer(|waiting| waiting.token == token, &response, &mut replies);
             }
@@ -111,5 +131,9 @@ impl Control {
     }
 }
 
+fn propose(replica: &mut Replica, proposal: &Proposal) {
+    replica.propose(postcard::to_stdvec(proposal).expect("memory has no limit"));
+}
+
 /// A proposal's token, and what came of it.
-type Applied = (u64, Result<(), Invalid>);
+type Applied = (u64, Result<(), Refusal>);

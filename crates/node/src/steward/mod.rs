@@ -149,6 +149,7 @@ impl Steward {
                 }
             }
             Body::Map(map) if map.version > self.newest_version(turn) => self.next_map = Some(map),
+            Body::Dropped(partition, drops) => self.control.count_drops(partition, drops, turn),
             Body::Map(_) | Body::Commit(_) => {}
         }
     }
