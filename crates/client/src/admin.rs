@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_control::{Amendment, ClusterMap, GroupId, Member, Proposal};
-use kore_model::{Name, NodeId, Response, Retention, Stream};
+use kore_model::{Name, NodeId, Response, Retention, Stream, StreamPartition};
 use kore_wire::NodeStatus;
 
 use crate::policy::Task;
@@ -72,6 +72,15 @@ impl Client {
 
     pub async fn streams(&self) -> Result<BTreeMap<Name, Stream>, Error> {
         Ok(self.describe().await?.catalog.streams.clone())
+    }
+
+    /// The stream that has this name now.
+    pub async fn stream(&self, name: &Name) -> Result<Stream, Error> {
+        if self.describe().await?.catalog.stream(name).is_err() {
+            // That map may be behind. A request waits for one that is not.
+            self.end_offset(name.clone(), StreamPartition(0)).await?;
+        }
+        Ok(*self.map().catalog.stream(name)?)
     }
 
     /// The latest map: that of the control group's leader, or of any node if there is none.

@@ -21,10 +21,10 @@ impl Client {
     /// the timeout. To read on and on, [`Self::tail`] is cheaper.
     pub async fn fetch(&self, fetch: Fetch) -> Result<Page, Error> {
         let fetch = Fetch { decoded: false, direct: true, ..fetch };
-        let partition = match carrier(&self.map(), &fetch) {
-            Ok(partition) => partition,
-            Err(_) => carrier(&*self.describe().await?, &fetch)?,
-        };
+        if carrier(&self.map(), &fetch).is_err() {
+            self.stream(&fetch.stream).await?;
+        }
+        let partition = carrier(&self.map(), &fetch)?;
         let page = timeout(self.timeout.saturating_add(fetch.wait), self.fetch_anywhere(&fetch));
         page.await.map_err(|_| Refusal::Unavailable { partition: Some(partition) })?
     }

@@ -46,7 +46,7 @@ pub struct Reading {
 
 impl Selection {
     async fn partitions(&self, client: &Client) -> Result<Vec<StreamPartition>, Error> {
-        let stream = *client.describe().await?.catalog.stream(&self.stream)?;
+        let stream = client.stream(&self.stream).await?;
         let of_key = self.partition_of.as_ref().map(|key| stream.partition_of_key(&key.0));
         Ok(match self.partition.map(StreamPartition).or(of_key) {
             Some(partition) => vec![partition],

@@ -1,5 +1,8 @@
 //! Nodes die under load. Nothing acknowledged is lost, and no batch is torn or applied twice.
 
+use kore_client::Start;
+use kore_model::{Event, Retention};
+
 use crate::support::Kore;
 use crate::support::load::Load;
 
@@ -66,4 +69,22 @@ async fn a_node_restarts_while_another_is_down_and_needs_no_operator() {
     kore.nodes.wait_ready().unwrap();
     load.advance().await;
     load.audit(&kore).await;
+}
+
+#[tokio::test]
+async fn a_name_is_known_though_the_node_that_made_it_dies_at_once() {
+    let mut kore = Kore::start(3).await;
+    for round in 0..4 {
+        kore.settle().await;
+        let (name, strangers) =
+            (format!("new{round}"), [kore.stranger().await, kore.stranger().await]);
+        kore.client.create_stream(&name, None, Retention::default()).await.unwrap();
+        kore.nodes.kill(0);
+        let (placed, tail) = tokio::join!(
+            strangers[0].append(&name, Event::default()),
+            strangers[1].tail(&name, Start::OLDEST)
+        );
+        placed.and(tail).unwrap_or_else(|error| panic!("in round {round}: {error}"));
+        kore.nodes.restart(0).unwrap();
+    }
 }

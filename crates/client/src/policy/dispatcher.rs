@@ -12,7 +12,7 @@ use kore_model::{
     Batch, Doubt, Instant, Invalid, MintedId, NodeId, Refusal, Request, RequestId, Response,
     Timestamp, limits,
 };
-use kore_wire::{Amend, Call, Description};
+use kore_wire::{Amend, Call, Description, Leadership};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -199,12 +199,14 @@ impl<W> Dispatcher<W> {
         }
         let asked = self.surveys.close(node);
         self.router.hear(now, node);
+        let leads = |it: &Leadership| it.group == GroupId::Control && it.leader == Some(node);
+        let is_latest = description.leaders.iter().any(leads);
         self.router.learn(description);
-        // With no leader the control group makes no changes, so any node's map will do.
-        let is_latest = self.router.leader(GroupId::Control).is_none_or(|leader| leader == node);
+        // While the control group has no leader, any node's map is the best there is.
+        let is_best = self.router.leader(GroupId::Control).is_none_or(|leader| leader == node);
         let is_served = |stage| matches!(stage, Stage::Refreshing(since) if asked >= Some(since));
-        for mut call in self.take_calls(|stage| is_latest && is_served(stage)) {
-            let response = call.errand.refreshed(now, self.router.map(), &mut self.rng);
+        for mut call in self.take_calls(|stage| is_best && is_served(stage)) {
+            let response = call.errand.refreshed(now, self.router.map(), is_latest, &mut self.rng);
             self.proceed(now, call, response, effects);
         }
         self.review(now, effects);

@@ -109,10 +109,14 @@ impl Errand {
     }
 
     /// Takes the fresh map that it waited for. Returns the call's response if it is over.
+    ///
+    /// Only the control group's leader has the latest map. Any other may lack a name that was
+    /// acknowledged a moment before the last leader died.
     pub fn refreshed(
         &mut self,
         now: Instant,
         map: &ClusterMap,
+        is_latest: bool,
         rng: &mut impl Rng,
     ) -> Option<Response> {
         if self.task == Task::Refresh {
@@ -124,9 +128,14 @@ impl Errand {
             Some(Refusal::Invalid(Invalid::UnknownStream(name))) => catalog.stream(name).err(),
             _ => None,
         };
+        let missing = missing.or_else(|| self.group(catalog).err());
+        if missing.is_some() && !is_latest {
+            self.stage = Stage::Refreshing(now);
+            return None;
+        }
         let pause = self.attempts.checked_sub(1).map(|round| backoff(round, rng));
         self.stage = Stage::Ready(now + pause.unwrap_or_default());
-        missing.or_else(|| self.group(catalog).err()).map(|invalid| self.refuse(invalid.into()))
+        missing.map(|invalid| self.refuse(invalid.into()))
     }
 
     /// The response at the deadline.

@@ -50,7 +50,7 @@ impl Client {
     /// commits after this returns.
     pub async fn tail(&self, stream: impl Into<Name>, start: Start) -> Result<Tail, Error> {
         let name = stream.into();
-        let partitions = self.describe().await?.catalog.stream(&name)?.partitions;
+        let partitions = self.stream(&name).await?.partitions;
         let all = (0..partitions).map(|p| Position { partition: StreamPartition(p), start });
         self.tail_from(name, all.collect()).await
     }
@@ -70,8 +70,7 @@ impl Client {
         from: Vec<Position>,
     ) -> Result<Pages, Error> {
         let name = stream.into();
-        let map = self.describe().await?;
-        let stream = *map.catalog.stream(&name)?;
+        let (stream, map) = (self.stream(&name).await?, self.map());
         for position in &from {
             map.catalog.locate(&stream, position.partition)?;
         }

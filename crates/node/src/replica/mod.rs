@@ -282,7 +282,10 @@ impl Replica {
     }
 
     fn announce(&mut self, turn: &mut Turn) {
-        let (leader, term) = (self.leader(), self.raft.raft.term);
+        // Clients take the control leader's map for the latest, so it must first have caught up.
+        let is_early =
+            self.group == GroupId::Control && self.is_leader() && self.established_term().is_none();
+        let (leader, term) = (self.leader().filter(|_| !is_early), self.raft.raft.term);
         if std::mem::replace(&mut self.announced, (leader, term)) != (leader, term) {
             turn.effects.push(Effect::Leader { group: self.group, leader, term });
         }

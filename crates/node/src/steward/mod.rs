@@ -119,6 +119,7 @@ impl Steward {
     }
 
     pub fn finish(&mut self, turn: &mut Turn) {
+        let earlier = turn.effects.len();
         let replies = self.control.settle(turn);
         if self.control.map.version > self.newest_version(turn) {
             self.next_map = Some(Arc::new(self.control.map.clone()));
@@ -134,6 +135,8 @@ impl Steward {
         // After the write, so that the log has a map ahead of any entry that needs it.
         if let Some(map) = map {
             self.take_up(map, turn);
+            // Whoever hears that we lead must find this map.
+            turn.effects[earlier..].sort_by_key(|effect| matches!(effect, Effect::Leader { .. }));
         }
         replies.into_iter().for_each(|(caller, response)| turn.reply(caller, response));
     }

@@ -7,11 +7,12 @@ use rustix::time::{ClockId, clock_gettime};
 use crate::node::Node;
 
 pub fn describe(node: &Node, known_version: u64) -> Description {
-    let map = node.view.map();
+    // In this order, so that a claim to lead the control group comes with that leader's map.
+    let (leaders, map) = (node.view.leaders(), node.view.map());
     Description {
         cluster: map.cluster,
         node: node.id,
-        leaders: node.view.leaders(),
+        leaders,
         map: (map.version > known_version).then_some(map),
     }
 }

@@ -1,4 +1,4 @@
-//! A name is called unknown only on the word of a fresh map.
+//! A name is called unknown only on the word of the control group's leader.
 
 use kore_model::{Event, Invalid, Retention};
 
@@ -21,6 +21,18 @@ fn a_stream_made_by_somebody_else_is_found() {
 fn a_stream_that_nobody_made_is_refused() {
     let mut story = Story::new();
     let call = story.commit(append());
+    assert_eq!(story.response(call), Some(refused(Invalid::UnknownStream("payments".into()))));
+}
+
+#[test]
+fn a_stream_is_not_denied_while_the_control_group_has_no_leader() {
+    let mut story = Story::new();
+    story.kill(A);
+    let call = story.commit(append());
+    story.wait_ms(1000);
+    assert_eq!(story.response(call), None);
+    story.elect(B, 2);
+    story.wait_ms(1000);
     assert_eq!(story.response(call), Some(refused(Invalid::UnknownStream("payments".into()))));
 }
 
