@@ -13,20 +13,22 @@ const ENTRY_BYTES: usize = 256 << 10;
 
 /// Commands on their way into the log. Those of one turn share an entry, and so Raft's costs.
 #[derive(Debug, Default)]
-pub(super) struct Drafts(VecDeque<Vec<u8>>);
+pub(super) struct Drafts(VecDeque<(Stamp, Vec<u8>)>);
 
 impl Drafts {
+    /// Drafts wait while leadership is being handed over, and a TTL must not count from then. So
+    /// a command joins only one of its own time.
     pub fn push(&mut self, command: &Command, stamp: Stamp) {
-        let mut draft = match self.0.back() {
-            Some(draft) if draft.len() < ENTRY_BYTES => self.0.pop_back().expect("it is there"),
-            _ => postcard::to_io(&stamp, Vec::with_capacity(512)).expect("memory has no limit"),
-        };
-        postcard::to_io(command, &mut draft).expect("memory has no limit");
-        self.0.push_back(draft);
+        if self.0.back().is_none_or(|(its, draft)| *its != stamp || draft.len() >= ENTRY_BYTES) {
+            let draft = postcard::to_io(&stamp, Vec::with_capacity(512));
+            self.0.push_back((stamp, draft.expect("memory has no limit")));
+        }
+        let (_, draft) = self.0.back_mut().expect("there is one now");
+        postcard::to_io(command, draft).expect("memory has no limit");
     }
 
     pub fn pop(&mut self) -> Option<Vec<u8>> {
-        self.0.pop_front()
+        self.0.pop_front().map(|(_, draft)| draft)
     }
 }
 
