@@ -57,7 +57,15 @@ impl Traffic {
                         self.look_at(id, world);
                     }
                 }
-                &News::Published(_, id) if self.chance.percent(15) => self.look_at(id, world),
+                &News::Published(host, id) => {
+                    // Or its versions may never be known, and the oracle has more orders to try.
+                    if !world.history.has_verdict(id) && !world.is_under_way(id) {
+                        world.send_copy(host, id, Duration::from_secs(3));
+                    }
+                    if self.chance.percent(15) {
+                        self.look_at(id, world);
+                    }
+                }
                 News::Finished(call, response) => {
                     let is_unknown = matches!(response, Response::Unknown(_));
                     if let Some(id) = self.calls.remove(call)

@@ -217,6 +217,10 @@ impl History {
         self.doomed.entry(name).or_insert(at);
     }
 
+    pub fn has_verdict(&self, id: OperationId) -> bool {
+        self.operations[id.0].verdict.is_some()
+    }
+
     pub fn last_answer(&self, id: OperationId) -> Option<&Response> {
         self.operations[id.0].copies.last()?.answer.as_ref().map(|(_, answer)| answer)
     }

@@ -73,7 +73,7 @@ pub fn find_order<'a>(history: &'a History, mut transactions: Vec<Transaction<'a
         if tried.len() > BRANCHES_MAX {
             break;
         }
-        for &next in prefix.open.iter().rev() {
+        for next in search.entangled(&prefix).into_iter().rev() {
             if let Some(cells) = search.run(&prefix, next) {
                 let mut longer = prefix.clone();
                 search.append(&mut longer, next, &cells);
@@ -108,6 +108,22 @@ impl<'a> Search<'a> {
             let at = prefix.open.partition_point(|open| end(open) <= next.to);
             prefix.open.insert(at, prefix.unopened);
             prefix.unopened += 1;
+        }
+    }
+
+    /// The open transaction that ends first, and those that shared keys tie to it. Some order goes
+    /// on with one of these, if any does: the rest can as well come after it.
+    fn entangled(&self, prefix: &Prefix) -> Vec<usize> {
+        let cells = |index: usize| self.places[index].iter().map(|place| place.cell);
+        let mut tied: HashSet<usize> = cells(prefix.open[0]).collect();
+        loop {
+            let is_tied = |&index: &usize| cells(index).any(|cell| tied.contains(&cell));
+            let entangled: Vec<usize> = prefix.open.iter().copied().filter(is_tied).collect();
+            let known = tied.len();
+            tied.extend(entangled.iter().flat_map(|&index| cells(index)));
+            if tied.len() == known {
+                return entangled;
+            }
         }
     }
 

@@ -202,6 +202,11 @@ impl World {
         self.submit(client, Task::Request(request), Some(operation), timeout)
     }
 
+    /// Whether a node has a copy of the operation that it has yet to answer.
+    pub fn is_under_way(&self, operation: OperationId) -> bool {
+        self.jobs.values().any(|job| job.copy.is_some_and(|copy| copy.0 == operation))
+    }
+
     /// What a node's edge does with a request.
     fn admit(
         &mut self,
