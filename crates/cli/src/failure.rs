@@ -8,6 +8,7 @@ use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
 use kore_client::Error;
+use kore_control::GroupId;
 use kore_model::{Invalid, Refusal};
 use serde::Serialize;
 use serde_json::{Map, Value};
@@ -58,7 +59,14 @@ impl Failure {
 
     /// `effect` says what became of the request, as in "Nothing was written."
     pub fn refused(refusal: &Refusal, effect: &str) -> Self {
-        Self::new(Kind::Refused, refusal).advise(effect).advise(remedy(refusal))
+        let what = match refusal {
+            Refusal::Unavailable { partition } | Refusal::NotLeader { partition, .. } => {
+                let group = partition.map_or(GroupId::Control, GroupId::from);
+                format!("no leader of {group} answered before the deadline")
+            }
+            other => other.to_string(),
+        };
+        Self::new(Kind::Refused, what).advise(effect).advise(remedy(refusal))
     }
 
     pub fn advise(mut self, sentence: impl Display) -> Self {

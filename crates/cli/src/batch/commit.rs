@@ -100,7 +100,7 @@ async fn unknown(client: &Client, batch: &Batch, doubt: Doubt) -> Failure {
     let rerun = match id {
         RequestId::Minted(_) => {
             format!(
-                "Rerun within {} with `--request-id {id}`",
+                "Within {} of the first attempt, rerun with `--request-id {id}`",
                 format_duration(map.settings.id_window)
             )
         }
@@ -109,7 +109,8 @@ async fn unknown(client: &Client, batch: &Batch, doubt: Doubt) -> Failure {
     let failure = failure
         .advise("The batch may or may not have committed.")
         .advise(CHECK_NODES)
-        .advise(format!("{rerun}: it will be applied at most once."));
+        .advise(format!("{rerun}."))
+        .advise("It will be applied at most once.");
     match map.catalog.home(batch) {
         Ok(home) => failure.with_cause(roll_call(client, home).await),
         Err(_) => failure,

@@ -6,9 +6,11 @@ mod support;
 
 mod bad_input;
 mod batches;
+mod bench;
 mod commands;
 mod crashes;
 mod dev;
+mod edge;
 mod joining;
 mod outages;
 mod random;

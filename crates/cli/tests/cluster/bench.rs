@@ -4,12 +4,14 @@ use std::process::Command;
 
 use serde_json::Value;
 
+use crate::support::BINARY;
+
 const BRIEF: &str = "--rate 200 --warm-up 1s --duration 3s --clients 10 --partitions 8";
 
 /// The exit code and stdout. The run must leave no data behind.
 fn kore(words: &str) -> (i32, String) {
     let scratch = tempfile::tempdir().unwrap();
-    let mut command = Command::new(env!("CARGO_BIN_EXE_kore"));
+    let mut command = Command::new(BINARY);
     let output = command.args(words.split(' ')).env("TMPDIR", scratch.path()).output().unwrap();
     eprintln!("{}", String::from_utf8_lossy(&output.stderr));
     assert_eq!(scratch.path().read_dir().unwrap().count(), 0, "data was left behind");
