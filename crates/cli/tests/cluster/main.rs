@@ -6,11 +6,14 @@ mod support;
 
 mod bad_input;
 mod batches;
+mod bench;
 mod commands;
 mod crashes;
 mod dev;
+mod edge;
 mod joining;
 mod outages;
+mod random;
 mod request_ids;
 mod streams;
 mod tables;
