@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kore_control::ClusterMap;
 use kore_model::NodeId;
 
-use crate::steward::Clock;
+use crate::steward::{Clock, Trust};
 use crate::{Incarnation, WorkerId};
 
 #[derive(Clone, Debug)]
@@ -22,8 +22,7 @@ pub(crate) enum News {
     Blank(NodeId),
     /// The peer has been heard after all. It was the empty disk, still joining.
     Joined(NodeId),
-    /// This node's disk has forgotten nothing.
-    Trusted,
+    Trust(Trust),
     /// To the steward: by this map, every replica of the shard is past its probation.
     Proven {
         shard: WorkerId,
