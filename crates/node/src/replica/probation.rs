@@ -145,6 +145,7 @@ impl Replica {
         let Some(mut probation) = self.probation.take() else { return };
         let majority = turn.replicas(self.group).len() / 2 + 1;
         let is_excused = turn.node.trust == Trust::Witnessed
+            && !probation.is_newcomer
             && probation.floor.is_none()
             && probation.reports.len() + 1 >= majority;
         if (is_excused || self.unheard(&probation, turn).is_empty())
