@@ -174,7 +174,7 @@ impl Shard {
             Body::Replica(message) => host.receive(from, message, &mut self.allowance, turn),
             Body::Commit(letter) => host.admit(Arrival::Letter(letter), turn),
             Body::Transfer(message) => host.receive_transfer(from, message, &mut self.pace, turn),
-            Body::Heartbeat(_) | Body::Map(_) => {}
+            Body::Heartbeat(_) | Body::Map(_) | Body::Dropped(..) => {}
         }
     }
 
