@@ -4,9 +4,9 @@
 
 The workers are pure, so somebody has to give them threads, a disk and sockets. One order update is
 a get and a batch over three partitions with three replicas each: some twenty messages and nine log
-entries, each of which could wake a thread. In the first profile (`ec59fb7`) the top eight rows were
-all the kernel switching to a thread, a quarter of the samples together. The edge is therefore built
-around one rule: **hand over once a round, never once a request.**
+entries, each of which could wake a thread. In the first profile (`850c25d`) eight of the top nine
+rows were the kernel switching to a thread, 22% of the samples together. The edge is built around
+one rule: **hand over once a round, never once a request.**
 
 Most of what follows is argued and not measured. The 32-core machine had a load average of 70 to 130
 from other work throughout, so no figure here says anything about capacity.
