@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::{Doubt, Instant, NodeId, PartitionId, Refusal, Response, Timestamp};
-use kore_partition::{Attempt, IdShare, Priority, Ruling, Vote, rare};
+use kore_partition::{Attempt, IdShare, Priority, Ruling, Unordered, Vote, rare};
 
 use crate::run::{Next, Run, answer_to};
 use crate::{Context, Plan};
@@ -19,13 +19,13 @@ const BYTES_MAX: usize = 32 << 20;
 const CALLERS_MAX: usize = 16;
 const BUSY: Response = Response::Refused(Refusal::Busy { retry_after: Duration::from_millis(20) });
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub(crate) struct Coordinator<C> {
     term: u64,
     last_sequence: u64,
     /// By the sequence of their latest attempts.
     runs: BTreeMap<u64, Box<Run<C>>>,
-    sequences: HashMap<Body, u64>,
+    sequences: Unordered<HashMap<Body, u64>>,
     bytes: usize,
 }
 
@@ -38,7 +38,8 @@ fn body(id: &IdShare) -> Body {
 
 impl<C> Coordinator<C> {
     pub fn new(term: u64) -> Self {
-        Self { term, last_sequence: 0, runs: BTreeMap::new(), sequences: HashMap::new(), bytes: 0 }
+        let (runs, sequences) = Default::default();
+        Self { term, last_sequence: 0, runs, sequences, bytes: 0 }
     }
 
     pub fn is_running(&self, attempt: Attempt) -> bool {

@@ -17,14 +17,14 @@ use crate::{Action, Context, Message};
 /// Finished records are forgotten together this often, rather than by a command each.
 const FORGET_PERIOD: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Deliveries {
     rounds: BTreeMap<Attempt, Round>,
     finished: Vec<Attempt>,
     next_forget: Instant,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 struct Round {
     unheard: SmallVec<[PartitionId; 4]>,
     /// The offsets so far, in a round that places events.

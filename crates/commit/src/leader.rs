@@ -9,7 +9,7 @@ use crate::delivery::Deliveries;
 use crate::voter::Voter;
 use crate::{Context, Message, Plan};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Leader<C> {
     term: u64,
     coordinator: Coordinator<C>,

@@ -8,7 +8,7 @@ use kore_partition::{Ack, Attempt, Command, Decision, Partition, Position, Prior
 use serde::{Deserialize, Serialize};
 
 /// Any of these may be lost, late or repeated.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Message {
     Prepare {
         attempt: Attempt,
@@ -75,7 +75,7 @@ impl<C> Context<'_, C> {
 }
 
 /// When to say something again. The gaps double, so that a slow cluster is not made slower.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub(crate) struct Reminder {
     at: Instant,
     gap: Duration,

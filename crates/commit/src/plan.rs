@@ -7,7 +7,7 @@ use kore_model::{Batch, Catalog, Condition, Invalid, Key, PartitionId, RequestId
 use kore_partition::{Check, IdLifetime, IdShare, RowKey, Share, StagedEvent};
 use xxhash_rust::xxh3::xxh3_64;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Plan {
     pub(crate) home: PartitionId,
     pub(crate) own: Arc<Share>,

@@ -22,7 +22,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const EAGER_RETRIES: u32 = 2;
 const REST_MAX: Duration = Duration::from_millis(40);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub(crate) struct Run<C> {
     pub plan: Plan,
     /// With their deadlines. A retry of a batch in flight joins it.
@@ -37,7 +37,7 @@ pub(crate) struct Run<C> {
     suspect: Option<PartitionId>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 enum Stage {
     Resting {
         until: Instant,

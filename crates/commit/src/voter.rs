@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use hashbrown::HashSet;
 use kore_model::Instant;
-use kore_partition::{Ack, Attempt, Command, Decision, Position, Priority, Share, Vote, rare};
+use kore_partition::{
+    Ack, Attempt, Command, Decision, Position, Priority, Share, Unordered, Vote, rare,
+};
 
 use crate::{Action, Context, Message};
 
@@ -16,11 +18,11 @@ use crate::{Action, Context, Message};
 /// a few milliseconds, unasked.
 const INQUIRY_PERIOD: Duration = Duration::from_millis(100);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub(crate) struct Voter {
     /// In the log and not yet applied. A repeat of either is dropped, to spare a slow log.
-    preparing: HashSet<Attempt>,
-    resolving: HashSet<Attempt>,
+    preparing: Unordered<HashSet<Attempt>>,
+    resolving: Unordered<HashSet<Attempt>>,
     next_inquiry: Instant,
     /// The partition's position at the last round of inquiries.
     old: Position,

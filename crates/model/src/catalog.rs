@@ -29,7 +29,7 @@ pub struct Stream {
 }
 
 /// A table or a stream.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Collection {
     Table(TableId),
     Stream(StreamId),

@@ -10,7 +10,7 @@ use crate::{Collection, Participant, Results, Share};
 
 /// The leader's bounds on the true time. Lifetimes start from `latest` and end by `earliest`, so
 /// doubt about the time only ever makes them longer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Stamp {
     pub earliest: Timestamp,
     pub latest: Timestamp,
@@ -29,7 +29,7 @@ pub struct Attempt {
 
 /// The lesser is the older, and wins conflicts. A batch keeps it through its attempts, so each
 /// becomes the oldest in the end. A wrong clock costs only fairness.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Priority {
     pub arrived: Timestamp,
     pub first: Attempt,
@@ -53,7 +53,7 @@ pub struct Priority {
 )]
 pub struct Position(pub u64);
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Command {
     /// Away from home: lock a share, check it and vote.
     Prepare { attempt: Attempt, priority: Priority, share: Arc<Share> },
@@ -72,7 +72,7 @@ pub enum Command {
     Drop(Collection),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Decide {
     pub attempt: Attempt,
     pub priority: Priority,

@@ -12,7 +12,7 @@ use kore_model::Timestamp;
 use crate::locks::{Lock, Mode};
 use crate::{Attempt, Output, Partition, Position, Priority, Results, Ruling, Share, Vote, rare};
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub(crate) struct Intent {
     pub position: Position,
     pub since: Timestamp,
@@ -21,7 +21,7 @@ pub(crate) struct Intent {
     pub state: State,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum State {
     /// Behind younger batches, for at least one lock.
     Queued,

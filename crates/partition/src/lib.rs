@@ -18,6 +18,7 @@ mod request_ids;
 mod results;
 mod share;
 mod table;
+mod unordered;
 
 pub use command::{Attempt, Command, Decide, Decision, Position, Priority, Stamp};
 pub use kore_model::Collection;
@@ -28,6 +29,7 @@ pub use record::{Participant, Record};
 pub use request_ids::Repeat;
 pub use results::Results;
 pub use share::{Check, IdLifetime, IdShare, RowKey, Share, StagedEvent};
+pub use unordered::Unordered;
 
 /// Notes that a path was taken which few runs reach. The simulator counts these, so that one it
 /// never reaches shows.

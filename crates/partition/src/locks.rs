@@ -8,13 +8,13 @@ use kore_model::{Change, StreamId, TableId};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Attempt, Check, Share};
+use crate::{Attempt, Check, Share, Unordered};
 
 /// The hash of what is locked. A collision only makes two batches take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Target(u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Mode {
     /// Conditions and reads.
     Read,
@@ -32,10 +32,12 @@ pub(crate) struct Lock {
     pub mode: Mode,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Locks {
-    queues: HashMap<Target, SmallVec<[(Attempt, Mode); 1]>>,
+    queues: Unordered<HashMap<Target, Queue>>,
 }
+
+type Queue = SmallVec<[(Attempt, Mode); 1]>;
 
 impl Target {
     pub fn row(table: TableId, key: &[u8]) -> Self {

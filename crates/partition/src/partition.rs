@@ -17,7 +17,7 @@ use crate::{
 /// the log means, so replicas must agree on it.
 const EXPIRED_MAX: usize = 8192;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Partition {
     pub(crate) id: PartitionId,
     /// Of the entry being applied.

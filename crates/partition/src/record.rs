@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Decision, Position, Results};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Participant {
     pub partition: PartitionId,
     pub position: Position,
@@ -16,13 +16,13 @@ pub struct Participant {
     pub has_events: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Record {
     pub participants: Vec<Participant>,
     pub(crate) phase: Phase,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Phase {
     /// Committed, with every result but the offsets of events away from home.
     Placing(Results),

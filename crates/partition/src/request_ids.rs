@@ -11,7 +11,7 @@ use kore_model::{Timestamp, Verdict};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{IdLifetime, IdShare, Stamp};
+use crate::{IdLifetime, IdShare, Stamp, Unordered};
 
 /// Why a batch is not run.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,15 +24,15 @@ pub enum Repeat {
     TooOld,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub(crate) struct RequestIds {
     window: Duration,
-    answers: HashMap<[u8; 16], Answer>,
+    answers: Unordered<HashMap<[u8; 16], Answer>>,
     /// By the whole second from which they may be forgotten.
     expiries: BTreeMap<Timestamp, Vec<[u8; 16]>>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 struct Answer {
     fingerprint: [u8; 8],
     /// Encoded, and inline for a batch of a few parts: there are millions of these.
@@ -41,7 +41,7 @@ struct Answer {
 
 impl RequestIds {
     pub fn new(window: Duration) -> Self {
-        Self { window, answers: HashMap::new(), expiries: BTreeMap::new() }
+        Self { window, answers: Unordered::default(), expiries: BTreeMap::new() }
     }
 
     pub fn len(&self) -> usize {

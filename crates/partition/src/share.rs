@@ -10,7 +10,7 @@ use kore_model::{
 };
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Share {
     pub id: Option<IdShare>,
     pub conditions: Vec<(u32, Check)>,
@@ -19,19 +19,19 @@ pub struct Share {
     pub events: Vec<(u32, StagedEvent)>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RowKey {
     pub table: TableId,
     pub bytes: Bytes,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Check {
     Row(RowKey, Expect),
     NextOffset(StreamId, Offset),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StagedEvent {
     pub stream: StreamId,
     pub partition: StreamPartition,
@@ -39,7 +39,7 @@ pub struct StagedEvent {
 }
 
 /// The request ID, which the batch writes like any key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IdShare {
     pub digest: [u8; 16],
     /// Of the batch's body, to tell a retry from a reuse.
@@ -47,7 +47,7 @@ pub struct IdShare {
     pub lifetime: IdLifetime,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum IdLifetime {
     Minted { created: Timestamp },
     Chosen { keep: Duration },

@@ -1,16 +1,18 @@
 //! One table's rows on one partition, and when they expire.
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash, Hasher};
 
 use bytes::Bytes;
 use hashbrown::hash_table::Entry;
 use hashbrown::{DefaultHashBuilder, HashTable};
 use kore_model::{Row, Timestamp, Version};
 
+use crate::Unordered;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Table {
-    rows: HashTable<PackedRow>,
+    rows: Unordered<HashTable<PackedRow>>,
     /// Seeded at random against crafted keys, so the order of `rows` must never show.
     hasher: DefaultHashBuilder,
     /// The hash of each row that has a TTL. No two rows of a partition share a version.
@@ -18,7 +20,7 @@ pub(crate) struct Table {
 }
 
 /// Version, expiry, key length, key and value in one allocation, as memory goes by the row.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub(crate) struct PackedRow(Box<[u8]>);
 
 const HEADER_BYTES: usize = 8 + 8 + 2;
@@ -63,6 +65,13 @@ impl PackedRow {
 
     fn expiry(&self) -> Option<(Timestamp, Version)> {
         Some((self.expires()?, self.version()))
+    }
+}
+
+impl Hash for Table {
+    /// All else follows from the rows.
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.rows.hash(state);
     }
 }
 

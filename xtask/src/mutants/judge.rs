@@ -11,6 +11,8 @@ use xshell::{Shell, cmd};
 pub enum Judge {
     /// A file in `crates/commit/tests/stories`.
     Story(String),
+    /// A scenario of the commit protocol's model.
+    Model(String),
     /// The simulator, on this many seeds from the first.
     Seeds(u64),
 }
@@ -42,6 +44,7 @@ impl Judge {
         };
         match self {
             Self::Story(name) => protocol(format!("stories::{name}")),
+            Self::Model(name) => protocol(format!("model::scenarios::{name}")),
             Self::Seeds(seeds) => {
                 let target = "--release -p kore-sim";
                 (format!("build {target}"), format!("run {target} -- --seeds {seeds} --failures 1"))
@@ -54,6 +57,7 @@ impl fmt::Display for Judge {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Story(name) => write!(f, "story {name}"),
+            Self::Model(name) => write!(f, "the model of {name}"),
             Self::Seeds(seeds) => write!(f, "the simulator, within {seeds} seeds"),
         }
     }

@@ -24,7 +24,7 @@ pub enum Seat {
     Deposed(PartitionId),
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Letter {
     pub from: PartitionId,
     pub to: PartitionId,
@@ -39,7 +39,7 @@ pub enum News {
     Published(PartitionId, Offset, Event),
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Hash)]
 pub struct Replica {
     pub partition: Partition,
     /// Proposed and not committed. A deposed leader's never will be.
@@ -56,10 +56,9 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    pub fn new(partitions: u32) -> Self {
+    pub fn new() -> Self {
         let mut cluster = Self { now: Duration::ZERO, seats: BTreeMap::new(), news: Vec::new() };
-        (0..partitions)
-            .for_each(|id| cluster.open_term(Partition::new(PartitionId(id), ID_WINDOW)));
+        partitions().for_each(|id| cluster.open_term(Partition::new(id, ID_WINDOW)));
         cluster
     }
 
@@ -91,7 +90,8 @@ impl Cluster {
     /// Commits and applies the next command, if there is one.
     pub fn commit(&mut self, partition: PartitionId) -> Option<Command> {
         let seat = Seat::Leader(partition);
-        let command = self.replica(seat).tail.pop_front()?;
+        let command = self.leader(partition).tail.front()?.clone();
+        self.replica(seat).tail.pop_front();
         let stamp = self.stamp();
         let outputs = apply(&mut self.replica(seat).partition, command.clone(), stamp);
         for output in outputs {
@@ -170,6 +170,10 @@ impl Cluster {
     fn instant(&self) -> Instant {
         Instant::default() + self.now
     }
+}
+
+pub fn partitions() -> impl Iterator<Item = PartitionId> {
+    (0..PARTITIONS).map(PartitionId)
 }
 
 fn apply(partition: &mut Partition, command: Command, stamp: Stamp) -> Vec<Output> {

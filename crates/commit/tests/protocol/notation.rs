@@ -3,6 +3,7 @@
 //! There is one table and one stream. A key or an event ends in the partition that it falls on.
 
 use std::error::Error;
+use std::sync::LazyLock;
 
 use bytes::Bytes;
 use kore_model::{
@@ -18,12 +19,12 @@ pub type Result<T> = std::result::Result<T, Box<dyn Error>>;
 pub const TABLE: TableId = TableId(1);
 pub const STREAM: StreamId = StreamId(2);
 
-pub fn catalog() -> Catalog {
+pub static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let (first, retention) = (PartitionId(0), Retention::default());
     let stream = Stream { id: STREAM, first, partitions: PARTITIONS, retention };
     let (tables, streams) = ([("table".into(), TABLE)], [("stream".into(), stream)]);
     Catalog { partitions: PARTITIONS, tables: tables.into(), streams: streams.into() }
-}
+});
 
 pub fn batch(text: &str) -> Result<Batch> {
     text.split(',').try_fold(Batch::new(), with_part)
@@ -37,9 +38,9 @@ pub fn place(word: &str) -> Result<PartitionId> {
 
 /// The word, behind a tag that routes it to its partition.
 pub fn routed(word: &str) -> Result<Bytes> {
-    let (catalog, partition) = (catalog(), place(word)?);
+    let partition = place(word)?;
     let mut tagged = (0..100).map(|tag| Bytes::from(format!("{{{tag}}}{word}")));
-    Ok(tagged.find(|key| catalog.partition_of_key(key) == partition).ok_or("no such partition")?)
+    Ok(tagged.find(|key| CATALOG.partition_of_key(key) == partition).ok_or("no such partition")?)
 }
 
 pub fn row_key(word: &str) -> Result<RowKey> {

@@ -18,7 +18,7 @@ use kore_partition::{Collection, Command};
 
 use self::reads::Read;
 use self::step::{Step, Who};
-use crate::cluster::{Caller, Cluster, Letter, News, PARTITIONS, Seat};
+use crate::cluster::{Caller, Cluster, Letter, News, Seat, partitions};
 use crate::notation::{self, Result, STREAM, TABLE};
 
 const TICK: Duration = Duration::from_millis(10);
@@ -56,7 +56,7 @@ impl Story {
     fn new() -> Self {
         let (in_flight, ever_sent, held, stalled, batches, callers, reads, lines) =
             Default::default();
-        let cluster = Cluster::new(PARTITIONS);
+        let cluster = Cluster::new();
         Self { cluster, in_flight, ever_sent, held, stalled, batches, callers, reads, lines }
     }
 
@@ -126,7 +126,7 @@ impl Story {
     fn submit(&mut self, name: &str, to: Who, timeout: Duration) -> Result<()> {
         let batch = self.batches.get(name).ok_or("no such batch")?;
         let batch = Batch { home: Some(to.partition()), ..batch.clone() };
-        let plan = Plan::new(&notation::catalog(), &batch)?;
+        let plan = Plan::new(&notation::CATALOG, &batch)?;
         let copies = self.callers.iter().filter(|it| it.trim_end_matches('\'') == name).count();
         let caller = self.caller(format!("{name}{}", "'".repeat(copies)));
         self.cluster.submit(to.0, caller, plan, timeout);
@@ -162,7 +162,7 @@ impl Story {
     }
 
     fn commit_one(&mut self) -> bool {
-        let mut able = (0..PARTITIONS).map(PartitionId).filter(|it| !self.stalled.contains(it));
+        let mut able = partitions().filter(|it| !self.stalled.contains(it));
         able.any(|partition| self.cluster.commit(partition).is_some())
     }
 
@@ -182,7 +182,7 @@ impl Story {
             for seat in self.cluster.seats.keys().copied().collect::<Vec<_>>() {
                 self.cluster.tick(seat);
             }
-            for partition in (0..PARTITIONS).map(PartitionId) {
+            for partition in partitions() {
                 if self.cluster.leader(partition).partition.has_expired(self.cluster.time()) {
                     self.cluster.propose(partition, Command::Expire);
                 }

@@ -3,10 +3,10 @@
 use std::fmt;
 
 use kore_commit::Message;
-use kore_model::{Found, PartitionId, Receipt, Refusal, Rejection, Response, Row, Written};
+use kore_model::{Found, Receipt, Refusal, Rejection, Response, Row, Written};
 use kore_partition::{Ack, Command, Decision, Vote};
 
-use crate::cluster::{Cluster, Letter, PARTITIONS};
+use crate::cluster::{Cluster, Letter, partitions};
 
 impl Letter {
     pub(super) fn matches(&self, pattern: &str) -> bool {
@@ -66,7 +66,7 @@ pub fn response(response: &Response) -> String {
 
 pub fn census(cluster: &Cluster) -> String {
     let mut held = Vec::new();
-    for partition in (0..PARTITIONS).map(PartitionId) {
+    for partition in partitions() {
         let census = cluster.leader(partition).partition.census();
         let counts = [("intents", census.intents), ("records", census.records)];
         let some = counts.into_iter().filter(|(_, count)| *count > 0);

@@ -1,0 +1,165 @@
+//! What must hold in every state of the model, and at the end of every run.
+//!
+//! Every path comes to rest, as faults are few and only a timer wakes a batch that has given way.
+//! From each state of rest, [`heal`] plays out one fair future and judges it.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_model::{Batch, Change, Event, Key, PartitionId, Placed, Row, Verdict};
+use kore_partition::{Lookup, RowKey};
+
+use super::Scenario;
+use super::world::{Step, World};
+use crate::cluster::{Seat, partitions};
+use crate::notation::{CATALOG, STREAM, TABLE};
+
+const TICK: Duration = Duration::from_millis(50);
+/// A coordinator's patience. Batches that waited for each other would take this long to notice.
+const WITHOUT_TIMEOUTS: Duration = Duration::from_millis(500);
+const HEALING_MAX: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Promise {
+    /// Once any part of a batch shows, no reader finds another part missing.
+    AllOrNone,
+    /// And at the next offset.
+    EachEventOnce,
+    RetriesAgree,
+    RefusedMeansNotRun,
+    /// Every caller is answered, every retry gets a verdict, and no intent or record remains.
+    NothingIsLeftStuck,
+    /// Verdicts, values and the order of events are those of running the batches one at a time.
+    Serializable,
+    /// Where there is no fault. The oldest batch is the first that is sent to partition 0.
+    TheOldestNeverGivesWay,
+    /// Where there is no fault, all batches finish before any could time out.
+    NoWaitsInACycle,
+}
+
+/// How a run ended, but for versions, which depend on how many attempts were made.
+#[derive(PartialEq, Eq, Hash)]
+pub struct Outcome {
+    verdicts: Vec<Option<Gist>>,
+    values: Vec<Option<Bytes>>,
+    streams: BTreeMap<PartitionId, Vec<Event>>,
+}
+
+/// What a committed batch read, and where its events went.
+type Gist = (Vec<Option<Bytes>>, Vec<Placed>);
+
+pub fn is_all_or_none(scenario: &Scenario, world: &World) -> bool {
+    let is_whole = |batch| !shows(world, batch) || !lacks(world, batch);
+    scenario.batches.iter().all(is_whole)
+}
+
+pub fn heal(scenario: &Scenario, world: &mut World) {
+    partitions().for_each(|partition| world.dismiss(partition));
+    let took = run_out(scenario, world);
+    world.require(Promise::NoWaitsInACycle, world.faults > 0 || took < WITHOUT_TIMEOUTS);
+    for (number, batch) in scenario.batches.iter().enumerate() {
+        let was_refused = world.callers[number].unrefused == 0;
+        world.require(Promise::RefusedMeansNotRun, !(was_refused && shows(world, batch)));
+    }
+    world.faults += 1;
+    for batch in 0..scenario.batches.len() {
+        world.submit(scenario, batch, scenario.home(batch), None);
+    }
+    run_out(scenario, world);
+    let outcome = outcome(scenario, world);
+    world.require(Promise::NothingIsLeftStuck, outcome.is_some());
+    world.require(Promise::Serializable, outcome.is_some_and(|it| scenario.serial.contains(&it)));
+    *world = World { is_healed: true, broken: world.broken, ..World::new(scenario) };
+}
+
+pub fn serial_outcomes(scenario: &Scenario) -> HashSet<Outcome> {
+    let mut worlds = vec![World::new(scenario)];
+    for _ in &scenario.batches {
+        worlds = worlds.iter().flat_map(|world| run_one_more(scenario, world)).collect();
+    }
+    worlds.iter().map(|world| outcome(scenario, world).expect("a lone batch finishes")).collect()
+}
+
+fn run_one_more(scenario: &Scenario, world: &World) -> impl Iterator<Item = World> {
+    let unsent = (0..scenario.batches.len()).filter(|&it| world.callers[it].verdict.is_none());
+    unsent.map(|batch| {
+        let mut world = world.clone();
+        world.submit(scenario, batch, scenario.home(batch), None);
+        run_out(scenario, &mut world);
+        world
+    })
+}
+
+/// Delivers, commits and ticks until all is done. Returns when the last caller was answered.
+fn run_out(scenario: &Scenario, world: &mut World) -> Duration {
+    let seats: Vec<_> = partitions().map(Seat::Leader).collect();
+    let (mut elapsed, mut answered) = (Duration::ZERO, None);
+    while elapsed < HEALING_MAX {
+        while let Some(step) = world.steps().into_iter().find(|step| *step != Step::Heal) {
+            world.take(scenario, step);
+        }
+        if world.callers.iter().all(|caller| caller.unanswered == 0) {
+            let answered = *answered.get_or_insert(elapsed);
+            let mut censuses = partitions().map(|it| world.cluster.leader(it).partition.census());
+            if censuses.all(|census| census.intents + census.records == 0) {
+                return answered;
+            }
+        }
+        world.pause(&seats, TICK);
+        elapsed += TICK;
+    }
+    world.require(Promise::NothingIsLeftStuck, false);
+    elapsed
+}
+
+/// `None` if a batch has no verdict.
+fn outcome(scenario: &Scenario, world: &World) -> Option<Outcome> {
+    let gist = |verdict: &Verdict| {
+        let receipt = verdict.clone().ok()?;
+        Some((receipt.reads.into_iter().map(value).collect(), receipt.events))
+    };
+    let verdicts = world.callers.iter().map(|caller| caller.verdict.as_ref().map(gist));
+    let writes = scenario.batches.iter().flat_map(|batch| &batch.writes);
+    let values = writes.map(|write| get(world, &write.key).map(value));
+    let (verdicts, values) = (verdicts.collect::<Option<_>>()?, values.collect::<Option<_>>()?);
+    Some(Outcome { verdicts, values, streams: world.streams.clone() })
+}
+
+/// Whether a consumer or a get could see some part of the batch. No two put the same value.
+fn shows(world: &World, batch: &Batch) -> bool {
+    let is_put = |key, change: &Change| match (change, get(world, key)) {
+        (Change::Put { value, .. }, Some(Some(row))) => row.value == value,
+        _ => false,
+    };
+    batch.events.iter().any(|append| is_published(world, &append.event))
+        || batch.writes.iter().any(|write| is_put(&write.key, &write.change))
+}
+
+/// Whether a read would find some part of the batch missing. No batch deletes.
+fn lacks(world: &World, batch: &Batch) -> bool {
+    let mut unpublished = batch.events.iter().filter(|it| !is_published(world, &it.event));
+    batch.writes.iter().any(|write| get(world, &write.key) == Some(None))
+        || unpublished.any(|append| {
+            let partition = PartitionId(append.partition.expect("the notation names it").0);
+            let partition = &world.cluster.leader(partition).partition;
+            partition.end_offset(STREAM, partition.position()) != Lookup::Wait
+        })
+}
+
+fn is_published(world: &World, event: &Event) -> bool {
+    world.streams.values().any(|stream| stream.contains(event))
+}
+
+/// `None` if a get that began now would have to wait.
+fn get(world: &World, key: &Key) -> Option<Option<Row>> {
+    let partition = &world.cluster.leader(CATALOG.partition_of_key(&key.bytes)).partition;
+    match partition.get(&RowKey { table: TABLE, bytes: key.bytes.clone() }, partition.position()) {
+        Lookup::Found(row) => Some(row),
+        Lookup::Wait | Lookup::Lock | Lookup::Dropped => None,
+    }
+}
+
+fn value(row: Option<Row>) -> Option<Bytes> {
+    row.map(|row| row.value)
+}

@@ -1,0 +1,82 @@
+//! The batches that the model runs. `send` takes a home, the ID's partition and the parts.
+
+use std::time::Duration;
+
+use super::Scenario;
+
+#[test]
+fn one_batch() {
+    Scenario::new(2, 3).send(0, 0, "add balance@1 1, emit credited@0").check();
+}
+
+#[test]
+fn one_batch_with_its_id_and_its_event_away() {
+    Scenario::new(2, 2)
+        .send(0, 1, "if order@1 absent, put order@1 paid, put copy@0 paid, emit paid@1")
+        .check();
+}
+
+#[test]
+fn one_batch_on_three_partitions() {
+    Scenario::new(3, 0)
+        .send(0, 1, "if order@1 absent, put order@1 paid, put copy@0 paid, emit paid@2")
+        .check();
+}
+
+#[test]
+fn one_batch_in_a_hurry() {
+    Scenario::new(2, 2)
+        .send(0, 0, "put order@1 paid, emit paid@1")
+        .timeout(Duration::from_millis(100))
+        .check();
+}
+
+#[test]
+fn one_claim_at_two_homes() {
+    Scenario::new(3, 0)
+        .send(0, 0, "if claim@1 absent, put claim@1 ann, emit claimed@0")
+        .copy_to(2)
+        .check();
+}
+
+#[test]
+fn a_rejection_and_the_write_that_it_lacked() {
+    Scenario::new(2, 2)
+        .send(0, 1, "if order@1 present, put order@1 refunded, emit refunded@0")
+        .send(1, 1, "put order@1 paid")
+        .check();
+}
+
+#[test]
+fn one_key_with_events_elsewhere() {
+    Scenario::new(2, 1)
+        .send(0, 0, "read order@0, put order@0 paid, emit paid@1")
+        .send(1, 1, "read order@0, put order@0 shipped, emit shipped@1")
+        .check();
+}
+
+#[test]
+fn write_skew() {
+    Scenario::new(2, 0)
+        .send(0, 0, "if bob@1 absent, put ann@0 off")
+        .send(1, 1, "if ann@0 absent, put bob@1 off")
+        .check();
+}
+
+#[test]
+fn an_audit_of_shared_adds() {
+    Scenario::new(3, 0)
+        .send(0, 0, "add ann@0 -1, add bob@1 1")
+        .send(1, 1, "read ann@0, read bob@1")
+        .send(2, 2, "add bob@1 10")
+        .check();
+}
+
+#[test]
+fn three_batches_in_a_ring() {
+    Scenario::new(3, 0)
+        .send(0, 0, "read a@0, put a@0 first, put b@1 first")
+        .send(1, 1, "read b@1, put b@1 second, put c@2 second")
+        .send(2, 2, "read c@2, put c@2 third, put a@0 third")
+        .check();
+}
