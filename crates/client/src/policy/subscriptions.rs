@@ -2,8 +2,11 @@
 //!
 //! A page is taken only from its partition's own subscription, and only if it begins exactly where
 //! the last one ended. So no failover can skip an event or repeat one.
+//!
+//! A subscription that falls silent may only be slow. It loses a partition once another node leads
+//! that, and not before.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kore_model::{NodeId, StreamPartition};
 use kore_wire::{Page, Position, Start};
@@ -27,6 +30,7 @@ pub struct Opening {
 pub struct Subscriptions {
     cursors: BTreeMap<StreamPartition, Cursor>,
     nodes: BTreeMap<SubscriptionId, NodeId>,
+    silent: BTreeSet<SubscriptionId>,
     last_id: u64,
 }
 
@@ -39,14 +43,23 @@ struct Cursor {
 impl Subscriptions {
     pub fn new(from: impl IntoIterator<Item = Position>) -> Self {
         let cursor = |from: Position| (from.partition, Cursor { next: from.start, server: None });
-        Self { cursors: from.into_iter().map(cursor).collect(), nodes: BTreeMap::new(), last_id: 0 }
+        let cursors = from.into_iter().map(cursor).collect();
+        Self { cursors, nodes: BTreeMap::new(), silent: BTreeSet::new(), last_id: 0 }
     }
 
-    /// Gives each partition that lacks a subscription to its leader, if it has one.
+    /// Gives each partition that lacks a live subscription to its leader, if it has one.
     pub fn assign(
         &mut self,
         mut leader: impl FnMut(StreamPartition) -> Option<NodeId>,
     ) -> Vec<Opening> {
+        self.silent.retain(|id| self.nodes.contains_key(id));
+        for id in self.silent.clone() {
+            for partition in self.served_by(Some(id)) {
+                if leader(partition).is_some_and(|leader| Some(leader) != self.node(id)) {
+                    self.stop(id, partition);
+                }
+            }
+        }
         let mut arrivals = BTreeMap::<NodeId, Vec<StreamPartition>>::new();
         for partition in self.served_by(None) {
             if let Some(node) = leader(partition) {
@@ -68,6 +81,14 @@ impl Subscriptions {
         }
         cursor.next = Start::Offset(page.next);
         true
+    }
+
+    pub fn fall_silent(&mut self, id: SubscriptionId) {
+        self.silent.insert(id);
+    }
+
+    pub fn hear(&mut self, id: SubscriptionId) {
+        self.silent.remove(&id);
     }
 
     /// The subscription has stopped serving the partition.
@@ -93,7 +114,8 @@ impl Subscriptions {
     }
 
     pub fn all_are_served(&self) -> bool {
-        self.cursors.values().all(|cursor| cursor.server.is_some())
+        let is_live = |id| !self.silent.contains(&id);
+        self.cursors.values().all(|cursor| cursor.server.is_some_and(is_live))
     }
 
     fn open(&mut self, node: NodeId, mut partitions: Vec<StreamPartition>) -> Opening {

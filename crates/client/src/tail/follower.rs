@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use kore_control::GroupId;
 use kore_model::{Invalid, Name, NodeId, Refusal, Stream};
 use kore_wire::{KEEP_ALIVE, Page, Position, Push, Stop, Subscription};
@@ -19,15 +19,20 @@ use crate::policy::{Opening, SubscriptionId, Subscriptions};
 use crate::transport::{Child, Connection};
 use crate::{Client, Error};
 
-/// A subscription that misses this many signs of life is given up.
-const SILENCE: Duration = KEEP_ALIVE.saturating_mul(5);
-/// Opening takes a few round trips, and a first push may be large.
-const FIRST_PUSH: Duration = Duration::from_secs(2);
+/// After this long without a sign of life, a subscription's partitions look for another leader.
+const SILENCE: Duration = KEEP_ALIVE.saturating_mul(4);
+/// After this long its connection is taken for dead. The largest push needs 4 Mbit/s to be in time.
+const SILENCE_MAX: Duration = Duration::from_secs(10);
 /// How often partitions that lack a subscription are given one.
 const ASSIGN_GAP: Duration = Duration::from_millis(10);
 
-/// A subscription's next push, or `None` at its end.
-type News = (SubscriptionId, Option<Push>);
+enum News {
+    Push(Push),
+    Silence,
+    End,
+}
+
+type Newsline = mpsc::Sender<(SubscriptionId, News)>;
 type Reader = mpsc::Sender<Result<Vec<Page>, Error>>;
 
 pub struct Follower {
@@ -58,12 +63,12 @@ impl Follower {
             tokio::select! {
                 biased;
                 () = until(self.next_assign) => self.assign(&sender),
-                Some((id, push)) = news.recv() => self.receive(id, push, reader).await?,
+                Some((id, latest)) = news.recv() => self.receive(id, latest, reader).await?,
             }
         }
     }
 
-    fn assign(&mut self, news: &mpsc::Sender<News>) {
+    fn assign(&mut self, news: &Newsline) {
         let map = self.client.map();
         let openings = self.client.driver.with(|dispatcher| {
             self.subscriptions.assign(|partition| {
@@ -76,7 +81,7 @@ impl Follower {
             let (address, news) = (address(&map, node), news.clone());
             let listener = Child::spawn(async move {
                 listen(&address, request, id, &news).await;
-                news.send((id, None)).await.ok();
+                news.send((id, News::End)).await.ok();
             });
             self.listeners.insert(id, listener);
         }
@@ -87,16 +92,28 @@ impl Follower {
     async fn receive(
         &mut self,
         id: SubscriptionId,
-        push: Option<Push>,
+        news: News,
         reader: &Reader,
     ) -> Result<(), Error> {
         let Some(node) = self.subscriptions.node(id) else { return Ok(()) };
-        let Some(Push { mut pages, stops }) = push else {
-            self.client.driver.with(|dispatcher| dispatcher.suspect(node));
-            self.subscriptions.close(id);
-            self.tidy();
-            return Ok(());
-        };
+        match news {
+            News::Push(push) => return self.deliver(id, node, push, reader).await,
+            News::Silence => self.subscriptions.fall_silent(id),
+            News::End => self.subscriptions.close(id),
+        }
+        self.client.driver.with(|dispatcher| dispatcher.suspect(node));
+        self.tidy();
+        Ok(())
+    }
+
+    async fn deliver(
+        &mut self,
+        id: SubscriptionId,
+        node: NodeId,
+        Push { mut pages, stops }: Push,
+        reader: &Reader,
+    ) -> Result<(), Error> {
+        self.subscriptions.hear(id);
         let offered = pages.len();
         pages.retain(|page| self.subscriptions.take(id, page));
         let is_disturbed = pages.len() < offered || !stops.is_empty();
@@ -148,21 +165,25 @@ impl Follower {
     }
 }
 
-/// Passes on pushes until the subscription fails or falls silent. Time spent waiting for the
+/// Passes on pushes until the subscription fails or stays silent. Time spent waiting for the
 /// reader does not count as silence.
 async fn listen(
     address: &str,
     request: Subscription,
     id: SubscriptionId,
-    news: &mpsc::Sender<News>,
+    news: &Newsline,
 ) -> Option<Infallible> {
-    let pushes = Connection::ask(address, FIRST_PUSH, |node| node.tail(request)).await.ok()?;
-    let (mut pushes, mut patience) = (pin!(pushes), FIRST_PUSH);
-    loop {
-        let push = timeout(patience, pushes.next()).await.ok()??.ok()?;
-        news.send((id, Some(push))).await.ok()?;
-        patience = SILENCE;
+    let subscribe = async { Connection::open(address).await?.tail(request).await };
+    let (mut pushes, mut silence) = (pin!(subscribe.try_flatten_stream()), Duration::ZERO);
+    while silence < SILENCE_MAX {
+        let latest;
+        (latest, silence) = match timeout(SILENCE, pushes.next()).await {
+            Ok(push) => (News::Push(push?.ok()?), Duration::ZERO),
+            Err(_) => (News::Silence, silence + SILENCE),
+        };
+        news.send((id, latest)).await.ok()?;
     }
+    None
 }
 
 async fn until(time: Option<Instant>) {

@@ -31,6 +31,19 @@ fn a_partition_that_moves_resumes_where_it_was_and_leaves_the_others_be() {
 }
 
 #[test]
+fn a_silent_subscription_loses_only_the_partitions_that_have_another_leader() {
+    let mut tail = Subscriptions::new([at(0, 0), at(1, 0), at(2, 0)]);
+    let old = tail.assign(|_| Some(A))[0].id;
+    tail.fall_silent(old);
+    let moved = tail.assign(|partition| [Some(A), None, Some(B)][partition.0 as usize]).remove(0);
+    assert_eq!((moved.node, moved.from), (B, vec![at(2, 0)]));
+    assert!(!tail.all_are_served());
+
+    tail.hear(old);
+    assert!(tail.take(old, &page(1, 0, 1)) && tail.all_are_served());
+}
+
+#[test]
 fn a_subscription_that_skips_or_repeats_is_opened_again() {
     for wrong in [page(0, 6, 7), page(0, 4, 7)] {
         let mut tail = Subscriptions::new([at(0, 5)]);
