@@ -37,8 +37,16 @@ Hearing from everyone is `replica/probation.rs`; the witness is `steward/witness
 ## What follows for free
 
 Any prefix of a log is an old disk. So damage needs no repair protocol of its own: the log is cut
-at the damage, the rest is set aside, and the node goes through probation. For the same reason it
-does not matter that damage to the very last flush looks like a torn write.
+at the damage, the rest is set aside, and the node goes through probation. 
+
+## A wrong guess that a test caught
+
+We thought it could not matter that damage to the very last flush looks like a torn write, since
+either is just an old disk. But that flush comes after the last heartbeat, so a witness vouches for
+the disk, and a vouched-for replica used to skip probation altogether. An independent check flipped
+one bit there, cut off the only other holder, and lost three acknowledged writes
+(`cargo xtask faults --only last-write-trap`). A witness now only excuses a replica from waiting
+for those that do not answer. It still takes its floor from those that do.
 
 ## What it costs, and what it cannot see
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kore_control::ClusterMap;
 use kore_model::NodeId;
 
-use crate::steward::Clock;
+use crate::steward::{Clock, Trust};
 use crate::{Incarnation, WorkerId};
 
 #[derive(Clone, Debug)]
@@ -20,8 +20,7 @@ pub(crate) enum News {
     Down(NodeId),
     /// An empty disk stands where the peer was.
     Blank(NodeId),
-    /// This node's disk has forgotten nothing.
-    Trusted,
+    Trust(Trust),
     /// To the steward: by this map, every replica of the shard is past its probation.
     Proven {
         shard: WorkerId,

@@ -12,7 +12,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::envelope::Body;
 use crate::notice::News;
-use crate::steward::Clock;
+use crate::steward::{Clock, Trust};
 use crate::wal::Wal;
 use crate::{Caller, Config, DiskState, Effect, Envelope, Input, Notice, Now, WorkerId};
 
@@ -24,8 +24,7 @@ pub(crate) struct Setting {
     pub map: Arc<ClusterMap>,
     /// `None` until our clock has been compared with a peer's.
     pub clock: Option<Clock>,
-    /// Whether the whole disk is known to have forgotten nothing.
-    pub trusted: bool,
+    pub trust: Trust,
     pub disk_full: bool,
     /// Peers in whose place an empty disk has been seen.
     pub blank: BTreeSet<NodeId>,
@@ -54,7 +53,7 @@ impl Setting {
             worker,
             map,
             clock: None,
-            trusted: config.disk == DiskState::New,
+            trust: if config.disk == DiskState::New { Trust::Whole } else { Trust::None },
             disk_full: false,
             blank: BTreeSet::new(),
             wal: Wal::default(),
@@ -67,7 +66,7 @@ impl Setting {
             News::Map(map) => self.map = Arc::clone(map),
             News::Clock(clock) => self.clock = Some(*clock),
             News::Blank(peer) => _ = self.blank.insert(*peer),
-            News::Trusted => self.trusted = true,
+            News::Trust(trust) => self.trust = self.trust.max(*trust),
             News::Down(_) | News::Proven { .. } | News::Met { .. } => {}
         }
     }

@@ -1,13 +1,15 @@
 //! Keeps a replica that may have forgotten from undoing what it once promised.
 //!
-//! From inside, an old copy of a disk looks just like a restart. So unless the steward has
-//! evidence for the whole disk, a replica starts on probation, in two stages:
+//! From inside, an old copy of a disk looks just like a restart. So unless its disk is new,
+//! a replica starts on probation, in two stages:
 //!
 //! 1. It takes no part at all until **every** other replica has reported its term and the end
 //!    of its log. Whatever ours helped to commit is in one of those logs, and any vote that it
 //!    gave was in one of those terms. It then moves to the highest term, with its vote spent.
 //! 2. It follows a leader, but neither stands nor votes for a log that ends before the longest
 //!    one reported: its *floor*. Probation ends when its own log reaches the floor.
+//!
+//! With a witness for the disk, a majority's reports will do for the first stage.
 //!
 //! This holds while only a minority has forgotten. If a majority is known to have, we wait.
 
@@ -21,6 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Message, Replica};
 use crate::notice::News;
+use crate::steward::Trust;
 use crate::turn::{Metronome, Turn};
 use crate::{DiskState, Incarnation, WorkerId};
 
@@ -132,7 +135,10 @@ impl Replica {
     pub(super) fn weigh_evidence(&mut self, turn: &Turn) {
         let Some(mut probation) = self.probation.take() else { return };
         let majority = turn.replicas(self.group).len() / 2 + 1;
-        if self.unheard(&probation, turn).is_empty()
+        let is_excused = turn.node.trust == Trust::Witnessed
+            && probation.floor.is_none()
+            && probation.reports.len() + 1 >= majority;
+        if (is_excused || self.unheard(&probation, turn).is_empty())
             && self.forgetful(&probation, turn).len() < majority
         {
             let reports = || probation.reports.values();
@@ -143,7 +149,8 @@ impl Replica {
             // Each full round gives a safe floor. The lowest spares us chasing a growing log.
             probation.floor = Some(probation.floor.map_or(longest, |floor| floor.min(longest)));
         }
-        if turn.node.trusted || probation.floor.is_some_and(|floor| self.tip() >= floor) {
+        let is_trusted = turn.node.trust == Trust::Whole;
+        if is_trusted || probation.floor.is_some_and(|floor| self.tip() >= floor) {
             self.election.hurry_if_preferred(self.raft.raft.term);
         } else {
             self.probation = Some(probation);

@@ -129,7 +129,7 @@ impl Shard {
                 self.visit_all(|host| host.replica.lose(peer, turn));
             }
             // The next tick stirs every host, and it acts on these then.
-            News::Clock(_) | News::Blank(_) | News::Trusted => {}
+            News::Clock(_) | News::Blank(_) | News::Trust(_) => {}
             News::Proven { .. } | News::Met { .. } => unreachable!("these are for the steward"),
         }
     }

@@ -17,8 +17,8 @@ pub(crate) use self::clock::Clock;
 use self::control::Control;
 pub(crate) use self::neighbours::Heartbeat;
 use self::neighbours::Neighbours;
-pub(crate) use self::witness::Mark;
 use self::witness::{EXPOSURE, Testimony};
+pub(crate) use self::witness::{Mark, Trust};
 use crate::envelope::Body;
 use crate::job::Work;
 use crate::notice::News;
@@ -106,7 +106,7 @@ impl Steward {
                 let replicas = self.control.replica.iter().map(|it| it.status(turn)).collect();
                 turn.effects.push(Effect::Status { caller, status: Status { replicas } });
             }
-            Input::TrustDisk => announce(News::Trusted, turn),
+            Input::TrustDisk => announce(News::Trust(Trust::Whole), turn),
             Input::Notice(notice) => match notice.0 {
                 News::Proven { shard, map_version } => self.proven[shard.0 - 1] = Some(map_version),
                 News::Met { peer, incarnation } => {
@@ -148,7 +148,7 @@ impl Steward {
                 self.neighbours.hear(from, heartbeat, turn);
                 if heartbeat.testimony.is_some_and(|testimony| self.convinces(testimony, turn)) {
                     rare!("a witness vouched for a disk");
-                    announce(News::Trusted, turn);
+                    announce(News::Trust(Trust::Witnessed), turn);
                 }
             }
             Body::Map(map) if map.version > self.newest_version(turn) => self.next_map = Some(map),
@@ -159,7 +159,7 @@ impl Steward {
 
     fn convinces(&self, testimony: Testimony, turn: &Turn) -> bool {
         let config = &turn.node.config;
-        !turn.node.trusted
+        turn.node.trust == Trust::None
             && config.disk == DiskState::Intact
             && testimony.to == config.incarnation
             && turn.now.instant - self.started >= EXPOSURE

@@ -8,7 +8,8 @@
 //!
 //! A peer that was cut off, paused or merely behind fails one of these, and says nothing. If the
 //! restarted node finds the mark on its disk, it has forgotten nothing from before that heartbeat.
-//! A copy of the disk made after it cannot be told from the real thing.
+//! What it wrote after that may still be missing, so it goes by the logs of the replicas that it
+//! can hear, and is only excused from waiting for the rest.
 
 use std::time::Duration;
 
@@ -23,6 +24,16 @@ pub(super) const BLINK: Duration = Duration::from_secs(1);
 /// A run waits this long before it acts on testimony. So every other witness has by then either
 /// seen it, or looked away for too long to vouch for the run before it.
 pub(super) const EXPOSURE: Duration = BLINK.saturating_mul(2);
+
+/// How much a node knows of its own disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Trust {
+    None,
+    /// It holds all that it did at the last run's last heartbeat.
+    Witnessed,
+    /// It is new, or an operator answers for it.
+    Whole,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
