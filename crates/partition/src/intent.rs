@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::locks::{Lock, Mode};
 use crate::{Attempt, Output, Partition, Position, Priority, Results, Ruling, Share, Vote, rare};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct Intent {
     pub position: Position,
     pub since: Timestamp,
@@ -22,7 +22,7 @@ pub(crate) struct Intent {
     pub state: State,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum State {
     /// Behind younger batches, for at least one lock.
     Queued,

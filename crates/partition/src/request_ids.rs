@@ -8,7 +8,7 @@
 //! and nearly every lookup is in the newest cohort, which is in the cache.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash, Hasher};
 use std::time::Duration;
 
 use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
@@ -48,7 +48,7 @@ pub(crate) struct RequestIds {
 type Digest = [u8; 16];
 
 /// Names a cohort by the earliest time at which it may go.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Due(Timestamp);
 
 #[derive(Clone, Debug, Default)]
@@ -61,7 +61,7 @@ struct Cohort {
     saved: usize,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct Answer {
     digest: Digest,
     fingerprint: [u8; 8],
@@ -79,6 +79,13 @@ pub(crate) enum UnsavedId {
 impl Due {
     fn after(time: Timestamp) -> Self {
         Self(Timestamp((time.0 - time.0 % COHORT_MILLIS).saturating_add(COHORT_MILLIS)))
+    }
+}
+
+impl Hash for RequestIds {
+    /// The rest is for finding and saving them.
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.cohorts.iter().for_each(|(due, it)| (due, it.until, &it.answers).hash(state));
     }
 }
 

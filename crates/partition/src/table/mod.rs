@@ -5,7 +5,7 @@ mod row;
 mod shelf;
 
 use std::collections::BTreeMap;
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash, Hasher};
 
 use hashbrown::{DefaultHashBuilder, HashTable};
 use kore_model::{Timestamp, Version};
@@ -21,18 +21,18 @@ pub(crate) struct Table {
     /// Seeded at random against crafted keys, so the order of `index` must never show.
     hasher: DefaultHashBuilder,
     /// The hash of each row that has a TTL. No two rows of a partition share a version.
-    expiries: BTreeMap<(Timestamp, Version), Hash>,
+    expiries: BTreeMap<(Timestamp, Version), KeyHash>,
     /// Keys that a checkpoint has, and that have since been deleted.
     tombstones: Vec<Box<[u8]>>,
 }
 
 /// Kept in the index, so that it can grow without visiting a single row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct Hash(u32);
+struct KeyHash(u32);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Place {
-    hash: Hash,
+    hash: KeyHash,
     shelf: u32,
     slot: u32,
 }
@@ -43,9 +43,18 @@ pub(crate) enum Unsaved<'a> {
     PackedRow(&'a [u8]),
 }
 
-impl Hash {
+impl KeyHash {
     fn wide(self) -> u64 {
         u64::from(self.0) << 32 | u64::from(self.0)
+    }
+}
+
+impl Hash for Table {
+    /// The rest is for finding and saving the rows.
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let mut rows: Vec<_> = self.index.iter().map(|&place| self.row(place)).collect();
+        rows.sort_unstable_by_key(|row| row.version);
+        rows.hash(state);
     }
 }
 
@@ -60,7 +69,7 @@ impl Table {
     }
 
     pub fn get(&self, key: &[u8]) -> Option<RowRef<'_>> {
-        self.find(self.hash(key), key).map(|place| self.row(place))
+        self.find(self.key_hash(key), key).map(|place| self.row(place))
     }
 
     pub fn put(&mut self, row: RowRef) {
@@ -83,7 +92,7 @@ impl Table {
 
     /// Deletes a row and leaves no tombstone. Returns whether a checkpoint has its key.
     pub fn unload(&mut self, key: &[u8]) -> bool {
-        let Some(place) = self.find(self.hash(key), key) else { return false };
+        let Some(place) = self.find(self.key_hash(key), key) else { return false };
         self.forget_expiry(place);
         let saved = self.vacate(place);
         if self.index.len() < self.index.capacity() / 8 {
@@ -142,7 +151,7 @@ impl Table {
     }
 
     fn insert(&mut self, row: RowRef) -> Place {
-        let (hash, size) = (self.hash(row.key), slot_bytes(row.packed_len()));
+        let (hash, size) = (self.key_hash(row.key), slot_bytes(row.packed_len()));
         let old = self.find(hash, row.key);
         old.into_iter().for_each(|old| self.forget_expiry(old));
         let place = match old {
@@ -173,7 +182,7 @@ impl Table {
         if last == 0 {
             self.shelves.remove(&place.shelf);
         } else if last != place.slot {
-            let moved = Place { hash: self.hash(self.row(place).key), slot: last, ..place };
+            let moved = Place { hash: self.key_hash(self.row(place).key), slot: last, ..place };
             let entry = self.index.find_mut(moved.hash.wide(), |other| *other == moved);
             entry.expect("the moved row is in the index").slot = place.slot;
         }
@@ -186,11 +195,11 @@ impl Table {
         }
     }
 
-    fn hash(&self, key: &[u8]) -> Hash {
-        Hash(self.hasher.hash_one(key) as u32)
+    fn key_hash(&self, key: &[u8]) -> KeyHash {
+        KeyHash(self.hasher.hash_one(key) as u32)
     }
 
-    fn find(&self, hash: Hash, key: &[u8]) -> Option<Place> {
+    fn find(&self, hash: KeyHash, key: &[u8]) -> Option<Place> {
         let is_it = |place: &Place| place.hash == hash && self.row(*place).key == key;
         self.index.find(hash.wide(), is_it).copied()
     }

@@ -12,7 +12,7 @@ const HEADER_BYTES: usize = 8 + 6 + 2 + 3;
 const EXPIRY_MAX: u64 = (1 << 48) - 1;
 
 /// A row's parts, borrowed from wherever it is.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Hash)]
 pub(crate) struct RowRef<'a> {
     pub key: &'a [u8],
     pub value: &'a [u8],

@@ -47,8 +47,8 @@ fn config(id: u32) -> Config {
 fn node(id: u32, address: &str) -> Arc<Node> {
     let dir = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(dir.path()).unwrap());
-    let events = EventStore::open(disk, EventStoreConfig::default()).unwrap();
-    let checkpoints = Checkpoints::open(Arc::new(MemoryDisk::new())).unwrap();
+    let events = EventStore::open(disk.clone(), EventStoreConfig::default()).unwrap();
+    let checkpoints = Checkpoints::open(disk).unwrap();
     Arc::new(Node::new(&config(id), map(address), events, checkpoints))
 }
 
