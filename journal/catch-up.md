@@ -1,0 +1,37 @@
+# Catching up while the cluster writes
+
+## The problem
+
+A follower that needs 40 GB of table, while 150 MB/s of new writes go by, may never catch up. The
+usual order is snapshot first, log second. The leader must then keep its log for as long as the
+snapshot travels, and if it does not, the follower needs another snapshot, for ever.
+
+## Options
+
+Only the last was built.
+
+1. **Pin the leader's log during a transfer.** A slow follower then fills the leader's disk, and
+   the backlog still has to be sent afterwards.
+2. **Send the checkpoint that exists, and the log since it, together.** The sender pins its log
+   back to that checkpoint, which may be half the log's budget ago.
+3. **Skip first, fetch second.** Chosen. The follower restarts its log at the leader's present, and
+   takes the live tail from that moment. It then asks any replica for a checkpoint that reaches the
+   point of the skip. That replica makes one, which is cheap, as it is only the latest changes.
+
+Nobody pins anything but the receiver, and it only for one partition's transfer: a shard skips at
+most a few partitions at a time, so the tail that waits in memory is small. The receiver asks for
+each piece, so the sender keeps no state and pacing is local.
+
+A transfer resumes from its last piece after lost messages. If its sender dies, or the receiver
+does, that partition starts again; those already fetched do not.
+
+## Wrong guesses
+
+- *"A replica that has skipped cannot lead, but the others can."* Not if its log is the longest.
+  Then nobody is elected, and the only other replica holds the entries that it needs but does not
+  know that they are committed, so it will not apply them. The simulator found this within 2,000
+  seeds. A request for a checkpoint now names a committed entry, and so tells the sender.
+- *"A skip throws away nothing that matters."* One does not. Two in a row, by both followers, leave
+  some entries on the leader alone. A leader now lets a voter skip only while a majority is whole.
+- *"A peer that was seen with an empty disk stays gone."* A node that is still joining answers as
+  empty under its new number, and was then never asked for a checkpoint.
