@@ -32,6 +32,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a witness vouched for a disk",
     "an acknowledgement came from another round",
     "an inquiry was answered",
+    "damage left a log without its anchor",
     "entries that cannot commit were written again",
     "old entries were read back for a follower",
     "pending adds could overflow",

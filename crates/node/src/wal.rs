@@ -152,9 +152,10 @@ impl Wal {
         self.unsynced.front().is_some_and(|(since, _)| now - *since > STALL)
     }
 
-    pub fn span(&self, location: Location) -> Span {
-        let chunk = self.position(location).expect("what has left memory is synced");
-        Span { position: chunk + u64::from(location.offset), len: location.len }
+    /// `None` until the record is synced.
+    pub fn span(&self, location: Location) -> Option<Span> {
+        let position = self.position(location)? + u64::from(location.offset);
+        Some(Span { position, len: location.len })
     }
 
     /// The records of an old chunk that belong to the groups that are `ours`.

@@ -31,8 +31,8 @@ pub(crate) struct Summary {
 pub(crate) struct Anchor {
     /// The entries up to this one are no longer the log's to keep.
     pub(super) base: Tip,
-    /// If so, whatever entries we had are void. If not, a checkpoint reaches the base.
-    pub(super) skipped: bool,
+    /// Whether the later entries that we had are void too: skipped, or about to be written again.
+    pub(super) starts_over: bool,
     pub(super) summary: Summary,
 }
 
@@ -83,7 +83,7 @@ impl Replica {
     pub fn follow_checkpoint(&mut self, turn: &mut Turn) {
         let index = self.saved.min(self.applied());
         if index > self.anchor_index() {
-            self.drop_anchor(index, turn);
+            self.drop_anchor(index, false, turn);
         }
     }
 
@@ -111,7 +111,7 @@ impl Replica {
         let first = log.location(log.first()).and_then(|first| turn.node.wal.position(first));
         self.needs_from = position.min(first.unwrap_or(u64::MAX));
         if self.is_settled() && (is_stuck || is_overtaken || turn.age(anchor) > STALE) {
-            self.drop_anchor(anchored.max(self.saved.min(self.applied())), turn);
+            self.drop_anchor(anchored.max(self.saved.min(self.applied())), is_stuck, turn);
             if is_stuck {
                 rare!("entries that cannot commit were written again");
                 let tail: Vec<Entry> = self.raft.store().unapplied().cloned().collect();
@@ -148,7 +148,7 @@ impl Replica {
         let log = self.raft.mut_store();
         log.restart(summary.applied);
         log.take_up(summary.clone());
-        self.write_anchor(Anchor { base: summary.applied, skipped: true, summary }, turn).chunk
+        self.write_anchor(Anchor { base: summary.applied, starts_over: true, summary }, turn).chunk
     }
 
     fn anchor_index(&self) -> u64 {
@@ -160,10 +160,10 @@ impl Replica {
         !self.raft.has_ready() && self.raft.raft.raft_log.committed == self.applied()
     }
 
-    fn drop_anchor(&mut self, index: u64, turn: &mut Turn) {
+    fn drop_anchor(&mut self, index: u64, starts_over: bool, turn: &mut Turn) {
         let log = self.raft.store();
         let base = self.committed_tip(index);
-        self.write_anchor(Anchor { base, skipped: false, summary: log.summary() }, turn);
+        self.write_anchor(Anchor { base, starts_over, summary: log.summary() }, turn);
     }
 
     /// With the ballot, as the last one written may be trimmed along with the last anchor.

@@ -31,12 +31,17 @@ impl Replica {
                 continue;
             }
             let mut bytes = 0;
-            let locations = on_disk.filter_map(|index| log.location(index)).take_while(|it| {
+            let locations = on_disk.filter_map(|index| log.location(index));
+            let spans = locations.map_while(|location| turn.node.wal.span(location));
+            let spans = spans.take_while(|span| {
                 let fits = bytes < READ_BYTES;
-                bytes += it.len;
+                bytes += span.len;
                 fits
             });
-            let spans = locations.map(|location| turn.node.wal.span(location)).collect();
+            let spans: Vec<_> = spans.collect();
+            if spans.is_empty() {
+                continue;
+            }
             self.reading_for.insert(follower, self.needs_from);
             turn.effects.push(Effect::Read { group: self.group, ticket: follower, spans });
         }

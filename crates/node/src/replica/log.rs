@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use kore_partition::rare;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
@@ -162,8 +163,8 @@ impl Log {
                 self.commit(commit, &mut replayed.committed)?;
             }
             Record::Anchor(anchor) => {
-                let Anchor { base, skipped, summary } = *anchor;
-                if skipped || base.index > self.last() {
+                let Anchor { base, starts_over, summary } = *anchor;
+                if starts_over || base.index > self.last() {
                     self.restart(base);
                 }
                 self.commit(summary.applied.index, &mut replayed.committed)?;
@@ -181,13 +182,16 @@ impl Log {
     }
 
     /// Damage can cut off the anchor that made sense of what came before it. Then only the term
-    /// and the vote are worth keeping.
-    pub(super) fn end_replay(&mut self) {
-        if self.is_adrift || self.ballot.commit.max(self.applied) > self.last() {
+    /// and the vote are worth keeping. Returns whether that happened.
+    pub(super) fn end_replay(&mut self) -> bool {
+        let is_lost = self.is_adrift || self.ballot.commit.max(self.applied) > self.last();
+        if is_lost {
+            rare!("damage left a log without its anchor");
             let anchor = self.anchor.map(|(_, location)| (0, location));
             *self = Self { ballot: self.ballot.clone(), anchor, ..Self::default() };
         }
         self.ballot.commit = self.applied;
+        is_lost
     }
 
     fn commit(&mut self, index: u64, committed: &mut Vec<LogEntry>) -> postcard::Result<()> {

@@ -76,8 +76,7 @@ impl Replica {
     /// `saved` is the index that the group's checkpoint reaches.
     pub fn new(group: GroupId, mut log: Log, saved: u64, turn: &Turn) -> Self {
         let placement = turn.node.map.placement(group).expect("the group is placed");
-        let is_newcomer = log.is_blank() && placement.moves > 0;
-        log.end_replay();
+        let is_newcomer = log.end_replay() || (log.is_blank() && placement.moves > 0);
         log.roster.get_or_insert_with(|| Roster::of(&placement.founders));
         let config = raft::Config {
             id: turn.id().0.into(),

@@ -69,7 +69,7 @@ pub(super) struct Probation {
     /// `None` in the first stage.
     pub floor: Option<Tip>,
     polls: Metronome,
-    /// This node may have held the group before and discarded it, so a sound disk proves nothing.
+    /// This node may have had a log of the group and dropped it, so a sound disk proves nothing.
     is_newcomer: bool,
 }
 
