@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use kore_control::ClusterMap;
-use kore_model::{Invalid, PartitionId, Refusal};
+use kore_model::{Invalid, NodeId, PartitionId, Refusal};
 use kore_wire::{Fetch, Page};
 use tokio::time::{sleep, timeout};
 
@@ -20,7 +20,6 @@ impl Client {
     /// One page, whose [`Page::records`] are its events. It may take the fetch's `wait` on top of
     /// the timeout. To read on and on, [`Self::tail`] is cheaper.
     pub async fn fetch(&self, fetch: Fetch) -> Result<Page, Error> {
-        let fetch = Fetch { decoded: false, direct: true, ..fetch };
         if carrier(&self.map(), &fetch).is_err() {
             self.stream(&fetch.stream).await?;
         }
@@ -29,12 +28,17 @@ impl Client {
         page.await.map_err(|_| Refusal::Unavailable { partition: Some(partition) })?
     }
 
+    /// Asks one node, once, for what it has itself. `None` if it cannot be reached.
+    pub async fn fetch_from(&self, node: NodeId, fetch: Fetch) -> Option<Result<Page, Refusal>> {
+        self.driver.fetch(node, Fetch { decoded: false, direct: true, ..fetch }).await
+    }
+
     async fn fetch_anywhere(&self, fetch: &Fetch) -> Result<Page, Error> {
         let mut patience = PATIENCE;
         loop {
             let group = carrier(&self.map(), fetch)?.into();
             for node in self.driver.with(|dispatcher| dispatcher.replicas(group)) {
-                let asked = self.driver.fetch(node, fetch.clone());
+                let asked = self.fetch_from(node, fetch.clone());
                 match timeout(fetch.wait.saturating_add(patience), asked).await {
                     Ok(Some(Ok(page))) => return Ok(page),
                     Ok(Some(Err(Refusal::Invalid(Invalid::UnknownStream(_))))) => {}

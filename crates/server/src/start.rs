@@ -87,7 +87,10 @@ pub fn run(args: ServeArgs) -> Result<Infallible, Error> {
     let began = Instant::now();
     threads::start(&node, Worker::all(&config, map), wal, &runtimes, &options)?;
     info!(took = ?began.elapsed(), "replayed the log");
-    door.open(node.clone(), api::start(node.clone(), &runtimes.clients));
+    // History is the less urgent part of catching up.
+    let clients =
+        api::start(node.clone(), options.catch_up_bytes_per_second / 2, &runtimes.clients);
+    door.open(node.clone(), clients);
 
     while !node.is_ready() {
         std::thread::sleep(READY_POLL);

@@ -1,11 +1,13 @@
-//! What the workers have told the rest of the node: the newest map, and who leads what.
+//! What the workers have told the rest of the node: the newest map, who leads what, and the
+//! time.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arc_swap::{ArcSwap, Guard};
 use kore_control::{ClusterMap, GroupId};
-use kore_model::NodeId;
+use kore_model::{NodeId, Timestamp};
 use kore_wire::Leadership;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
@@ -14,12 +16,13 @@ pub struct View {
     map: ArcSwap<ClusterMap>,
     map_changed: Notify,
     leaders: RwLock<BTreeMap<GroupId, Leadership>>,
+    time: AtomicU64,
 }
 
 impl View {
     pub fn new(map: ClusterMap) -> Self {
-        let (map_changed, leaders) = Default::default();
-        Self { map: ArcSwap::from_pointee(map), map_changed, leaders }
+        let (map_changed, leaders, time) = Default::default();
+        Self { map: ArcSwap::from_pointee(map), map_changed, leaders, time }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -45,6 +48,15 @@ impl View {
             }
             changed.await;
         }
+    }
+
+    /// A time that has surely come, whatever this node's own clock says.
+    pub fn time(&self) -> Timestamp {
+        Timestamp(self.time.load(Relaxed))
+    }
+
+    pub fn set_time(&self, time: Timestamp) {
+        self.time.store(time.0, Relaxed);
     }
 
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {

@@ -31,7 +31,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         })?;
         timed(&mut tail, || {
             for (at, end) in (0..).map(PartitionId).zip(&mut ends) {
-                *end = store.read_from_memory(STREAM, at, *end, 1 << 20).expect("just added").next;
+                let found = store.read_from_memory(STREAM, at, *end, 1 << 20);
+                *end = found.and_then(Result::ok).expect("just added").next;
             }
         });
         peak_bytes = store.held_bytes().max(peak_bytes);
@@ -42,6 +43,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let mut from = Offset(0);
         while from < end {
             let fetched = timed(&mut read, || store.read(STREAM, at, from, 1 << 20))?;
+            let fetched = fetched.expect("all is kept");
             bytes += fetched.record_batches.iter().map(|batch| batch.len()).sum::<usize>();
             let records = fetched.record_batches.into_iter().flat_map(kore_records::decode);
             timed(&mut decode, || records.for_each(|record| drop(black_box(record))));

@@ -17,5 +17,5 @@ mod wal;
 pub use checkpoints::{Checkpoints, Place};
 pub use disk::{Disk, File, MemoryDisk, RealDisk};
 pub use error::{Error, Result};
-pub use events::{EventStore, EventStoreConfig, Fetched};
+pub use events::{Absent, EventStore, EventStoreConfig, Fetched, Hole, Lookup};
 pub use wal::{Health, Preparer, Replay, Wal, WalConfig, WalReader};

@@ -28,6 +28,8 @@ pub struct Position {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Fetch {
     pub stream: Name,
+    /// Guards against another stream of the same name.
+    pub stream_id: Option<StreamId>,
     pub from: Position,
     /// A page goes over this rather than be empty.
     pub max_bytes: u32,
@@ -74,6 +76,7 @@ impl Fetch {
     pub fn new(stream: impl Into<Name>, partition: StreamPartition, start: Start) -> Self {
         Self {
             stream: stream.into(),
+            stream_id: None,
             from: Position { partition, start },
             max_bytes: Self::DEFAULT_BYTES,
             wait: Duration::ZERO,
@@ -111,6 +114,7 @@ impl From<Fetch> for pb::FetchRequest {
     fn from(fetch: Fetch) -> Self {
         Self {
             stream: fetch.stream.into(),
+            stream_id: fetch.stream_id.map(|id| id.0),
             from: Some(fetch.from.into()),
             max_bytes: fetch.max_bytes,
             wait_ms: short_millis(fetch.wait),
@@ -126,6 +130,7 @@ impl TryFrom<pb::FetchRequest> for Fetch {
     fn try_from(fetch: pb::FetchRequest) -> Result<Self, Invalid> {
         Ok(Self {
             stream: fetch.stream.into(),
+            stream_id: fetch.stream_id.map(StreamId),
             from: required(fetch.from, "where to fetch from")?.try_into()?,
             max_bytes: match fetch.max_bytes {
                 0 => Self::DEFAULT_BYTES,

@@ -1,6 +1,9 @@
 //! What a node says about itself and its cluster.
 
+use std::collections::BTreeMap;
+
 use futures::future::join_all;
+use kore_model::PartitionId;
 use kore_wire::{Description, NodeStatus, ReplicaStatus};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -19,8 +22,10 @@ pub fn describe(node: &Node, known_version: u64) -> Description {
 
 pub async fn status(node: &Node) -> NodeStatus {
     let statuses = join_all(node.inboxes.iter().map(|inbox| inbox.status())).await;
-    let mut replicas: Vec<_> =
-        statuses.into_iter().flat_map(|status| status.replicas).map(replica_status).collect();
+    // Second, so that a replica that is no longer restoring has its holes counted.
+    let missing = node.events.missing();
+    let replicas = statuses.into_iter().flat_map(|status| status.replicas);
+    let mut replicas: Vec<_> = replicas.map(|replica| replica_status(replica, &missing)).collect();
     replicas.sort_unstable_by_key(|replica| replica.group);
     let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
     NodeStatus { node: node.id, replicas, cpu, peak_rss_bytes: peak_rss_bytes().unwrap_or(0) }
@@ -33,7 +38,11 @@ fn peak_rss_bytes() -> Option<u64> {
     Some(kibibytes.parse::<u64>().ok()? << 10)
 }
 
-fn replica_status(replica: kore_node::ReplicaStatus) -> ReplicaStatus {
+fn replica_status(
+    replica: kore_node::ReplicaStatus,
+    missing: &BTreeMap<PartitionId, u64>,
+) -> ReplicaStatus {
+    let missing = replica.group.partition().and_then(|partition| missing.get(&partition));
     ReplicaStatus {
         group: replica.group,
         leader: replica.leader,
@@ -47,7 +56,7 @@ fn replica_status(replica: kore_node::ReplicaStatus) -> ReplicaStatus {
         request_ids: replica.request_ids,
         intents: replica.intents,
         restoring: replica.restoring,
-        missing_events: 0,
+        missing_events: missing.copied().unwrap_or(0),
         bytes: replica.bytes,
         oldest_intent: replica.oldest_intent,
         records: replica.records,

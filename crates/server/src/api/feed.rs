@@ -2,6 +2,7 @@
 //!
 //! A push is read from the event store only when the connection can take it. A consumer that
 //! stalls therefore holds no queue: its cursors fall behind, and it reads from disk later.
+//! A page that is in a hole comes from another replica, and the other partitions do not wait for it.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,20 +10,23 @@ use std::time::Duration;
 
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Name, Refusal, StreamId};
-use kore_wire::{KEEP_ALIVE, Push, Stop};
+use kore_wire::{KEEP_ALIVE, Page, Push, Start, Stop};
+use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
+use super::Api;
 use super::pages::Cursor;
 use crate::bells::Bell;
-use crate::node::Node;
 
 /// A consumer that has caught up gets a push at most this often, so that each carries many
 /// partitions' events. An event after a lull does not wait.
 const GATHER: Duration = Duration::from_millis(2);
 const PUSH_BYTES: usize = 512 << 10;
+/// Each may hold a push's worth of bytes. Further partitions wait their turn.
+const LOANS_MAX: usize = 4;
 
 pub struct Feed {
-    node: Arc<Node>,
+    api: Arc<Api>,
     name: Name,
     stream: StreamId,
     /// Whether to stop the partitions that this node does not lead.
@@ -32,6 +36,9 @@ pub struct Feed {
     bell: Bell,
     /// Those of `followed` that were marked and have yet to be read. Each gets one page a turn.
     due: VecDeque<usize>,
+    /// Those that have come to a hole, and the pages that are on their way for them.
+    lacking: VecDeque<usize>,
+    loans: JoinSet<Loan>,
     next_push: Instant,
     next_review: Instant,
 }
@@ -39,34 +46,50 @@ pub struct Feed {
 struct Followed {
     cursor: Cursor,
     has_begun: bool,
+    is_lacking: bool,
 }
+
+type Loan = (usize, Result<Page, Refusal>);
 
 impl Feed {
     pub fn new(
-        node: Arc<Node>,
+        api: Arc<Api>,
         name: Name,
         stream: StreamId,
         cursors: Vec<Cursor>,
         direct: bool,
     ) -> Self {
-        let bell = node.bells.hang(stream, cursors.iter().map(|cursor| cursor.carrier).collect());
-        let follow = |cursor| Some(Followed { cursor, has_begun: false });
-        let followed = cursors.into_iter().map(follow).collect();
-        let (due, now) = (VecDeque::new(), Instant::now());
-        Self { node, name, stream, direct, followed, bell, due, next_push: now, next_review: now }
+        let bell = api.node.bells.hang(stream, cursors.iter().map(|it| it.carrier).collect());
+        let follow = |cursor| Some(Followed { cursor, has_begun: false, is_lacking: false });
+        Self {
+            api,
+            name,
+            stream,
+            direct,
+            followed: cursors.into_iter().map(follow).collect(),
+            bell,
+            due: VecDeque::new(),
+            lacking: VecDeque::new(),
+            loans: JoinSet::new(),
+            next_push: Instant::now(),
+            next_review: Instant::now(),
+        }
     }
 
     /// `None` once every partition has been stopped.
     pub async fn next(&mut self) -> Option<Push> {
         while self.followed.iter().any(Option::is_some) {
-            if self.due.is_empty() {
-                self.wait().await;
-            }
+            let loan =
+                if self.due.is_empty() { self.wait().await } else { self.loans.try_join_next() };
             let mut push = Push::default();
             if Instant::now() >= self.next_review {
                 self.review(&mut push.stops);
             }
+            if let Some((nth, page)) = loan.map(|loan| loan.expect("a panic ends the process")) {
+                self.deliver(nth, page, &mut push);
+            }
             self.read(&mut push).await;
+            self.borrow();
             if push != Push::default() {
                 return Some(push);
             }
@@ -74,27 +97,31 @@ impl Feed {
         None
     }
 
-    async fn wait(&mut self) {
+    async fn wait(&mut self) -> Option<Result<Loan, JoinError>> {
         tokio::select! {
             () = self.bell.rung() => {}
             () = sleep_until(self.next_review) => {}
+            Some(loan) = self.loans.join_next() => return Some(loan),
         }
         if Instant::now() < self.next_push {
             sleep_until(self.next_push).await;
         }
         self.due.extend((0..self.followed.len()).filter(|&nth| self.bell.take_mark(nth)));
+        None
     }
 
     /// Stops what should be served here no longer. Until then a former leader still has events.
     fn review(&mut self, stops: &mut Vec<Stop>) {
         self.next_review = Instant::now() + KEEP_ALIVE;
-        let dropped = find_stream(&self.node.view.map(), &self.name, Some(self.stream)).err();
+        let (node, map) = (&self.api.node, self.api.node.view.map());
+        let dropped = find_stream(&map, &self.name, Some(self.stream)).err();
         for slot in &mut self.followed {
             let Some(Followed { cursor, .. }) = slot else { continue };
-            let leader = self.node.view.leader(cursor.carrier.into());
+            let leader = node.view.leader(cursor.carrier.into());
+            let has_left = !node.has_replica(&map, cursor.carrier.into());
             let why = match dropped.clone() {
                 Some(invalid) => invalid.into(),
-                None if self.direct && leader != Some(self.node.id) => {
+                None if has_left || (self.direct && leader != Some(node.id)) => {
                     Refusal::NotLeader { partition: Some(cursor.carrier), leader }
                 }
                 None => continue,
@@ -110,22 +137,48 @@ impl Feed {
         while room > 0
             && let Some(nth) = self.due.pop_front()
         {
-            let Some(Followed { cursor, has_begun }) = &mut self.followed[nth] else { continue };
-            match cursor.next_page(&self.node, room).await {
-                Ok(page) if page.is_empty() && *has_begun => {}
-                Ok(page) => {
-                    *has_begun = true;
-                    room = room.saturating_sub(page.batches.len());
-                    if page.next < page.end {
-                        self.bell.ring(nth);
-                        self.next_push = Instant::now();
-                    }
+            let followed = self.followed[nth].as_mut();
+            let Some(followed) = followed.filter(|it| !it.is_lacking) else { continue };
+            match followed.cursor.next_page(&self.api.node, room).await.transpose() {
+                Some(page) => {
+                    room = room.saturating_sub(page.as_ref().map_or(0, |it| it.batches.len()));
+                    self.deliver(nth, page, push);
+                }
+                None => {
+                    followed.is_lacking = true;
+                    self.lacking.push_back(nth);
+                }
+            }
+        }
+    }
+
+    fn borrow(&mut self) {
+        while self.loans.len() < LOANS_MAX
+            && let Some(nth) = self.lacking.pop_front()
+        {
+            let Some(Followed { cursor, .. }) = &self.followed[nth] else { continue };
+            let (api, cursor) = (self.api.clone(), cursor.clone());
+            self.loans.spawn(async move { (nth, api.borrow(&cursor, PUSH_BYTES).await) });
+        }
+    }
+
+    fn deliver(&mut self, nth: usize, page: Result<Page, Refusal>, push: &mut Push) {
+        let Some(followed) = &mut self.followed[nth] else { return };
+        match page {
+            Ok(page) => {
+                followed.cursor.at = Start::Offset(page.next);
+                // A lender's end says nothing of ours.
+                if std::mem::take(&mut followed.is_lacking) || page.next < page.end {
+                    self.bell.ring(nth);
+                    self.next_push = Instant::now();
+                }
+                if !std::mem::replace(&mut followed.has_begun, true) || !page.is_empty() {
                     push.pages.push(page);
                 }
-                Err(why) => {
-                    push.stops.push(Stop { partition: cursor.partition, why });
-                    self.followed[nth] = None;
-                }
+            }
+            Err(why) => {
+                push.stops.push(Stop { partition: followed.cursor.partition, why });
+                self.followed[nth] = None;
             }
         }
     }

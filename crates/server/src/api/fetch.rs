@@ -6,13 +6,17 @@ use kore_model::{PartitionId, Refusal};
 use kore_wire::{Fetch, Page};
 use tokio::time::{Instant, timeout_at};
 
+use super::feed::find_stream;
 use super::pages::Cursor;
 use super::{Api, NEW_NAME_PATIENCE};
 
 impl Api {
     pub(super) async fn fetch(&self, fetch: Fetch) -> Result<Page, Refusal> {
         let node = &self.node;
-        let find = |map: &Arc<_>| Cursor::new(map, &fetch.stream, fetch.from);
+        let find = |map: &Arc<_>| {
+            find_stream(map, &fetch.stream, fetch.stream_id)?;
+            Cursor::new(map, &fetch.stream, fetch.from)
+        };
         let mut cursor = self.look_up(NEW_NAME_PATIENCE, find).await?;
         let partition = Some(cursor.carrier);
         if !node.has_replica(&node.view.map(), cursor.carrier.into()) {
@@ -25,7 +29,11 @@ impl Api {
         let bell = node.bells.hang(cursor.stream, vec![cursor.carrier]);
         loop {
             bell.take_mark(0);
-            let page = cursor.next_page(node, fetch.max_bytes as usize).await?;
+            let page = match cursor.next_page(node, fetch.max_bytes as usize).await? {
+                Some(page) => page,
+                None if fetch.direct => return Err(Refusal::Unavailable { partition }),
+                None => return self.borrow(&cursor, fetch.max_bytes as usize).await,
+            };
             if !page.is_empty()
                 || fetch.wait.is_zero()
                 || timeout_at(give_up, bell.rung()).await.is_err()

@@ -1,9 +1,11 @@
 //! The gRPC service of `proto/`. Refusals and doubts are answers, and never gRPC errors.
 
 mod admin;
+mod borrow;
 mod calls;
 mod feed;
 mod fetch;
+mod mender;
 mod pages;
 mod pipeline;
 mod service;
@@ -25,6 +27,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
 use tonic::transport::Server;
 
+use self::borrow::Silences;
 pub use self::pipeline::ReplyTo;
 use self::service::Service;
 use crate::node::Node;
@@ -47,6 +50,7 @@ struct Api {
     subscriptions: Arc<Semaphore>,
     /// Made when first needed, and again for each new map.
     forwarder: Mutex<Option<(u64, Client)>>,
+    silences: Silences,
 }
 
 /// A request's part of [`TASK_BYTES_MAX`], for as long as it is kept.
@@ -55,11 +59,18 @@ struct Room {
     _permit: OwnedSemaphorePermit,
 }
 
-/// Serves every connection that is sent to the returned channel.
-pub fn start(node: Arc<Node>, runtime: &Handle) -> mpsc::Sender<std::net::TcpStream> {
+/// Serves every connection that is sent to the returned channel, and fills holes in the
+/// node's events at up to `mend_bytes_per_second`.
+pub fn start(
+    node: Arc<Node>,
+    mend_bytes_per_second: u64,
+    runtime: &Handle,
+) -> mpsc::Sender<std::net::TcpStream> {
     let room = Arc::new(Semaphore::new(TASK_BYTES_MAX));
     let subscriptions = Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX));
-    let api = Arc::new(Api { node, room, subscriptions, forwarder: Mutex::default() });
+    let (forwarder, silences) = Default::default();
+    let api = Arc::new(Api { node, room, subscriptions, forwarder, silences });
+    runtime.spawn(api.clone().mend(mend_bytes_per_second));
     let service = KoreServer::new(Service(api)).max_decoding_message_size(MESSAGE_BYTES_MAX);
     let (door, mut arrivals) = mpsc::channel(ARRIVALS_MAX);
     let sockets =

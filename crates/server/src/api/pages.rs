@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Name, Offset, PartitionId, Refusal, StreamId, StreamPartition};
-use kore_storage::{Error, EventStore, Fetched};
+use kore_storage::{Absent, Error, EventStore, Fetched, Hole, Lookup};
 use kore_wire::{Page, Position, Start};
 use tracing::warn;
 
-use crate::halt;
 use crate::node::Node;
 
 /// A consumer's place in one stream partition.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Cursor {
+    pub name: Name,
     pub stream: StreamId,
     pub partition: StreamPartition,
     /// The cluster's partition that carries it.
@@ -23,53 +23,69 @@ pub struct Cursor {
 }
 
 impl Cursor {
-    pub fn new(map: &ClusterMap, stream: &Name, from: Position) -> Result<Self, Invalid> {
-        let stream = map.catalog.stream(stream)?;
-        let carrier = map.catalog.locate(stream, from.partition)?;
-        Ok(Self { stream: stream.id, partition: from.partition, carrier, at: from.start })
+    pub fn new(map: &ClusterMap, name: &Name, from: Position) -> Result<Self, Invalid> {
+        let (stream, Position { partition, start }) = (map.catalog.stream(name)?, from);
+        let carrier = map.catalog.locate(stream, partition)?;
+        Ok(Self { name: name.clone(), stream: stream.id, partition, carrier, at: start })
     }
 
-    /// The page is empty if the replica has nothing there yet.
-    pub async fn next_page(&mut self, node: &Arc<Node>, max_bytes: usize) -> Result<Page, Refusal> {
-        let Self { stream, partition, carrier, at } = *self;
-        let first = match at {
-            Start::Offset(offset) => offset,
-            Start::End => node.events.end(stream, carrier),
-            Start::Time(time) => {
-                // Taken first, or an event that came between the two would be skipped.
-                let end = node.events.end(stream, carrier);
-                let find = move |events: &EventStore| events.offset_at(stream, carrier, time);
-                self.on_disk(node, find).await?.unwrap_or(end)
-            }
-        };
-        let fetched = match node.events.read_from_memory(stream, carrier, first, max_bytes) {
-            Some(fetched) => fetched,
-            None => {
-                let read =
-                    move |events: &EventStore| events.read(stream, carrier, first, max_bytes);
-                self.on_disk(node, read).await?
-            }
-        };
-        self.at = Start::Offset(fetched.next);
-        Ok(page(partition, first, fetched))
+    /// `None` if the map does not have its stream.
+    pub fn at_hole(map: &ClusterMap, hole: &Hole) -> Option<Self> {
+        let (name, stream) = map.catalog.streams.iter().find(|(_, it)| it.id == hole.stream)?;
+        let all = map.catalog.partitions;
+        let partition = StreamPartition((all + hole.partition.0 - stream.first.0) % all);
+        Self::new(map, name, Position { partition, start: Start::Offset(hole.offsets.start) }).ok()
     }
 
-    async fn on_disk<T: Send + 'static>(
-        &self,
+    /// The page is empty if the replica has nothing there yet, and `None` if it is in a hole.
+    pub async fn next_page(
+        &mut self,
         node: &Arc<Node>,
-        read: impl FnOnce(&EventStore) -> Result<T, Error> + Send + 'static,
-    ) -> Result<T, Refusal> {
-        let node = node.clone();
-        let result = tokio::task::spawn_blocking(move || read(&node.events)).await;
-        result.expect("a panic ends the process").map_err(|error| match error {
-            // A restart rebuilds the events from the write-ahead log.
-            Error::Corrupt { .. } | Error::Missing { .. } => halt(error),
-            error => {
-                warn!(%error, "cannot read events");
-                Refusal::Unavailable { partition: Some(self.carrier) }
+        max_bytes: usize,
+    ) -> Result<Option<Page>, Refusal> {
+        let Self { stream, partition, carrier, at, .. } = *self;
+        loop {
+            let first = match at {
+                Start::Offset(offset) => offset,
+                Start::End => node.events.end(stream, carrier),
+                Start::Time(time) => {
+                    let find = move |events: &EventStore| events.offset_at(stream, carrier, time);
+                    let Ok(offset) = on_disk(node, find).await else { return Ok(None) };
+                    offset
+                }
+            };
+            let read = move |events: &EventStore| events.read(stream, carrier, first, max_bytes);
+            let found = match node.events.read_from_memory(stream, carrier, first, max_bytes) {
+                Some(found) => found,
+                None => on_disk(node, read).await,
+            };
+            match found {
+                Ok(fetched) => {
+                    self.at = Start::Offset(fetched.next);
+                    return Ok(Some(page(partition, first, fetched)));
+                }
+                Err(Absent::Missing) => return Ok(None),
+                Err(Absent::Dropped { first: kept }) if matches!(at, Start::Offset(_)) => {
+                    return Err(Invalid::OffsetDropped { asked: first, first: kept }.into());
+                }
+                // It went just after we had picked it.
+                Err(Absent::Dropped { .. }) => {}
             }
-        })
+        }
     }
+}
+
+/// What this disk fails to give, another replica may.
+async fn on_disk<T: Send + 'static>(
+    node: &Arc<Node>,
+    read: impl FnOnce(&EventStore) -> Result<Lookup<T>, Error> + Send + 'static,
+) -> Lookup<T> {
+    let node = node.clone();
+    let result = tokio::task::spawn_blocking(move || read(&node.events)).await;
+    result.expect("a panic ends the process").unwrap_or_else(|error| {
+        warn!(%error, "cannot read events");
+        Err(Absent::Missing)
+    })
 }
 
 fn page(partition: StreamPartition, first: Offset, fetched: Fetched) -> Page {

@@ -20,7 +20,7 @@ type Pushes = BoxStream<'static, Push>;
 
 impl Api {
     /// Ends once every partition has been stopped.
-    pub(super) async fn tail(&self, subscription: Subscription) -> Pushes {
+    pub(super) async fn tail(self: &Arc<Self>, subscription: Subscription) -> Pushes {
         let Subscription { stream: name, stream_id, from, direct, .. } = subscription;
         let Ok(permit) = self.subscriptions.clone().try_acquire_owned() else {
             return stream::iter([stop_all(&from, BUSY)]).boxed();
@@ -42,7 +42,7 @@ impl Api {
         }
         let relayed =
             (!elsewhere.is_empty()).then(|| relay(self.forwarder(), name.clone(), elsewhere));
-        let local = Feed::new(self.node.clone(), name, id, cursors, direct);
+        let local = Feed::new(self.clone(), name, id, cursors, direct);
         let local = stream::unfold(local, async |mut feed| Some((feed.next().await?, feed)));
         let refused = (!stops.is_empty()).then_some(Push { pages: Vec::new(), stops });
         let served = stream::select(local, stream::iter(relayed).flatten());

@@ -16,7 +16,7 @@ use kore_storage::{Error, Place};
 use tracing::warn;
 
 use super::space::{Shortage, Space};
-use super::spawn;
+use super::{met_full_disk, spawn};
 use crate::halt;
 use crate::node::Node;
 
@@ -79,7 +79,13 @@ fn work(partition: PartitionId, task: Task, node: &Node, space: &Space) {
     let answer = match task {
         Task::Save { fresh, blocks, seal } => {
             loop {
-                let saved = node.checkpoints.save(partition, fresh, &blocks, seal.is_some());
+                let mut streams = seal.iter().flat_map(BTreeMap::keys);
+                let synced = streams.try_for_each(|&stream| node.events.sync(stream, partition));
+                let saved = if met_full_disk(synced) {
+                    Err(Error::Full)
+                } else {
+                    node.checkpoints.save(partition, fresh, &blocks, seal.is_some())
+                };
                 space.report(Shortage::Checkpoints, matches!(saved, Err(Error::Full)));
                 match saved {
                     Ok(()) => break,

@@ -156,14 +156,25 @@ impl Driver {
             Effect::ReadCheckpoint { partition, to, from, max_bytes } => {
                 self.disks.checkpointer.queue(partition, Task::Read { to, from, max_bytes });
             }
-            Effect::Discard { partition } => self.disks.checkpointer.queue(partition, Task::Remove),
-            Effect::Resume { .. } | Effect::Time(_) => {}
+            Effect::Discard { partition } => {
+                node.events.remove(|_, carrier| carrier == partition);
+                self.disks.checkpointer.queue(partition, Task::Remove);
+            }
+            Effect::Resume { partition, next_offsets } => {
+                for (stream, next) in next_offsets {
+                    node.events.resume(stream, partition, next);
+                    self.published.push((stream, partition));
+                }
+            }
+            Effect::Time(time) => node.view.set_time(time),
             Effect::Publish { stream, partition, first, time, events } => {
                 // On a full disk they stay in memory, and the sweeper stops the flow.
                 met_full_disk(node.events.append(stream, partition, first, time, &events));
                 self.published.push((stream, partition));
             }
-            Effect::Unpublish { stream, partition } => node.events.remove(stream, partition),
+            Effect::Unpublish { stream, partition } => {
+                node.events.remove(|id, carrier| (id, carrier) == (stream, partition));
+            }
             Effect::Map(map) if map.is_retired(node.id) => halt(Error::Misfit(Misfit::Retired)),
             Effect::Map(map) => node.view.set_map(map),
             Effect::Leader { group, leader, term } => {

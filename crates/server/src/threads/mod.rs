@@ -1,9 +1,10 @@
 //! The threads that may compute or wait for the disk at length: one for each worker, the flusher,
-//! a few for checkpoints and two for upkeep. They run until the process ends.
+//! a few for checkpoints and for upkeep. They run until the process ends.
 
 mod checkpointer;
 mod driver;
 mod flusher;
+mod history;
 mod inbox;
 mod space;
 mod upkeep;
@@ -22,6 +23,7 @@ pub use self::inbox::Mail;
 pub use self::inbox::{BUSY, Charge, Inbox};
 use self::space::Space;
 use self::upkeep::Needs;
+pub use self::upkeep::met_full_disk;
 use crate::Error;
 use crate::args::Options;
 use crate::node::Node;
@@ -74,8 +76,15 @@ pub fn start(
         move || flusher.run(wal, &options, &node, &space)
     })?;
     replayed.wait();
-    let node = node.clone();
-    spawn("scrubber", move || checkpointer::scrub(&node))
+    let chores: [(_, fn(&Node)); 3] = [
+        ("scrubber", checkpointer::scrub),
+        ("tender", history::tend),
+        ("rereader", history::scrub),
+    ];
+    chores.into_iter().try_for_each(|(name, chore)| {
+        let node = node.clone();
+        spawn(name, move || chore(&node))
+    })
 }
 
 fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {

@@ -1,75 +1,96 @@
-//! Where a stream partition's written record batches are: a sparse index by offset and by time.
+//! Where a segment's record batches are: a sparse index by offset and by time.
+//!
+//! On disk each entry's checksum is seeded with the one before, and the first with the segment's
+//! label. So entries of another file, or of another attempt to write this one, never pass.
 
+use bytes::{Buf, BufMut};
 use kore_model::{Offset, Timestamp};
+use kore_records::RecordBatch;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::EventStoreConfig;
-use super::tail::Held;
+pub const ENTRY_BYTES: usize = 32;
+pub const ENTRIES_MAX: usize = 1024;
 
-/// Whole record batches that lie together in one segment.
-#[derive(Clone, Copy, Debug, Default)]
+/// Whole record batches that lie end to end.
+#[derive(Clone, Copy, Debug)]
 pub struct Extent {
-    /// The segment's first offset, which names it.
-    pub segment: Offset,
-    /// In the segment's file.
-    pub at: u64,
+    pub at: usize,
     pub len: usize,
     pub first: Offset,
     pub end: Offset,
-    /// As for its last [`Held`].
     pub latest: Timestamp,
 }
 
-/// Extents in order, with no gaps.
-#[derive(Debug, Default)]
-pub struct Index(Vec<Extent>);
+/// Extents in order, with no gaps in their offsets.
+#[derive(Clone, Debug, Default)]
+pub struct Index(pub Vec<Extent>);
 
 impl Extent {
-    /// Where the record batch after this extent goes.
-    pub fn followed_by(&self, held: &Held, config: &EventStoreConfig) -> Self {
-        let at = self.at + self.len as u64;
-        let (segment, at) =
-            if at < config.segment_bytes { (self.segment, at) } else { (held.first, 0) };
-        let Held { first, end, latest, .. } = *held;
-        Self { segment, at, len: held.bytes.len(), first, end, latest }
-    }
-
-    /// Grows to cover `next` as well, which directly follows it in its segment.
-    pub fn absorb(&mut self, next: &Self) {
-        *self = Self { len: self.len + next.len, end: next.end, latest: next.latest, ..*self };
+    pub fn after(&self) -> usize {
+        self.at + self.len
     }
 }
 
 impl Index {
-    /// An empty extent at offset 0, if nothing has been written.
-    pub fn last(&self) -> Extent {
-        self.0.last().copied().unwrap_or_default()
+    /// As many entries as are whole.
+    pub fn decode(label: &[u8], mut first: Offset, bytes: &[u8]) -> Self {
+        let mut checksum = xxh3_64(label);
+        let extents = bytes.chunks_exact(ENTRY_BYTES).map_while(|mut entry| {
+            checksum = xxh3_64_with_seed(&entry[..ENTRY_BYTES - 8], checksum);
+            let (at, len) = (entry.get_u32_le() as usize, entry.get_u32_le() as usize);
+            let (end, latest) = (Offset(entry.get_u64_le()), Timestamp(entry.get_u64_le()));
+            let first = std::mem::replace(&mut first, end);
+            (entry.get_u64_le() == checksum).then_some(Extent { at, len, first, end, latest })
+        });
+        Self(extents.collect())
     }
 
-    pub fn push(&mut self, next: Extent, config: &EventStoreConfig) {
-        match self.0.last_mut() {
-            Some(last) if last.segment == next.segment && last.len < config.extent_bytes => {
-                last.absorb(&next);
-            }
-            _ => self.0.push(next),
+    pub fn encode(&self, label: &[u8]) -> Vec<u8> {
+        let (mut bytes, mut checksum) = (Vec::new(), xxh3_64(label));
+        for extent in &self.0 {
+            let start = bytes.len();
+            bytes.put_u32_le(extent.at as u32);
+            bytes.put_u32_le(extent.len as u32);
+            bytes.put_u64_le(extent.end.0);
+            bytes.put_u64_le(extent.latest.0);
+            checksum = xxh3_64_with_seed(&bytes[start..], checksum);
+            bytes.put_u64_le(checksum);
         }
+        bytes
     }
 
-    /// What to read for `max_bytes` from `from` on, as far as one segment has them.
-    pub fn covering(&self, from: Offset, max_bytes: usize) -> Option<Extent> {
-        let (&first, later) = self.0[self.0.partition_point(|e| e.end <= from)..].split_first()?;
-        let mut covering = first;
-        for next in later {
-            // All of the first extent but its last record batch may come before `from`.
-            if next.segment != first.segment || covering.len - first.len >= max_bytes {
-                break;
+    /// Notes a record batch at `at`, unless the index is full. The first `fixed` extents stay as
+    /// they are.
+    pub fn push(
+        &mut self,
+        at: usize,
+        batch: &RecordBatch,
+        fixed: usize,
+        extent_bytes: usize,
+    ) -> bool {
+        let (len, end, latest) = (batch.len, batch.end(), batch.time);
+        let has_room = self.0.len() < ENTRIES_MAX;
+        match self.0[fixed..].last_mut() {
+            Some(last) if last.after() == at && (last.len < extent_bytes || !has_room) => {
+                *last = Extent { len: last.len + len, end, latest, ..*last };
             }
-            covering.absorb(next);
+            _ if has_room => self.0.push(Extent { at, len, first: batch.first, end, latest }),
+            _ => return false,
         }
-        Some(covering)
+        true
+    }
+
+    /// What to read for `max_bytes` from `from` on.
+    pub fn covering(&self, from: Offset, max_bytes: usize) -> &[Extent] {
+        let rest = &self.0[self.0.partition_point(|extent| extent.end <= from)..];
+        // All of the first extent but its last record batch may come before `from`.
+        let is_needed = |extent: &Extent| extent.at.saturating_sub(rest[0].after()) < max_bytes;
+        &rest[..rest.partition_point(is_needed).max(1).min(rest.len())]
     }
 
     /// The first extent with an event at or after `time`.
-    pub fn reaching(&self, time: Timestamp) -> Option<Extent> {
-        self.0.get(self.0.partition_point(|extent| extent.latest < time)).copied()
+    pub fn reaching(&self, time: Timestamp) -> &[Extent] {
+        let rest = &self.0[self.0.partition_point(|extent| extent.latest < time)..];
+        &rest[..rest.len().min(1)]
     }
 }

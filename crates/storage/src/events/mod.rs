@@ -1,28 +1,38 @@
 //! Committed events, as record batches, for consumers to read.
 //!
 //! - An append only encodes into memory. A *sweep* later writes every series' new events, and
-//!   evicts those that the sweep before it wrote. So writes are large, and a consumer may fall a
+//!   evicts those that were written before it. So writes are large, and a consumer may fall a
 //!   whole sweep behind and still be served from memory.
 //! - No event is lost to a failed write: it stays in memory until a sweep succeeds.
-//! - Nothing is synced. The write-ahead log is the durable copy, and refills the store at start.
+//! - A sweep syncs nothing. Until [`EventStore::sync`], the write-ahead log is the durable copy.
+//! - Only retention and [`EventStore::remove`] drop events. Whatever else is lacking is a
+//!   [`Hole`], to be filled from another replica.
 //! - A file is open only during one read or write, so a thread has at most one open.
 
+mod directory;
 mod index;
+mod inventory;
+mod name;
+mod segment;
 mod series;
 mod tail;
+mod upkeep;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 
 use bytes::Bytes;
-use kore_model::{Event, Offset, PartitionId, StreamId, Timestamp};
+use kore_model::{Event, Offset, PartitionId, Retention, StreamId, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
+use self::directory::Directory;
+use self::name::SeriesId;
+use self::segment::Segment;
 use self::series::Series;
-use crate::{Disk, Result};
-
-const DIRECTORY: &str = "events";
+use self::tail::Usage;
+use crate::{Disk, Error, Result};
 
 #[derive(Clone, Copy, Debug)]
 pub struct EventStoreConfig {
@@ -53,39 +63,53 @@ pub struct Fetched {
     pub end: Offset,
 }
 
+pub type Lookup<T> = std::result::Result<T, Absent>;
+
+/// Why this replica cannot answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Absent {
+    /// Retention has let it go. `first` is the first offset that is kept.
+    Dropped { first: Offset },
+    /// The answer is in a hole, so another replica must give it.
+    Missing,
+}
+
+/// Events that this replica should have, and has not.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Hole {
+    pub stream: StreamId,
+    pub partition: PartitionId,
+    pub offsets: Range<Offset>,
+}
+
 /// Share it between threads in an [`Arc`]. A stream partition that it has not heard of is empty.
 #[derive(Debug)]
 pub struct EventStore {
-    disk: Arc<dyn Disk>,
-    config: EventStoreConfig,
-    series: RwLock<BTreeMap<(StreamId, PartitionId), Arc<Series>>>,
+    directory: Arc<Directory>,
+    series: RwLock<BTreeMap<SeriesId, Arc<Series>>>,
     /// Their files and memory have yet to be freed.
     removed: Mutex<Vec<Arc<Series>>>,
-    /// The buffer for writes, held by the one who sweeps.
-    sweeper: Mutex<Vec<u8>>,
-    held_bytes: AtomicUsize,
-    unwritten_bytes: AtomicUsize,
+    sweeping: Mutex<()>,
+    usage: Arc<Usage>,
 }
 
+/// Taking events in.
 impl EventStore {
-    /// Starts empty, deleting the files of an earlier run.
+    /// Keeps all that is whole. It reads only what was written after each series' last sync.
     pub fn open(disk: Arc<dyn Disk>, config: EventStoreConfig) -> Result<Self> {
-        disk.create_directory(DIRECTORY)?;
-        delete_files(&*disk, |_| true)?;
-        Ok(Self {
-            disk,
-            config,
-            series: RwLock::default(),
-            removed: Mutex::default(),
-            sweeper: Mutex::default(),
-            held_bytes: AtomicUsize::new(0),
-            unwritten_bytes: AtomicUsize::new(0),
-        })
+        let (directory, names) = Directory::open(disk, config)?;
+        let (directory, usage) = (Arc::new(directory), Arc::default());
+        let mut files = BTreeMap::<_, Vec<_>>::new();
+        names.into_iter().for_each(|it| files.entry(it.label().series).or_default().push(it));
+        let open = |(id, names)| Ok((id, Series::open(id, names, &directory, &usage)?.into()));
+        let series = RwLock::new(files.into_iter().map(open).collect::<Result<_>>()?);
+        Ok(Self { directory, series, removed: Mutex::default(), sweeping: Mutex::default(), usage })
     }
 
-    /// Adds events at the end, which `first` must be. They are readable at once, **even if an
-    /// error is returned**: that means that memory is over its limit and a sweep has failed, so
-    /// the caller must stop the flow of new events.
+    /// Adds events that follow those added since the store was opened, unless it has them from
+    /// before. Their time must not fall. They are readable at once, **even if an error is
+    /// returned**: that means that memory is over its limit and a sweep has failed, so the caller
+    /// must stop the flow of new events.
     ///
     /// It touches the disk only if [`Self::sweep`] has not been keeping up.
     pub fn append(
@@ -99,48 +123,51 @@ impl EventStore {
         if events.is_empty() {
             return Ok(());
         }
-        let series = self.find(stream, partition).unwrap_or_else(|| {
-            let new = || Arc::new(Series::new(stream, partition));
-            self.series.write().entry((stream, partition)).or_insert_with(new).clone()
-        });
-        series.append(first, time, events, |cost| {
-            self.held_bytes.fetch_add(cost, Relaxed);
-            self.unwritten_bytes.fetch_add(cost, Relaxed);
-        });
+        self.find_or_make(stream, partition).append(first, time, events);
         while self.is_over_limit() {
             self.sweep()?;
         }
         Ok(())
     }
 
-    /// Forgets a dropped stream's events on one partition. The next sweep deletes the files.
-    pub fn remove(&self, stream: StreamId, partition: PartitionId) {
-        let series = self.series.write().remove(&(stream, partition));
-        self.removed.lock().extend(series);
+    /// There are events up to `next`. Any of them that the store lacks are a hole.
+    pub fn resume(&self, stream: StreamId, partition: PartitionId, next: Offset) {
+        let series = self.find_or_make(stream, partition);
+        let mut tail = series.tail.lock();
+        tail.end = tail.end.max(next);
     }
 
     /// Writes events out if enough have gathered, and otherwise returns at once. Call it every
     /// few milliseconds from a thread that can wait for the disk. After an error, call it again.
     pub fn sweep(&self) -> Result<()> {
-        let mut buffer = self.sweeper.lock();
-        self.free_removed()?;
-        let due = self.unwritten_bytes.load(Relaxed) > self.config.memory_bytes / 4;
+        let _sweeping = self.sweeping.lock();
+        let due = self.usage.unwritten.load(Relaxed) > self.directory.config.memory_bytes / 4;
         if !due && !self.is_over_limit() {
             return Ok(());
         }
-        let all: Vec<_> = self.series.read().values().cloned().collect();
-        for series in all {
-            self.held_bytes.fetch_sub(series.evict(), Relaxed);
-            let end = series.end();
-            while let cost @ 1.. =
-                series.write_piece(&*self.disk, &self.config, end, &mut buffer)?
-            {
-                self.unwritten_bytes.fetch_sub(cost, Relaxed);
-            }
-        }
-        Ok(())
+        self.delete_removed()?;
+        self.all().iter().try_for_each(|series| {
+            let evicted = series.tail.lock().evict();
+            drop(evicted);
+            series.write_tail()
+        })
     }
 
+    /// Makes durable every event that has been appended to this stream partition.
+    pub fn sync(&self, stream: StreamId, partition: PartitionId) -> Result<()> {
+        let Some(series) = self.find(stream, partition) else { return Ok(()) };
+        series.write_tail()?;
+        series.sync()
+    }
+
+    /// The memory that events take now.
+    pub fn held_bytes(&self) -> usize {
+        self.usage.held.load(Relaxed)
+    }
+}
+
+/// Reading.
+impl EventStore {
     /// Record batches from the one that holds `from`: at least one if there is one, and then as
     /// many as fit in `max_bytes` and are in the same file.
     pub fn read(
@@ -149,10 +176,11 @@ impl EventStore {
         partition: PartitionId,
         from: Offset,
         max_bytes: usize,
-    ) -> Result<Fetched> {
-        let read =
-            self.on_disk(stream, partition, |series| series.read(&*self.disk, from, max_bytes));
-        read.unwrap_or_else(|| Ok(Fetched::nothing(from)))
+    ) -> Result<Lookup<Fetched>> {
+        match self.find(stream, partition) {
+            Some(series) => series.read(from, max_bytes),
+            None => Ok(Ok(Fetched::nothing(from))),
+        }
     }
 
     /// Like [`Self::read`], but it copies no event and never blocks: `None` if it needs the disk.
@@ -162,68 +190,148 @@ impl EventStore {
         partition: PartitionId,
         from: Offset,
         max_bytes: usize,
-    ) -> Option<Fetched> {
+    ) -> Option<Lookup<Fetched>> {
         match self.find(stream, partition) {
             Some(series) => series.read_tail(from, max_bytes),
-            None => Some(Fetched::nothing(from)),
+            None => Some(Ok(Fetched::nothing(from))),
         }
     }
 
-    /// The first event whose time is `time` or later, if there is one. It may read the disk.
+    /// The first event kept whose time is `time` or later, or else the end. It may read the disk.
     pub fn offset_at(
         &self,
         stream: StreamId,
         partition: PartitionId,
         time: Timestamp,
-    ) -> Result<Option<Offset>> {
-        self.on_disk(stream, partition, |series| series.offset_at(&*self.disk, time))
-            .unwrap_or(Ok(None))
+    ) -> Result<Lookup<Offset>> {
+        self.find(stream, partition).map_or(Ok(Ok(Offset(0))), |series| series.offset_at(time))
     }
 
     /// The offset of the next event to be appended.
     pub fn end(&self, stream: StreamId, partition: PartitionId) -> Offset {
         self.find(stream, partition).map_or(Offset(0), |series| series.end())
     }
+}
 
-    /// The memory that events take now.
-    pub fn held_bytes(&self) -> usize {
-        self.held_bytes.load(Relaxed)
+/// Holes.
+impl EventStore {
+    pub fn holes(&self) -> Vec<Hole> {
+        let of = |series: Arc<Series>| {
+            let SeriesId { stream, partition } = series.id;
+            series.holes().into_iter().map(move |offsets| Hole { stream, partition, offsets })
+        };
+        self.all().into_iter().flat_map(of).collect()
     }
 
+    /// For each partition, the events that are in holes, or were and have yet to be synced.
+    pub fn missing(&self) -> BTreeMap<PartitionId, u64> {
+        let mut missing = BTreeMap::new();
+        for series in self.all() {
+            let in_holes: u64 = series.holes().iter().map(|hole| hole.end.0 - hole.start.0).sum();
+            *missing.entry(series.id.partition).or_default() +=
+                in_holes + series.unsynced_fill.load(SeqCst);
+        }
+        missing
+    }
+
+    /// Takes record batches for the start of a hole, as far as their checksums and offsets are
+    /// right, and shrinks `hole` to what is left.
+    pub fn fill(&self, hole: &mut Hole, record_batches: Bytes) -> Result<()> {
+        if let Some(series) = self.find(hole.stream, hole.partition) {
+            hole.offsets.start = series.fill(hole.offsets.clone(), record_batches)?;
+        }
+        Ok(())
+    }
+
+    /// Another replica's retention has dropped all before `first`, so ours would have too.
+    pub fn give_up(&self, hole: &mut Hole, first: Offset) {
+        hole.offsets.start = first.clamp(hole.offsets.start, hole.offsets.end);
+        if let Some(series) = self.find(hole.stream, hole.partition) {
+            series.raise_floor(hole.offsets.start);
+        }
+    }
+
+    /// Reads every segment through, so that damage becomes a hole while other replicas can fill
+    /// it. Each step reads about `step_bytes` at most, and yields how many it did.
+    pub fn scrub(&self, step_bytes: usize) -> impl Iterator<Item = Result<usize>> {
+        let ids: Vec<_> = self.series.read().keys().copied().collect();
+        ids.into_iter().flat_map(move |SeriesId { stream, partition }| {
+            // No further than the present end, which may move faster than we do.
+            let (mut from, end) = (Offset(0), self.end(stream, partition));
+            std::iter::from_fn(move || {
+                let series = self.find(stream, partition).filter(|_| from < end)?;
+                let start = std::mem::replace(&mut from, end);
+                let read = |it: &Segment| it.read(&*self.directory.disk, start, step_bytes);
+                let step = series.consult(|inventory| inventory.from(start), read).transpose()?;
+                Some(step.map(|(runs, next)| {
+                    from = next;
+                    runs.iter().map(Bytes::len).sum()
+                }))
+            })
+        })
+    }
+
+    /// What has made holes of segments since the last call.
+    pub fn take_damage(&self) -> Vec<Error> {
+        std::mem::take(&mut self.directory.damage.lock())
+    }
+}
+
+/// Letting events go.
+impl EventStore {
+    /// Forgets the stream partitions that are `doomed`. Their files go at the next [`Self::tend`].
+    pub fn remove(&self, doomed: impl Fn(StreamId, PartitionId) -> bool) {
+        let is_doomed = |id: &SeriesId| doomed(id.stream, id.partition);
+        let ids: Vec<_> = self.series.read().keys().copied().filter(is_doomed).collect();
+        for id in ids {
+            let series = self.series.write().remove(&id);
+            self.removed.lock().extend(series);
+        }
+    }
+
+    /// Drops what retention allows by `now`, closes finished segments and syncs what has been
+    /// filled. Call it about once a second. A stream with no known retention is kept whole.
+    pub fn tend(
+        &self,
+        now: Timestamp,
+        retention: impl Fn(StreamId) -> Option<Retention>,
+    ) -> Result<()> {
+        self.delete_removed()?;
+        let mut floors = Vec::new();
+        for series in self.all() {
+            if let Some(retention) = retention(series.id.stream) {
+                floors.push((series.expire(retention, now)?, series));
+            }
+        }
+        self.directory.sync()?;
+        floors.into_iter().try_for_each(|(floor, series)| series.tidy(floor))
+    }
+}
+
+impl EventStore {
     fn is_over_limit(&self) -> bool {
-        self.held_bytes() > self.config.memory_bytes
+        self.held_bytes() > self.directory.config.memory_bytes
+    }
+
+    fn all(&self) -> Vec<Arc<Series>> {
+        self.series.read().values().cloned().collect()
     }
 
     fn find(&self, stream: StreamId, partition: PartitionId) -> Option<Arc<Series>> {
-        self.series.read().get(&(stream, partition)).cloned()
+        self.series.read().get(&SeriesId { stream, partition }).cloned()
     }
 
-    /// `None` if there is no such series, or if it was removed under the reader, whose error
-    /// would then look like damage.
-    fn on_disk<T>(
-        &self,
-        stream: StreamId,
-        partition: PartitionId,
-        read: impl FnOnce(&Series) -> T,
-    ) -> Option<T> {
-        let result = read(&*self.find(stream, partition)?);
-        self.find(stream, partition).map(|_| result)
-    }
-
-    fn free_removed(&self) -> Result<()> {
-        let removed = std::mem::take(&mut *self.removed.lock());
-        if removed.is_empty() {
-            return Ok(());
-        }
-        for series in &removed {
-            let unwritten = series.unwritten_cost();
-            self.unwritten_bytes.fetch_sub(unwritten, Relaxed);
-            self.held_bytes.fetch_sub(series.evict() + unwritten, Relaxed);
-        }
-        let names: BTreeSet<&str> = removed.iter().map(|series| series.name.as_str()).collect();
-        delete_files(&*self.disk, |file| {
-            file.split_once('.').is_some_and(|(n, _)| names.contains(n))
+    fn find_or_make(&self, stream: StreamId, partition: PartitionId) -> Arc<Series> {
+        self.find(stream, partition).unwrap_or_else(|| {
+            let id = SeriesId { stream, partition };
+            let new = Series::open(id, Vec::new(), &self.directory, &self.usage);
+            self.series.write().entry(id).or_insert(new.expect("it has no files").into()).clone()
         })
+    }
+
+    fn delete_removed(&self) -> Result<()> {
+        let removed = std::mem::take(&mut *self.removed.lock());
+        removed.iter().try_for_each(|series| series.delete())
     }
 }
 
@@ -231,10 +339,4 @@ impl Fetched {
     fn nothing(from: Offset) -> Self {
         Self { record_batches: Vec::new(), next: from, end: Offset(0) }
     }
-}
-
-fn delete_files(disk: &dyn Disk, doomed: impl Fn(&str) -> bool) -> Result<()> {
-    let names = disk.list(DIRECTORY)?;
-    let mut doomed = names.iter().filter(|name| doomed(name));
-    doomed.try_for_each(|name| disk.remove(&format!("{DIRECTORY}/{name}")))
 }

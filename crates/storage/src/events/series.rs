@@ -1,160 +1,179 @@
-//! The events of one stream on one partition: a tail in memory, and segment files behind it.
+//! The events of one stream on one partition: a tail in memory, and segments behind it.
 //!
-//! - No lock is held across a disk operation, so a slow disk delays neither appends nor tailing.
-//! - Bytes in a file are indexed only once written, and never change afterwards.
+//! - Each offset before the end is under the *floor* and so dropped, or is held, or is in a *hole*.
+//!   A read never takes one of these for another.
+//! - Appending and tailing take no lock that is held across a disk operation.
+//! - Locks are taken in the order of their fields.
 
-use bytes::Bytes;
-use kore_model::{Event, Offset, PartitionId, StreamId, Timestamp};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use kore_model::{Event, Offset, Retention, Timestamp};
 use kore_records::RecordBatch;
 use parking_lot::Mutex;
 
-use super::index::{Extent, Index};
-use super::tail::{Held, Tail};
-use super::{DIRECTORY, EventStoreConfig, Fetched};
-use crate::{Disk, Error, Result};
-
-/// The most that is gathered for one write, give or take a record batch.
-const WRITE_BYTES: usize = 1 << 20;
+use super::directory::Directory;
+use super::inventory::{Inventory, subtract};
+use super::name::{Name, SeriesId};
+use super::segment::Segment;
+use super::tail::{Held, Tail, Usage};
+use super::{Absent, Fetched, Lookup};
+use crate::{Error, Result};
 
 #[derive(Debug)]
 pub struct Series {
-    /// The start of its files' names.
-    pub name: String,
-    tail: Mutex<Tail>,
-    index: Mutex<Index>,
+    pub id: SeriesId,
+    pub directory: Arc<Directory>,
+    /// Held to sync, rename or delete files. It has the file that records the floor.
+    pub keeper: Mutex<Option<Name>>,
+    /// Held to add to segments, or to change the inventory. It has the retention, which shapes
+    /// segments, or `None` once the series is deleted.
+    pub writer: Mutex<Option<Retention>>,
+    pub inventory: Mutex<Inventory>,
+    pub tail: Mutex<Tail>,
+    floor: AtomicU64,
+    /// Events from other replicas that a power cut could still take.
+    pub unsynced_fill: AtomicU64,
 }
 
 impl Series {
-    pub fn new(stream: StreamId, partition: PartitionId) -> Self {
-        let name = format!("{stream}-{partition}");
-        Self { name, tail: Mutex::default(), index: Mutex::default() }
-    }
-
-    pub fn end(&self) -> Offset {
-        self.tail.lock().end()
-    }
-
-    /// Tells `charge` the cost, before anyone else can see the events and so release it.
-    pub fn append(
-        &self,
-        first: Offset,
-        time: Timestamp,
-        events: &[Event],
-        charge: impl FnOnce(usize),
-    ) {
-        let mut bytes = Vec::with_capacity(kore_records::encoded_len(events));
-        kore_records::encode(first, time, events, &mut bytes);
-        let mut tail = self.tail.lock();
-        assert_eq!(first, tail.end(), "{}: offsets must be consecutive", self.name);
-        charge(tail.push(events.len(), time, bytes.into()));
-    }
-
-    pub fn read_tail(&self, from: Offset, max_bytes: usize) -> Option<Fetched> {
-        self.tail.lock().read(from, max_bytes)
-    }
-
-    pub fn read(&self, disk: &dyn Disk, from: Offset, max_bytes: usize) -> Result<Fetched> {
-        if let Some(fetched) = self.read_tail(from, max_bytes) {
-            return Ok(fetched);
-        }
-        let extent = self.index.lock().covering(from, max_bytes).expect("evicted, so written");
-        let bytes = self.load(disk, &extent)?;
-        let (mut wanted, mut next) = (0..0, from);
-        for found in self.verify(&extent, &bytes) {
-            let header = found?;
-            if header.end() <= from {
-                wanted = wanted.end + header.len..wanted.end + header.len;
-            } else if wanted.is_empty() || wanted.len() + header.len <= max_bytes {
-                (wanted.end, next) = (wanted.end + header.len, header.end());
-            } else {
-                break;
-            }
-        }
-        Ok(Fetched { record_batches: vec![bytes.slice(wanted)], next, end: self.end() })
-    }
-
-    pub fn offset_at(&self, disk: &dyn Disk, time: Timestamp) -> Result<Option<Offset>> {
-        // The tail first: whatever it has evicted by then is in the index afterwards.
-        let in_tail = self.tail.lock().offset_at(time);
-        let Some(extent) = self.index.lock().reaching(time) else { return Ok(in_tail) };
-        let bytes = self.load(disk, &extent)?;
-        let mut headers = self.verify(&extent, &bytes);
-        let found = headers.find(|found| !found.as_ref().is_ok_and(|header| header.time < time));
-        Ok(found.transpose()?.map(|header| header.first))
-    }
-
-    /// Frees the memory of all that has been written. Returns its cost.
-    pub fn evict(&self) -> usize {
-        let written = self.index.lock().last().end;
-        let evicted = self.tail.lock().evict(written);
-        evicted.iter().map(Held::cost).sum()
-    }
-
-    /// The cost of all that has not been written.
-    pub fn unwritten_cost(&self) -> usize {
-        let written = self.index.lock().last().end;
-        self.tail.lock().since(written).map(Held::cost).sum()
-    }
-
-    /// Writes the next piece of what lies before `end`, and returns its cost: 0 if none is left.
-    /// One caller at a time.
-    pub fn write_piece(
-        &self,
-        disk: &dyn Disk,
-        config: &EventStoreConfig,
-        end: Offset,
-        buffer: &mut Vec<u8>,
-    ) -> Result<usize> {
-        let piece = self.next_piece(config, end);
-        let Some(&(Extent { segment, at, .. }, _)) = piece.first() else { return Ok(0) };
-        buffer.clear();
-        piece.iter().for_each(|(_, held)| buffer.extend_from_slice(&held.bytes));
-        let path = self.path(segment);
-        let file = if at == 0 { disk.create(&path) } else { disk.open(&path) }?;
-        file.write_at(at, buffer)?;
-
-        let mut index = self.index.lock();
-        piece.iter().for_each(|(extent, _)| index.push(*extent, config));
-        Ok(piece.iter().map(|(_, held)| held.cost()).sum())
-    }
-
-    /// Unwritten record batches that go together in one segment, each with its place.
-    fn next_piece(&self, config: &EventStoreConfig, end: Offset) -> Vec<(Extent, Held)> {
-        let mut last = self.index.lock().last();
-        let (mut piece, mut len) = (Vec::new(), 0);
-        for held in self.tail.lock().since(last.end) {
-            last = last.followed_by(held, config);
-            if held.end > end || len >= WRITE_BYTES || (len > 0 && last.at == 0) {
-                break;
-            }
-            len += last.len;
-            piece.push((last, held.clone()));
-        }
-        piece
-    }
-
-    fn load(&self, disk: &dyn Disk, extent: &Extent) -> Result<Bytes> {
-        Ok(disk.open(&self.path(extent.segment))?.read(extent.at, extent.len)?.into())
-    }
-
-    /// The headers of the extent's record batches, each verified. Stop at the first error.
-    fn verify(&self, extent: &Extent, bytes: &[u8]) -> impl Iterator<Item = Result<RecordBatch>> {
-        let (mut at, mut next) = (0, extent.first);
-        std::iter::from_fn(move || {
-            (at < extent.len).then(|| match RecordBatch::verify(&bytes[at..]) {
-                Ok(header) if header.first == next => {
-                    (at, next) = (at + header.len, header.end());
-                    Ok(header)
+    /// From the files that bear its name.
+    pub fn open(
+        id: SeriesId,
+        names: Vec<Name>,
+        directory: &Arc<Directory>,
+        usage: &Arc<Usage>,
+    ) -> Result<Self> {
+        let (mut segments, mut floors) = (Vec::new(), Vec::new());
+        for name in names {
+            match name {
+                Name::Floor(_) => floors.push(name),
+                Name::Closed(label, summary) => segments.push(Segment::closed(label, summary)),
+                Name::Open(label) => {
+                    let extent_bytes = directory.config.extent_bytes;
+                    match Segment::recover(&*directory.disk, label, extent_bytes)? {
+                        Some(segment) => segments.push(segment),
+                        None => directory.remove([name])?,
+                    }
                 }
-                _ => Err(Error::Corrupt {
-                    path: self.path(extent.segment),
-                    at: extent.at + at as u64,
-                }),
-            })
+            }
+        }
+        floors.sort_unstable_by_key(|name| name.label().first);
+        let floor_file = floors.pop();
+        directory.remove(floors)?;
+        let floor = floor_file.map_or(Offset(0), |name| name.label().first);
+        let inventory = Inventory::new(segments);
+        Ok(Self {
+            id,
+            directory: directory.clone(),
+            keeper: floor_file.into(),
+            writer: Some(Retention::default()).into(),
+            tail: Tail::new(inventory.end().max(floor), usage.clone()).into(),
+            inventory: inventory.into(),
+            floor: floor.0.into(),
+            unsynced_fill: 0.into(),
         })
     }
 
-    fn path(&self, segment: Offset) -> String {
-        format!("{DIRECTORY}/{}.{:020}.events", self.name, segment.0)
+    pub fn end(&self) -> Offset {
+        self.tail.lock().end
+    }
+
+    pub fn floor(&self) -> Offset {
+        Offset(self.floor.load(SeqCst))
+    }
+
+    pub fn raise_floor(&self, to: Offset) {
+        self.floor.fetch_max(to.min(self.end()).0, SeqCst);
+    }
+
+    pub fn append(&self, first: Offset, time: Timestamp, events: &[Event]) {
+        let is_kept = || self.inventory.lock().holding(first).is_some();
+        if first < self.end() && (first < self.floor() || is_kept()) {
+            return;
+        }
+        let mut bytes = Vec::with_capacity(kore_records::encoded_len(events));
+        kore_records::encode(first, time, events, &mut bytes);
+        let batch = RecordBatch { first, count: events.len() as u32, time, len: bytes.len() };
+        self.tail.lock().push(Held { batch, bytes: bytes.into() });
+    }
+
+    pub fn holes(&self) -> Vec<Range<Offset>> {
+        // The tail first, and the floor last: events only ever move that way.
+        let (unwritten, end) = {
+            let tail = self.tail.lock();
+            (tail.unwritten_offsets(), tail.end)
+        };
+        let inventory = self.inventory.lock();
+        let gaps = inventory.gaps(self.floor()..end);
+        gaps.into_iter().flat_map(|gap| subtract(gap, unwritten.iter().cloned())).collect()
+    }
+
+    pub fn read_tail(&self, from: Offset, max_bytes: usize) -> Option<Lookup<Fetched>> {
+        self.dropped(from).map(Err).or_else(|| self.tail.lock().read(from, max_bytes).map(Ok))
+    }
+
+    pub fn read(&self, from: Offset, max_bytes: usize) -> Result<Lookup<Fetched>> {
+        if let Some(answer) = self.read_tail(from, max_bytes) {
+            return Ok(answer);
+        }
+        let read = |segment: &Segment| segment.read(&*self.directory.disk, from, max_bytes);
+        let found = self.consult(|inventory| inventory.holding(from), read)?.or_else(|| {
+            let remnants = self.inventory.lock().remnants_holding(from);
+            remnants.iter().find_map(|remnant| read(remnant).ok())
+        });
+        Ok(match found {
+            Some((record_batches, next)) => Ok(Fetched { record_batches, next, end: self.end() }),
+            None => Err(self.dropped(from).unwrap_or(Absent::Missing)),
+        })
+    }
+
+    pub fn offset_at(&self, time: Timestamp) -> Result<Lookup<Offset>> {
+        // Before and after, as a hole may be filled or made while we search.
+        let mut holes = self.holes();
+        let in_tail = self.tail.lock().offset_at(time);
+        let search = |segment: &Segment| segment.offset_at(&*self.directory.disk, time);
+        let on_disk = self.consult(|inventory| inventory.reaching(time), search)?;
+        holes.extend(self.holes());
+        let found = on_disk.map_or(in_tail, |on_disk| on_disk.min(in_tail));
+        let follows_hole = holes.iter().any(|hole| hole.start < found && found <= hole.end);
+        Ok(if follows_hole { Err(Absent::Missing) } else { Ok(found.max(self.floor())) })
+    }
+
+    /// Reads the sound segment that `choose` picks, and picks again if that fails it.
+    pub fn consult<T>(
+        &self,
+        choose: impl Fn(&Inventory) -> Option<&Arc<Segment>>,
+        read: impl Fn(&Segment) -> Result<T>,
+    ) -> Result<Option<T>> {
+        loop {
+            let Some(segment) = choose(&self.inventory.lock()).cloned() else { return Ok(None) };
+            match read(&segment) {
+                Ok(found) => return Ok(Some(found)),
+                Err(error) => {
+                    // A file that is only being renamed must not be taken for a lost one.
+                    let _keeper = self.keeper.lock();
+                    self.condemn(&segment, error)?;
+                }
+            }
+        }
+    }
+
+    /// Turns damage into a hole, and passes any other error on. The keeper's lock must be held.
+    pub fn condemn(&self, segment: &Segment, error: Error) -> Result<()> {
+        if !matches!(error, Error::Corrupt { .. } | Error::Missing { .. }) {
+            return Err(error);
+        }
+        let _writer = self.writer.lock();
+        if self.inventory.lock().condemn(segment) {
+            self.directory.damage.lock().push(error);
+        }
+        Ok(())
+    }
+
+    fn dropped(&self, offset: Offset) -> Option<Absent> {
+        let first = self.floor();
+        (offset < first).then_some(Absent::Dropped { first })
     }
 }

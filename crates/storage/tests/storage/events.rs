@@ -13,21 +13,21 @@ use proptest::prelude::*;
 
 use crate::log::noise;
 
-const TINY: EventStoreConfig =
+pub const TINY: EventStoreConfig =
     EventStoreConfig { memory_bytes: 4000, segment_bytes: 2000, extent_bytes: 500 };
-const STREAM: StreamId = StreamId(1);
-const FIRST: PartitionId = PartitionId(0);
+pub const STREAM: StreamId = StreamId(1);
+pub const FIRST: PartitionId = PartitionId(0);
 
-fn open() -> (MemoryDisk, EventStore) {
+pub fn open() -> (MemoryDisk, EventStore) {
     let disk = MemoryDisk::new();
     (disk.clone(), EventStore::open(Arc::new(disk), TINY).unwrap())
 }
 
-fn event(partition: PartitionId, offset: u64) -> Event {
+pub fn event(partition: PartitionId, offset: u64) -> Event {
     Event::new(partition.to_string(), noise(offset, offset as usize * 37 % 150))
 }
 
-fn append(store: &EventStore, partition: PartitionId, count: u64, time: u64) -> Result<()> {
+pub fn append(store: &EventStore, partition: PartitionId, count: u64, time: u64) -> Result<()> {
     let first = store.end(STREAM, partition);
     let events: Vec<_> = (first.0..first.0 + count).map(|at| event(partition, at)).collect();
     store.append(STREAM, partition, first, Timestamp(time), &events)
@@ -40,7 +40,12 @@ fn filled() -> (MemoryDisk, EventStore) {
 }
 
 /// Holds a read to all that it promises.
-fn check(fetched: &Fetched, partition: PartitionId, from: Offset, max_bytes: usize) -> Vec<Record> {
+pub fn check(
+    fetched: &Fetched,
+    partition: PartitionId,
+    from: Offset,
+    max_bytes: usize,
+) -> Vec<Record> {
     let bytes = Bytes::from(fetched.record_batches.concat());
     if bytes.is_empty() {
         assert!(from >= fetched.end && fetched.next == from);
@@ -56,18 +61,19 @@ fn check(fetched: &Fetched, partition: PartitionId, from: Offset, max_bytes: usi
 }
 
 proptest! {
-    /// Times are drawn freely, so they fall as well as rise.
     #[test]
     fn every_offset_and_time_is_found(
-        appends in vec((0..3_usize, 0..5_u64, 0..20_u64, any::<bool>(), 0..8), 0..150),
+        appends in vec((0..3_usize, 0..5_u64, 0..3_u64, any::<bool>(), 0..8), 0..150),
         max_bytes in prop_oneof![Just(0), 0..3000_usize, Just(usize::MAX)],
     ) {
         let (disk, store) = open();
         let mut times = [const { Vec::new() }; 3];
-        for (step, (partition, count, skew, sweep, room)) in (0..).zip(appends) {
+        let mut now = 0;
+        for (partition, count, lapse, sweep, room) in appends {
+            now += lapse;
             disk.set_full(room == 0);
-            let appended = append(&store, PartitionId(partition as u32), count, step + skew);
-            times[partition].extend((0..count).map(|_| Timestamp(step + skew)));
+            let appended = append(&store, PartitionId(partition as u32), count, now);
+            times[partition].extend((0..count).map(|_| Timestamp(now)));
             if count > 0 && appended.is_ok() {
                 prop_assert!(store.held_bytes() <= TINY.memory_bytes);
             }
@@ -76,15 +82,16 @@ proptest! {
         }
         for (partition, times) in (0..).map(PartitionId).zip(times) {
             for from in (0..times.len() as u64 + 2).map(Offset) {
-                let fetched = store.read(STREAM, partition, from, max_bytes).unwrap();
+                let fetched = store.read(STREAM, partition, from, max_bytes).unwrap().unwrap();
                 prop_assert_eq!(fetched.end, Offset(times.len() as u64));
                 for record in check(&fetched, partition, from, max_bytes) {
                     prop_assert_eq!(record.time, times[record.offset.0 as usize]);
                 }
             }
-            for time in (0..175).map(Timestamp) {
-                let expected = times.iter().position(|&at| at >= time).map(|at| Offset(at as u64));
-                prop_assert_eq!(store.offset_at(STREAM, partition, time).unwrap(), expected);
+            for time in (0..now + 2).map(Timestamp) {
+                let expected = times.iter().position(|&at| at >= time);
+                let expected = Offset(expected.unwrap_or(times.len()) as u64);
+                prop_assert_eq!(store.offset_at(STREAM, partition, time).unwrap(), Ok(expected));
             }
         }
     }
@@ -93,7 +100,7 @@ proptest! {
 #[test]
 fn consumers_of_the_tail_share_one_buffer_and_others_need_the_disk() {
     let (_, store) = filled();
-    let read = |from| store.read_from_memory(STREAM, FIRST, Offset(from), 1000);
+    let read = |from| store.read_from_memory(STREAM, FIRST, Offset(from), 1000).map(Result::unwrap);
     let address = || read(99).unwrap().record_batches[0].as_ptr();
     assert_eq!(address(), address());
     assert_eq!(read(0), None);
@@ -110,24 +117,11 @@ fn a_full_disk_is_reported_and_loses_nothing() {
     append(&store, FIRST, 1, 0).unwrap();
     assert!(store.held_bytes() <= TINY.memory_bytes);
     for from in (0..=200).map(Offset) {
-        assert_eq!(check(&store.read(STREAM, FIRST, from, 0).unwrap(), FIRST, from, 0).len(), 1);
+        assert_eq!(
+            check(&store.read(STREAM, FIRST, from, 0).unwrap().unwrap(), FIRST, from, 0).len(),
+            1
+        );
     }
-}
-
-#[test]
-fn any_flipped_bit_in_a_file_is_an_error() {
-    let (disk, store) = filled();
-    let (path, size) = disk.files().remove(0);
-    let read = || store.read(STREAM, FIRST, Offset(0), usize::MAX);
-    for bit in 0..size * 8 {
-        disk.flip_bit(&path, bit);
-        assert!(matches!(read(), Err(Error::Corrupt { .. })), "bit {bit}");
-        disk.flip_bit(&path, bit);
-    }
-    disk.truncate(&path, size - 1);
-    assert!(matches!(read(), Err(Error::Corrupt { .. })));
-    disk.delete(&path);
-    assert!(matches!(read(), Err(Error::Missing { .. })));
 }
 
 #[test]
@@ -137,20 +131,16 @@ fn removing_gives_back_files_and_memory_and_spares_the_neighbours() {
     for partition in [one, ten].repeat(50) {
         append(&store, partition, 1, 0).unwrap();
     }
-    store.remove(STREAM, one);
-    store.sweep().unwrap();
+    store.remove(|_, partition| partition == one);
+    store.tend(Timestamp(0), |_| None).unwrap();
     assert_eq!(store.end(STREAM, one), Offset(0));
-    assert!(!check(&store.read(STREAM, ten, Offset(0), 0).unwrap(), ten, Offset(0), 0).is_empty());
-    store.remove(STREAM, ten);
-    store.sweep().unwrap();
+    assert!(
+        !check(&store.read(STREAM, ten, Offset(0), 0).unwrap().unwrap(), ten, Offset(0), 0)
+            .is_empty()
+    );
+    store.remove(|_, partition| partition == ten);
+    store.tend(Timestamp(0), |_| None).unwrap();
     assert_eq!((store.held_bytes(), disk.files()), (0, Vec::new()));
-}
-
-#[test]
-fn a_store_starts_empty() {
-    let (disk, _) = filled();
-    let store = EventStore::open(Arc::new(disk.clone()), TINY).unwrap();
-    assert_eq!((store.end(STREAM, FIRST), disk.files()), (Offset(0), Vec::new()));
 }
 
 #[test]
@@ -160,10 +150,10 @@ fn appenders_readers_and_a_sweeper_run_at_once() {
     let consume = |partition| {
         let mut from = Offset(0);
         while from.0 < EVENTS {
-            let fetched = store.read(STREAM, partition, from, 700).unwrap();
+            let fetched = store.read(STREAM, partition, from, 700).unwrap().unwrap();
             for record in check(&fetched, partition, from, 700) {
                 let found = store.offset_at(STREAM, partition, record.time).unwrap();
-                assert_eq!(found, Some(Offset(record.time.0 * 2)));
+                assert_eq!(found, Ok(Offset(record.time.0 * 2)));
             }
             from = fetched.next;
             thread::yield_now();

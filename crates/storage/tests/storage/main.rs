@@ -1,6 +1,7 @@
 //! Storage through its public interface, on disks that crash, rot and fill up.
 
 mod events;
+mod history;
 mod identity;
 mod log;
 mod memory_disk;

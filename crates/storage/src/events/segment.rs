@@ -1,0 +1,261 @@
+//! One file of consecutive record batches: a header, an index, and then the record batches.
+//!
+//! - An index entry is written only after the bytes that it describes have been synced. So a start
+//!   takes those on trust, and checks only what follows them.
+//! - After a sync, writing goes on at the next page, so that no crash can tear what was synced.
+//! - A segment that is found open at a start is never added to.
+//! - Every byte that is served has just been checked.
+
+use std::borrow::Cow;
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_model::{Offset, Timestamp};
+use kore_records::RecordBatch;
+
+use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, Index};
+use super::name::{Label, Name, Summary};
+use super::tail::Held;
+use crate::seal::{seal, unseal};
+use crate::{Disk, Error, File, Result};
+
+const PAGE_BYTES: usize = 4096;
+const INDEX_AT: usize = PAGE_BYTES;
+const BATCHES_AT: usize = INDEX_AT + ENTRIES_MAX * ENTRY_BYTES;
+
+#[derive(Clone, Debug)]
+pub struct Segment {
+    pub label: Label,
+    pub summary: Summary,
+    open: Option<Box<Open>>,
+}
+
+#[derive(Clone, Debug)]
+struct Open {
+    index: Index,
+    /// How many extents the last sync took in.
+    synced: usize,
+    /// The time of its first event. `None` if it was found at a start.
+    begun: Option<Timestamp>,
+}
+
+/// When a segment or an extent takes no more.
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub bytes: u64,
+    pub span: Duration,
+    pub extent_bytes: usize,
+}
+
+/// Writing.
+impl Segment {
+    /// Its file is made by the first [`Self::extend`].
+    pub fn new(label: Label, time: Timestamp) -> Self {
+        let open = Open { index: Index::default(), synced: 0, begun: Some(time) };
+        let summary = Summary { end: label.first, latest: time, bytes: 0 };
+        Self { label, summary, open: Some(open.into()) }
+    }
+
+    pub fn closed(label: Label, summary: Summary) -> Self {
+        Self { label, summary, open: None }
+    }
+
+    /// What a crash has left of an open segment, which may be nothing.
+    pub fn recover(disk: &dyn Disk, label: Label, extent_bytes: usize) -> Result<Option<Self>> {
+        let path = Name::Open(label).path();
+        let file = disk.open(&path)?;
+        let mut index = read_index(&*file, label)?;
+        let synced = index.0.len();
+        if has_header(&*file, &path, label)? {
+            let (start, mut next) =
+                index.0.last().map_or((BATCHES_AT, label.first), |last| (last.after(), last.end));
+            let rest = file.read(start as u64, (file.size()? as usize).saturating_sub(start))?;
+            let find = |at: usize, next| Some((at, verify(rest.get(at - start..)?, next)?));
+            let mut at = start;
+            while let Some((found, batch)) =
+                find(at, next).or_else(|| find(at.next_multiple_of(PAGE_BYTES), next))
+                && index.push(found, &batch, synced, extent_bytes)
+            {
+                (at, next) = (found + batch.len, batch.end());
+            }
+        }
+        let Some(&Extent { end, latest, .. }) = index.0.last() else { return Ok(None) };
+        let summary = Summary { end, latest, bytes: index.0.iter().map(|it| it.len as u64).sum() };
+        Ok(Some(Self { label, summary, open: Some(Open { index, synced, begun: None }.into()) }))
+    }
+
+    pub fn takes(&self, batch: &RecordBatch, shape: &Shape) -> bool {
+        self.open.as_ref().is_some_and(|open| {
+            batch.first == self.summary.end
+                && self.summary.bytes < shape.bytes
+                && open.index.0.len() < ENTRIES_MAX
+                && open.begun.is_some_and(|begun| batch.time <= begun + shape.span)
+        })
+    }
+
+    /// Writes as many as it takes, and says how many. After an error, use an earlier copy.
+    pub fn extend(&mut self, disk: &dyn Disk, batches: &[Held], shape: &Shape) -> Result<usize> {
+        let (start, mut bytes) = (self.next_place(), Vec::new());
+        let mut count = 0;
+        while let Some(Held { batch, bytes: more }) = batches.get(count)
+            && self.takes(batch, shape)
+        {
+            let open = self.open.as_mut().expect("only an open segment takes any");
+            open.index.push(start + bytes.len(), batch, open.synced, shape.extent_bytes);
+            let total = self.summary.bytes + batch.len as u64;
+            self.summary = Summary { end: batch.end(), latest: batch.time, bytes: total };
+            bytes.extend_from_slice(more);
+            count += 1;
+        }
+        let path = self.name().path();
+        if start == BATCHES_AT {
+            let file = disk.create(&path)?;
+            let written = file.write_at(0, &seal(&label_bytes(self.label)));
+            let written = written.and_then(|()| file.write_at(start as u64, &bytes));
+            written.or_else(|error| disk.remove(&path).and(Err(error)))?;
+        } else {
+            // What a failed write leaves would mislead a start, once a sync has skipped past it.
+            let file = disk.open(&path)?;
+            let written = file.write_at(start as u64, &bytes);
+            written.or_else(|error| file.resize(start as u64).and(Err(error)))?;
+        }
+        Ok(count)
+    }
+
+    /// The segment as it will be once [`Self::sync`] is done, if that has anything to do.
+    pub fn as_synced(&self) -> Option<Self> {
+        let open = self.open.as_deref().filter(|open| open.synced < open.index.0.len())?;
+        let open = Open { synced: open.index.0.len(), ..open.clone() };
+        Some(Self { open: Some(open.into()), ..*self })
+    }
+
+    pub fn sync(&self, disk: &dyn Disk) -> Result<()> {
+        let file = disk.open(&self.name().path())?;
+        file.sync()?;
+        self.write_index(&*file, |open| open.synced)
+    }
+
+    /// It must have been synced. The new name need not be, as the old one serves as well.
+    pub fn close(&self, disk: &dyn Disk) -> Result<Self> {
+        let (path, closed) = (self.name().path(), Self::closed(self.label, self.summary));
+        let file = disk.open(&path)?;
+        self.write_index(&*file, |_| 0)?;
+        file.sync()?;
+        disk.rename(&path, &closed.name().path())?;
+        Ok(closed)
+    }
+
+    /// Whether it is open for nothing, given whether another segment follows it directly.
+    pub fn is_finished(&self, is_followed: bool) -> bool {
+        self.open.as_ref().is_some_and(|open| is_followed || open.begun.is_none())
+    }
+
+    fn write_index(&self, file: &dyn File, from: impl FnOnce(&Open) -> usize) -> Result<()> {
+        let Some(open) = &self.open else { return Ok(()) };
+        let (bytes, from) = (open.index.encode(&label_bytes(self.label)), from(open) * ENTRY_BYTES);
+        file.write_at((INDEX_AT + from) as u64, &bytes[from..])
+    }
+
+    fn next_place(&self) -> usize {
+        let Some(Open { index, synced, .. }) = self.open.as_deref() else { return BATCHES_AT };
+        let after = index.0.last().map_or(BATCHES_AT, Extent::after);
+        if *synced == index.0.len() { after.next_multiple_of(PAGE_BYTES) } else { after }
+    }
+}
+
+/// Reading.
+impl Segment {
+    pub fn name(&self) -> Name {
+        match self.open {
+            Some(_) => Name::Open(self.label),
+            None => Name::Closed(self.label, self.summary),
+        }
+    }
+
+    pub fn offsets(&self) -> Range<Offset> {
+        self.label.first..self.summary.end
+    }
+
+    /// From the record batch that holds `from`: one, and as many more as fit in `max_bytes`.
+    /// Returns them in runs, with the offset that follows them.
+    pub fn read(
+        &self,
+        disk: &dyn Disk,
+        from: Offset,
+        max_bytes: usize,
+    ) -> Result<(Vec<Bytes>, Offset)> {
+        let (bytes, batches) = self.load(disk, |index| index.covering(from, max_bytes))?;
+        let (mut runs, mut total, mut next) = (Vec::<Range<usize>>::new(), 0, from);
+        for (at, batch) in batches.into_iter().filter(|(_, batch)| batch.end() > from) {
+            total += batch.len;
+            match runs.last_mut() {
+                Some(_) if total > max_bytes => break,
+                Some(run) if run.end == at => run.end += batch.len,
+                _ => runs.push(at..at + batch.len),
+            }
+            next = batch.end();
+        }
+        Ok((runs.into_iter().map(|run| bytes.slice(run)).collect(), next))
+    }
+
+    /// Its first event at or after `time`, which must not be past its latest.
+    pub fn offset_at(&self, disk: &dyn Disk, time: Timestamp) -> Result<Offset> {
+        let (_, batches) = self.load(disk, |index| index.reaching(time))?;
+        let found = batches.iter().find(|(_, batch)| batch.time >= time);
+        found.map(|(_, batch)| batch.first).ok_or_else(|| self.damage(INDEX_AT))
+    }
+
+    /// The bytes of some extents, and the place in them of each record batch.
+    fn load(
+        &self,
+        disk: &dyn Disk,
+        choose: impl FnOnce(&Index) -> &[Extent],
+    ) -> Result<(Bytes, Vec<(usize, RecordBatch)>)> {
+        let path = self.name().path();
+        let file = disk.open(&path)?;
+        if !has_header(&*file, &path, self.label)? {
+            return Err(self.damage(0));
+        }
+        let index = match &self.open {
+            Some(open) => Cow::Borrowed(&open.index),
+            None => Cow::Owned(read_index(&*file, self.label)?),
+        };
+        let extents = choose(&index);
+        let (first, last) = extents.first().zip(extents.last()).ok_or(self.damage(INDEX_AT))?;
+        let bytes = file.read(first.at as u64, last.after() - first.at)?;
+        let mut batches = Vec::new();
+        for extent in extents {
+            let (mut at, mut next) = (extent.at - first.at, extent.first);
+            while next < extent.end {
+                let batch = bytes.get(at..).and_then(|rest| verify(rest, next));
+                let batch = batch.ok_or_else(|| self.damage(first.at + at))?;
+                batches.push((at, batch));
+                (at, next) = (at + batch.len, batch.end());
+            }
+        }
+        Ok((bytes.into(), batches))
+    }
+
+    fn damage(&self, at: usize) -> Error {
+        Error::Corrupt { path: self.name().path(), at: at as u64 }
+    }
+}
+
+/// The record batch at the start of `bytes`, if it is whole and begins at `first`.
+pub fn verify(bytes: &[u8], first: Offset) -> Option<RecordBatch> {
+    RecordBatch::verify(bytes).ok().filter(|batch| batch.first == first)
+}
+
+fn label_bytes(label: Label) -> Vec<u8> {
+    postcard::to_io(&label, Vec::new()).expect("memory has no limit")
+}
+
+fn has_header(file: &dyn File, path: &str, label: Label) -> Result<bool> {
+    Ok(unseal(path, &file.read(0, PAGE_BYTES)?)? == Some(&label_bytes(label)))
+}
+
+fn read_index(file: &dyn File, label: Label) -> Result<Index> {
+    let bytes = file.read(INDEX_AT as u64, BATCHES_AT - INDEX_AT)?;
+    Ok(Index::decode(&label_bytes(label), label.first, &bytes))
+}

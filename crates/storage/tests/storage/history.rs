@@ -1,0 +1,293 @@
+//! Events outlast crashes, and what a replica lacks is a hole: never a gap, and never "dropped".
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_model::{Offset, PartitionId, Retention, Timestamp};
+use kore_storage::{Absent, Disk, EventStore, Hole, MemoryDisk, Result};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::events::{FIRST, STREAM, TINY, check, event};
+
+/// Where record batches begin in a segment, after its header and index.
+const BATCHES_AT: u64 = 36 << 10;
+const FOR_EVER: Retention = Retention { age: Duration::from_secs(1 << 30), bytes: None };
+
+/// One replica of a log whose events come in pairs, each pair at the time of its first offset.
+struct Replica {
+    disk: MemoryDisk,
+    store: EventStore,
+}
+
+impl Replica {
+    fn on(disk: MemoryDisk) -> Self {
+        Self { store: EventStore::open(Arc::new(disk.clone()), TINY).unwrap(), disk }
+    }
+
+    /// With events up to `end` on disk, and none in memory.
+    fn with(end: u64) -> Self {
+        let replica = Self::on(MemoryDisk::new());
+        replica.publish(0, end).unwrap();
+        replica.store.sync(STREAM, FIRST).unwrap();
+        replica.restart(0)
+    }
+
+    fn restart(&self, seed: u64) -> Self {
+        self.disk.crash(seed);
+        Self::on(self.disk.clone())
+    }
+
+    fn publish(&self, from: u64, end: u64) -> Result<()> {
+        (from..end).step_by(2).try_for_each(|at| {
+            let events = [event(FIRST, at), event(FIRST, at + 1)];
+            self.store.append(STREAM, FIRST, Offset(at), Timestamp(at), &events)
+        })
+    }
+
+    fn tend(&self, now: u64, retention: Retention) -> Result<()> {
+        self.store.tend(Timestamp(now), |_| Some(retention))
+    }
+
+    fn mend(&self, peer: &Self, pages: usize) -> Result<()> {
+        for _ in 0..pages {
+            let Some(mut hole) = self.store.holes().into_iter().next() else { break };
+            let read = |it: &Self| it.store.read(STREAM, FIRST, hole.offsets.start, 700);
+            match read(self)?.or(read(peer)?) {
+                Ok(fetched) => {
+                    self.store.fill(&mut hole, fetched.record_batches.concat().into())?
+                }
+                Err(Absent::Dropped { first }) => self.store.give_up(&mut hole, first),
+                Err(Absent::Missing) => break,
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the event at `offset`, if it is there.
+    fn find(&self, offset: u64) -> Option<Absent> {
+        let found = self.store.read(STREAM, FIRST, Offset(offset), 0).unwrap();
+        found.map(|it| assert!(!check(&it, FIRST, Offset(offset), 0).is_empty())).err()
+    }
+
+    fn has(&self, mut offsets: std::ops::Range<u64>) -> bool {
+        offsets.all(|offset| self.find(offset).is_none())
+    }
+
+    fn first_kept(&self) -> u64 {
+        match self.store.read(STREAM, FIRST, Offset(0), 0).unwrap() {
+            Err(Absent::Dropped { first }) => first.0,
+            _ => 0,
+        }
+    }
+
+    fn missing(&self) -> u64 {
+        self.store.missing().values().sum()
+    }
+
+    fn scrub(&self) {
+        self.store.scrub(700).for_each(|step| _ = step.unwrap());
+    }
+}
+
+#[derive(Clone, Debug)]
+enum Step {
+    Publish(u64),
+    /// Goes on from a peer's checkpoint.
+    Skip(u64),
+    Mend(usize),
+    Sweep,
+    Seal,
+    Tend,
+}
+
+fn step() -> impl Strategy<Value = Step> {
+    prop_oneof![
+        8 => (1..20_u64).prop_map(|pairs| Step::Publish(2 * pairs)),
+        1 => (1..20_u64).prop_map(|pairs| Step::Skip(2 * pairs)),
+        2 => (1..9_usize).prop_map(Step::Mend),
+        2 => Just(Step::Sweep),
+        3 => Just(Step::Seal),
+        2 => Just(Step::Tend),
+    ]
+}
+
+proptest! {
+    /// Each life ends at some step of the disk, with or without a power cut, and the next goes on
+    /// from the last seal.
+    #[test]
+    fn no_crash_takes_what_was_synced_or_drops_what_must_be_kept(
+        lives in vec((vec(step(), 0..14), 0..120_u64, any::<Option<u64>>()), 1..5),
+        age in prop_oneof![Just(1 << 30), 20..200_u64],
+    ) {
+        let retention = Retention { age: Duration::from_millis(age), bytes: None };
+        let (peer, mut replica) = (Replica::with(2200), Replica::on(MemoryDisk::new()));
+        let (mut sealed, mut holes, mut end) = (0, Vec::<Hole>::new(), 0);
+        for (steps, disk_steps, power_cut) in lives {
+            replica.disk.halt_after(disk_steps);
+            let mut next = end;
+            let Replica { disk, store } = &replica;
+            _ = steps.into_iter().try_for_each(|step| match step {
+                Step::Publish(count) => {
+                    (next, end) = (next + count, next + count);
+                    replica.publish(next - count, next)
+                }
+                Step::Skip(count) => {
+                    (next, end) = (next + count, next + count);
+                    store.resume(STREAM, FIRST, Offset(next));
+                    Ok(())
+                }
+                Step::Mend(pages) => replica.mend(&peer, pages),
+                Step::Sweep => store.sweep(),
+                Step::Seal => store.sync(STREAM, FIRST).map(|()| {
+                    (sealed, holes) = (next, store.holes());
+                }),
+                Step::Tend => replica.tend(next, retention),
+            });
+            power_cut.map_or_else(|| disk.resume(), |seed| disk.crash(seed));
+
+            replica = Replica::on(disk.clone());
+            replica.store.resume(STREAM, FIRST, Offset(sealed));
+            replica.publish(sealed, end).unwrap();
+            let first = replica.first_kept();
+            prop_assert!(first <= (end + 1).saturating_sub(age));
+            let was_missing = |at: u64| holes.iter().any(|it| it.offsets.contains(&Offset(at)));
+            for at in first..end {
+                let found = replica.find(at);
+                prop_assert!(found.is_none() || (found == Some(Absent::Missing) && was_missing(at)));
+            }
+        }
+        replica.mend(&peer, usize::MAX).unwrap();
+        replica.tend(0, retention).unwrap();
+        let replica = replica.restart(0);
+        prop_assert_eq!(replica.store.take_damage().len(), 0);
+        prop_assert!(replica.has(replica.first_kept()..sealed));
+    }
+}
+
+#[test]
+fn history_is_kept_though_the_checkpoint_is_lost() {
+    let replica = Replica::with(200);
+    let files = replica.disk.files();
+    replica.publish(0, 50).unwrap();
+    assert!(replica.has(0..200));
+    assert_eq!((replica.disk.files(), replica.store.held_bytes()), (files, 0));
+}
+
+#[test]
+fn a_hole_is_missing_to_reads_and_to_searches_until_it_is_filled_and_synced() {
+    let (peer, replica) = (Replica::with(300), Replica::with(100));
+    replica.store.resume(STREAM, FIRST, Offset(200));
+    replica.publish(200, 300).unwrap();
+    let search = |time| replica.store.offset_at(STREAM, FIRST, Timestamp(time)).unwrap();
+    assert_eq!(
+        [99, 100, 199, 200].map(|at| replica.find(at).is_some()),
+        [false, true, true, false]
+    );
+    assert_eq!([98, 202].map(search), [Ok(Offset(98)), Ok(Offset(202))]);
+    assert_eq!([99, 150, 200].map(search), [Err(Absent::Missing); 3]);
+
+    replica.mend(&peer, usize::MAX).unwrap();
+    assert_eq!((search(149), replica.missing()), (Ok(Offset(150)), 100));
+    replica.tend(0, FOR_EVER).unwrap();
+    assert_eq!(replica.missing(), 0);
+    assert!(replica.restart(1).has(0..300));
+}
+
+#[test]
+fn a_fill_takes_nothing_that_is_damaged_or_out_of_place() {
+    let (peer, replica) = (Replica::with(10), Replica::with(0));
+    replica.store.resume(STREAM, FIRST, Offset(10));
+    let page = |from| peer.store.read(STREAM, FIRST, Offset(from), 0).unwrap().unwrap();
+    let mut flipped = page(0).record_batches.concat();
+    *flipped.last_mut().unwrap() ^= 1;
+    for bytes in [flipped, page(2).record_batches.concat()] {
+        replica.store.fill(&mut replica.store.holes()[0], bytes.into()).unwrap();
+    }
+    assert_eq!((replica.missing(), replica.disk.files()), (10, Vec::new()));
+}
+
+#[test]
+fn any_damage_to_a_segment_is_found_by_the_scrub_and_mended() {
+    let whole = Replica::with(60);
+    let (path, size) = whole.disk.files().remove(0);
+    let mended_after = |harm: &dyn Fn(&MemoryDisk)| {
+        let replica = Replica::on(whole.disk.copy());
+        harm(&replica.disk);
+        replica.scrub();
+        assert_eq!(replica.store.take_damage().len(), 1);
+        replica.mend(&whole, usize::MAX).unwrap();
+        replica.tend(0, FOR_EVER).unwrap();
+        assert!(replica.disk.files().iter().all(|(name, _)| *name != path));
+        assert!(replica.missing() == 0 && replica.restart(0).has(0..60));
+    };
+    for byte in (0..23).chain(4096..4096 + 64).chain(BATCHES_AT..size) {
+        mended_after(&|disk| disk.flip_bit(&path, byte * 8 + byte % 8));
+    }
+    mended_after(&|disk| disk.truncate(&path, size - 1));
+    mended_after(&|disk| disk.delete(&path));
+}
+
+#[test]
+fn two_replicas_damaged_in_different_places_mend_each_other() {
+    let replicas = [Replica::with(60), Replica::with(60)];
+    for (replica, place) in replicas.iter().zip([100, 1900]) {
+        replica.disk.flip_bit(&replica.disk.files()[0].0, (BATCHES_AT + place) * 8);
+        replica.scrub();
+    }
+    replicas[0].mend(&replicas[1], usize::MAX).unwrap();
+    replicas[1].mend(&replicas[0], usize::MAX).unwrap();
+    assert!(replicas.iter().all(|replica| replica.store.holes().is_empty() && replica.has(0..60)));
+}
+
+#[test]
+fn a_file_of_another_partition_is_not_served() {
+    let replica = Replica::with(60);
+    for (path, _) in replica.disk.files() {
+        replica.disk.rename(&path, &path.replace("/1-0.", "/1-7.")).unwrap();
+    }
+    let (store, other) = (Replica::on(replica.disk).store, PartitionId(7));
+    store.resume(STREAM, other, Offset(60));
+    assert!((0..60).all(|at| store.read(STREAM, other, Offset(at), 0).unwrap().is_err()));
+}
+
+#[test]
+fn retention_by_time_keeps_the_young_and_frees_even_a_series_that_has_gone_cold() {
+    let (replica, age) = (Replica::with(0), Duration::from_millis(80));
+    let retention = Retention { age, bytes: None };
+    for now in (10..=400).step_by(10) {
+        replica.publish(now - 10, now).unwrap();
+        replica.tend(now, retention).unwrap();
+        assert!(replica.has(now.saturating_sub(80)..now) && replica.first_kept() + 110 >= now);
+    }
+    replica.tend(500, retention).unwrap();
+    let replica = replica.restart(0);
+    assert_eq!(replica.find(399), Some(Absent::Dropped { first: Offset(400) }));
+    assert_eq!(replica.store.offset_at(STREAM, FIRST, Timestamp(0)).unwrap(), Ok(Offset(400)));
+    assert!(matches!(replica.disk.files()[..], [(_, 0)]));
+}
+
+#[test]
+fn retention_by_bytes_keeps_the_limit_and_little_more_even_on_a_full_disk() {
+    let replica = Replica::with(400);
+    replica.disk.set_full(true);
+    replica.tend(0, Retention { bytes: Some(10_000), ..FOR_EVER }).unwrap();
+    let kept: u64 = replica.disk.files().iter().map(|(_, size)| size - BATCHES_AT).sum();
+    assert!((10_000..13_000).contains(&kept) && replica.has(replica.first_kept()..400));
+}
+
+#[test]
+fn a_newcomer_calls_nothing_dropped_until_a_peer_or_its_own_retention_does() {
+    let retention = Retention { age: Duration::from_millis(100), bytes: Some(1 << 20) };
+    let (peer, newcomer) = (Replica::with(300), Replica::with(0));
+    newcomer.store.resume(STREAM, FIRST, Offset(280));
+    newcomer.publish(280, 300).unwrap();
+    for replica in [&peer, &newcomer] {
+        replica.tend(300, retention).unwrap();
+    }
+    assert_eq!((newcomer.find(0), newcomer.missing()), (Some(Absent::Missing), 280));
+    newcomer.mend(&peer, 1).unwrap();
+    assert_eq!(newcomer.first_kept(), peer.first_kept());
+    newcomer.tend(400, retention).unwrap();
+    assert_eq!((newcomer.first_kept(), newcomer.missing()), (300, 0));
+}
