@@ -1,0 +1,206 @@
+//! Events outlive the write-ahead log, reach every replica, and go when retention says so.
+
+use std::fs;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use kore_client::{Error, Fetch, Page, Record, Start};
+use kore_local::Options;
+use kore_model::{Batch, Event, Invalid, Offset, Refusal, Retention, StreamPartition};
+use kore_wire::pb;
+
+use crate::support::command::{command, finish};
+use crate::support::{Kore, STREAM, committed, soon, until};
+
+/// Node 0 leads it.
+const FIRST: StreamPartition = StreamPartition(0);
+const EVENT_BYTES: u64 = 10_000;
+/// Several times what the log holds.
+const EVENTS: u64 = 600;
+
+async fn start(catch_up_rate: &str) -> Kore {
+    let flags = vec!["--log-size=1MiB".into(), format!("--catch-up-rate={catch_up_rate}")];
+    Kore::start_with(Options { flags, ..Kore::options(3) }).await
+}
+
+fn event(kore: &Kore, offset: u64) -> Event {
+    kore.event_on(0, format!("{offset:010}").repeat(EVENT_BYTES as usize / 10))
+}
+
+async fn write(kore: &Kore, stream: &str, offsets: Range<u64>) {
+    for first in offsets.step_by(5) {
+        let events = (first..first + 5).map(|offset| event(kore, offset));
+        let batch = events.fold(Batch::new(), |batch, event| batch.append(stream, event));
+        committed(kore.client.commit(batch).await);
+    }
+}
+
+async fn ask(kore: &Kore, node: usize, fetch: Fetch) -> Result<Page, Refusal> {
+    let response = kore.plain(node).await.fetch(pb::FetchRequest::from(fetch)).await.unwrap();
+    response.into_inner().try_into().unwrap()
+}
+
+/// Waits until the node's own disk serves every event.
+async fn until_whole(kore: &Kore, node: usize) {
+    let mut next = Offset(0);
+    until("the node has every event", async || {
+        let fetch = Fetch { direct: true, ..Fetch::new(STREAM, FIRST, Start::Offset(next)) };
+        let page = match ask(kore, node, fetch).await {
+            Err(Refusal::Invalid(why @ Invalid::OffsetDropped { .. })) => panic!("{why}"),
+            Err(_) => return false,
+            Ok(page) => page,
+        };
+        page.records().for_each(|record| assert_right(kore, &record.unwrap()));
+        next = page.next;
+        next.0 == EVENTS && kore.replica(node, 0).await.missing_events == 0
+    })
+    .await;
+}
+
+fn assert_right(kore: &Kore, record: &Record) {
+    assert!(record.event == event(kore, record.offset.0), "{} is wrong", record.offset);
+}
+
+fn segments(kore: &Kore, node: usize) -> Vec<PathBuf> {
+    let files = fs::read_dir(kore.nodes.data_dir(node).join("events")).unwrap();
+    let paths = files.map(|file| file.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|kind| kind != "floor")).collect()
+}
+
+async fn first_kept(kore: &Kore, stream: &str) -> u64 {
+    kore.client.fetch(Fetch::new(stream, FIRST, Start::OLDEST)).await.unwrap().first.0
+}
+
+#[tokio::test]
+async fn all_events_are_replayed_after_the_log_is_trimmed_and_every_node_is_killed() {
+    let mut kore = start("256MiB").await;
+    write(&kore, STREAM, 0..EVENTS).await;
+    let before = kore.replay(0).await;
+    kore.nodes.kill_all();
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    kore.settle().await;
+    assert!(kore.replay(0).await == before);
+    for node in 0..3 {
+        until_whole(&kore, node).await;
+    }
+}
+
+#[tokio::test]
+async fn an_empty_node_serves_all_history_before_it_has_it_and_gets_it_through_a_restart() {
+    let mut kore = start("4MiB").await;
+    write(&kore, STREAM, 0..EVENTS).await;
+    let records = kore.replay(0).await;
+    kore.nodes.wipe(0).unwrap();
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    until("it has a hole", async || kore.replica(0, 0).await.missing_events > 0).await;
+
+    let middle = &records[records.len() / 2];
+    let first_then = records.iter().find(|record| record.time == middle.time).unwrap();
+    for (start, due) in
+        [(Start::Offset(middle.offset), middle), (Start::Time(middle.time), first_then)]
+    {
+        let page = ask(&kore, 0, Fetch::new(STREAM, FIRST, start)).await.unwrap();
+        assert!(page.records().next().unwrap().as_ref() == Ok(due));
+    }
+    let tail = kore.stranger().await.tail(STREAM, Start::OLDEST).await.unwrap();
+    let tailed = tail.take(records.len()).map(|delivery| delivery.unwrap().record);
+    assert!(soon(tailed.collect::<Vec<_>>()).await == records);
+
+    kore.nodes.kill(0);
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    until_whole(&kore, 0).await;
+}
+
+#[tokio::test]
+async fn damaged_and_lost_segments_are_found_with_no_reader_and_repaired() {
+    let mut kore = start("256MiB").await;
+    write(&kore, STREAM, 0..EVENTS).await;
+    (1..3).for_each(|node| kore.nodes.kill(node));
+    let size = |path: &PathBuf| fs::metadata(path).unwrap().len();
+    let damaged = segments(&kore, 1).into_iter().max_by_key(size).unwrap();
+    let mut bytes = fs::read(&damaged).unwrap();
+    bytes[100_000] ^= 1;
+    fs::write(&damaged, bytes).unwrap();
+    segments(&kore, 2).iter().for_each(|path| fs::remove_file(path).unwrap());
+    (1..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    kore.settle().await;
+
+    let log = || fs::read_to_string(kore.nodes.log_file(1)).unwrap();
+    until("the scrub finds it", async || log().contains("will be fetched again")).await;
+    for node in 1..3 {
+        until_whole(&kore, node).await;
+    }
+}
+
+#[tokio::test]
+async fn a_stream_kept_by_bytes_says_where_it_now_begins() {
+    let mut kore = start("256MiB").await;
+    let retention = Retention { bytes: Some(100 * EVENT_BYTES), ..Retention::default() };
+    kore.client.create_stream("audit", None, retention).await.unwrap();
+    let mut end = 0;
+    until("old events go", async || {
+        write(&kore, "audit", end..end + 20).await;
+        end += 20;
+        first_kept(&kore, "audit").await > 0
+    })
+    .await;
+    // The limit counts each event's key and framing too.
+    assert!(first_kept(&kore, "audit").await <= end - 99);
+
+    let is_dropped = |error| {
+        let Error::Refused(Refusal::Invalid(why)) = error else { return false };
+        matches!(why, Invalid::OffsetDropped { asked: Offset(0), first } if first.0 > 0)
+    };
+    let start = Start::Offset(Offset(0));
+    assert!(is_dropped(kore.client.fetch(Fetch::new("audit", FIRST, start)).await.unwrap_err()));
+    let tail = kore.client.tail("audit", start).await.unwrap();
+    let mut errors = tail.filter_map(|delivery| std::future::ready(delivery.err()));
+    assert!(is_dropped(soon(errors.next()).await.unwrap()));
+    let line = format!("stream tail audit --from 0 --servers {}", kore.nodes.address(0));
+    assert!(finish(&mut command(&line)).stderr.contains("still kept"));
+
+    kore.nodes.wipe(1).unwrap();
+    kore.nodes.restart(1).unwrap();
+    kore.settle().await;
+    until("a newcomer has all that is kept, and no more", async || {
+        let fetch = Fetch { direct: true, ..Fetch::new("audit", FIRST, Start::OLDEST) };
+        ask(&kore, 1, fetch).await.is_ok_and(|page| page.end.0 == end && page.first.0 <= end - 99)
+            && kore.replica(1, 0).await.missing_events == 0
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_stream_kept_by_time_gives_all_its_disk_back_and_goes_on_where_it_was() {
+    let (mut kore, age) = (start("256MiB").await, Duration::from_secs(3));
+    kore.client.create_stream("audit", None, Retention { age, bytes: None }).await.unwrap();
+    let began = Instant::now();
+    write(&kore, "audit", 0..EVENTS).await;
+    until("some go", async || first_kept(&kore, "audit").await > 0).await;
+    assert!(began.elapsed() >= age);
+    until("all go", async || (0..3).all(|node| segments(&kore, node).is_empty())).await;
+
+    kore.nodes.kill_all();
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    kore.settle().await;
+    until("all are still gone", async || first_kept(&kore, "audit").await == EVENTS).await;
+    assert_eq!(kore.client.end_offset("audit", FIRST).await.unwrap(), Offset(EVENTS));
+}
+
+#[tokio::test]
+async fn a_stream_dropped_while_a_node_was_away_leaves_no_files_there() {
+    let mut kore = start("256MiB").await;
+    write(&kore, STREAM, 0..EVENTS).await;
+    until("it has files", async || !segments(&kore, 2).is_empty()).await;
+    kore.nodes.kill(2);
+    kore.client.drop_stream(STREAM).await.unwrap();
+    for n in 0..EVENTS {
+        kore.client.put(kore.key_on(0, "filler"), event(&kore, n).value.unwrap()).await.unwrap();
+    }
+    kore.nodes.restart(2).unwrap();
+    until("they are gone", async || segments(&kore, 2).is_empty()).await;
+}
