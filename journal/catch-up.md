@@ -32,6 +32,8 @@ does, that partition starts again; those already fetched do not.
   know that they are committed, so it will not apply them. The simulator found this within 2,000
   seeds. A request for a checkpoint now names a committed entry, and so tells the sender.
 - *"A skip throws away nothing that matters."* One does not. Two in a row, by both followers, leave
-  some entries on the leader alone. A leader now lets a voter skip only while a majority is whole.
+  some entries on the leader alone. A leader now lets a voter skip only while a majority is whole, as
+  far as it knows. A new leader may not know, so a follower also saves its state before it skips,
+  and lends that checkpoint even while it is restoring.
 - *"A peer that was seen with an empty disk stays gone."* A node that is still joining answers as
   empty under its new number, and was then never asked for a checkpoint.

@@ -40,6 +40,10 @@ In its first minutes, with logs as small as 16 KiB:
 
 - Replay could pass an anchor's roster over, if commits had got ahead of that anchor. The replica
   came back with the founders' roster (seed 1415 at the time).
+- A later checkpoint was appended in the middle of the sector that held the last seal, and a power
+  cut tore both. A seal now ends its sector.
+- Entries that cannot commit are written again so that they do not pin the log. With the first copy
+  half trimmed, replay took the log for a damaged one and dropped it, losing committed entries.
 - A follower that had skipped was never counted as caught up in an idle group.
 
 See also [catch-up.md](catch-up.md).

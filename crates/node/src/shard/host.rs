@@ -61,8 +61,7 @@ impl Host {
         allowance: &mut Allowance,
         turn: &mut Turn,
     ) {
-        // After a skip the tail piles up until the transfer is done, so one waits for the other.
-        let must_wait = (message.is_skip() && !self.start_transfer(allowance, turn))
+        let must_wait = (message.is_skip() && !self.prepare_to_skip(allowance, turn))
             || ((message.is_skip() || message.is_append()) && self.ledger.is_swamped());
         if !must_wait {
             self.replica.receive(from, message, turn);

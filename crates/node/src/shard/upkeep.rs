@@ -31,9 +31,9 @@ impl Host {
     pub fn start_upkeep(&mut self, allowance: &mut Allowance, turn: &mut Turn) {
         if self.gap().is_some() {
             self.start_transfer(allowance, turn);
-            return;
+        } else {
+            self.transfer = None;
         }
-        self.transfer = None;
         let partition = &mut self.ledger.partition;
         if allowance.saves > 0 && self.saver.is_due(partition, &self.replica, turn) {
             allowance.saves -= 1;
@@ -41,8 +41,19 @@ impl Host {
         }
     }
 
+    /// Gets ready for a skip, and returns whether we are. What we have applied is saved first, as
+    /// another replica that has skipped may have nobody else to get it from.
+    pub fn prepare_to_skip(&mut self, allowance: &mut Allowance, turn: &Turn) -> bool {
+        let is_saved = self.replica.saved() >= self.ledger.partition.index();
+        if !is_saved {
+            self.saver.hurry();
+        }
+        // The tail piles up until the transfer is done, so there must be room for one.
+        is_saved && self.start_transfer(allowance, turn)
+    }
+
     /// Returns whether we have one now.
-    pub fn start_transfer(&mut self, allowance: &mut Allowance, turn: &Turn) -> bool {
+    fn start_transfer(&mut self, allowance: &mut Allowance, turn: &Turn) -> bool {
         if self.transfer.is_none() && allowance.transfers > 0 {
             allowance.transfers -= 1;
             self.transfer = Some(Transfer::new(self.ledger.partition.id(), turn).into());
@@ -117,7 +128,7 @@ impl Host {
         let stale = from.filter(|from| from.incarnation != turn.node.config.incarnation);
         let answer = if let Some(bookmark) = stale {
             Message::Gone(bookmark)
-        } else if self.ledger.partition.index() < index || self.gap().is_some() {
+        } else if self.ledger.partition.index() < index {
             Message::Behind
         } else if self.saver.lend(turn.now.instant) && self.replica.saved() >= index {
             let (from, max_bytes) = (from.map(|it| it.cursor), turn.node.config.slice_bytes);

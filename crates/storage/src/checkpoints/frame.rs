@@ -1,13 +1,14 @@
 //! A checkpoint file: a sealed header, then frames.
 //!
 //! ```text
-//! length 4 | ends a checkpoint 1 | block | checksum 8
+//! length 4 | seal 1 | block | checksum 8
 //! ```
 //!
 //! The checksum covers the file's number and the frame's offset, so a frame is valid in one
-//! place only.
+//! place only. A frame that ends a checkpoint has, for `seal`, the logarithm of the sector size,
+//! and the next starts on a new sector: a torn write then cannot harm what was synced.
 
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{BufMut, Bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{File, Result};
@@ -41,22 +42,28 @@ impl Place {
     }
 }
 
-/// Returns the place after the frame.
-pub fn write(file: &dyn File, at: Place, block: &[u8], is_seal: bool) -> Result<Place> {
+/// Returns the place after the frame. A seal is given the size of a sector.
+pub fn write(file: &dyn File, at: Place, block: &[u8], seal: Option<usize>) -> Result<Place> {
     let mut bytes = Vec::with_capacity(PREFIX_BYTES + block.len() + CHECKSUM_BYTES);
     bytes.put_u32_le(block.len().try_into().expect("a block is under 4 GiB"));
-    bytes.put_u8(is_seal.into());
+    bytes.put_u8(seal.map_or(0, |sector| sector.ilog2() as u8));
     bytes.put_slice(block);
     bytes.put_u64_le(at.checksum(&bytes));
+    let end = (at.offset + bytes.len() as u64).next_multiple_of(seal.unwrap_or(1) as u64);
+    bytes.resize((end - at.offset) as usize, 0);
     file.write_at(at.offset, &bytes)?;
-    Ok(Place { offset: at.offset + bytes.len() as u64, ..at })
+    Ok(Place { offset: end, ..at })
 }
 
 /// `None` unless a sound frame starts there and ends by `end`.
 pub fn read(file: &dyn File, at: Place, end: u64) -> Result<Option<Frame>> {
-    let Ok(len) = file.read(at.offset, 4)?.as_slice().try_get_u32_le() else { return Ok(None) };
-    let checked = PREFIX_BYTES + len as usize;
-    let next = Place { offset: at.offset + (checked + CHECKSUM_BYTES) as u64, ..at };
+    let prefix = file.read(at.offset, PREFIX_BYTES)?;
+    let Ok([len @ .., seal @ 0..=12]) = <[u8; PREFIX_BYTES]>::try_from(prefix) else {
+        return Ok(None);
+    };
+    let checked = PREFIX_BYTES + u32::from_le_bytes(len) as usize;
+    let offset = (at.offset + (checked + CHECKSUM_BYTES) as u64).next_multiple_of(1 << seal);
+    let next = Place { offset, ..at };
     if next.offset > end {
         return Ok(None);
     }
@@ -64,7 +71,6 @@ pub fn read(file: &dyn File, at: Place, end: u64) -> Result<Option<Frame>> {
     let is_sound = bytes
         .split_at_checked(checked)
         .is_some_and(|(body, checksum)| checksum == at.checksum(body).to_le_bytes());
-    let frame =
-        || Frame { block: bytes.slice(PREFIX_BYTES..checked), is_seal: bytes[4] == 1, next };
+    let frame = || Frame { block: bytes.slice(PREFIX_BYTES..checked), is_seal: seal > 0, next };
     Ok(is_sound.then(frame))
 }

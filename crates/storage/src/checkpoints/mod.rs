@@ -107,7 +107,8 @@ impl Checkpoints {
         let file = self.disk.open(&path)?;
         let mut end = start;
         for (count, block) in (1..).zip(blocks) {
-            end = frame::write(&*file, end, block, sealed && count == blocks.len())?;
+            let seal = (sealed && count == blocks.len()).then(|| self.disk.sector_bytes());
+            end = frame::write(&*file, end, block, seal)?;
         }
         if sealed || end.offset / UNSYNCED_BYTES_MAX > start.offset / UNSYNCED_BYTES_MAX {
             file.sync()?;
