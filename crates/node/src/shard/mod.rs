@@ -100,7 +100,7 @@ impl Shard {
 
     fn receive(&mut self, from: NodeId, Envelope { group, body }: Envelope, turn: &mut Turn) {
         if let Body::Commit(letter) = &body {
-            self.routes.confirm(letter.from, letter.author, turn.now.instant);
+            self.routes.confirm(letter, from, turn);
         }
         match (self.stir(group), body) {
             (Some(host), Body::Replica(message)) => host.replica.receive(from, message, turn),

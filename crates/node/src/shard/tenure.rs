@@ -167,6 +167,9 @@ fn carry_out(
         Action::Send { to, message, again } => {
             let letter = Letter { from, author: turn.id(), relayed: false, message };
             let node = if to == from { Some(turn.id()) } else { routes.choose(to, again, turn) };
+            if let Some(detour) = routes.detour(to).filter(|&detour| Some(detour) != node) {
+                turn.send(detour, to.into(), Body::Commit(letter.clone()));
+            }
             if let Some(node) = node {
                 turn.send(node, to.into(), Body::Commit(letter));
             }
