@@ -16,6 +16,8 @@ use crate::{Shape, World};
 
 /// How long faults and traffic go on, before the healing.
 const STORM: Duration = Duration::from_secs(20);
+/// How long traffic goes on after a last fault, which the cluster must then live with.
+const AFTERSHOCK: Duration = Duration::from_millis(500);
 
 /// What a run, or the sum of many, went through.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -71,13 +73,21 @@ fn simulate(seed: u64) -> Judgement<Report> {
         traffic.act(&mut world)?;
         nemesis.act(&mut world, &mut traffic);
     }
-    let faults = nemesis.retire(&mut world.cluster);
+    nemesis.retire(&mut world.cluster);
+    if shape.replicas() >= 3 && chance.percent(50) {
+        world.recover()?;
+        traffic.surge(&mut world);
+        traffic.run_for(chance.micros(100..10_000), &mut world)?;
+        nemesis.cripple_one(&mut world.cluster);
+        traffic.run_for(AFTERSHOCK, &mut world)?;
+        world.check_available()?;
+    }
     world.settle()?;
     Ok(Report {
         runs: 1,
         simulated: world.now(),
         commits: world.history.commits() as u64,
-        faults,
+        faults: nemesis.inflicted,
         rare_paths: BTreeMap::new(),
         hash: world.cluster.hash(),
     })

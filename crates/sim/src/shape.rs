@@ -11,6 +11,8 @@ use crate::workload::FOR_EVER;
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
     pub settings: Settings,
+    /// The other nodes join, and partitions are placed once they have.
+    pub founders: u32,
     pub clients: usize,
     /// Workers go by the clock, so fewer ticks only make their timers coarser, and a run cheaper.
     pub tick: Duration,
@@ -25,6 +27,7 @@ impl Shape {
     pub fn plain(nodes: u32, partitions: u32) -> Self {
         Self {
             settings: Settings { partitions, replicas: 3, nodes, id_window: FOR_EVER },
+            founders: nodes,
             clients: 1,
             tick: TICK,
             segment_bytes: 64 << 10,
@@ -44,6 +47,7 @@ impl Shape {
         };
         Self {
             settings,
+            founders: chance.pick(&[1, 3, 3, nodes, nodes, nodes, nodes, nodes]).min(nodes),
             clients: chance.within(1..=4),
             tick: TICK * chance.pick(&[1, 2, 2, 2, 4, 4, 5, 5]),
             segment_bytes: 4096 << chance.within(0..6),
@@ -53,8 +57,13 @@ impl Shape {
         }
     }
 
+    pub(crate) fn replicas(&self) -> u32 {
+        self.settings.replicas.min(self.settings.nodes)
+    }
+
     /// How many nodes may have forgotten something at once: a minority of every group.
     pub(crate) fn forgetful_max(&self) -> usize {
-        (self.settings.replicas.min(self.settings.nodes) as usize - 1) / 2
+        let control = if self.founders >= 5 { 5 } else { self.founders.min(3) };
+        (self.replicas().min(control) as usize - 1) / 2
     }
 }

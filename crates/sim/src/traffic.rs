@@ -47,6 +47,15 @@ impl Traffic {
         world.set_timer(self.next);
     }
 
+    pub fn run_for(&mut self, span: Duration, world: &mut World) -> Judgement {
+        let end = world.now() + span;
+        while world.now() < end {
+            world.step()?;
+            self.act(world)?;
+        }
+        Ok(())
+    }
+
     /// Follows every step of the world.
     pub fn act(&mut self, world: &mut World) -> Judgement {
         for index in 0..world.news.len() {

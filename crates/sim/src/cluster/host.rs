@@ -45,7 +45,7 @@ pub(super) enum Life {
 }
 
 impl Host {
-    pub(super) fn founder(node: NodeId, disk_id: DiskId, map: &ClusterMap) -> Self {
+    pub(super) fn new(disk_id: DiskId) -> Self {
         Self {
             clock_error_ms: 0,
             sync_micros: SYNC_MICROS,
@@ -53,7 +53,7 @@ impl Host {
             disk: MemoryDisk::new(),
             life: Life::Idle,
             disk_id,
-            identity: Some((node, map.clone())),
+            identity: None,
             beats: 0,
             flushes: Vec::new(),
         }

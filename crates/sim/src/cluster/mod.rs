@@ -85,24 +85,32 @@ pub enum Sight {
 
 impl Cluster {
     pub(crate) fn found(shape: Shape, mut chance: Chance) -> Self {
-        let hosts = (0..shape.settings.nodes as usize).map(HostId);
-        let founders = hosts.map(|host| (DiskId(chance.bits()), host.to_string())).collect();
-        let map = ClusterMap::found(ClusterId(chance.bits()), shape.settings, founders);
-        let hosts = map.nodes().map(|(node, member)| Host::founder(node, member.disk, &map));
+        let mut hosts: Vec<_> =
+            (0..shape.settings.nodes).map(|_| Host::new(DiskId(chance.bits()))).collect();
+        let founders = &mut hosts[..shape.founders as usize];
+        let addresses = (0..).map(|index| HostId(index).to_string());
+        let disks = founders.iter().map(|host| host.disk_id).zip(addresses).collect();
+        let map = ClusterMap::found(ClusterId(chance.bits()), shape.settings, disks);
+        for (host, (node, _)) in founders.iter_mut().zip(map.nodes()) {
+            host.identity = Some((node, map.clone()));
+        }
         let mut cluster = Self {
             network: Network::default(),
             agenda: Agenda::new(),
             sights: VecDeque::new(),
             shape,
             chance,
-            hosts: hosts.collect(),
+            hosts,
             map: Arc::new(map),
             last_caller: Caller(0),
             hash: 0,
         };
         for host in cluster.hosts() {
             cluster[host].clock_error_ms = cluster.chance.within(-5..=5);
-            cluster.boot(host, DiskState::New);
+            match cluster[host].identity {
+                Some(_) => cluster.boot(host, DiskState::New),
+                None => cluster.begin_joining(host),
+            }
         }
         cluster
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::sync::Arc;
+use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::NodeId;
@@ -17,6 +18,7 @@ use super::disk::Log;
 use super::host::Life;
 use super::network::Line;
 use super::{Cluster, Due, HostId, Sight};
+use crate::Time;
 
 pub struct Process {
     pub node: NodeId,
@@ -36,6 +38,7 @@ struct Thread {
     worker: Worker,
     inbox: Vec<Input>,
     is_waking: bool,
+    stalled_until: Time,
 }
 
 impl Process {
@@ -85,6 +88,16 @@ impl Cluster {
         }
     }
 
+    /// One of the host's threads gets no core for a while, and the others run on.
+    pub fn stall_a_worker(&mut self, host: HostId, span: Duration) {
+        let until = self.now() + span;
+        if let Life::Running(process) = &mut self.hosts[host.0].life {
+            let worker = self.chance.within(0..process.threads.len());
+            info!("worker {worker} of {host} stalls");
+            process.threads[worker].stalled_until = until;
+        }
+    }
+
     /// What the host would tell an operator: nothing, if it has no process.
     pub fn status(&mut self, host: HostId) -> Vec<ReplicaStatus> {
         let (now, mut effects) = (self.clocks(host), Vec::new());
@@ -123,7 +136,12 @@ impl Cluster {
             for (position, chunk) in &chunks {
                 worker.replay(*position, chunk, &mut effects).expect("the log verified the chunk");
             }
-            Thread { worker, inbox: vec![Input::Start], is_waking: false }
+            Thread {
+                worker,
+                inbox: vec![Input::Start],
+                is_waking: false,
+                stalled_until: Time::ZERO,
+            }
         });
         let process = Process {
             node,
@@ -170,8 +188,13 @@ impl Cluster {
 
     pub(super) fn wake(&mut self, host: HostId, worker: WorkerId) {
         let (now, mut effects) = (self.clocks(host), Vec::new());
+        let time = self.now();
         let process = self.running(host);
         let thread = &mut process.threads[worker.0];
+        if time < thread.stalled_until {
+            let (until, due) = (thread.stalled_until, Due::Wake(host, process.incarnation, worker));
+            return self.agenda.at(until, due);
+        }
         thread.is_waking = false;
         if !process.is_paused {
             for input in thread.inbox.drain(..) {

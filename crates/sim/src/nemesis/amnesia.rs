@@ -83,8 +83,8 @@ impl Amnesia {
         });
     }
 
-    pub fn retire(self, cluster: &mut Cluster) {
-        for (host, loss) in self.forgetful {
+    pub fn retire(&self, cluster: &mut Cluster) {
+        for (&host, loss) in &self.forgetful {
             if loss.is_unnoticed(cluster, host) {
                 cluster.kill(host);
             }

@@ -26,8 +26,10 @@ pub enum Fault {
     PowerCut,
     PowerCutMany,
     Pause,
+    StallWorker,
     Isolate,
     CutOneWay,
+    CutPair,
     CutSome,
     CutClient,
     BadWeather,
@@ -41,7 +43,7 @@ pub enum Fault {
     EmptyDisk,
 }
 
-const FAULTS: [Fault; 18] = {
+const FAULTS: [Fault; 20] = {
     use Fault::*;
     [
         Kill,
@@ -51,7 +53,9 @@ const FAULTS: [Fault; 18] = {
         Pause,
         Isolate,
         CutOneWay,
+        CutPair,
         CutSome,
+        StallWorker,
         CutClient,
         BadWeather,
         WrongClock,
@@ -71,7 +75,7 @@ const AMBUSH_PATIENCE: Duration = Duration::from_millis(500);
 const ROUNDS: Duration = Duration::from_millis(200);
 
 pub struct Nemesis {
-    inflicted: BTreeMap<Fault, u64>,
+    pub inflicted: BTreeMap<Fault, u64>,
     chance: Chance,
     mix: Vec<Fault>,
     mean_gap_ms: u64,
@@ -151,10 +155,18 @@ impl Nemesis {
         world.set_timer(self.agenda.next_due());
     }
 
-    /// Returns how many faults of each kind there were.
-    pub fn retire(self, cluster: &mut Cluster) -> BTreeMap<Fault, u64> {
+    /// Stops, and leaves no damage that has yet to be met.
+    pub fn retire(&mut self, cluster: &mut Cluster) {
         self.amnesia.retire(cluster);
-        self.inflicted
+    }
+
+    /// A fault of one node, which lasts until the world is healed.
+    pub fn cripple_one(&mut self, cluster: &mut Cluster) {
+        use Fault::*;
+        let faults = [Kill, PowerCut, Pause, Isolate, CutOneWay, CutPair, HungDisk, FullDisk];
+        let (fault, victim) = (self.chance.pick(&faults), self.victim(cluster));
+        info!("the next fault lasts");
+        self.inflict(fault, victim, cluster);
     }
 
     fn plan(&mut self, world: &mut World, traffic: &mut Traffic) {
@@ -216,6 +228,7 @@ impl Nemesis {
                 cluster.pause(victim);
                 self.undo(span, move |cluster| cluster.resume(victim));
             }
+            Fault::StallWorker => cluster.stall_a_worker(victim, span),
             Fault::Isolate => {
                 let cuts = others.flat_map(|other| [(victim, other), (other, victim)]);
                 self.cut(cluster, cuts.collect(), span);
@@ -225,6 +238,10 @@ impl Nemesis {
                 let cuts =
                     others.map(|other| if is_deaf { (other, victim) } else { (victim, other) });
                 self.cut(cluster, cuts.collect(), span);
+            }
+            Fault::CutPair => {
+                let other = self.victim(cluster);
+                self.cut(cluster, vec![(victim, other), (other, victim)], span);
             }
             Fault::CutSome => {
                 let pairs =

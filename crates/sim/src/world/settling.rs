@@ -24,16 +24,9 @@ const POLL: Duration = Duration::from_millis(100);
 const EXPIRY_LAG_MAX: Duration = Duration::from_secs(5);
 
 impl World {
-    /// Ends every fault, requires a full recovery with no operator, and judges the history.
+    /// Recovers, learns all that is still unknown, and judges the history.
     pub fn settle(&mut self) -> Judgement {
-        self.heal();
-        self.poll("the calls under way finish", |world| {
-            world.check_deadlines()?;
-            require!(world.open_calls() == 0, "some are open");
-            Ok(())
-        })?;
-        self.commit_everywhere()?;
-        self.poll("the cluster comes to rest", Self::check_at_rest)?;
+        self.recover()?;
         self.history.came_to_rest();
         self.ask_again()?;
         self.read_everything()?;
@@ -41,7 +34,25 @@ impl World {
         self.history.judge()
     }
 
-    pub fn heal(&mut self) {
+    /// Ends every fault, and requires a full recovery with no operator.
+    pub fn recover(&mut self) -> Judgement {
+        self.heal();
+        self.poll("the calls under way finish", |world| {
+            world.check_deadlines()?;
+            require!(world.open_calls() == 0, "some are open");
+            Ok(())
+        })?;
+        self.commit_everywhere()?;
+        self.poll("the cluster comes to rest", Self::check_at_rest)
+    }
+
+    /// As things are, every partition comes to take writes, and no key stays locked.
+    pub fn check_available(&mut self) -> Judgement {
+        self.commit_everywhere()?;
+        self.read_everything()
+    }
+
+    fn heal(&mut self) {
         info!("all is healed");
         let cluster = &mut self.cluster;
         cluster.network.heal();
@@ -62,8 +73,6 @@ impl World {
         while let Err(why) = check(self) {
             require!(self.now() < deadline, "it never happened that {what}: {why}");
             self.run_for(POLL)?;
-            // One that met damage or a failure on its disk has halted.
-            self.cluster.hosts().for_each(|host| self.cluster.start(host));
         }
         Ok(())
     }
@@ -82,7 +91,6 @@ impl World {
                 return Err(Violation(format!("{id} is stuck at {response:?}; {state}")));
             }
             self.run_for(POLL)?;
-            self.cluster.hosts().for_each(|host| self.cluster.start(host));
         }
     }
 
