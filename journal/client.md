@@ -59,3 +59,7 @@ one request, as the median of three runs, and including the load generator:
 Going round `tonic` in the client buys too little to be worth speaking gRPC by hand. Leaving HTTP/2
 saves a third, on both sides, and what then remains is more than half the kernel's. Idle clients
 used no CPU that could be measured.
+
+The framed pipeline was then tried in the real server, but the machine was too busy to tell: at 4,000
+updates a second the server's CPU for one update ran from 334 to 792 µs with gRPC and from 400 to
+546 without, over three runs each. Only peak memory fell clearly, from 240-275 MB to 162-174.
