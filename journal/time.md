@@ -19,8 +19,9 @@ idempotency key at once, and a payment could be made twice.
 So a node with a wrong clock goes on leading, with the right time. With only two clocks, one of
 them wrong, things expire late rather than early.
 
-A reading is kept only if the heartbeat proves, by echoing one of ours, that it is less than a
-second old. Otherwise a node waking from a pause would read a queue of old heartbeats and think
-that everyone else was slow. That second is the tolerance on a TTL.
+A reading is an interval too. A heartbeat echoes one of ours, so it was sent between that one and
+its own arrival. At first we took the arrival alone, and allowed a second's tolerance on a TTL. But
+then a node waking from a pause thinks that everyone else is slow, and the simulator saw keys go
+half a second early with every clock sound. Now the tolerance is only what sound clocks differ by.
 
 No answer to a read or a batch depends on any of this: only when things expire does.

@@ -11,6 +11,8 @@ mod answers;
 mod events;
 mod history;
 mod serial;
+#[cfg(test)]
+mod tests;
 mod transaction;
 mod versions;
 

@@ -1,0 +1,167 @@
+//! The oracle can fail: each kind of violation, planted in a history that is otherwise sound.
+
+use std::time::Duration;
+
+use kore_model::{
+    Add, Batch, Catalog, Doubt, Event, Expect, Key, Offset, PartitionId, Placed, Receipt, Refusal,
+    Request, RequestId, Response, Retention, Row, Stream, StreamId, StreamPartition, Timestamp,
+    Version, Written,
+};
+
+use super::{History, Judgement, OperationId};
+use crate::{FOR_EVER, STREAM, Shape, TABLE, Time};
+
+/// Its times are in milliseconds.
+struct Story(History);
+
+impl Story {
+    fn new() -> Self {
+        let mut history = History::new(&Shape::plain(3, 1));
+        let retention = Retention::default();
+        let stream = Stream { id: StreamId(1), first: PartitionId(0), partitions: 1, retention };
+        history.named(&Catalog { streams: [(STREAM.into(), stream)].into(), ..Catalog::new(1) });
+        Self(history)
+    }
+
+    fn call(&mut self, request: Request, from: u64, to: u64, answer: Response) -> OperationId {
+        let id = self.0.begin(request);
+        self.again(id, from, to, answer).unwrap();
+        id
+    }
+
+    fn again(&mut self, id: OperationId, from: u64, to: u64, answer: Response) -> Judgement {
+        self.0.called(id);
+        let copy = self.0.arrived(id, Time::from_millis(from));
+        self.0.answered(copy, Time::from_millis(to), &answer)
+    }
+
+    fn batch(&mut self, batch: Batch, from: u64, to: u64, answer: Response) -> OperationId {
+        let id = RequestId::Chosen { name: self.0.next_id().label(0), keep: FOR_EVER };
+        self.call(Request::Batch(batch.with_id(id)), from, to, answer)
+    }
+
+    fn get(&mut self, name: &'static str, from: u64, to: u64, row: Option<Row>) {
+        self.call(Request::Get(key(name)), from, to, Response::Row(row));
+    }
+
+    fn publish(&mut self, offset: u64, by: OperationId, at: u64) -> Judgement {
+        let (lane, at) = ((StreamId(1), PartitionId(0)), Time::from_millis(at));
+        self.0.published(lane, Offset(offset), Timestamp(0), &event(by), at).map(drop)
+    }
+
+    fn is_sound(&self) -> bool {
+        self.0.judge().is_ok()
+    }
+}
+
+fn key(name: &'static str) -> Key {
+    Key::new(TABLE, name)
+}
+
+fn event(of: OperationId) -> Event {
+    Event::new("merchant", of.label(0))
+}
+
+fn row(value: &'static str, version: u64) -> Option<Row> {
+    Some(Row { value: value.into(), version: Version(version), expires: None })
+}
+
+fn wrote(versions: &[u64], offsets: &[u64]) -> Response {
+    let placed = |&offset| Placed { partition: StreamPartition(0), offset: Offset(offset) };
+    Response::Verdict(Ok(Receipt {
+        reads: Vec::new(),
+        writes: versions.iter().map(|&version| Written::Version(Version(version))).collect(),
+        events: offsets.iter().map(placed).collect(),
+    }))
+}
+
+#[test]
+fn a_read_may_miss_a_write_only_until_that_is_acknowledged() {
+    for (read_at, is_sound) in [(15, true), (25, false)] {
+        let mut story = Story::new();
+        story.batch(Batch::new().put(key("a"), "new"), 10, 20, wrote(&[1], &[]));
+        story.get("a", read_at, 30, None);
+        assert_eq!(story.is_sound(), is_sound);
+    }
+}
+
+#[test]
+fn half_of_a_batch_may_be_seen_only_old_then_new() {
+    for (first, second, is_sound) in [(None, row("new", 1), true), (row("new", 1), None, false)] {
+        let mut story = Story::new();
+        let both = Batch::new().put(key("a"), "new").put(key("b"), "new");
+        story.batch(both, 10, 90, wrote(&[1, 1], &[]));
+        story.get("a", 20, 30, first);
+        story.get("b", 40, 50, second);
+        assert_eq!(story.is_sound(), is_sound);
+    }
+}
+
+#[test]
+fn write_skew_has_no_serial_order() {
+    let mut story = Story::new();
+    for (checked, put) in [("a", "b"), ("b", "a")] {
+        assert!(story.is_sound());
+        let batch = Batch::new().expect(key(checked), Expect::Absent).put(key(put), "mine");
+        story.batch(batch, 10, 20, wrote(&[1], &[]));
+    }
+    assert!(!story.is_sound());
+}
+
+#[test]
+fn a_sum_has_each_add_once_in_any_order() {
+    for (sum, is_sound) in [("10", true), ("11", true), ("12", false)] {
+        let mut story = Story::new();
+        for delta in [1, 10] {
+            let added = Receipt { writes: vec![Written::Added], ..Receipt::default() };
+            let batch = Batch::new().add(key("n"), Add::unbounded(delta));
+            story.batch(batch, 10, 50, Response::Verdict(Ok(added)));
+        }
+        story.get("n", 20, 30, row(sum, 7));
+        assert_eq!(story.is_sound(), is_sound);
+    }
+}
+
+#[test]
+fn a_key_expires_late_and_for_good() {
+    for (gone_at, returns, is_sound) in
+        [(1200, false, true), (800, false, false), (1200, true, false)]
+    {
+        let mut story = Story::new();
+        let lease = Batch::new().put_with_ttl(key("a"), "mine", Duration::from_secs(1));
+        story.batch(lease, 100, 110, wrote(&[1], &[]));
+        story.get("a", gone_at, gone_at + 1, None);
+        story.get("a", 2000, 2001, row("mine", 1).filter(|_| returns));
+        assert_eq!(story.is_sound(), is_sound);
+    }
+}
+
+#[test]
+fn a_committed_batch_has_its_event_once_and_the_end_covers_it() {
+    let mut story = Story::new();
+    let batch = Batch::new().append(STREAM, event(story.0.next_id()));
+    let id = story.batch(batch, 10, 20, wrote(&[], &[0]));
+    assert!(!story.is_sound());
+    story.publish(0, id, 19).unwrap();
+    assert!(story.is_sound());
+
+    let end = Request::EndOffset { stream: STREAM.into(), partition: StreamPartition(0) };
+    story.call(end, 30, 40, Response::Offset(Offset(0)));
+    assert!(!story.is_sound());
+    assert!(story.again(id, 50, 60, wrote(&[], &[1])).is_err());
+    assert!(story.publish(1, id, 59).is_err());
+}
+
+#[test]
+fn an_unknown_batch_may_commit_and_a_refused_one_may_not() {
+    let (unknown, refused) = (Doubt::TimedOut, Refusal::Contended);
+    for (answer, is_sound) in
+        [(Response::Unknown(unknown), true), (Response::Refused(refused), false)]
+    {
+        let mut story = Story::new();
+        let batch = Batch::new().append(STREAM, event(story.0.next_id()));
+        let id = story.batch(batch, 10, 20, answer);
+        story.publish(0, id, 30).unwrap();
+        assert_eq!(story.is_sound(), is_sound);
+    }
+}

@@ -1,0 +1,46 @@
+# Bugs found
+
+Every real bug that testing found after the code had landed, how, and its fix. A seed replays its
+bug only on a commit from just before the fix.
+
+## By the simulator
+
+**A lagging follower never caught up.** Seeds 91, 172, 197 and 524; about 1 seed in 130. Appends to
+a follower were lost, and its next entries then left the leader's memory. Raft finds such a loss by
+sending another append when a heartbeat is answered, and could not, for want of the entries. We did
+not read them back either, as the follower's window looked busy. The partition ran on one copy short
+until the next election. Now an empty append can always go (4a14d6d).
+
+**A group was lost for good after two disks were replaced, one after the other.** Seed 231. The
+commit index is written only along with something else, so a restart brought back the joint roster
+of the first replacement. Its old half had no majority left. The commit index is now written with
+each new roster (4a14d6d).
+
+**A group could elect nobody while a disk was being replaced.** Seeds 664 and 1996. The learner alone
+held the last entry, so its log set the floor for the voters on probation. They refused each other,
+and a learner cannot stand. A learner now reports an empty log (a163c17).
+
+**A TTL could be up to a second short, with every clock sound.** Seed 556. A slow heartbeat made a
+peer's clock look slow, and two of them moved the start of a lifetime into the past. This was known,
+and was the reason for a tolerance of a second. A reading is now an interval, and the oracle allows
+20 ms (772fe33).
+
+**A TTL could be short during a handover.** Seeds 8731 and 13228; about 1 in 7,000. While a leader is
+handing over, commands wait in a draft entry. A later command joined that draft and took its stamp.
+A command now joins only a draft of its own time (b614593).
+
+**One broken link stopped all batches between two partitions.** Seeds 82, 140 and 25 more in 1,500,
+once a last fault was left unhealed. Both leaders kept their majorities. A question got round the
+cut by way of a follower, but it named its author, so the answer went straight into the cut. While a
+leader is heard only through others, letters to it now go both ways (f7c6e3b). The first fix tried
+switched between the two ways on a timer. It fell into step with the resends, and still failed 9
+seeds in 3,000.
+
+## By a script
+
+**A witness vouched for an old disk, and an acknowledged write was lost.** Suspected while modelling
+connections, and shown by `a_witness_that_missed_the_last_heartbeats_does_not_vouch`; 25,000 seeds
+had not reached it. A's connection to C breaks, and takes some heartbeats with it. A dials again to
+send something else, and is killed before its next heartbeat. C sees an orderly end within a second
+of the last heartbeat that it heard, and takes that one for A's last. Now only a connection that
+carried a heartbeat can end in order (33b1a35).
