@@ -34,7 +34,7 @@ pub enum Scenario {
     KillAll,
     /// Kill and start each node in turn
     RollingRestart,
-    /// Kill and start one node while another is down; it must serve with no operator
+    /// Kill and start two nodes in turn while a third is away; they must serve with no operator
     RestartWhileDown,
     /// Kills, freezes and cuts in quick succession
     Storm,
@@ -121,10 +121,13 @@ impl Scenario {
             Self::RestartWhileDown => {
                 take_away(lab, c)?;
                 lab.expect_service().await?;
-                pause(lab, 500, 2000).await?;
-                lab.kill(a)?;
-                pause(lab, 0, 2000).await?;
-                lab.revive(a)?;
+                for node in [a, b] {
+                    pause(lab, 1500, 2500).await?;
+                    lab.kill(node)?;
+                    pause(lab, 0, 2000).await?;
+                    lab.revive(node)?;
+                    lab.expect_service().await?;
+                }
             }
             Self::Storm => return storm(lab).await,
             Self::FlipBit => return recover(lab, a, Amnesia::Damaged(Damage::FlipBit)).await,
@@ -151,7 +154,9 @@ impl Scenario {
             }
             Self::TwoClocks => return two_clocks(lab, [a, b]).await,
         }
-        pause(lab, 1000, 4000).await?;
+        // Now and then for longer than any timeout, and than the ID window.
+        let most_ms = if lab.rng.random_ratio(1, 10) { 25_000 } else { 4000 };
+        pause(lab, most_ms / 4, most_ms).await?;
         lab.expect_service().await
     }
 }
