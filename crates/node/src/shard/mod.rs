@@ -167,7 +167,7 @@ impl Shard {
 
     fn receive(&mut self, from: NodeId, Envelope { group, body }: Envelope, turn: &mut Turn) {
         if let Body::Commit(letter) = &body {
-            self.routes.confirm(letter.from, letter.author, turn.now.instant);
+            self.routes.confirm(letter, from, turn);
         }
         let Some(host) = stir(&mut self.hosts, &mut self.stirred, group) else { return };
         match body {
