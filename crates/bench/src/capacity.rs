@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use crate::job::DELIVERED_WITHIN;
-use crate::plan::{GiveUp, Place, Plan};
+use crate::plan::{GiveUp, Plan};
 use crate::progress::note;
 use crate::report::Limit;
-use crate::run::{disk, run};
+use crate::run::run;
 use crate::search::{Search, Trial};
 use crate::{Error, Report};
 
@@ -31,17 +31,12 @@ pub async fn find(full: Plan) -> Result<Report, Error> {
         search.record(trial, passed);
         match trial {
             Trial::Confirm(_) if passed => {
-                let by_disk = ran_out_of_disk || search.is_limited_by_disk();
-                report.limited_by = Some(if by_disk { Limit::Disk } else { Limit::Latency });
+                report.limited_by =
+                    Some(if ran_out_of_disk { Limit::Disk } else { Limit::Latency });
                 return Ok(report);
             }
             Trial::Confirm(_) => ran_out_of_disk = report.cut_short == Some(Limit::Disk),
-            Trial::Probe(_) => {
-                let cost = report.disk_bytes_per_update.filter(|_| passed);
-                if let (Place::Local(local), Some(cost)) = (&full.place, cost) {
-                    search.set_ceiling(disk::highest_rate(local, &full, cost)?);
-                }
-            }
+            Trial::Probe(_) => {}
         }
     }
     Err(Error::NoCapacity)

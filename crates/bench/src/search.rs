@@ -27,8 +27,6 @@ pub struct Search {
     passed: Option<u64>,
     /// The lowest rate of a probe that failed.
     failed: Option<u64>,
-    /// The highest rate at which a full run would fit on the disk.
-    ceiling: Option<u64>,
     failed_confirmations: usize,
     confirmed: Option<u64>,
 }
@@ -44,7 +42,6 @@ impl Search {
         match (passed, failed) {
             (None, None) => probe(FIRST_RATE),
             (None, Some(failed)) => probe(failed / 2.0),
-            (Some(passed), _) if self.has_outrun_disk() => self.confirmation(passed),
             (Some(passed), None) => probe(passed * 2.0),
             (Some(passed), Some(failed)) if passed < failed * CLOSE_ENOUGH => {
                 probe((passed * failed).sqrt())
@@ -62,22 +59,8 @@ impl Search {
         }
     }
 
-    pub fn set_ceiling(&mut self, rate: u64) {
-        self.ceiling = Some(rate);
-    }
-
-    /// Whether a larger disk might have given a higher answer.
-    pub fn is_limited_by_disk(&self) -> bool {
-        self.has_outrun_disk() && self.failed_confirmations == 0
-    }
-
-    fn has_outrun_disk(&self) -> bool {
-        self.passed.zip(self.ceiling).is_some_and(|(passed, ceiling)| passed >= ceiling)
-    }
-
     fn confirmation(&self, passed: f64) -> Option<Trial> {
-        let best = self.ceiling.map_or(passed, |ceiling| passed.min(ceiling as f64));
-        let rate = round(best * CONFIRMATIONS.get(self.failed_confirmations)?);
+        let rate = round(passed * CONFIRMATIONS.get(self.failed_confirmations)?);
         (rate > 0).then_some(Trial::Confirm(rate))
     }
 }
@@ -93,8 +76,8 @@ mod tests {
     use super::*;
 
     /// Against a cluster that keeps up with `brief` for a probe, and `lasting` for a full run.
-    fn search(mut search: Search, brief: u64, lasting: u64) -> (Search, usize) {
-        let mut trials = 0;
+    fn search(brief: u64, lasting: u64) -> (Search, usize) {
+        let (mut search, mut trials) = (Search::default(), 0);
         while let Some(trial) = search.next() {
             let passed = match trial {
                 Trial::Probe(rate) => rate <= brief,
@@ -109,7 +92,7 @@ mod tests {
     #[test]
     fn it_comes_close_in_few_trials() {
         for capacity in [300, 9_000, 40_000, 250_000, 1_000_000] {
-            let (search, trials) = search(Search::default(), capacity, capacity);
+            let (search, trials) = search(capacity, capacity);
             assert!((capacity * 85 / 100..=capacity).contains(&search.confirmed.unwrap()));
             assert!(trials <= 11, "{trials} trials for {capacity}");
         }
@@ -117,16 +100,8 @@ mod tests {
 
     #[test]
     fn a_rate_that_only_probes_reach_is_not_the_answer() {
-        assert!(search(Search::default(), 100_000, 60_000).0.confirmed.unwrap() <= 60_000);
-        assert_eq!(search(Search::default(), 100_000, 0).0.confirmed, None);
-        assert_eq!(search(Search::default(), 0, 0).0.confirmed, None);
-    }
-
-    #[test]
-    fn it_says_when_the_disk_is_the_limit() {
-        let cramped = Search { ceiling: Some(50_000), ..Search::default() };
-        let (search, _) = search(cramped, 200_000, 200_000);
-        assert_eq!(search.confirmed, Some(47_500));
-        assert!(search.is_limited_by_disk());
+        assert!(search(100_000, 60_000).0.confirmed.unwrap() <= 60_000);
+        assert_eq!(search(100_000, 0).0.confirmed, None);
+        assert_eq!(search(0, 0).0.confirmed, None);
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_client::{Client, Error as ClientError};
@@ -24,8 +25,14 @@ const BATCH_RECORDS: usize = 128;
 const BATCHES_IN_FLIGHT: usize = 64;
 
 /// What exists already is kept, so that several generators can share a cluster.
-pub async fn create_names(client: &Client, plan: &Plan) -> Result<(), Error> {
-    let retention = Retention { bytes: Some(KEPT_BYTES), ..Retention::default() };
+pub async fn create_names(
+    client: &Client,
+    plan: &Plan,
+    keep_for: Option<Duration>,
+) -> Result<(), Error> {
+    // No limit in bytes could trim the cold partitions and still leave the hot one a second.
+    let age = keep_for.unwrap_or(Retention::default().age);
+    let retention = Retention { age, bytes: Some(KEPT_BYTES) };
     create(patiently(|| client.create_table(TABLE)).await)?;
     for name in [STREAM].into_iter().chain(plan.plant.map(|_| DECOY_STREAM)) {
         create(patiently(|| client.create_stream(name, None, retention)).await)?;

@@ -10,8 +10,13 @@ use crate::plan::{Local, Plan};
 
 /// Left free for whatever else the machine does.
 pub const RESERVE_BYTES: u64 = 2 << 30;
-/// Over all nodes. Only for a warning; a search measures the real figure.
-pub const USUAL_BYTES_PER_UPDATE: f64 = 4000.0;
+/// What an update adds to a write-ahead log, and to a stream, besides its event's value.
+const LOGGED_BYTES: u64 = 700;
+const FRAMING_BYTES: u64 = 80;
+/// A node's default.
+const LOG_BYTES: u64 = 4 << 30;
+/// For a consumer to outlast a fault.
+const KEPT_MIN: Duration = Duration::from_secs(10);
 const SYNCS_TIMED: u64 = 101;
 const BLOCK: [u8; 4096] = [1; 4096];
 
@@ -30,14 +35,22 @@ pub fn used(path: &Path) -> u64 {
 
 /// Before the first update.
 pub fn needed_to_start(local: &Local, plan: &Plan) -> u64 {
-    let copies = local.nodes.min(3) as u64;
-    RESERVE_BYTES + plan.preload * LASTING_BYTES as u64 * copies * 11 / 10
+    RESERVE_BYTES + plan.preload * LASTING_BYTES as u64 * copies(local) * 11 / 10
 }
 
-/// At which the whole of the plan fits, if nothing is ever deleted.
-pub fn highest_rate(local: &Local, plan: &Plan, bytes_per_update: f64) -> io::Result<u64> {
-    let room = free(&local.parent)?.saturating_sub(needed_to_start(local, plan));
-    Ok((room as f64 / bytes_per_update / plan.length().as_secs_f64()) as u64)
+/// For how long events fit in `free` bytes, unless those of the whole run do.
+pub fn time_that_fits(free: u64, local: &Local, plan: &Plan) -> Option<Duration> {
+    let per_second = |more: u64| plan.rate * (plan.event_bytes as u64 + more) * copies(local);
+    let logs =
+        (per_second(LOGGED_BYTES) * plan.length().as_secs()).min(LOG_BYTES * local.nodes as u64);
+    let room = free.saturating_sub(needed_to_start(local, plan) + logs);
+    // Half is left for checkpoints, and for segments that are about to go.
+    let fits = Duration::from_secs(room / 2 / per_second(FRAMING_BYTES).max(1));
+    (fits < plan.length()).then_some(fits.max(KEPT_MIN))
+}
+
+fn copies(local: &Local) -> u64 {
+    local.nodes.min(3) as u64
 }
 
 /// The median time to overwrite one block and sync it, as a write-ahead log does.

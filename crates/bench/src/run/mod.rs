@@ -75,7 +75,7 @@ async fn run_on(
     progress: &Progress,
 ) -> Result<Report, Error> {
     let client = &Client::connect(seeds).await.map_err(Error::cannot("reach the cluster"))?;
-    setup::create_names(client, plan).await?;
+    setup::create_names(client, plan, testbed.and_then(|it| it.keep_for)).await?;
     setup::preload(client, plan.preload, progress).await?;
     let (load, offering) = Load::start(plan, client).await?;
     let run = Run { plan, testbed, client, load: &load, progress };

@@ -16,6 +16,8 @@ use crate::progress::Progress;
 pub struct Testbed {
     pub cluster: Mutex<Cluster>,
     pub sync_time: Duration,
+    /// Set if the disk has no room for all of the run's events.
+    pub keep_for: Option<Duration>,
     dir: TempDir,
 }
 
@@ -30,10 +32,10 @@ impl Testbed {
         if free < needed {
             return Err(Error::TooLittleDisk { free_mb: free >> 20, needed_mb: needed >> 20 });
         }
-        let fits = disk::highest_rate(local, plan, disk::USUAL_BYTES_PER_UPDATE)?;
+        let keep_for = disk::time_that_fits(free, local, plan);
         if plan.give_up == GiveUp::Never {
-            if plan.rate > fits {
-                progress.say(format_args!("The disk may fill: it has room for about {fits}/s."));
+            if let Some(age) = keep_for {
+                progress.say(format_args!("To fit the disk, events are kept for {age:?}."));
             }
             progress.say(format_args!("Starting {nodes} node(s) with {partitions} partitions."));
         }
@@ -42,7 +44,7 @@ impl Testbed {
         let options = Options::new(std::env::current_exe()?);
         let (data, _) = (Some(dir.path().into()), kore_local::raise_open_files_limit());
         let options = Options { nodes, partitions, fsync_delay, shards, dir: data, ..options };
-        Ok(Self { cluster: Mutex::new(Cluster::start(options)?), sync_time, dir })
+        Ok(Self { cluster: Mutex::new(Cluster::start(options)?), sync_time, keep_for, dir })
     }
 
     pub fn disk_used(&self) -> u64 {
