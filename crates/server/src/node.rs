@@ -1,6 +1,7 @@
 //! What the threads of a running node share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, PartitionId, Response};
@@ -22,6 +23,7 @@ pub struct Node {
     pub events: EventStore,
     pub checkpoints: Checkpoints,
     pub bells: Arc<Bells>,
+    pub is_disk_full: AtomicBool,
 }
 
 impl Node {
@@ -39,6 +41,7 @@ impl Node {
             view: View::new(map),
             events,
             checkpoints,
+            is_disk_full: false.into(),
         }
     }
 

@@ -19,7 +19,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let root = tempfile::tempdir()?;
     let disk = Arc::new(RealDisk::open(root.path())?);
-    let store = EventStore::open(disk, EventStoreConfig::default())?;
+    let store = EventStore::open(disk.clone(), EventStoreConfig::default())?;
     let events = vec![Event::new("merchant-12345", vec![7; 300]); per_append as usize];
 
     let [mut append, mut tail, mut sweep, mut read, mut decode] = [Duration::ZERO; 5];
@@ -38,6 +38,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         peak_bytes = store.held_bytes().max(peak_bytes);
         timed(&mut sweep, || store.sweep())?;
     }
+    let [mut sync, mut open] = [Duration::ZERO; 2];
+    timed(&mut sync, || (0..partitions).try_for_each(|at| store.sync(STREAM, PartitionId(at))))?;
+    let store = timed(&mut open, || EventStore::open(disk, EventStoreConfig::default()))?;
     let mut bytes = 0;
     for (at, &end) in (0..).map(PartitionId).zip(&ends) {
         let mut from = Offset(0);
@@ -56,7 +59,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         [append, tail, sweep, read, decode].map(|t| t / total);
     println!(
         "per event: {} bytes, append {append:?}, tail {tail:?}, sweep {sweep:?}, read {read:?}, \
-         decode {decode:?}; peak {} MiB",
+         decode {decode:?}; peak {} MiB; in all: sync {sync:?}, open {open:?}",
         bytes / total as usize,
         peak_bytes >> 20
     );

@@ -3,6 +3,7 @@
 //! It keeps no state: the store knows its holes, so a restart goes on where the disk left off.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
@@ -36,7 +37,8 @@ impl Api {
     /// `None` if it can get no further for now.
     async fn fill(&self, mut hole: Hole, seconds_per_byte: f64) -> Option<()> {
         let mut cursor = Cursor::at_hole(&self.node.view.map(), &hole)?;
-        while !hole.offsets.is_empty() {
+        // The last of the disk is for the write-ahead log.
+        while !hole.offsets.is_empty() && !self.node.is_disk_full.load(Relaxed) {
             let (start, began) = (hole.offsets.start, Instant::now());
             cursor.at = Start::Offset(start);
             // Most of a damaged segment can still be read here.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use kore_node::Input;
 use parking_lot::Mutex;
@@ -39,6 +40,7 @@ impl Space {
             (true, false) => info!("the disk has room again"),
             _ => return,
         }
+        self.node.is_disk_full.store(is_full, Relaxed);
         self.node.inboxes.iter().for_each(|inbox| inbox.post([Input::DiskFull(is_full)]));
     }
 }

@@ -62,14 +62,10 @@ impl Inventory {
         self.remnants.iter().filter(|it| it.offsets().contains(&offset)).cloned().collect()
     }
 
-    pub fn sound(&self) -> impl Iterator<Item = &Arc<Segment>> {
-        self.sound.iter()
-    }
-
     /// Those that are open, and will take no more.
     pub fn finished(&self) -> Vec<Arc<Segment>> {
-        let starts = self.sound().skip(1).map(|next| Some(next.label.first)).chain([None]);
-        let pairs = self.sound().zip(starts);
+        let starts = self.sound.iter().skip(1).map(|next| Some(next.label.first)).chain([None]);
+        let pairs = self.sound.iter().zip(starts);
         let finished = pairs.filter(|(it, next)| it.is_finished(*next == Some(it.summary.end)));
         finished.map(|(segment, _)| segment.clone()).collect()
     }
@@ -89,6 +85,14 @@ impl Inventory {
         }
     }
 
+    /// Returns, as they were, the segments that must now be synced to make that true.
+    pub fn mark_synced(&mut self) -> Vec<Arc<Segment>> {
+        let mark = |segment: &mut Arc<Segment>| {
+            segment.as_synced().map(|synced| std::mem::replace(segment, synced.into()))
+        };
+        self.sound.iter_mut().filter_map(mark).collect()
+    }
+
     /// Makes a remnant of it, unless it has been renamed or dropped since it was looked up.
     pub fn condemn(&mut self, segment: &Segment) -> bool {
         let place = self.place(segment.label.first);
@@ -103,7 +107,7 @@ impl Inventory {
     /// older than the events after it, so it can only make us keep more.
     pub fn expiry(&self, retention: Retention, now: Timestamp) -> Offset {
         let is_old = |segment: &&Arc<Segment>| segment.summary.latest + retention.age < now;
-        let old = self.sound().take_while(is_old).chain(self.remnants.iter().filter(is_old));
+        let old = self.sound.iter().take_while(is_old).chain(self.remnants.iter().filter(is_old));
         let by_age = old.map(|segment| segment.summary.end).max();
         let by_bytes = retention.bytes.and_then(|limit| {
             let mut bytes = 0;
@@ -120,6 +124,12 @@ impl Inventory {
     pub fn drop_before(&mut self, floor: Offset) -> Vec<Arc<Segment>> {
         let sound = self.sound.drain(..self.place(floor));
         sound.chain(self.remnants.extract_if(.., |it| it.summary.end <= floor)).collect()
+    }
+
+    /// Hands over the sound segments that reach past `end`, and the remnants that lie past it.
+    pub fn drop_after(&mut self, end: Offset) -> Vec<Arc<Segment>> {
+        let sound = self.sound.drain(self.place(end)..);
+        sound.chain(self.remnants.extract_if(.., |it| it.label.first >= end)).collect()
     }
 
     /// Hands over the remnants that sound segments have made up for.

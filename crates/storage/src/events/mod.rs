@@ -123,7 +123,7 @@ impl EventStore {
         if events.is_empty() {
             return Ok(());
         }
-        self.find_or_make(stream, partition).append(first, time, events);
+        self.find_or_make(stream, partition).append(first, time, events)?;
         while self.is_over_limit() {
             self.sweep()?;
         }

@@ -146,6 +146,14 @@ impl Segment {
         Ok(closed)
     }
 
+    /// Closes it at an earlier `end`. The rest stays in the file, and is never served.
+    pub fn cut(&self, disk: &dyn Disk, end: Offset) -> Result<Self> {
+        let (whole, cut) =
+            (self.close(disk)?, Self::closed(self.label, Summary { end, ..self.summary }));
+        disk.rename(&whole.name().path(), &cut.name().path())?;
+        Ok(cut)
+    }
+
     /// Whether it is open for nothing, given whether another segment follows it directly.
     pub fn is_finished(&self, is_followed: bool) -> bool {
         self.open.as_ref().is_some_and(|open| is_followed || open.begun.is_none())
@@ -187,7 +195,8 @@ impl Segment {
     ) -> Result<(Vec<Bytes>, Offset)> {
         let (bytes, batches) = self.load(disk, |index| index.covering(from, max_bytes))?;
         let (mut runs, mut total, mut next) = (Vec::<Range<usize>>::new(), 0, from);
-        for (at, batch) in batches.into_iter().filter(|(_, batch)| batch.end() > from) {
+        let is_wanted = |batch: &RecordBatch| from < batch.end() && batch.first < self.summary.end;
+        for (at, batch) in batches.into_iter().filter(|(_, batch)| is_wanted(batch)) {
             total += batch.len;
             match runs.last_mut() {
                 Some(_) if total > max_bytes => break,
@@ -203,7 +212,9 @@ impl Segment {
     pub fn offset_at(&self, disk: &dyn Disk, time: Timestamp) -> Result<Offset> {
         let (_, batches) = self.load(disk, |index| index.reaching(time))?;
         let found = batches.iter().find(|(_, batch)| batch.time >= time);
-        found.map(|(_, batch)| batch.first).ok_or_else(|| self.damage(INDEX_AT))
+        found
+            .map(|(_, batch)| batch.first.min(self.summary.end))
+            .ok_or_else(|| self.damage(INDEX_AT))
     }
 
     /// The bytes of some extents, and the place in them of each record batch.

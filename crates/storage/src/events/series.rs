@@ -88,15 +88,21 @@ impl Series {
         self.floor.fetch_max(to.min(self.end()).0, SeqCst);
     }
 
-    pub fn append(&self, first: Offset, time: Timestamp, events: &[Event]) {
-        let is_kept = || self.inventory.lock().holding(first).is_some();
-        if first < self.end() && (first < self.floor() || is_kept()) {
-            return;
+    pub fn append(&self, first: Offset, time: Timestamp, events: &[Event]) -> Result<()> {
+        if first < self.end() {
+            let kept = self.inventory.lock().holding(first).map(|segment| segment.summary.latest);
+            match kept {
+                Some(latest) if time > latest => self.rewind(first)?,
+                Some(_) => return Ok(()),
+                None if first < self.floor() => return Ok(()),
+                None => {}
+            }
         }
         let mut bytes = Vec::with_capacity(kore_records::encoded_len(events));
         kore_records::encode(first, time, events, &mut bytes);
         let batch = RecordBatch { first, count: events.len() as u32, time, len: bytes.len() };
         self.tail.lock().push(Held { batch, bytes: bytes.into() });
+        Ok(())
     }
 
     pub fn holes(&self) -> Vec<Range<Offset>> {

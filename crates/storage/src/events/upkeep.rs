@@ -60,18 +60,11 @@ impl Series {
     /// Makes durable all that has been written, and closes the segments that are finished.
     pub fn sync(&self) -> Result<()> {
         let (_keeper, disk) = (self.keeper.lock(), &*self.directory.disk);
-        let (mut unsynced, finished, filled, replaced);
-        {
-            let (_writer, mut inventory) = (self.writer.lock(), self.inventory.lock());
-            let pair = |it: &Arc<Segment>| Some((it.clone(), it.as_synced()?));
-            unsynced = Vec::new();
-            for (before, after) in inventory.sound().filter_map(pair).collect::<Vec<_>>() {
-                unsynced.push(before);
-                inventory.put(after);
-            }
-            (finished, replaced) = (inventory.finished(), inventory.drop_replaced(self.floor()));
-            filled = self.unsynced_fill.load(SeqCst);
-        }
+        let (writer, mut inventory) = (self.writer.lock(), self.inventory.lock());
+        let (unsynced, finished) = (inventory.mark_synced(), inventory.finished());
+        let (filled, replaced) =
+            (self.unsynced_fill.load(SeqCst), inventory.drop_replaced(self.floor()));
+        drop((inventory, writer));
         for segment in unsynced {
             // An index is only a short cut until its segment is closed.
             unless_full(segment.sync(disk)).or_else(|error| self.condemn(&segment, error))?;
@@ -110,6 +103,24 @@ impl Series {
         self.directory.remove(dropped.iter().map(|segment| segment.name()))?;
         let has_finished = !self.inventory.lock().finished().is_empty();
         if has_finished || self.unsynced_fill.load(SeqCst) > 0 { self.sync() } else { Ok(()) }
+    }
+
+    /// Forgets the events from `end` on, as newer ones are taking their offsets. That happens only
+    /// after an operator has let a partition go on from a log that lost its end.
+    pub fn rewind(&self, end: Offset) -> Result<()> {
+        let (_keeper, _writer) = (self.keeper.lock(), self.writer.lock());
+        self.tail.lock().end = end;
+        let undone = self.inventory.lock().drop_after(end);
+        for segment in undone {
+            if segment.label.first < end {
+                let cut = segment.cut(&*self.directory.disk, end)?;
+                self.inventory.lock().put(cut);
+            } else {
+                self.directory.remove([segment.name()])?;
+            }
+        }
+        self.directory.note_new_name();
+        Ok(())
     }
 
     pub fn delete(&self) -> Result<()> {

@@ -175,6 +175,19 @@ fn history_is_kept_though_the_checkpoint_is_lost() {
 }
 
 #[test]
+fn new_events_replace_those_that_a_log_which_lost_its_end_no_longer_has() {
+    let (replica, new) = (Replica::with(200), [event(PartitionId(9), 50)]);
+    replica.publish(0, 50).unwrap();
+    replica.store.append(STREAM, FIRST, Offset(50), Timestamp(1000), &new).unwrap();
+    replica.store.sync(STREAM, FIRST).unwrap();
+    let replica = replica.restart(0);
+    let read = |from| replica.store.read(STREAM, FIRST, Offset(from), 9000).unwrap().unwrap();
+    assert!(replica.has(0..50) && read(48).next == Offset(50));
+    assert_eq!(check(&read(50), PartitionId(9), Offset(50), 0).len(), 1);
+    assert_eq!((replica.store.end(STREAM, FIRST), replica.missing()), (Offset(51), 0));
+}
+
+#[test]
 fn a_hole_is_missing_to_reads_and_to_searches_until_it_is_filled_and_synced() {
     let (peer, replica) = (Replica::with(300), Replica::with(100));
     replica.store.resume(STREAM, FIRST, Offset(200));
