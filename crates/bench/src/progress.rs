@@ -21,7 +21,7 @@ impl Progress {
         if !io::stderr().is_terminal() {
             return Self::Plain { last: Mutex::new(Instant::now()) };
         }
-        let style = ProgressStyle::with_template("{bar:16.cyan/blue} {wide_msg}");
+        let style = ProgressStyle::with_template("{bar:8.cyan/blue} {wide_msg}");
         let style = style.expect("the template is valid").progress_chars("━╸─");
         Self::Live(ProgressBar::new(1).with_style(style).with_finish(ProgressFinish::AndClear))
     }

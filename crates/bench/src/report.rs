@@ -151,11 +151,12 @@ impl Report {
         if !self.verified {
             return self.write_findings(f);
         }
-        let limits = if self.passed { "met" } else { "NOT met" };
-        writeln!(f, "Verified {} updates. The limits on latency were {limits}.", self.updates)?;
-        if self.cut_short == Some(Limit::Disk) {
-            writeln!(f, "The run was cut short, as the disk was nearly full.")?;
-        }
+        let remark = match self.cut_short {
+            Some(Limit::Disk) => "The run was cut short, as the disk was nearly full.",
+            _ if self.passed => "The limits on latency were met.",
+            _ => "The limits on latency were NOT met.",
+        };
+        writeln!(f, "Verified {} updates. {remark}", self.updates)?;
         if self.limited_by == Some(Limit::Disk) {
             writeln!(f, "Disk space, not speed, set this rate: a faster run would not have fit.")?;
         }
@@ -167,11 +168,8 @@ impl Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Setting { rate, nodes, partitions, clients, cores, seed, fsync_ms, .. } = self.setting;
         let (commits, attempts) = (or_dash(self.updates_per_s), or_dash(self.attempts_per_commit));
-        let failed = self.failed;
-        writeln!(
-            f,
-            "updates     {commits}/s of {rate} offered; {failed} failed; {attempts} attempts per commit"
-        )?;
+        writeln!(f, "updates     {commits}/s of {rate} offered; {} failed", self.failed)?;
+        writeln!(f, "attempts    {attempts} per commit")?;
         let [p50, p99, p999, max] =
             [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms].map(or_dash);
         writeln!(f, "latency     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")?;

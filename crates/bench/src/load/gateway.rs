@@ -14,14 +14,14 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::Semaphore;
 
-use super::Shared;
 use super::clock::Pacer;
 use super::errand::Errand;
+use super::{POLL, Shared};
 use crate::job::{Arrivals, Order};
 use crate::measure::Tally;
 
-/// At least four seconds of a lane's work, or some 200 MB. An update that arrives beyond this is
-/// not sent, and counts as infinitely slow.
+/// Four seconds of a lane's work at 250,000 updates a second on 32 cores. An update that arrives
+/// beyond this is not sent, and counts as infinitely slow.
 const IN_FLIGHT_MAX: u32 = 65_536;
 
 #[derive(Debug)]
@@ -51,7 +51,10 @@ impl Gateway {
             pacer.wait_until(due).await?;
             self.arrive(due, &mut rng);
         }
-        _ = self.room.acquire_many(IN_FLIGHT_MAX).await;
+        // Waiting for all the permits would hold the free ones, which would then look in flight.
+        while self.in_flight() > 0 {
+            tokio::time::sleep(POLL).await;
+        }
         Ok(())
     }
 

@@ -159,9 +159,8 @@ impl Run<'_> {
             let commits = recent.count() - failed;
             let [p50, p99] = [0.5, 0.99].map(|q| or_dash(recent.quantile_ms(q).map(Millis)));
             let wrong = verifier.findings().violations;
-            format!(
-                "{second:3} s {phase}: {commits}/s, p50 {p50}, p99 {p99}, {failed} failed, {wrong} wrong"
-            )
+            let trouble = format!("{failed} failed, {wrong} wrong");
+            format!("{second:3} s {phase}: {commits}/s, p50 {p50}, p99 {p99}, {trouble}")
         });
     }
 }
