@@ -11,6 +11,7 @@ mod tidy;
 mod tools;
 
 use std::path::Path;
+use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
@@ -26,7 +27,14 @@ enum Chore {
     Tidy(tidy::Args),
 }
 
-fn main() -> Result<()> {
+fn main() -> ExitCode {
+    // With no backtrace, which would bury the output of the command that failed.
+    run()
+        .inspect_err(|error| eprintln!("error: {error:#}"))
+        .map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS)
+}
+
+fn run() -> Result<()> {
     let sh = Shell::new()?;
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
     match Chore::parse() {

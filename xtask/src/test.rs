@@ -5,7 +5,7 @@ use xshell::{Shell, cmd};
 
 use crate::{faults, tidy, tools};
 
-/// Check format, tidiness, lints, tests, faults and docs, as CI does
+/// Check format, tidiness, lints, docs, tests and faults, as CI does
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -18,11 +18,11 @@ impl Args {
         cmd!(sh, "cargo fmt --all --check").run()?;
         tidy::Args {}.run(sh)?;
         cmd!(sh, "cargo clippy --locked --workspace --all-targets -- -D warnings").run()?;
-        cmd!(sh, "cargo test --locked --workspace --no-fail-fast").run()?;
-        faults::briefly(sh)?;
         cmd!(sh, "cargo doc --locked --workspace --no-deps --document-private-items")
             .env("RUSTDOCFLAGS", "-D warnings")
             .run()?;
+        cmd!(sh, "cargo test --locked --workspace --no-fail-fast").run()?;
+        faults::briefly(sh)?;
         eprintln!("All checks passed.");
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! Whole clusters in one thread: the real workers, the real write-ahead log and the client's real
 //! retries, on simulated clocks, disks and networks. `docs/simulation.md` is the guide.
 //!
-//! [`run`] draws everything from a seed. A script builds a [`World`], and chooses for itself.
+//! [`run()`] draws everything from a seed. A script builds a [`World`], and chooses for itself.
 
 mod agenda;
 mod chance;

@@ -57,7 +57,7 @@ pub(crate) enum News {
 }
 
 impl World {
-    /// Founds a cluster, and runs it until it has the table and the streams of [`Workload`].
+    /// Founds a cluster, and runs it until it has the table and the streams of the workload.
     pub fn new(shape: Shape, seed: u64) -> Judgement<Self> {
         set_scene(Time::ZERO, None);
         let (mut chance, settings) = (Chance::new(seed), shape.settings);
