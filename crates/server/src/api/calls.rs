@@ -1,6 +1,8 @@
 //! Requests that may have to wait for a name or be forwarded, each on a task of its own.
 
-use kore_model::{Batch, MintedId, Refusal, Request, RequestId, Response};
+use std::time::Duration;
+
+use kore_model::{Batch, MintedId, Refusal, Request, RequestId, Response, Timestamp};
 use kore_node::Job;
 use kore_wire::{Amend, Answer, Call, Options};
 
@@ -29,7 +31,8 @@ impl Api {
             && !batch.is_read_only()
         {
             let home = self.look_up(patience(), |map| map.catalog.home(batch)).await?;
-            *minted = Some(RequestId::Minted(MintedId::new(clock::wall(), home, rand::random())));
+            *minted =
+                Some(RequestId::Minted(MintedId::new(self.mint_time(), home, rand::random())));
             batch.id.clone_from(minted);
         }
         let job = self.look_up(patience(), |map| Job::new(map, request)).await?;
@@ -39,6 +42,14 @@ impl Api {
             }
             response => response,
         })
+    }
+
+    /// Our own clock, held to the time that the clocks agree on, which we are told each second.
+    fn mint_time(&self) -> Timestamp {
+        match self.node.view.time() {
+            Timestamp(0) => clock::wall(),
+            agreed => clock::wall().clamp(agreed, agreed + Duration::from_secs(1)),
+        }
     }
 
     pub(super) async fn amend(&self, amend: Amend, room: Room) -> Response {
