@@ -170,6 +170,10 @@ impl ClusterMap {
         if neighbours.len() <= 1 {
             neighbours.extend(&self.control.replicas);
         }
+        if neighbours.len() <= 1 {
+            // It is the whole control group, and still needs other clocks to check its own by.
+            neighbours.extend(self.nodes().map(|(id, _)| id).take(3));
+        }
         neighbours.remove(&node);
         neighbours
     }
