@@ -4,5 +4,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     const PROTO: &str = "../../proto";
     println!("cargo::rerun-if-changed={PROTO}");
     let files = protox::compile(["kore/v1/kore.proto"], [PROTO])?;
-    Ok(tonic_prost_build::configure().bytes(".").compile_fds(files)?)
+    let builder = tonic_prost_build::configure().bytes(".");
+    Ok(builder.boxed(".kore.v1.Answer.response.description").compile_fds(files)?)
 }

@@ -63,7 +63,7 @@ impl Driver {
 
     /// Asks one node, once. `None` if its link fails.
     pub async fn fetch(&self, node: NodeId, fetch: Fetch) -> Option<Result<Page, Refusal>> {
-        let connection = self.link(&mut self.state.lock(), node).connection();
+        let connection = self.link(&mut self.state.lock(), node).grpc();
         connection.await?.fetch(fetch).await.ok()
     }
 

@@ -11,10 +11,10 @@ use kore_node::Incarnation;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
+use crate::api::Entrance;
 use crate::founding::Presence;
 use crate::node::Node;
 use crate::peer::{self, handshake};
@@ -35,7 +35,7 @@ pub struct Door {
     descriptors: u64,
     blank: Presence,
     saved_map: OnceLock<ClusterMap>,
-    running: OnceLock<(Arc<Node>, mpsc::Sender<std::net::TcpStream>)>,
+    running: OnceLock<(Arc<Node>, Entrance)>,
 }
 
 impl Door {
@@ -57,7 +57,7 @@ impl Door {
     }
 
     /// From now on peers' envelopes go to `node`, and clients' connections to `clients`.
-    pub fn open(&self, node: Arc<Node>, clients: mpsc::Sender<std::net::TcpStream>) {
+    pub fn open(&self, node: Arc<Node>, clients: Entrance) {
         assert!(self.running.set((node, clients)).is_ok(), "a node starts once");
     }
 
@@ -119,7 +119,7 @@ impl Door {
             && !self.is_in_reserve(&socket, FOR_FILES + FOR_PEERS)
         {
             SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_MAX))?;
-            _ = clients.send(socket.into_std()?).await;
+            clients.admit(socket.into_std()?, first[0]).await;
         }
         Ok(())
     }

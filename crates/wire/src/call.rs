@@ -76,6 +76,7 @@ impl TryFrom<pb::Call> for Call {
                 stream: of.stream.into(),
                 partition: StreamPartition(of.partition),
             },
+            call::Request::Describe(_) => required(None, "a request for a leader")?,
         };
         Ok(Self { number, options: options.into(), request })
     }
@@ -126,6 +127,7 @@ impl TryFrom<pb::Answer> for Answer {
             answer::Response::Changed(map_version) => Response::Changed { map_version },
             answer::Response::Refused(refusal) => Response::Refused(refusal.try_into()?),
             answer::Response::Unknown(number) => Response::Unknown(doubt(number)?),
+            answer::Response::Description(_) => required(None, "a leader's response")?,
         };
         Ok(Self { number, minted: minted.map(TryInto::try_into).transpose()?, response })
     }

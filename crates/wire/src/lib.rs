@@ -8,6 +8,7 @@ mod batch;
 mod call;
 mod cluster;
 mod field;
+pub mod framed;
 mod map;
 mod outcome;
 mod page;

@@ -1,4 +1,4 @@
-//! One connection to one node, in the model's words. It never retries.
+//! One gRPC connection to one node, in the model's words. It never retries.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,16 +7,13 @@ use futures::{Stream, StreamExt};
 use kore_model::{Invalid, Refusal, Response};
 use kore_wire::pb::kore_client::KoreClient;
 use kore_wire::{
-    Amend, Answer, Call, Description, Fetch, MESSAGE_BYTES_MAX, NodeStatus, Page, Push,
-    Subscription, pb,
+    Amend, Answer, Description, Fetch, MESSAGE_BYTES_MAX, NodeStatus, Page, Push, Subscription, pb,
 };
 use tonic::Status;
 use tonic::transport::{Channel, Endpoint};
 
+use super::CONNECT_TIMEOUT;
 use crate::Error;
-
-/// Long enough for one lost SYN.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Debug)]
 pub struct Connection {
@@ -33,16 +30,6 @@ impl Connection {
         let channel = connect.await.map_err(|error| unreachable(address, &error))?;
         let grpc = KoreClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
         Ok(Self { address: address.into(), grpc })
-    }
-
-    /// Calls that are already waiting leave in one write. None waits for company.
-    pub async fn pipeline(
-        mut self,
-        calls: impl Stream<Item = Call> + Send + 'static,
-    ) -> Result<impl Stream<Item = Result<Answer, Error>>, Error> {
-        let answers = self.grpc.pipeline(calls.map(pb::Call::from)).await;
-        let answers = self.received(answers)?;
-        Ok(answers.map(move |answer| self.translate(answer)))
     }
 
     pub async fn tail(

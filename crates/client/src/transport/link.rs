@@ -1,24 +1,26 @@
-//! The dispatcher's connection to one node: a pipeline, with surveys and amendments beside it.
+//! The dispatcher's connection to one node: a framed pipeline, which carries calls and surveys.
+//! Anything else is rare, and goes by gRPC on a second connection that is opened when needed.
 //!
 //! A link is never reconnected. It reports its end once, and the next thing to send makes another.
 
-use std::pin::pin;
+use std::io;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
-use kore_model::{Refusal, Response};
-use kore_wire::{Amend, Answer, Call, Description};
+use kore_model::{Invalid, Refusal, Response};
+use kore_wire::framed::{self, MAGIC, Reader};
+use kore_wire::{Amend, Answer, Call, Description, pb};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 
-use super::{Child, Connection};
-use crate::Error;
+use super::{CONNECT_TIMEOUT, Child, Connection};
 
 /// Far more than a node that reads its socket leaves waiting. Beyond it, a call is refused as busy.
 const QUEUED_CALLS_MAX: usize = 1 << 14;
-/// Amendments are rare, and a node has one survey open at most.
-const QUEUED_ASIDES_MAX: usize = 1 << 10;
+const QUEUED_AMENDMENTS_MAX: usize = 1 << 10;
 
 #[derive(Debug)]
 pub enum Report {
@@ -35,55 +37,58 @@ pub enum Report {
 
 #[derive(Debug)]
 pub struct Link {
-    connection: Opening,
-    calls: mpsc::Sender<Call>,
-    asides: mpsc::Sender<Aside>,
+    grpc: Grpc,
+    calls: mpsc::Sender<pb::Call>,
+    amendments: mpsc::Sender<(u64, Amend)>,
     _task: Child,
 }
 
-type Opening = Shared<BoxFuture<'static, Option<Connection>>>;
-
-#[derive(Debug)]
-enum Aside {
-    Survey { known_version: u64 },
-    Amend { number: u64, amend: Amend },
-}
+/// Connects when it is first awaited.
+type Grpc = Shared<BoxFuture<'static, Option<Connection>>>;
 
 impl Link {
     pub fn open(address: String, report: impl Fn(Report) + Send + Sync + 'static) -> Self {
-        let (calls, queued_calls) = mpsc::channel(QUEUED_CALLS_MAX);
-        let (asides, queued_asides) = mpsc::channel(QUEUED_ASIDES_MAX);
-        let connection = async move { Connection::open(&address).await.ok() }.boxed().shared();
-        let opening = connection.clone();
+        let (calls, mut queued_calls) = mpsc::channel(QUEUED_CALLS_MAX);
+        let (amendments, queued_amendments) = mpsc::channel(QUEUED_AMENDMENTS_MAX);
+        let dial = connect(address.clone());
+        let grpc = async move { Connection::open(&address).await.ok() }.boxed().shared();
+        let for_amendments = grpc.clone();
         let task = Child::spawn(async move {
-            let Some(connection) = opening.await else { return report(Report::Unreachable) };
+            let Ok(socket) = dial.await else { return report(Report::Unreachable) };
+            let (reader, writer) = framed::split(socket);
+            let calls = stream::poll_fn(|context| queued_calls.poll_recv(context));
             tokio::select! {
                 biased;
-                _ = run_pipeline(connection.clone(), queued_calls, &report) => {}
-                _ = run_asides(connection, queued_asides, &report) => {}
+                _ = calls.map(Ok).forward(writer) => {}
+                _ = read_answers(reader, &report) => {}
+                _ = make_amendments(for_amendments, queued_amendments, &report) => {}
             }
             report(Report::Broken);
         });
-        Self { connection, calls, asides, _task: task }
+        Self { grpc, calls, amendments, _task: task }
     }
 
     /// For questions that the dispatcher has no part in.
-    pub fn connection(&self) -> Opening {
-        self.connection.clone()
+    pub fn grpc(&self) -> Grpc {
+        self.grpc.clone()
     }
 
     /// Like the two below, returns a report at once if the queue is full.
     pub fn call(&self, call: Call) -> Option<Report> {
         let number = call.number;
-        self.calls.try_send(call).err().map(|_| busy(number))
+        self.calls.try_send(call.into()).err().map(|_| busy(number))
     }
 
     pub fn amend(&self, number: u64, amend: Amend) -> Option<Report> {
-        self.asides.try_send(Aside::Amend { number, amend }).err().map(|_| busy(number))
+        self.amendments.try_send((number, amend)).err().map(|_| busy(number))
     }
 
     pub fn survey(&self, known_version: u64) -> Option<Report> {
-        self.asides.try_send(Aside::Survey { known_version }).err().map(|_| Report::Broken)
+        let request = Some(pb::call::Request::Describe(pb::DescribeRequest { known_version }));
+        self.calls
+            .try_send(pb::Call { request, ..Default::default() })
+            .err()
+            .map(|_| Report::Broken)
     }
 }
 
@@ -92,42 +97,44 @@ fn busy(number: u64) -> Report {
     Report::Answered { number, response }
 }
 
-async fn run_pipeline(
-    connection: Connection,
-    mut calls: mpsc::Receiver<Call>,
+async fn connect(address: String) -> io::Result<TcpStream> {
+    let mut socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    socket.set_nodelay(true)?;
+    socket.write_all(&MAGIC).await?;
+    Ok(socket)
+}
+
+/// Ends when the connection does, or an answer makes no sense.
+async fn read_answers(
+    mut answers: Reader<pb::Answer>,
     report: &impl Fn(Report),
-) -> Result<(), Error> {
-    let calls = stream::poll_fn(move |context| calls.poll_recv(context));
-    let mut answers = pin!(connection.pipeline(calls).await?);
-    while let Some(answer) = answers.next().await {
-        let Answer { number, response, .. } = answer?;
-        report(Report::Answered { number, response });
+) -> Result<(), Invalid> {
+    while let Some(Ok(answer)) = answers.next().await {
+        if let Some(pb::answer::Response::Description(description)) = answer.response {
+            report(Report::Described((*description).try_into()?));
+        } else {
+            let Answer { number, response, .. } = answer.try_into()?;
+            report(Report::Answered { number, response });
+        }
     }
     Ok(())
 }
 
-async fn run_asides(
-    connection: Connection,
-    mut asides: mpsc::Receiver<Aside>,
+/// Ends when one gets no answer.
+async fn make_amendments(
+    grpc: Grpc,
+    mut amendments: mpsc::Receiver<(u64, Amend)>,
     report: &impl Fn(Report),
-) -> Result<(), Error> {
+) -> Option<()> {
+    let make = |(number, amend)| {
+        let grpc = grpc.clone();
+        async move { Some(Report::Answered { number, response: grpc.await?.amend(amend).await.ok()? }) }
+    };
     let mut open = FuturesUnordered::new();
     loop {
         tokio::select! {
-            Some(aside) = asides.recv() => open.push(ask(connection.clone(), aside).boxed()),
+            amendment = amendments.recv() => open.push(make(amendment?)),
             Some(answer) = open.next() => report(answer?),
-            else => return Ok(()),
         }
     }
-}
-
-async fn ask(connection: Connection, aside: Aside) -> Result<Report, Error> {
-    Ok(match aside {
-        Aside::Survey { known_version } => {
-            Report::Described(connection.describe(known_version).await?)
-        }
-        Aside::Amend { number, amend } => {
-            Report::Answered { number, response: connection.amend(amend).await? }
-        }
-    })
 }

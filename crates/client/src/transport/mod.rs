@@ -1,4 +1,4 @@
-//! How messages reach a node. Nothing outside this module knows that it is gRPC.
+//! How messages reach a node. Nothing outside this module knows of gRPC or frames.
 
 mod connection;
 mod link;
@@ -6,7 +6,12 @@ mod link;
 pub use connection::Connection;
 pub use link::{Link, Report};
 
+use std::time::Duration;
+
 use tokio::task::JoinHandle;
+
+/// Long enough for one lost SYN.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 
 /// A task that ends when its owner does.
 #[derive(Debug)]

@@ -4,6 +4,7 @@ mod admin;
 mod calls;
 mod feed;
 mod fetch;
+mod framed;
 mod pages;
 mod pipeline;
 mod service;
@@ -55,13 +56,30 @@ struct Room {
     _permit: OwnedSemaphorePermit,
 }
 
-/// Serves every connection that is sent to the returned channel.
-pub fn start(node: Arc<Node>, runtime: &Handle) -> mpsc::Sender<std::net::TcpStream> {
+/// Takes clients' connections from the door.
+pub struct Entrance {
+    api: Arc<Api>,
+    runtime: Handle,
+    grpc: mpsc::Sender<std::net::TcpStream>,
+}
+
+impl Entrance {
+    pub async fn admit(&self, socket: std::net::TcpStream, first_byte: u8) {
+        if first_byte == kore_wire::framed::MAGIC[0] {
+            self.runtime.spawn(framed::serve(self.api.clone(), socket));
+        } else {
+            _ = self.grpc.send(socket).await;
+        }
+    }
+}
+
+pub fn start(node: Arc<Node>, runtime: &Handle) -> Entrance {
     let room = Arc::new(Semaphore::new(TASK_BYTES_MAX));
     let subscriptions = Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX));
     let api = Arc::new(Api { node, room, subscriptions, forwarder: Mutex::default() });
-    let service = KoreServer::new(Service(api)).max_decoding_message_size(MESSAGE_BYTES_MAX);
-    let (door, mut arrivals) = mpsc::channel(ARRIVALS_MAX);
+    let service =
+        KoreServer::new(Service(api.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
+    let (grpc, mut arrivals) = mpsc::channel(ARRIVALS_MAX);
     let sockets =
         stream::poll_fn(move |cx| arrivals.poll_recv(cx).map(|s| s.map(TcpStream::from_std)));
     runtime.spawn(async move {
@@ -71,7 +89,7 @@ pub fn start(node: Arc<Node>, runtime: &Handle) -> mpsc::Sender<std::net::TcpStr
             .await
             .expect("the service has no settings to fail");
     });
-    door
+    Entrance { api, runtime: runtime.clone(), grpc }
 }
 
 impl Api {

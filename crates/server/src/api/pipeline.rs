@@ -16,9 +16,8 @@ use kore_wire::{Answer, Call, pb};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::oneshot;
-use tonic::{Status, Streaming};
 
-use super::{Api, may_be_new_name};
+use super::{Api, admin, may_be_new_name};
 use crate::clock;
 use crate::threads::{BUSY, Charge};
 
@@ -39,10 +38,10 @@ pub struct Answers {
     waker: AtomicWaker,
 }
 
-pub struct Pipeline {
+pub struct Pipeline<Calls> {
     api: Arc<Api>,
     /// `None` once the client has sent its last.
-    calls: Option<Streaming<pb::Call>>,
+    calls: Option<Calls>,
     answers: Arc<Answers>,
     unanswered: usize,
 }
@@ -65,8 +64,8 @@ impl Answers {
     }
 }
 
-impl Pipeline {
-    pub fn new(api: Arc<Api>, calls: Streaming<pb::Call>) -> Self {
+impl<Calls> Pipeline<Calls> {
+    pub fn new(api: Arc<Api>, calls: Calls) -> Self {
         Self { api, calls: Some(calls), answers: Arc::default(), unanswered: 0 }
     }
 
@@ -94,8 +93,8 @@ impl Pipeline {
     }
 }
 
-impl Stream for Pipeline {
-    type Item = Result<pb::Answer, Status>;
+impl<E, Calls: Stream<Item = Result<pb::Call, E>> + Unpin> Stream for Pipeline<Calls> {
+    type Item = Result<pb::Answer, E>;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         self.answers.waker.register(cx.waker());
@@ -113,6 +112,11 @@ impl Stream for Pipeline {
                 continue;
             };
             let number = call.number;
+            if let Some(pb::call::Request::Describe(asked)) = call.request {
+                let description = admin::describe(&self.api.node, asked.known_version).into();
+                let response = Some(pb::answer::Response::Description(Box::new(description)));
+                return Poll::Ready(Some(Ok(pb::Answer { number, minted: None, response })));
+            }
             if let Err(refusal) = self.start(call) {
                 let answer = Answer { number, minted: None, response: Response::Refused(refusal) };
                 return Poll::Ready(Some(Ok(answer.into())));

@@ -39,7 +39,7 @@ impl Service {
 
 #[tonic::async_trait]
 impl Kore for Service {
-    type PipelineStream = Pipeline;
+    type PipelineStream = Pipeline<Streaming<pb::Call>>;
     type TailStream = BoxStream<'static, Result<pb::Push, Status>>;
 
     async fn batch(&self, request: Request<pb::BatchRequest>) -> Reply<pb::Answer> {
@@ -54,7 +54,7 @@ impl Kore for Service {
         self.call(request).await
     }
 
-    async fn pipeline(&self, calls: Request<Streaming<pb::Call>>) -> Reply<Pipeline> {
+    async fn pipeline(&self, calls: Request<Streaming<pb::Call>>) -> Reply<Self::PipelineStream> {
         reply(Pipeline::new(self.0.clone(), calls.into_inner()))
     }
 

@@ -10,15 +10,14 @@ use kore_storage::{EventStore, EventStoreConfig, RealDisk};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
 use tokio::task::block_in_place;
 
 use super::handshake::{self, Answer, Hello, Sender};
 use super::{Outbox, frame, reset_on_close};
-use crate::clock;
 use crate::door::Door;
 use crate::node::Node;
 use crate::threads::Mail;
+use crate::{api, clock};
 
 const INCARNATION: Incarnation = Incarnation(7);
 
@@ -100,7 +99,7 @@ async fn dial_as_steward(address: &str) -> TcpStream {
 async fn only_an_orderly_end_between_frames_makes_a_witness() {
     let (door, address) = door(DiskId(2)).await;
     let witness = node(2, &address);
-    door.open(witness.clone(), mpsc::channel(1).0);
+    door.open(witness.clone(), api::start(witness.clone(), &Handle::current()));
     let mut whole = Vec::new();
     frame::put(&mut whole, |out| heartbeat().encode(out));
     let mut garbage = Vec::new();

@@ -1,0 +1,86 @@
+//! The pipeline without gRPC: the same calls and answers, straight on TCP.
+//!
+//! A client opens with [`MAGIC`]. From then on each side sends messages, each after its length as
+//! four big-endian bytes. Whatever is waiting to be sent leaves in one write, and nothing waits
+//! for company.
+
+use std::io;
+use std::marker::PhantomData;
+
+use bytes::{Buf, BufMut, BytesMut};
+use prost::Message;
+use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+use tokio_util::codec::{Decoder, Encoder, FramedRead, FramedWrite};
+
+use crate::MESSAGE_BYTES_MAX;
+
+/// Its first byte tells it from HTTP/2 and from a peer.
+pub const MAGIC: [u8; 6] = *b"\0kore1";
+const LENGTH_BYTES: usize = 4;
+
+pub type Reader<M> = FramedRead<OwnedReadHalf, Codec<M>>;
+pub type Writer<M> = FramedWrite<OwnedWriteHalf, Codec<M>>;
+
+#[derive(Debug)]
+pub struct Codec<M>(PhantomData<fn() -> M>);
+
+/// For a socket that is past its [`MAGIC`].
+pub fn split<In: Message + Default, Out: Message>(socket: TcpStream) -> (Reader<In>, Writer<Out>) {
+    let (read, write) = socket.into_split();
+    (FramedRead::new(read, Codec(PhantomData)), FramedWrite::new(write, Codec(PhantomData)))
+}
+
+impl<M: Message + Default> Decoder for Codec<M> {
+    type Item = M;
+    type Error = io::Error;
+
+    /// Makes no room for a message before it arrives, so a length that lies allocates nothing.
+    fn decode(&mut self, buffer: &mut BytesMut) -> io::Result<Option<M>> {
+        let Some(&length) = buffer.first_chunk::<LENGTH_BYTES>() else { return Ok(None) };
+        let length = u32::from_be_bytes(length) as usize;
+        if length > MESSAGE_BYTES_MAX {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a message is over the limit"));
+        }
+        if buffer.len() < LENGTH_BYTES + length {
+            return Ok(None);
+        }
+        buffer.advance(LENGTH_BYTES);
+        Ok(Some(M::decode(buffer.split_to(length).freeze())?))
+    }
+}
+
+impl<M: Message> Encoder<M> for Codec<M> {
+    type Error = io::Error;
+
+    fn encode(&mut self, message: M, buffer: &mut BytesMut) -> io::Result<()> {
+        let length = message.encoded_len();
+        buffer.reserve(LENGTH_BYTES + length);
+        buffer.put_u32(length.try_into().map_err(io::Error::other)?);
+        Ok(message.encode(buffer)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::pb;
+
+    #[test]
+    fn messages_come_out_whole_however_the_bytes_arrive() {
+        let calls = [0, 7, u64::MAX].map(|number| pb::Call { number, ..Default::default() });
+        let (mut codec, mut sent, mut buffer) =
+            (Codec(PhantomData), BytesMut::new(), BytesMut::new());
+        calls.iter().for_each(|call| codec.encode(call.clone(), &mut sent).unwrap());
+        let received = sent.into_iter().filter_map(|byte| {
+            buffer.put_u8(byte);
+            codec.decode(&mut buffer).unwrap()
+        });
+        assert_eq!(received.collect::<Vec<_>>(), calls);
+    }
+
+    #[test]
+    fn a_length_over_the_limit_is_an_error() {
+        assert!(Codec::<pb::Call>(PhantomData).decode(&mut [0xff; 4][..].into()).is_err());
+    }
+}
