@@ -5,6 +5,7 @@ mod borrow;
 mod calls;
 mod feed;
 mod fetch;
+mod framed;
 mod mender;
 mod pages;
 mod pipeline;
@@ -59,20 +60,34 @@ struct Room {
     _permit: OwnedSemaphorePermit,
 }
 
-/// Serves every connection that is sent to the returned channel, and fills holes in the
+/// Takes clients' connections from the door.
+pub struct Entrance {
+    api: Arc<Api>,
+    runtime: Handle,
+    grpc: mpsc::Sender<std::net::TcpStream>,
+}
+
+impl Entrance {
+    pub async fn admit(&self, socket: std::net::TcpStream, first_byte: u8) {
+        if first_byte == kore_wire::framed::MAGIC[0] {
+            self.runtime.spawn(framed::serve(self.api.clone(), socket));
+        } else {
+            _ = self.grpc.send(socket).await;
+        }
+    }
+}
+
+/// Serves every connection that comes to the entrance, and fills holes in the
 /// node's events at up to `mend_bytes_per_second`.
-pub fn start(
-    node: Arc<Node>,
-    mend_bytes_per_second: u64,
-    runtime: &Handle,
-) -> mpsc::Sender<std::net::TcpStream> {
+pub fn start(node: Arc<Node>, mend_bytes_per_second: u64, runtime: &Handle) -> Entrance {
     let room = Arc::new(Semaphore::new(TASK_BYTES_MAX));
     let subscriptions = Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX));
     let (forwarder, silences) = Default::default();
     let api = Arc::new(Api { node, room, subscriptions, forwarder, silences });
     runtime.spawn(api.clone().mend(mend_bytes_per_second));
-    let service = KoreServer::new(Service(api)).max_decoding_message_size(MESSAGE_BYTES_MAX);
-    let (door, mut arrivals) = mpsc::channel(ARRIVALS_MAX);
+    let service =
+        KoreServer::new(Service(api.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
+    let (grpc, mut arrivals) = mpsc::channel(ARRIVALS_MAX);
     let sockets =
         stream::poll_fn(move |cx| arrivals.poll_recv(cx).map(|s| s.map(TcpStream::from_std)));
     runtime.spawn(async move {
@@ -82,7 +97,7 @@ pub fn start(
             .await
             .expect("the service has no settings to fail");
     });
-    door
+    Entrance { api, runtime: runtime.clone(), grpc }
 }
 
 impl Api {
