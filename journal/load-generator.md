@@ -42,7 +42,7 @@ cheaper transport.
 
 ## Wrong guesses
 
-**That a thread could drive 8,000 updates a second.** A client that sends alone costs 120 to
+**That a thread could drive 8,000 updates a second.** A client that sends alone costs 100 to
 330 µs an update on this machine, where we had guessed 35. At `850c25d`, 10,000 a second on two
 threads fell behind within seconds. There is now a thread for every 3,000, up to half the cores.
 
@@ -54,8 +54,11 @@ at a time. A generator that is short of CPU still cannot keep up, and its latene
 **That all orders could start in their first state.** Caught on paper: they would have stayed in
 step, giving whole seconds in which every update creates an order.
 
-## A bug in the search
+## Bugs that only real runs showed
 
 Probes at 1,000 a second were reported as swamped. Each thread waited for its last updates by
 asking for all of its semaphore's permits, and the permits that it held meanwhile were counted as
-updates in flight. Only a real search showed it.
+updates in flight.
+
+A run reported 10,860 updates a second of 10,000 offered, as its warm-up had left a backlog. A
+commit now counts only if it was both due and acknowledged during the measurement.

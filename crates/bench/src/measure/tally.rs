@@ -1,7 +1,7 @@
 //! What one thread of the generator has seen.
 //!
 //! Latency counts if the update was *meant to start* in the measured span, however late it ends.
-//! A commit counts if it is *acknowledged* in the span, so a backlog cannot add to the rate.
+//! A commit counts only if it is also *acknowledged* in the span, so no backlog adds to the rate.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -38,8 +38,8 @@ impl Tally {
 
     pub fn ended(&mut self, intended: Instant, committed: bool, now: Instant) {
         let latency = committed.then(|| now - intended);
-        self.commits += u64::from(committed && self.measured.contains(&now));
         if self.measured.contains(&intended) {
+            self.commits += u64::from(committed && self.measured.contains(&now));
             self.updates.record(latency);
         }
         self.timeline.record(intended, latency);
@@ -62,5 +62,19 @@ impl Tally {
         self.lateness.absorb(&other.lateness);
         self.timeline.absorb(&other.timeline);
         self.slowest_bystander = self.slowest_bystander.max(other.slowest_bystander);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backlog_at_either_end_adds_nothing_to_the_rate() {
+        let mut tally = Tally::new(Instant(10)..Instant(20));
+        for (intended, acknowledged) in [(5, 12), (11, 13), (19, 25)] {
+            tally.ended(Instant(intended), true, Instant(acknowledged));
+        }
+        assert_eq!((tally.commits, tally.updates.count()), (1, 2));
     }
 }
