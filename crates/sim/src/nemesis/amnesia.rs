@@ -39,6 +39,10 @@ impl Amnesia {
 
     pub fn put_back_a_copy(&mut self, cluster: &mut Cluster) -> Option<HostId> {
         let host = self.chance.pick_if_any(&self.copies.keys().copied().collect::<Vec<_>>())?;
+        self.put_back_its_copy(cluster, host)
+    }
+
+    pub fn put_back_its_copy(&mut self, cluster: &mut Cluster, host: HostId) -> Option<HostId> {
         self.put_back(cluster, host, &self.copies[&host].clone())
     }
 

@@ -4,6 +4,7 @@
 //! something and not yet caught up, and one clock at most is wrong. Anything else may overlap.
 
 mod amnesia;
+mod plots;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,9 +42,12 @@ pub enum Fault {
     DamagedDisk,
     OldDisk,
     EmptyDisk,
+    OldDiskTrap,
+    LostLetters,
+    UndeadLeader,
 }
 
-const FAULTS: [Fault; 20] = {
+const FAULTS: [Fault; 23] = {
     use Fault::*;
     [
         Kill,
@@ -66,6 +70,9 @@ const FAULTS: [Fault; 20] = {
         DamagedDisk,
         OldDisk,
         EmptyDisk,
+        OldDiskTrap,
+        LostLetters,
+        UndeadLeader,
     ]
 };
 
@@ -89,12 +96,13 @@ pub struct Nemesis {
 }
 
 type Stop = fn(&mut Cluster, HostId);
+type Act = Box<dyn FnOnce(&mut Nemesis, &mut Cluster)>;
 
 enum Move {
     Plan,
     Rounds,
     Start(HostId),
-    Undo(Box<dyn FnOnce(&mut Cluster)>),
+    Act(Act),
 }
 
 /// A fault that waits for the middle of something, and strikes whoever is doing it.
@@ -118,6 +126,7 @@ impl Nemesis {
         let is_fair = |fault: &Fault| match fault {
             Fault::WrongClock => shape.wrong_clock,
             Fault::DamagedDisk | Fault::OldDisk | Fault::EmptyDisk => shape.forgetful_max() > 0,
+            Fault::OldDiskTrap => shape.forgetful_max() == 1,
             _ => true,
         };
         let mut mix = chance.mix(&FAULTS.into_iter().filter(is_fair).collect::<Vec<_>>());
@@ -150,7 +159,7 @@ impl Nemesis {
             Move::Plan => self.plan(world, traffic),
             Move::Rounds => self.make_rounds(cluster),
             Move::Start(host) => self.start(cluster, host),
-            Move::Undo(undo) => undo(cluster),
+            Move::Act(act) => act(self, cluster),
         }
         world.set_timer(self.agenda.next_due());
     }
@@ -301,12 +310,19 @@ impl Nemesis {
                 let Some(host) = forgetful else { return info!("that is outside the promise") };
                 self.keep_down(host, span);
             }
+            Fault::OldDiskTrap => self.set_trap(cluster),
+            Fault::LostLetters => self.lose_letters(cluster, 2 * span),
+            Fault::UndeadLeader => self.raise_undead(cluster),
         }
         *self.inflicted.entry(fault).or_default() += 1;
     }
 
     fn undo(&mut self, after: Duration, undo: impl FnOnce(&mut Cluster) + 'static) {
-        self.agenda.after(after, Move::Undo(Box::new(undo)));
+        self.then(after, |_, cluster| undo(cluster));
+    }
+
+    fn then(&mut self, after: Duration, act: impl FnOnce(&mut Self, &mut Cluster) + 'static) {
+        self.agenda.after(after, Move::Act(Box::new(act)));
     }
 
     fn cut<P>(&mut self, cluster: &mut Cluster, cuts: Vec<(P, P)>, span: Duration)

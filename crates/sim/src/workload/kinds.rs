@@ -15,6 +15,8 @@ pub enum Kind {
     AppendAtOffset,
     Count,
     CountNearOverflow,
+    Tally,
+    Quota,
     Lease,
     Anything,
     Scratch,
@@ -22,7 +24,7 @@ pub enum Kind {
     EndOffset,
 }
 
-pub const KINDS: [Kind; 12] = {
+pub const KINDS: [Kind; 14] = {
     use Kind::*;
     [
         OrderUpdate,
@@ -32,6 +34,8 @@ pub const KINDS: [Kind; 12] = {
         AppendAtOffset,
         Count,
         CountNearOverflow,
+        Tally,
+        Quota,
         Lease,
         Anything,
         Scratch,
@@ -55,6 +59,11 @@ impl Draft<'_> {
             Kind::AppendAtOffset => self.append_at_offset(),
             Kind::Count => self.count(),
             Kind::CountNearOverflow => self.count_near_overflow(),
+            Kind::Tally if self.chance().percent(30) => {
+                return Request::Get(self.key_among("tally", 1));
+            }
+            Kind::Tally => self.tally(),
+            Kind::Quota => self.quota(),
             Kind::Lease => self.lease(),
             Kind::Anything => self.anything(),
             Kind::Scratch => self.scratch(),
@@ -134,6 +143,26 @@ impl Draft<'_> {
             self.count();
         }
         self.write(key, change);
+    }
+
+    /// Many homes add to one counter, so that several adds are pending on it at once.
+    fn tally(&mut self) {
+        let (key, delta) = (self.key_among("tally", 1), self.chance().within(1..=999_999));
+        self.write(key, Change::Add(Add::unbounded(delta)));
+        let (stream, partition) = self.lane();
+        self.append(stream, Some(partition), None);
+    }
+
+    /// A counter that expires, and is drawn on from afar just as it does.
+    fn quota(&mut self) {
+        let (key, delta) = (self.key_among("quota", 1), -self.chance().within(1..100));
+        let change = match self.chance().percent(30) {
+            true => Change::Put { value: "1000".into(), ttl: Some(self.chance().millis(1..200)) },
+            false => Change::Add(Add { delta, floor: Some(0), ceiling: None }),
+        };
+        self.write(key, change);
+        let (stream, partition) = self.lane();
+        self.append(stream, Some(partition), None);
     }
 
     fn lease(&mut self) {
