@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Batch, Event, Key, NodeId, Request, RequestId, Response};
+use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_node::ReplicaStatus;
 use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, STREAM, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
@@ -88,6 +89,51 @@ fn a_witness_that_missed_the_last_heartbeats_does_not_vouch() -> Judgement {
 
     world.cluster.put_back(A, &copy);
     only_b_knows(world)
+}
+
+/// Of five replicas no more than two have forgotten at any moment. But while A waits for its
+/// reports, the write moves from a replica that it has not heard to one that it has.
+#[test]
+fn reports_that_were_never_true_together_set_no_floor() -> Judgement {
+    let mut shape = Shape::plain(5, 1);
+    shape.settings.replicas = 5;
+    let mut world = World::new(shape, 0)?;
+    commit(&mut world, "pending")?;
+    world.run_for(3 * A_MOMENT)?;
+    let leader = world.cluster.leaders(GroupId::Partition(PartitionId(0)))[0];
+    let [a, b, c, d] = [1, 2, 3, 4].map(|next| HostId((leader.0 + next) % 5));
+    let copies = [a, b, leader].map(|host| world.cluster.copy_disk(host));
+    [c, d].into_iter().for_each(|misses| world.cluster.network.cut(leader, misses));
+    commit(&mut world, "paid")?;
+    world.run_for(A_MOMENT)?;
+    let paid = replica(&mut world, leader).last_index;
+
+    // B forgets, and has yet to catch up when A forgets too, and hears all but the leader.
+    world.cluster.put_back(b, &copies[1]);
+    boot(&mut world, b)?;
+    world.expect("B has a floor", |world| replica(world, b).waiting_for.is_empty())?;
+    world.cluster.put_back(a, &copies[0]);
+    [a, b].into_iter().for_each(|host| world.cluster.network.cut(leader, host));
+    boot(&mut world, a)?;
+    world.expect("A lacks one report", |world| replica(world, a).waiting_for.len() == 1)?;
+    assert!(replica(&mut world, b).last_index < paid);
+
+    // B catches up, so the leader may forget.
+    world.cluster.network.cut(a, b);
+    world.cluster.network.mend_one_way(leader.into(), b.into());
+    world.cluster.network.mend_one_way(b.into(), leader.into());
+    world.run_for(2 * A_MOMENT)?;
+    assert_eq!(replica(&mut world, b).applied_index, paid);
+    world.cluster.put_back(leader, &copies[2]);
+    world.cluster.network.heal();
+    world.cluster.isolate(b);
+    world.cluster.start(leader);
+    let response = world.call(Request::Get(order()), PATIENCE)?;
+    assert!(!matches!(response, Response::Row(_)), "only B knows, yet: {response:?}");
+
+    world.cluster.network.heal();
+    assert_eq!(status(&mut world)?, "paid");
+    world.settle()
 }
 
 #[test]
@@ -182,6 +228,16 @@ fn an_order_that_is_pending() -> Judgement<World> {
     commit(&mut world, "pending")?;
     world.run_for(3 * A_MOMENT)?;
     Ok(world)
+}
+
+fn boot(world: &mut World, host: HostId) -> Judgement {
+    world.cluster.start(host);
+    world.expect("it has both its replicas", |world| world.cluster.status(host).len() == 2)
+}
+
+fn replica(world: &mut World, host: HostId) -> ReplicaStatus {
+    let mut replicas = world.cluster.status(host).into_iter();
+    replicas.find(|replica| replica.group != GroupId::Control).expect("every node has one")
 }
 
 fn order() -> Key {

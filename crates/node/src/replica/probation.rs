@@ -14,6 +14,7 @@
 //! This holds while only a minority has forgotten. If a majority is known to have, we wait.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::time::Duration;
 
 use kore_model::{Instant, NodeId};
@@ -47,6 +48,7 @@ pub(crate) struct Poll {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     round: Round,
+    run: Incarnation,
     term: u64,
     tip: Tip,
     /// A newer map may name replicas that we do not know to ask.
@@ -66,6 +68,8 @@ struct Round {
 pub(super) struct Probation {
     round: Round,
     reports: BTreeMap<NodeId, Report>,
+    /// The runs that reported in the last full round.
+    runs: Vec<Incarnation>,
     /// `None` in the first stage.
     pub floor: Option<Tip>,
     polls: Metronome,
@@ -76,13 +80,26 @@ pub(super) struct Probation {
 impl Probation {
     pub fn new(is_newcomer: bool, turn: &Turn) -> Self {
         let round = Round { incarnation: turn.node.config.incarnation, began: turn.now.instant };
-        Self {
-            round,
-            reports: BTreeMap::new(),
-            floor: None,
-            polls: Metronome::default(),
-            is_newcomer,
+        let (reports, runs, polls) = Default::default();
+        Self { round, reports, runs, floor: None, polls, is_newcomer }
+    }
+
+    fn begin_round(&mut self, turn: &Turn) {
+        let (floor, runs) = (self.floor, take(&mut self.runs));
+        *self = Self { floor, runs, ..Self::new(self.is_newcomer, turn) };
+    }
+
+    /// Whether this full round's reports are from the same runs as the last one's, and so all held
+    /// at one moment. If not, it begins another. Where two may forget at once, one could report,
+    /// then catch up from a third, which could forget in its turn before it reports.
+    fn is_steady(&mut self, turn: &Turn) -> bool {
+        let runs: Vec<_> = self.reports.values().map(|report| report.run).collect();
+        let is_steady = runs == self.runs;
+        if !is_steady {
+            self.runs = runs;
+            self.begin_round(turn);
         }
+        is_steady
     }
 }
 
@@ -104,8 +121,7 @@ impl Replica {
         let (now, tip) = (turn.now.instant, self.tip());
         let Some(probation) = &mut self.probation else { return };
         if now - probation.round.began > ROUND_PERIOD && probation.floor.is_some() {
-            *probation =
-                Probation { floor: probation.floor, ..Probation::new(probation.is_newcomer, turn) };
+            probation.begin_round(turn);
         }
         if probation.polls.is_due(now, POLL_PERIOD) {
             let poll = Poll { round: probation.round, tip };
@@ -121,6 +137,7 @@ impl Replica {
         self.doubt_progress(from, if shared { poll.tip.index } else { 0 });
         let report = Report {
             round: poll.round,
+            run: turn.node.config.incarnation,
             term: self.raft.raft.term,
             // A learner helps to commit nothing, and cannot stand: a floor that only it reaches
             // would leave nobody to elect.
@@ -148,9 +165,10 @@ impl Replica {
             && !probation.is_newcomer
             && probation.floor.is_none()
             && probation.reports.len() + 1 >= majority;
-        if (is_excused || self.unheard(&probation, turn).is_empty())
-            && self.forgetful(&probation, turn).len() < majority
-        {
+        let has_evidence = is_excused
+            || (self.unheard(&probation, turn).is_empty()
+                && (majority <= 2 || probation.is_steady(turn)));
+        if has_evidence && self.forgetful(&probation, turn).len() < majority {
             let reports = || probation.reports.values();
             let longest = reports().map(|report| report.tip).max().unwrap_or(self.tip());
             if probation.floor.is_none() {
