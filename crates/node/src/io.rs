@@ -24,7 +24,7 @@ pub struct Now {
 pub struct Caller(pub u64);
 
 /// One run of a node's process, from start to end. Drawn at random.
-#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
 /// A run of bytes in the write-ahead log, inside one chunk. A chunk's bytes have consecutive

@@ -5,6 +5,8 @@ mod clock;
 mod control;
 mod neighbours;
 mod witness;
+#[cfg(test)]
+mod witness_model;
 
 use std::sync::Arc;
 use std::time::Duration;

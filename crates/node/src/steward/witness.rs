@@ -35,7 +35,7 @@ pub(crate) enum Trust {
     Whole,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub incarnation: Incarnation,
     pub count: u64,
@@ -44,14 +44,14 @@ pub(crate) struct Mark {
 }
 
 /// "The run before `to` ended at `mark`."
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Testimony {
     pub to: Incarnation,
     pub mark: Mark,
 }
 
 /// What we could say of one peer.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) enum Witness {
     #[default]
     Ignorant,

@@ -1,0 +1,321 @@
+//! An abstract model of probation (`replica/probation.rs`), over as little of Raft as it needs.
+//!
+//! Each leader appends one entry, so a log is named by its last term. A message takes effect at any
+//! time while its sender's state lasts, or never. A replica may restart on its own disk, or on one
+//! from any earlier term with any earlier log. It counts as forgetful until its probation ends.
+
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+#[test]
+fn three_replicas_lose_nothing() {
+    assert!(Group::of_three().holds());
+}
+
+#[test]
+fn five_replicas_elect_one_leader_in_a_term() {
+    assert!(Group { elections: 2, restarts: 1, has_commit: false, ..Group::of_five() }.holds());
+}
+
+#[test]
+fn five_replicas_keep_what_three_of_them_committed() {
+    assert!(Group::of_five().holds());
+}
+
+#[test]
+fn a_forgetful_majority_goes_unnoticed() {
+    assert!(!Group { forgetful_max: 2, ..Group::of_three() }.holds());
+}
+
+#[test]
+fn each_part_of_the_rule_is_needed() {
+    assert!(!Group { flaw: Some(Flaw::NoFloor), ..Group::of_three() }.holds());
+    assert!(!Group { flaw: Some(Flaw::VoteUnspent), ..Group::of_three() }.holds());
+    assert!(!Group { flaw: Some(Flaw::ReportsFromAnyRun), ..Group::of_five() }.holds());
+}
+
+struct Group {
+    size: usize,
+    forgetful_max: usize,
+    elections: u8,
+    restarts: u8,
+    /// Whether it starts with an entry that three replicas have, and the rest lack. Every restart
+    /// is then one that loses it, or there would be too many states.
+    has_commit: bool,
+    flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Flaw {
+    NoFloor,
+    VoteUnspent,
+    ReportsFromAnyRun,
+}
+
+type Term = u8;
+/// One bit for each replica, or for each term.
+type Set = u8;
+
+#[derive(Clone, Debug, Default, PartialEq, Hash)]
+struct State {
+    replicas: [Replica; 5],
+    /// For each term, the terms whose entries its leader had. Empty if it had no leader.
+    logs: [Set; 5],
+    committed: Set,
+    has_two_leaders: bool,
+    elections: u8,
+    restarts: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Replica {
+    term: Term,
+    has_voted: bool,
+    tip: Term,
+    is_forgetful: bool,
+    role: Role,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Role {
+    #[default]
+    Follower,
+    Candidate {
+        votes: u8,
+    },
+    Leader {
+        acks: Set,
+    },
+    Probation {
+        floor: Option<Term>,
+        round: Round,
+    },
+}
+
+/// The greatest that has been reported.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+struct Round {
+    term: Term,
+    tip: Term,
+    heard: Set,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Stand(usize),
+    Vote { voter: usize, candidate: usize },
+    Win(usize),
+    Append { follower: usize, leader: usize },
+    Restart(usize),
+    Forget { replica: usize, term: Term, tip: Term },
+    Report { from: usize, to: usize },
+}
+
+impl Group {
+    fn of_three() -> Self {
+        let (size, forgetful_max, elections, restarts) = (3, 1, 3, 2);
+        Self { size, forgetful_max, elections, restarts, has_commit: false, flaw: None }
+    }
+
+    fn of_five() -> Self {
+        Self { size: 5, forgetful_max: 2, elections: 1, restarts: 3, has_commit: true, flaw: None }
+    }
+
+    fn holds(self) -> bool {
+        let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
+        let checker = self.checker().threads(threads).symmetry_fn(State::sorted);
+        let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+        let loss = checker.discovery("safe").map(|path| path.into_actions());
+        println!("{} states, and a loss by: {loss:?}", checker.unique_state_count());
+        loss.is_none()
+    }
+
+    fn is_majority(&self, count: u32) -> bool {
+        count as usize > self.size / 2
+    }
+
+    fn restarts(&self, state: &State, replica: usize, steps: &mut Vec<Step>) {
+        let ours = state.replicas[replica];
+        let forgetful = state.replicas.iter().filter(|it| it.is_forgetful).count();
+        let may_forget = ours.is_forgetful || forgetful < self.forgetful_max;
+        if self.has_commit {
+            let loses_it = may_forget && ours.tip > 0;
+            return steps.extend(loses_it.then_some(Step::Forget { replica, term: 0, tip: 0 }));
+        }
+        steps.push(Step::Restart(replica));
+        for tip in (0..=ours.tip).filter(|&tip| may_forget && state.logs[usize::from(tip)] != 0) {
+            steps.extend((tip..=ours.term).map(|term| Step::Forget { replica, term, tip }));
+        }
+    }
+
+    /// What `to` could do on a message from `from`.
+    fn message(&self, state: &State, from: usize, to: usize) -> [Option<Step>; 2] {
+        let (theirs, ours) = (state.replicas[from], state.replicas[to]);
+        let (floor, wants_report) = match ours.role {
+            Role::Probation { floor, round } => {
+                (floor, round.heard & 1 << from == 0 && (floor.is_none() || self.size == 3))
+            }
+            _ => (Some(0), false),
+        };
+        let raft = floor.filter(|_| theirs.term >= ours.term).and_then(|floor| match theirs.role {
+            Role::Candidate { .. } if theirs.term > ours.term || !ours.has_voted => (theirs.tip
+                >= ours.tip.max(floor))
+            .then_some(Step::Vote { voter: to, candidate: from }),
+            Role::Leader { .. } => Some(Step::Append { follower: to, leader: from }),
+            _ => None,
+        });
+        [raft, wants_report.then_some(Step::Report { from, to })]
+    }
+
+    fn restart(&self, state: &mut State, replica: usize) {
+        state.restarts += 1;
+        state.replicas[replica].role = Role::Probation { floor: None, round: Round::default() };
+        for other in &mut state.replicas {
+            // A report counts only from a run that was there when the round began.
+            if let Role::Probation { round, .. } = &mut other.role
+                && round.heard & 1 << replica == 0
+                && self.size >= 5
+                && self.flaw != Some(Flaw::ReportsFromAnyRun)
+            {
+                *round = Round::default();
+            }
+        }
+    }
+
+    fn report(&self, from: usize, theirs: Replica, ours: &mut Replica) {
+        let Role::Probation { floor, round } = &mut ours.role else { return };
+        let (term, tip) = (round.term.max(theirs.term), round.tip.max(theirs.tip));
+        *round = Round { term, tip, heard: round.heard | 1 << from };
+        if round.heard.count_ones() as usize == self.size - 1 {
+            if floor.is_none() {
+                ours.has_voted = self.flaw != Some(Flaw::VoteUnspent);
+                ours.term = ours.term.max(term);
+            }
+            let tip = if self.flaw == Some(Flaw::NoFloor) { 0 } else { tip };
+            (*floor, *round) = (Some(floor.map_or(tip, |it| it.min(tip))), Round::default());
+        }
+    }
+}
+
+impl Model for Group {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State { logs: [1, 0, 0, 0, 0], ..State::default() };
+        if self.has_commit {
+            let voter = Replica { term: 1, has_voted: true, tip: 1, ..Replica::default() };
+            state.replicas[..3].fill(voter);
+            state.replicas[0].role = Role::Leader { acks: Set::MAX };
+            (state.logs[1], state.committed) = (0b11, 0b10);
+        }
+        // Seats that are not used sort last.
+        state.replicas[self.size..].fill(Replica { term: Term::MAX, ..Replica::default() });
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        for (number, replica) in state.replicas[..self.size].iter().enumerate() {
+            if state.elections < self.elections && !matches!(replica.role, Role::Probation { .. }) {
+                steps.push(Step::Stand(number));
+            }
+            if matches!(replica.role, Role::Candidate { votes } if self.is_majority(votes.into())) {
+                steps.push(Step::Win(number));
+            }
+            if state.restarts < self.restarts {
+                self.restarts(state, number, steps);
+            }
+            let others = (0..self.size).filter(|&other| other != number);
+            steps.extend(others.flat_map(|from| self.message(state, from, number)).flatten());
+        }
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let (mut state, was) = (before.clone(), before.replicas);
+        let replicas = &mut state.replicas;
+        match step {
+            Step::Stand(it) => {
+                state.elections += 1;
+                let (term, role) = (was[it].term + 1, Role::Candidate { votes: 1 });
+                replicas[it] = Replica { term, has_voted: true, role, ..was[it] };
+            }
+            Step::Vote { voter, candidate } => {
+                replicas[voter].follow(was[candidate].term);
+                replicas[voter].has_voted = true;
+                let Role::Candidate { votes } = &mut replicas[candidate].role else { return None };
+                *votes += 1;
+            }
+            Step::Win(it) => {
+                let Replica { term, tip, .. } = was[it];
+                replicas[it] =
+                    Replica { tip: term, role: Role::Leader { acks: 1 << it }, ..was[it] };
+                state.has_two_leaders |= state.logs[usize::from(term)] != 0;
+                state.logs[usize::from(term)] = state.logs[usize::from(tip)] | 1 << term;
+            }
+            Step::Append { follower, leader } => {
+                let term = was[leader].term;
+                replicas[follower].follow(term);
+                replicas[follower].tip = term;
+                let Role::Leader { acks } = &mut replicas[leader].role else { return None };
+                *acks |= 1 << follower;
+                if self.is_majority(acks.count_ones()) {
+                    // Further acknowledgements change nothing.
+                    (state.committed, *acks) = (state.committed | 1 << term, Set::MAX);
+                }
+            }
+            Step::Restart(it) => self.restart(&mut state, it),
+            Step::Forget { replica, term, tip } => {
+                replicas[replica] = Replica { term, tip, is_forgetful: true, ..Replica::default() };
+                self.restart(&mut state, replica);
+            }
+            Step::Report { from, to } => self.report(from, was[from], &mut replicas[to]),
+        }
+        state.replicas.iter_mut().for_each(Replica::end_probation);
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![Property::always("safe", |_, state: &State| {
+            let is_whole = |(term, &log): (usize, &Set)| {
+                log == 0 || state.committed & !log & ((1 << term) - 1) == 0
+            };
+            !state.has_two_leaders && state.logs.iter().enumerate().all(is_whole)
+        })]
+    }
+}
+
+impl Replica {
+    fn follow(&mut self, term: Term) {
+        self.has_voted &= term == self.term;
+        self.term = term;
+        if !matches!(self.role, Role::Probation { .. }) {
+            self.role = Role::Follower;
+        }
+    }
+
+    fn end_probation(&mut self) {
+        if matches!(self.role, Role::Probation { floor: Some(floor), .. } if self.tip >= floor) {
+            (self.role, self.is_forgetful) = (Role::Follower, false);
+        }
+    }
+}
+
+impl State {
+    /// The same state with its replicas renumbered, since their numbers make no difference.
+    fn sorted(&self) -> Self {
+        let mut order = [0, 1, 2, 3, 4];
+        order.sort_by_key(|&old| self.replicas[old]);
+        let renumber = |set: &mut Set| {
+            let kept = (0..5).filter(|&new| *set & 1 << order[new] != 0);
+            *set = kept.fold(*set & !0b11111, |set, new| set | 1 << new);
+        };
+        let mut replicas = order.map(|old| self.replicas[old]);
+        for replica in &mut replicas {
+            match &mut replica.role {
+                Role::Leader { acks } => renumber(acks),
+                Role::Probation { round, .. } => renumber(&mut round.heard),
+                Role::Follower | Role::Candidate { .. } => {}
+            }
+        }
+        Self { replicas, ..*self }
+    }
+}
