@@ -13,6 +13,8 @@ pub enum Judge {
     Story(String),
     /// A scenario of the commit protocol's model.
     Model(String),
+    /// A test in `crates/sim/tests/old_disk.rs`.
+    Trap(String),
     /// The simulator, on this many seeds from the first.
     Seeds(u64),
 }
@@ -38,13 +40,14 @@ impl Judge {
     }
 
     fn commands(&self) -> (String, String) {
-        let protocol = |test: String| {
-            let target = "test -p kore-commit --test protocol";
-            (format!("{target} --no-run"), format!("{target} -- --exact {test}"))
+        let test = |target: &str, name: &str| {
+            (format!("test {target} --no-run"), format!("test {target} -- --exact {name}"))
         };
+        let protocol = |name: String| test("-p kore-commit --test protocol", &name);
         match self {
             Self::Story(name) => protocol(format!("stories::{name}")),
             Self::Model(name) => protocol(format!("model::scenarios::{name}")),
+            Self::Trap(name) => test("--release -p kore-sim --test old_disk", name),
             Self::Seeds(seeds) => {
                 let target = "--release -p kore-sim";
                 (format!("build {target}"), format!("run {target} -- --seeds {seeds} --failures 1"))
@@ -58,6 +61,7 @@ impl fmt::Display for Judge {
         match self {
             Self::Story(name) => write!(f, "story {name}"),
             Self::Model(name) => write!(f, "the model of {name}"),
+            Self::Trap(name) => write!(f, "the simulator's {name}"),
             Self::Seeds(seeds) => write!(f, "the simulator, within {seeds} seeds"),
         }
     }
