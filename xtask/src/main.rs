@@ -4,6 +4,7 @@
 //! Kore's crates, so that this one builds in seconds, and even when they do not.
 
 mod faults;
+mod fuzz;
 mod mutants;
 mod sim;
 mod test;
@@ -21,6 +22,7 @@ use xshell::Shell;
 #[command(bin_name = "cargo xtask", about = "Chores for Kore's developers")]
 enum Chore {
     Faults(faults::Args),
+    Fuzz(fuzz::Args),
     Mutants(mutants::Args),
     Sim(sim::Args),
     Test(test::Args),
@@ -39,6 +41,7 @@ fn run() -> Result<()> {
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
     match Chore::parse() {
         Chore::Faults(args) => args.run(&sh),
+        Chore::Fuzz(args) => args.run(&sh),
         Chore::Mutants(args) => args.run(&sh),
         Chore::Sim(args) => args.run(&sh),
         Chore::Test(args) => args.run(&sh),

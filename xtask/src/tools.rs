@@ -21,6 +21,20 @@ pub fn for_faults(sh: &Shell) {
     }
 }
 
+/// And the nightly toolchain that it builds with.
+pub fn cargo_fuzz(sh: &Shell) -> Result<()> {
+    if cmd!(sh, "cargo +nightly --version").ignore_stderr().read().is_err() {
+        cmd!(sh, "rustup toolchain install nightly --profile minimal").run()?;
+    }
+    if cmd!(sh, "cargo fuzz --version").ignore_stderr().read().is_err() {
+        cmd!(sh, "cargo install --locked cargo-fuzz").run()?;
+    }
+    if cmd!(sh, "c++ --version").ignore_stderr().read().is_err() {
+        debian(sh, &["g++"]).context("install a C++ compiler, for libFuzzer")?;
+    }
+    Ok(())
+}
+
 fn debian(sh: &Shell, packages: &[&str]) -> Result<()> {
     // Never asks for a password: a chore that hangs is worse than one that says what is missing.
     let sudo = if cmd!(sh, "id -u").read()? == "0" { &[][..] } else { &["sudo", "-n"] };

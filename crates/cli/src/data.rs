@@ -5,19 +5,10 @@
 
 use std::ffi::OsString;
 use std::fmt::{self, Write};
-use std::fs::File;
-use std::io::{self, Read};
-use std::path::{Path, PathBuf};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use bytes::Bytes;
-use kore_model::limits;
 use serde::{Deserialize, Serialize};
-
-use crate::failure::Failure;
-
-/// The largest batch, with every byte spelt as a JSON escape, and room to spare.
-const INPUT_BYTES_MAX: usize = 8 * limits::BATCH_BYTES;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Json", try_from = "Json")]
@@ -28,24 +19,6 @@ pub struct Data(pub Bytes);
 enum Json {
     Text(String),
     Binary { base64: String },
-}
-
-/// A value from the command line, or from a file.
-#[derive(clap::Args)]
-#[group(required = true, multiple = false)]
-pub struct Value {
-    /// Taken byte for byte
-    #[arg(allow_negative_numbers = true)]
-    value: Option<Data>,
-    /// Take the value from this file, or from stdin if it is `-`
-    #[arg(long, short, value_name = "FILE")]
-    file: Option<PathBuf>,
-}
-
-impl Value {
-    pub fn read(self) -> Result<Data, Failure> {
-        self.file.map_or(Ok(self.value.unwrap_or_default()), |path| read_input(&path))
-    }
 }
 
 impl From<Data> for Json {
@@ -95,23 +68,6 @@ impl fmt::Display for Data {
         }
         Ok(())
     }
-}
-
-/// The contents of a file, or of stdin if the path is `-`.
-pub fn read_input(path: &Path) -> Result<Data, Failure> {
-    let read = || {
-        let source: Box<dyn Read> = if path == Path::new("-") {
-            Box::new(io::stdin())
-        } else {
-            Box::new(File::open(path)?)
-        };
-        let mut bytes = Vec::new();
-        if source.take(INPUT_BYTES_MAX as u64 + 1).read_to_end(&mut bytes)? > INPUT_BYTES_MAX {
-            return Err(io::Error::other("it is far larger than any batch may be"));
-        }
-        Ok(Data(bytes.into()))
-    };
-    read().map_err(|why| Failure::usage(format!("cannot read `{}`: {why}", path.display())))
 }
 
 /// Whether a terminal would obey the character instead of showing it. Besides the control

@@ -7,10 +7,10 @@ mod batch;
 mod bench;
 mod cluster;
 mod connection;
-mod data;
 mod dev;
 mod discovery;
 mod failure;
+mod input;
 mod names;
 mod output;
 mod serve;
@@ -20,6 +20,7 @@ mod table;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use kore_cli::{data, document};
 
 use crate::connection::Connection;
 use crate::failure::Failure;

@@ -8,8 +8,9 @@ use serde::Serialize;
 
 use crate::batch::{Lookup, Retry};
 use crate::connection::Connection;
-use crate::data::{Data, Value};
+use crate::data::Data;
 use crate::failure::Failure;
+use crate::input::Value;
 use crate::names;
 use crate::output::{Output, columns, or_dash};
 

@@ -71,7 +71,7 @@ pub struct ServeArgs {
 
 /// [`ServeArgs`], checked and with every default filled in.
 #[derive(Clone, Debug, PartialEq)]
-pub(crate) struct Options {
+pub struct Options {
     pub listen: String,
     pub advertise: Option<String>,
     pub seeds: Vec<String>,
@@ -84,7 +84,7 @@ pub(crate) struct Options {
 }
 
 impl ServeArgs {
-    pub(crate) fn resolve(self) -> Result<Options, Error> {
+    pub fn resolve(self) -> Result<Options, Error> {
         let file = self.config.as_deref().map(Self::read).transpose()?.unwrap_or_default();
         let seeds = self.seeds.or(file.seeds).unwrap_or_default();
         let advertise = self.advertise.or(file.advertise);

@@ -30,3 +30,10 @@ pub use error::Error;
 use error::halt;
 pub use founding::Misfit;
 pub use start::run;
+
+/// What the server decodes by itself, for the fuzzers.
+pub mod formats {
+    pub use crate::identity::Identity;
+    pub use crate::peer::frame::{Frames, put as put_frame};
+    pub use crate::peer::handshake::{Answer, Hello};
+}

@@ -1,7 +1,6 @@
 //! `kore batch`, and the way from a batch to its outcome that every other write takes too.
 
 mod commit;
-mod document;
 mod flags;
 mod receipt;
 mod rejection;
@@ -11,13 +10,12 @@ use std::path::{Path, PathBuf};
 use kore_model::Batch;
 
 pub use self::commit::Retry;
-use self::document::Document;
-pub use self::document::EventHeader;
 use self::flags::Flags;
 pub use self::receipt::Lookup;
 use crate::connection::Connection;
-use crate::data::read_input;
+use crate::document::Document;
 use crate::failure::Failure;
+use crate::input::read_input;
 use crate::output::Output;
 
 /// Check, read, write and publish in one atomic step, across any tables and streams

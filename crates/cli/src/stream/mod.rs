@@ -12,8 +12,9 @@ use serde::Serialize;
 use self::read::{Reading, Selection};
 use crate::batch::Retry;
 use crate::connection::Connection;
-use crate::data::{Data, Value};
+use crate::data::Data;
 use crate::failure::Failure;
+use crate::input::Value;
 use crate::names;
 use crate::output::{Output, columns, or_dash};
 

@@ -9,9 +9,9 @@ use kore_model::{Header, Name, Offset, StreamPartition, Timestamp};
 use serde::Serialize;
 
 use super::End;
-use crate::batch::EventHeader;
 use crate::connection::Connection;
 use crate::data::Data;
+use crate::document::EventHeader;
 use crate::failure::{CHECK_NODES, Failure, Kind};
 use crate::output::{Output, Time, count, note, or_dash};
 

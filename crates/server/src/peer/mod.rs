@@ -4,7 +4,7 @@
 //! The kernel sends an orderly end only when the sending process has died with nothing left to
 //! send: at every other moment the socket is set to reset when it closes.
 
-mod frame;
+pub mod frame;
 pub mod handshake;
 mod inbound;
 mod outbound;

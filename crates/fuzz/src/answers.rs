@@ -1,0 +1,50 @@
+//! Any bytes, as each message that a client may get. It routes by a map, and reads a page.
+
+use kore_model::{Batch, Event, Key, Offset, Refusal, Request, StreamPartition};
+use kore_wire::{Answer, Description, NodeStatus, Page, Push, Stop, pb};
+use prost::Message;
+
+use crate::{batches, records};
+
+pub fn run(bytes: &[u8]) {
+    decode::<pb::Answer, Answer>(bytes);
+    decode::<pb::NodeStatus, NodeStatus>(bytes);
+    let fetched = decode::<pb::FetchResponse, Result<Page, Refusal>>(bytes).and_then(Result::ok);
+    let pushed = decode::<pb::Push, Push>(bytes).unwrap_or_default().pages;
+    for page in pushed.into_iter().chain(fetched) {
+        if let Ok(records) = page.records().collect::<Result<Vec<_>, _>>() {
+            assert!(records.iter().map(|it| it.offset.0).eq(page.first.0..page.next.0));
+        }
+    }
+    if let Some(map) = decode::<pb::Description, Description>(bytes).and_then(|it| it.map) {
+        let appends =
+            map.catalog.streams.keys().map(|it| Batch::new().append(it.clone(), Event::default()));
+        for request in appends.map(Request::Batch).chain([Request::Get(Key::new("t", "k"))]) {
+            let partition = map.catalog.route(&request).expect("the map has the name");
+            assert_eq!(map.placement(partition.into()).is_some(), map.is_formed());
+        }
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let mut seeds = Vec::new();
+    for rig in batches::histories() {
+        let (cluster, node, map) = (rig.map.cluster, rig.map.last_founder, Some(rig.map));
+        let description = Description { cluster, node, map, leaders: Vec::new() };
+        seeds.push(pb::Description::from(description).encode_to_vec());
+        let answer = |response| pb::Answer::from(Answer { number: 1, minted: None, response });
+        seeds.extend(rig.responses.into_iter().map(|it| answer(it).encode_to_vec()));
+    }
+    for batches in records::seeds() {
+        let (partition, first, next) = (StreamPartition(0), Offset(0), Offset(1));
+        let page = Page { partition, first, next, end: next, batches: batches.into() };
+        seeds.push(pb::FetchResponse::from(Ok(page.clone().into())).encode_to_vec());
+        let stops = vec![Stop { partition, why: Refusal::Contended }];
+        seeds.push(pb::Push::from(Push { pages: vec![page], stops }).encode_to_vec());
+    }
+    seeds
+}
+
+fn decode<M: Message + Default, T: TryFrom<M>>(bytes: &[u8]) -> Option<T> {
+    M::decode(bytes).ok()?.try_into().ok()
+}

@@ -1,0 +1,189 @@
+//! Requests that are well formed and ill meant, drawn from a fuzzer's bytes.
+//!
+//! There are few names and keys, so that batches meet. Numbers are mostly small or at an edge.
+
+use std::time::Duration;
+
+use arbitrary::{Result, Unstructured};
+use bytes::Bytes;
+use kore_control::{Amendment, Proposal};
+use kore_model::{
+    Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, MintedId, Name, Offset,
+    PartitionId, Request, RequestId, Retention, StreamPartition, Timestamp, Version, Write, limits,
+};
+
+use crate::rig::{ID_WINDOW, PARTITIONS, STREAM, TABLE};
+
+pub struct Hostile<'a>(pub Unstructured<'a>);
+
+impl Hostile<'_> {
+    pub fn request(&mut self, now: Timestamp) -> Result<Request> {
+        Ok(match self.choice(8)? {
+            0 => Request::Get(self.key()?),
+            1 => Request::EndOffset {
+                stream: self.name(STREAM)?,
+                partition: StreamPartition(self.partition()?),
+            },
+            _ => Request::Batch(self.batch(now)?),
+        })
+    }
+
+    pub fn proposal(&mut self) -> Result<Proposal> {
+        let amendment = match self.choice(6)? {
+            0 => Amendment::DropTable { name: self.name(TABLE)? },
+            1 => Amendment::DropStream { name: self.name(STREAM)? },
+            2 | 3 => Amendment::CreateTable { name: self.name(TABLE)? },
+            _ => Amendment::CreateStream {
+                name: self.name(STREAM)?,
+                partitions: self.maybe(Self::partition)?,
+                retention: Retention { age: self.span()?, bytes: self.maybe(Self::number)? },
+            },
+        };
+        Ok(Proposal { token: self.choice(32)?.into(), amendment })
+    }
+
+    /// One of `count`, from 0.
+    pub fn choice(&mut self, count: u8) -> Result<u8> {
+        self.0.int_in_range(0..=count - 1)
+    }
+
+    fn batch(&mut self, now: Timestamp) -> Result<Batch> {
+        let id = if self.is_rare()? { None } else { Some(self.id(now)?) };
+        let home = self.maybe(Self::partition)?.map(PartitionId);
+        let mut batch = Batch { id, home, ..Batch::new() };
+        for _ in 0..=self.choice(6)? {
+            match self.choice(8)? {
+                0 => batch.conditions.push(self.condition()?),
+                1 => batch.reads.push(self.key()?),
+                2 | 3 => batch.events.push(self.append()?),
+                _ => batch.writes.push(Write { key: self.key()?, change: self.change()? }),
+            }
+        }
+        Ok(batch)
+    }
+
+    fn id(&mut self, now: Timestamp) -> Result<RequestId> {
+        let window = ID_WINDOW.as_millis() as u64;
+        let created = match self.choice(16)? {
+            0..4 => return Ok(RequestId::Chosen { name: self.key()?.bytes, keep: self.span()? }),
+            4 => return Ok(RequestId::Minted(MintedId(self.0.arbitrary()?))),
+            5 => now.0 - window,
+            6 => now.0 + window,
+            _ => now.0 - now.0 % window,
+        };
+        let (partition, random) = (PartitionId(self.partition()?), self.choice(16)?.into());
+        Ok(RequestId::Minted(MintedId::new(Timestamp(created), partition, random)))
+    }
+
+    fn condition(&mut self) -> Result<Condition> {
+        let expect = match self.choice(6)? {
+            0 | 1 => Expect::Absent,
+            2 => Expect::Present,
+            3 => Expect::Version(Version(self.number()?)),
+            4 => Expect::Value(self.value()?),
+            _ => {
+                let (stream, partition) = (self.name(STREAM)?, StreamPartition(self.partition()?));
+                let offset = Offset(self.number()?);
+                return Ok(Condition::NextOffset { stream, partition, offset });
+            }
+        };
+        Ok(Condition::Key { key: self.key()?, expect })
+    }
+
+    fn change(&mut self) -> Result<Change> {
+        Ok(match self.choice(6)? {
+            0 | 1 => Change::Put { value: self.value()?, ttl: self.maybe(Self::span)? },
+            2 => Change::Delete,
+            3 | 4 => Change::Add(Add::unbounded(self.signed()?)),
+            _ => Change::Add(Add {
+                delta: self.signed()?,
+                floor: self.maybe(Self::signed)?,
+                ceiling: self.maybe(Self::signed)?,
+            }),
+        })
+    }
+
+    fn append(&mut self) -> Result<Append> {
+        let header = Header { name: self.name("")?.into(), value: self.maybe(Self::value)? };
+        let headers = *self.0.choose(&[0, 0, 1, 2, limits::EVENT_HEADERS])?;
+        // So many copies of a large value would only be refused, and slowly.
+        let is_small = header.value.as_ref().is_none_or(|value| value.len() < 100);
+        let headers = vec![header; if is_small { headers } else { 1 }];
+        Ok(Append {
+            stream: self.name(STREAM)?,
+            partition: self.maybe(Self::partition)?.map(StreamPartition),
+            event: Event {
+                key: self.maybe(Self::value)?,
+                value: self.maybe(Self::value)?,
+                headers,
+            },
+        })
+    }
+
+    fn key(&mut self) -> Result<Key> {
+        let bytes = match self.choice(64)? {
+            62 => vec![b'k'; limits::KEY_BYTES].into(),
+            63 => self.anything()?,
+            number => vec![b'a' + number % 8].into(),
+        };
+        Ok(Key { table: self.name(TABLE)?, bytes })
+    }
+
+    fn value(&mut self) -> Result<Bytes> {
+        Ok(match self.choice(u8::MAX)? {
+            0..160 => self.signed()?.to_string().into(),
+            254 => vec![b'v'; limits::VALUE_BYTES].into(),
+            _ => self.anything()?,
+        })
+    }
+
+    fn name(&mut self, usual: &str) -> Result<Name> {
+        if !self.is_rare()? {
+            return Ok(usual.into());
+        }
+        Ok(String::from_utf8_lossy(&self.anything()?).into())
+    }
+
+    fn partition(&mut self) -> Result<u32> {
+        if self.is_rare()? {
+            Ok(self.number()? as u32)
+        } else {
+            self.0.int_in_range(0..=PARTITIONS - 1)
+        }
+    }
+
+    fn span(&mut self) -> Result<Duration> {
+        Ok(match self.choice(8)? {
+            0 => limits::LIFETIME,
+            1 => Duration::from_millis(self.number()?),
+            _ => Duration::from_millis(1 + 10 * u64::from(self.choice(100)?)),
+        })
+    }
+
+    fn signed(&mut self) -> Result<i64> {
+        Ok(self.number()? as i64)
+    }
+
+    fn number(&mut self) -> Result<u64> {
+        let base = match self.choice(8)? {
+            0..4 => 2,
+            4 => 0,
+            5 => 1 << 63,
+            6 => 1 << self.choice(64)?,
+            _ => self.0.arbitrary::<u64>()?,
+        };
+        Ok(base.wrapping_add(self.choice(5)?.into()).wrapping_sub(2))
+    }
+
+    fn anything(&mut self) -> Result<Bytes> {
+        (0..self.choice(6)?).map(|_| self.0.arbitrary::<u8>()).collect()
+    }
+
+    fn maybe<T>(&mut self, draw: fn(&mut Self) -> Result<T>) -> Result<Option<T>> {
+        self.0.arbitrary::<bool>()?.then(|| draw(self)).transpose()
+    }
+
+    fn is_rare(&mut self) -> Result<bool> {
+        Ok(self.choice(64)? == 63)
+    }
+}

@@ -1,0 +1,57 @@
+//! Any bytes from another node: as a run of frames, and as each thing that a frame may hold.
+
+use std::io;
+
+use futures::executor::block_on;
+use kore_control::{Amendment, DiskId, Proposal};
+use kore_node::{Envelope, Incarnation};
+use kore_server::formats::{Answer, Frames, Hello, put_frame};
+
+use crate::batches;
+
+pub fn run(bytes: &[u8]) {
+    read_body(bytes);
+    _ = block_on(read_frames(bytes));
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let histories = batches::histories();
+    let amendment = Amendment::Join { disk: DiskId(4), address: "node4:1".into() };
+    let hello = Hello::Admit(histories[0].map.cluster, Proposal { token: 1, amendment });
+    let greetings =
+        [postcard::to_stdvec(&hello), postcard::to_stdvec(&Answer::Welcome(Incarnation(1)))];
+    let mut bodies: Vec<_> = greetings.into_iter().flatten().collect();
+    bodies.extend(histories.iter().flat_map(|rig| &rig.envelopes).map(encode));
+    // Most are heartbeats and the like, which differ only in their numbers.
+    bodies.sort_by_key(Vec::len);
+    bodies.dedup_by_key(|body| body.len());
+    let mut frames = Vec::new();
+    bodies.iter().take(8).for_each(|body| put_frame(&mut frames, |out| out.extend(body)));
+    bodies.push(frames);
+    bodies
+}
+
+async fn read_frames(mut bytes: &[u8]) -> io::Result<()> {
+    let mut frames = Frames::new(Envelope::BYTES_MAX);
+    while frames.fill(&mut bytes).await? {
+        while let Some(body) = frames.take()? {
+            read_body(&body);
+        }
+    }
+    Ok(())
+}
+
+fn read_body(body: &[u8]) {
+    _ = postcard::from_bytes::<Hello>(body);
+    _ = postcard::from_bytes::<Answer>(body);
+    if let Ok(envelope) = Envelope::decode(body) {
+        let bytes = encode(&envelope);
+        assert_eq!(Envelope::decode(&bytes).as_ref().map(encode), Ok(bytes));
+    }
+}
+
+fn encode(envelope: &Envelope) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    envelope.encode(&mut bytes);
+    bytes
+}

@@ -1,0 +1,40 @@
+//! Any bytes as record batches: as they are, and with the length and checksum put right.
+
+use bytes::Bytes;
+use kore_model::{Event, Header, Offset, Timestamp};
+use kore_records::{RecordBatch, decode, encode, encoded_len};
+
+pub fn run(bytes: &[u8]) {
+    read(bytes.to_vec());
+    if bytes.len() >= RecordBatch::HEADER_BYTES {
+        let mut sealed = bytes.to_vec();
+        sealed[8..12].copy_from_slice(&(bytes.len() as u32 - 12).to_be_bytes());
+        sealed[17..21].copy_from_slice(&crc32c::crc32c(&bytes[21..]).to_be_bytes());
+        read(sealed);
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let headers = [None, Some(Bytes::from("v"))].map(|value| Header { name: "é".into(), value });
+    let events = [
+        Event::default(),
+        Event::new("key", vec![7; 200]),
+        Event { headers: headers.into(), ..Event::new("", "") },
+    ];
+    let first_few = |count| {
+        let mut bytes = Vec::new();
+        encode(Offset(0), Timestamp(1), &events[..count], &mut bytes);
+        bytes
+    };
+    (1..=events.len()).map(first_few).chain([first_few(1).repeat(2)]).collect()
+}
+
+/// Whatever decodes must come through a round trip unchanged.
+fn read(bytes: Vec<u8>) {
+    for record in decode(bytes.into()).flatten() {
+        let (events, mut again) = ([record.event], Vec::new());
+        encode(Offset(0), record.time, &events, &mut again);
+        assert_eq!(again.len(), encoded_len(&events));
+        assert!(decode(again.into()).map(|it| it.map(|it| it.event)).eq(events.map(Ok)));
+    }
+}

@@ -1,0 +1,54 @@
+//! Any bytes, as each message that a client may send. What passes goes on to a real node.
+
+use std::time::Duration;
+
+use arbitrary::Unstructured;
+use kore_model::{Offset, StreamPartition};
+use kore_wire::{Amend, Call, Fetch, Options, Start, Subscription, pb};
+use prost::Message;
+
+use crate::hostile::Hostile;
+use crate::rig::{EPOCH, Rig, STREAM};
+
+pub fn run(bytes: &[u8]) {
+    let calls = [
+        decode::<pb::Call>(bytes),
+        decode::<pb::BatchRequest>(bytes).map(Into::into),
+        decode::<pb::GetRequest>(bytes).map(Into::into),
+        decode::<pb::EndOffsetRequest>(bytes).map(Into::into),
+    ];
+    let calls: Vec<Call> = calls.into_iter().flatten().flat_map(Call::try_from).collect();
+    let amend = decode::<pb::AmendRequest>(bytes).and_then(|it| Amend::try_from(it).ok());
+    decode::<pb::FetchRequest>(bytes).map(Fetch::try_from);
+    decode::<pb::TailRequest>(bytes).map(Subscription::try_from);
+    decode::<pb::DescribeRequest>(bytes);
+    if !calls.is_empty() || amend.is_some() {
+        let mut rig = Rig::new(1);
+        calls.iter().for_each(|call| rig.call(&call.request));
+        amend.inspect(|amend| rig.amend(&amend.proposal));
+        rig.settle();
+    }
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let options = Options { timeout: Duration::from_secs(1), direct: false };
+    let fetch = Fetch::new(STREAM, StreamPartition(1), Start::Offset(Offset(7)));
+    let (stream, from) = (STREAM.into(), vec![fetch.from]);
+    let tail = Subscription { stream, stream_id: None, from, decoded: true, direct: true };
+    let mut seeds = vec![
+        pb::FetchRequest::from(fetch).encode_to_vec(),
+        pb::TailRequest::from(tail).encode_to_vec(),
+    ];
+    for bytes in crate::noise(32, 200) {
+        let mut hostile = Hostile(Unstructured::new(&bytes));
+        let call = |request| pb::Call::from(Call { number: 1, options, request });
+        let amend = |proposal| pb::AmendRequest::from(Amend { proposal, options });
+        seeds.extend(hostile.request(EPOCH).map(|it| call(it).encode_to_vec()));
+        seeds.extend(hostile.proposal().map(|it| amend(it).encode_to_vec()));
+    }
+    seeds
+}
+
+fn decode<M: Message + Default>(bytes: &[u8]) -> Option<M> {
+    M::decode(bytes).ok()
+}

@@ -1,0 +1,232 @@
+//! The least that drives real workers: one thread, and a network and disks that never fail.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_control::{Amendment, ClusterId, ClusterMap, DiskId, Proposal, Settings};
+use kore_model::{Instant, NodeId, PartitionId, Request, Response, Retention, Timestamp};
+use kore_node::{
+    Caller, Config, DiskState, Effect, Envelope, Incarnation, Input, Job, Now, TICK, Worker,
+    WorkerId,
+};
+
+pub const PARTITIONS: u32 = 3;
+pub const ID_WINDOW: Duration = Duration::from_secs(1);
+pub const EPOCH: Timestamp = Timestamp(1_800_000_000_000);
+pub const TABLE: &str = "t";
+pub const STREAM: &str = "s";
+const SHARDS: usize = 2;
+const TIMEOUT: Duration = Duration::from_millis(500);
+/// For what takes a few elections at most.
+const TICKS_MAX: usize = 2000;
+
+pub struct Rig {
+    pub map: Arc<ClusterMap>,
+    pub nodes: Vec<Node>,
+    /// All that has been said, for seeds.
+    pub envelopes: Vec<Envelope>,
+    pub responses: Vec<Response>,
+    now: Now,
+    mail: VecDeque<(usize, WorkerId, Input)>,
+    callers: u64,
+    unanswered: BTreeSet<Caller>,
+}
+
+#[derive(Default)]
+pub struct Node {
+    /// Each chunk, by its position.
+    pub log: BTreeMap<u64, Bytes>,
+    pub checkpoints: BTreeMap<PartitionId, Vec<Bytes>>,
+    unsealed: BTreeMap<PartitionId, Vec<Bytes>>,
+    workers: Vec<Worker>,
+    leaders: usize,
+}
+
+pub fn first_map(nodes: u32) -> ClusterMap {
+    let settings = Settings { partitions: PARTITIONS, replicas: 3, nodes, id_window: ID_WINDOW };
+    let founders = (1..=nodes).map(|n| (DiskId(n.into()), format!("node{n}:1")));
+    ClusterMap::found(ClusterId(1), settings, founders.collect())
+}
+
+pub fn workers(id: NodeId, nodes: u32, incarnation: Incarnation, disk: DiskState) -> Vec<Worker> {
+    let config = Config {
+        id,
+        incarnation,
+        disk,
+        shards: SHARDS,
+        seed: id.0.into(),
+        log_cache_bytes: 1 << 20,
+        // So that a few batches bring on a checkpoint.
+        log_bytes: 4 << 10,
+        slice_bytes: 256 << 10,
+        transfer_bytes_per_second: 1 << 20,
+    };
+    Worker::all(&config, first_map(nodes))
+}
+
+impl Rig {
+    /// A cluster that has its leaders, one table and one stream.
+    pub fn new(nodes: u32) -> Self {
+        let mut rig = Self {
+            map: Arc::new(first_map(nodes)),
+            nodes: (0..nodes).map(|_| Node::default()).collect(),
+            envelopes: Vec::new(),
+            responses: Vec::new(),
+            now: Now { instant: Instant(0), wall: EPOCH },
+            mail: VecDeque::new(),
+            callers: 0,
+            unanswered: BTreeSet::new(),
+        };
+        rig.boot(DiskState::New);
+        let retention = Retention::default();
+        let table = Amendment::CreateTable { name: TABLE.into() };
+        let stream = Amendment::CreateStream { name: STREAM.into(), partitions: None, retention };
+        for (token, amendment) in [(u64::MAX, table), (u64::MAX - 1, stream)] {
+            rig.amend(&Proposal { token, amendment });
+        }
+        rig.settle();
+        assert_eq!(rig.map.last_name_id, 2, "the names were not made: {:?}", rig.responses);
+        rig
+    }
+
+    pub fn wall(&self) -> Timestamp {
+        self.now.wall
+    }
+
+    /// Every node is asked, and the leader will do it.
+    pub fn call(&mut self, request: &Request) {
+        for node in 0..self.nodes.len() {
+            match Job::new(&self.map, request) {
+                Ok(job) => self.offer(node, job),
+                Err(invalid) => self.responses.push(Response::Refused(invalid.into())),
+            }
+        }
+    }
+
+    pub fn amend(&mut self, proposal: &Proposal) {
+        (0..self.nodes.len()).for_each(|node| self.offer(node, Job::amend(proposal.clone())));
+    }
+
+    /// Gives each worker that has mail one turn, so that what follows finds work half done.
+    pub fn turn(&mut self) {
+        let mut turns = BTreeMap::<_, Vec<Input>>::new();
+        for (node, worker, input) in self.mail.drain(..) {
+            turns.entry((node, worker)).or_default().push(input);
+        }
+        for ((node, id), inputs) in turns {
+            let (worker, mut effects) = (&mut self.nodes[node].workers[id.0], Vec::new());
+            inputs.into_iter().for_each(|input| worker.step(self.now, input, &mut effects));
+            worker.finish(self.now, &mut effects);
+            effects.into_iter().for_each(|effect| self.carry_out(node, id, effect));
+        }
+    }
+
+    /// One tick comes, `span` after the last, and all that follows from it is done.
+    pub fn pass(&mut self, span: Duration) {
+        self.now = Now { instant: self.now.instant + span, wall: self.now.wall + span };
+        (0..self.nodes.len()).for_each(|node| self.tell_all(node, || Input::Tick));
+        while !self.mail.is_empty() {
+            self.turn();
+        }
+    }
+
+    pub fn settle(&mut self) {
+        self.wait_until("every job has its reply", |rig| rig.unanswered.is_empty());
+    }
+
+    /// Kills every node, and starts it again from what it wrote.
+    pub fn restart(&mut self) {
+        self.mail.clear();
+        self.unanswered.clear();
+        self.boot(DiskState::Intact);
+    }
+
+    fn boot(&mut self, disk: DiskState) {
+        let (count, incarnation) = (self.nodes.len() as u32, Incarnation(self.now.instant.0));
+        for index in 0..self.nodes.len() {
+            let (node, effects) = (&mut self.nodes[index], &mut Vec::new());
+            node.workers = workers(NodeId(index as u32 + 1), count, incarnation, disk);
+            (node.unsealed, node.leaders) = (node.checkpoints.clone(), 0);
+            for (&partition, blocks) in &node.checkpoints {
+                let worker = &mut node.workers[WorkerId::of(partition.into(), SHARDS).0];
+                worker.load(partition, blocks.iter().cloned(), effects).expect("it wrote them");
+            }
+            for (&position, chunk) in &node.log {
+                let replay = |worker: &mut Worker| worker.replay(position, chunk, effects);
+                node.workers.iter_mut().try_for_each(replay).expect("it wrote the chunk");
+            }
+            let end = node.end();
+            self.tell_all(index, || Input::Start);
+            self.tell_all(index, || Input::LogGrew { bytes: 0, end });
+        }
+        let leaders = |rig: &Self| rig.nodes.iter().map(|node| node.leaders).sum::<usize>();
+        self.wait_until("every group has a leader", |rig| leaders(rig) > PARTITIONS as usize);
+    }
+
+    fn wait_until(&mut self, what: &str, is_so: impl Fn(&Self) -> bool) {
+        let came = (0..TICKS_MAX).any(|_| {
+            self.pass(TICK);
+            is_so(self)
+        });
+        assert!(came, "it never came about that {what}");
+    }
+
+    fn offer(&mut self, node: usize, job: Job) {
+        self.callers += 1;
+        let (caller, deadline) = (Caller(self.callers), self.now.instant + TIMEOUT);
+        self.unanswered.insert(caller);
+        let worker = WorkerId::of(job.group(), SHARDS);
+        self.mail.push_back((node, worker, Input::Job { caller, job, deadline }));
+    }
+
+    fn tell_all(&mut self, node: usize, input: impl Fn() -> Input) {
+        self.mail.extend((0..=SHARDS).map(|worker| (node, WorkerId(worker), input())));
+    }
+
+    fn carry_out(&mut self, index: usize, worker: WorkerId, effect: Effect) {
+        let (node, id) = (&mut self.nodes[index], NodeId(index as u32 + 1));
+        match effect {
+            Effect::Reply { caller, response } => {
+                assert!(self.unanswered.remove(&caller), "a job gets one reply");
+                self.responses.push(response);
+            }
+            Effect::Send { to, envelope } => {
+                self.envelopes.push(envelope.clone());
+                let worker = WorkerId::of(envelope.group(), SHARDS);
+                let input = Input::Peer { from: id, envelope };
+                self.mail.push_back((to.0 as usize - 1, worker, input));
+            }
+            Effect::Pass { to, input } => self.mail.push_back((index, to, *input)),
+            Effect::Write(chunk) => {
+                let (position, bytes) = (node.end(), chunk.len() as u64);
+                node.log.insert(position, chunk);
+                self.mail.push_back((index, worker, Input::Written { position }));
+                self.tell_all(index, || Input::LogGrew { bytes, end: position + bytes });
+            }
+            Effect::Save { partition, fresh, blocks, seal } => {
+                let file = node.unsealed.entry(partition).or_default();
+                file.splice(if fresh { 0 } else { file.len() }.., blocks);
+                node.checkpoints.extend(seal.map(|_| (partition, file.clone())));
+                self.mail.push_back((index, worker, Input::Saved { partition }));
+            }
+            Effect::Publish { first, time, events, .. } => {
+                let mut bytes = Vec::new();
+                kore_records::encode(first, time, &events, &mut bytes);
+                let read = kore_records::decode(bytes.into()).map(|it| it.map(|it| it.event));
+                assert!(read.eq(events.into_iter().map(Ok)), "consumers can read what commits");
+            }
+            Effect::Map(map) if map.version > self.map.version => self.map = map,
+            Effect::Leader { leader, .. } => node.leaders += usize::from(leader == Some(id)),
+            // No replica falls behind or moves, and nothing need be trimmed.
+            _ => {}
+        }
+    }
+}
+
+impl Node {
+    fn end(&self) -> u64 {
+        self.log.last_key_value().map_or(0, |(position, chunk)| position + chunk.len() as u64)
+    }
+}

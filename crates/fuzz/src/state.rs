@@ -1,0 +1,42 @@
+//! Any bytes, as each thing that a node keeps inside its files: a chunk of the log, one record of
+//! a chunk, an entry's commands, a block of a checkpoint, and the identity.
+
+use kore_control::DiskId;
+use kore_model::{NodeId, PartitionId};
+use kore_node::{DiskState, Incarnation};
+use kore_partition::{Command, Loader};
+use kore_server::formats::Identity;
+
+use crate::batches;
+use crate::rig::{ID_WINDOW, workers};
+
+/// A record's length and checksum.
+const HEADER_BYTES: usize = 8;
+
+pub fn run(bytes: &[u8]) {
+    replay(bytes);
+    let header = [bytes.len() as u32, crc32c::crc32c(bytes)].map(u32::to_le_bytes);
+    replay(&[header.as_flattened(), bytes].concat());
+    _ = postcard::from_bytes::<Command>(bytes);
+    _ = Loader::new(PartitionId(0), ID_WINDOW).load(bytes);
+    _ = postcard::from_bytes::<Identity>(bytes);
+}
+
+pub fn seeds() -> Vec<Vec<u8>> {
+    let identity = Identity { disk: DiskId(1), membership: None };
+    let mut seeds = Vec::from_iter(postcard::to_stdvec(&identity));
+    for rig in batches::histories() {
+        let node = &rig.nodes[0];
+        assert!(!node.checkpoints.is_empty(), "the history has checkpoints");
+        seeds.extend(node.checkpoints.values().flatten().map(|block| block.to_vec()));
+        let first_records = node.log.values().map(|chunk| chunk[HEADER_BYTES..].to_vec());
+        seeds.extend(first_records.chain(node.log.values().take(8).map(|chunk| chunk.to_vec())));
+    }
+    seeds
+}
+
+fn replay(chunk: &[u8]) {
+    for mut worker in workers(NodeId(1), 3, Incarnation(1), DiskState::Intact) {
+        _ = worker.replay(0, chunk, &mut Vec::new());
+    }
+}
