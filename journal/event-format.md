@@ -47,8 +47,4 @@ We expected the checksum to dominate an append, and tried `crc-fast` in place of
 473, 500 and 143 ns in the three rows, which is no better; decoding took 171, 187 and 131. That did not
 seem worth a second checksum library.
 
-## Left for checkpoints and retention
-
-The index is a list of extents in offset order, each with its segment, size and latest time. Retention
-drops a prefix of it, and going back to a checkpoint drops a suffix. Until then the index grows by 48
-bytes for each 64 KiB of events; for seven days of history, that of a closed segment must go to a file.
+Durability, holes and retention came later, and are in [history.md](history.md).
