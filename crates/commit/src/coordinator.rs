@@ -2,7 +2,7 @@
 //!
 //! A caller is told "refused" only if its batch's Decide is certain never to commit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hashbrown::HashMap;
@@ -27,6 +27,8 @@ pub(crate) struct Coordinator<C> {
     runs: BTreeMap<u64, Box<Run<C>>>,
     sequences: Unordered<HashMap<Body, u64>>,
     bytes: usize,
+    /// The partitions whose votes were overdue at the last tick.
+    silent: BTreeSet<PartitionId>,
 }
 
 /// A request ID's digest and fingerprint, which every true copy of a batch shares.
@@ -38,8 +40,8 @@ fn body(id: &IdShare) -> Body {
 
 impl<C> Coordinator<C> {
     pub fn new(term: u64) -> Self {
-        let (runs, sequences) = Default::default();
-        Self { term, last_sequence: 0, runs, sequences, bytes: 0 }
+        let (runs, sequences, silent) = Default::default();
+        Self { term, last_sequence: 0, runs, sequences, bytes: 0, silent }
     }
 
     pub fn is_running(&self, attempt: Attempt) -> bool {
@@ -68,6 +70,13 @@ impl<C> Coordinator<C> {
         if self.runs.len() >= RUNS_MAX || self.bytes + plan.bytes > BYTES_MAX {
             return cx.reply(caller, BUSY);
         }
+        // Half the room is kept for batches that can finish, or an outage would spread to here.
+        if (self.runs.len() >= RUNS_MAX / 2 || self.bytes >= BYTES_MAX / 2)
+            && let Some(&(silent, _)) = plan.away.iter().find(|(to, _)| self.silent.contains(to))
+        {
+            let refusal = Refusal::Unavailable { partition: Some(silent) };
+            return cx.reply(caller, Response::Refused(refusal));
+        }
         self.bytes += plan.bytes;
         let first = self.next_attempt(cx);
         let run = Run::new(plan, Priority { arrived, first }, caller, deadline);
@@ -89,9 +98,10 @@ impl<C> Coordinator<C> {
     }
 
     pub fn tick(&mut self, cx: &mut Context<C>) {
-        let mut moved = Vec::new();
+        let (now, mut moved) = (cx.now, Vec::new());
+        self.silent.clear();
         for (&sequence, run) in &mut self.runs {
-            let now = cx.now;
+            self.silent.extend(run.overdue(now));
             if !run.is_irrevocable() && run.callers.iter().all(|(_, deadline)| *deadline <= now) {
                 run.give_up(cx);
                 moved.push((sequence, Next::Answer(Response::Refused(run.hindrance()))));

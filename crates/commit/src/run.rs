@@ -180,6 +180,12 @@ impl<C> Run<C> {
         }
     }
 
+    /// A partition whose vote it has waited too long for.
+    pub fn overdue(&self, now: Instant) -> Option<PartitionId> {
+        let Stage::Voting { until, .. } = self.stage else { return None };
+        if now >= until { self.unheard() } else { self.suspect }
+    }
+
     /// Frees what the attempt holds. Should a message be lost, the intent's inquiry does it.
     pub fn give_up(&self, cx: &mut Context<C>) {
         if matches!(self.stage, Stage::Queued { .. }) {

@@ -3,6 +3,7 @@
 //! `UPDATE_GOLDENFILES=1 cargo test -p kore-commit` writes the stories' expected output afresh.
 
 mod cluster;
+mod crowding;
 mod model;
 mod notation;
 mod story;
