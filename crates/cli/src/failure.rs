@@ -112,6 +112,9 @@ fn remedy(refusal: &Refusal) -> &'static str {
             Invalid::AlreadyExists(_) => "Use it as it is, drop it first, or choose another name.",
             Invalid::IdReused => "Send the first batch exactly as it was, or use a new ID.",
             Invalid::OffsetDropped { .. } => "Start from an offset that is still kept.",
+            Invalid::UnknownNode(_) | Invalid::NodeUnavailable(_) => CHECK_NODES,
+            Invalid::TooFewNodes { .. } => "Add a node first, or bring back one that is silent.",
+            Invalid::CostsMajority { .. } => "Bring the silent node back, or let it be replaced.",
             Invalid::TooLarge { .. }
             | Invalid::UnknownPartition { .. }
             | Invalid::IdFromFuture

@@ -100,7 +100,7 @@ impl Command {
         match self {
             Self::Demo(demo) => block_on(bench::demo(demo, output)),
             Self::Dev(args) => block_on(args.run(output)),
-            Self::Serve(args) => Err(serve::run(*args)),
+            Self::Serve(args) => serve::run(*args),
             Self::Table(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Stream(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Batch(args) => block_on(args.run(output)),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_control::{Amendment, ClusterMap, GroupId, Member, Proposal};
+use kore_control::{Amendment, ClusterMap, GroupId, Member, Proposal, Standing};
 use kore_model::{Name, NodeId, Response, Retention, Stream, StreamPartition};
 use kore_wire::NodeStatus;
 
@@ -64,6 +64,16 @@ impl Client {
 
     pub async fn drop_stream(&self, name: impl Into<Name>) -> Result<(), Error> {
         self.change(Amendment::DropStream { name: name.into() }).await
+    }
+
+    /// Drains a node, removes it, or takes either back. The replicas move afterwards.
+    pub async fn set_standing(&self, node: NodeId, standing: Standing) -> Result<(), Error> {
+        self.change(Amendment::SetStanding { node, standing }).await
+    }
+
+    /// For the control group. With none, the cluster chooses again.
+    pub async fn choose_voters(&self, voters: Vec<NodeId>) -> Result<(), Error> {
+        self.change(Amendment::ChooseVoters(voters)).await
     }
 
     pub async fn tables(&self) -> Result<Vec<Name>, Error> {

@@ -7,17 +7,16 @@ use std::time::Duration;
 
 use kore_model::{
     Collection, Invalid, Name, NodeId, PartitionId, Refusal, Retention, Stream, StreamId, TableId,
-    limits,
+    Timestamp, limits,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, DiskId, Member};
+use crate::{ClusterMap, DiskId, GroupId, Member, Move, Standing};
 
 /// Far more amendments than are made while one caller is still retrying.
 const RECENT_TOKENS_MAX: usize = 1024;
 /// Keeps the map, which travels whole, within a few megabytes.
 const NAMES_MAX: usize = 10_000;
-const ADDRESS_BYTES_MAX: usize = 300;
 const NAME_NOT_YET_FREE: Refusal = Refusal::Busy { retry_after: Duration::from_millis(100) };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,7 +26,15 @@ pub enum Amendment {
     Join {
         disk: DiskId,
         address: String,
+        rack: String,
     },
+    /// Drains a node, removes it, or takes either back.
+    SetStanding {
+        node: NodeId,
+        standing: Standing,
+    },
+    /// For the control group. With none, the planner chooses again.
+    ChooseVoters(Vec<NodeId>),
     CreateTable {
         name: Name,
     },
@@ -47,6 +54,11 @@ pub enum Amendment {
     FreeName {
         of: Collection,
     },
+    /// From the planner, as are the next two: who has fallen silent and when, and who is back.
+    NoteSilence(Vec<(NodeId, Option<Timestamp>)>),
+    StartMoves(Vec<Move>),
+    /// Lets go of those who are leaving each group, if it has made just that many moves.
+    FinishMoves(Vec<(GroupId, u32)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,7 +75,11 @@ impl ClusterMap {
             return Ok(());
         }
         match proposal.amendment {
-            Amendment::Join { disk, address } => self.join(disk, address)?,
+            Amendment::Join { disk, address, rack } => {
+                self.join(Member::new(disk, address, rack))?
+            }
+            Amendment::SetStanding { node, standing } => self.set_standing(node, standing)?,
+            Amendment::ChooseVoters(voters) => self.choose_voters(voters)?,
             Amendment::CreateTable { name } => {
                 let id = self.number(&name, self.catalog.tables.contains_key(&name))?;
                 self.catalog.tables.insert(name, TableId(id));
@@ -82,32 +98,21 @@ impl ClusterMap {
                 self.dropping.insert(Collection::Stream(id), name);
             }
             Amendment::FreeName { of } => _ = self.dropping.remove(&of),
+            Amendment::NoteSilence(changes) => {
+                for (node, since) in changes {
+                    self.members.entry(node).and_modify(|member| member.silent_since = since);
+                }
+            }
+            Amendment::StartMoves(moves) => moves.into_iter().for_each(|it| self.start_move(it)),
+            Amendment::FinishMoves(groups) => {
+                groups.into_iter().for_each(|(group, moves)| self.finish_move(group, moves))
+            }
         }
         self.version += 1;
         if self.recent_tokens.len() == RECENT_TOKENS_MAX {
             self.recent_tokens.pop_front();
         }
         self.recent_tokens.push_back(proposal.token);
-        Ok(())
-    }
-
-    fn join(&mut self, disk: DiskId, address: String) -> Result<(), Invalid> {
-        if !(1..=ADDRESS_BYTES_MAX).contains(&address.len()) {
-            return Err(Invalid::Malformed("an address is `host:port`".into()));
-        }
-        if self.node_with_disk(disk).is_some() {
-            return Ok(());
-        }
-        let new = NodeId(self.members.keys().last().map_or(1, |last| last.0 + 1));
-        for (&old, member) in &mut self.members {
-            if member.address == address && !member.retired {
-                member.retired = true;
-                let groups = self.partitions.iter_mut().chain([&mut self.control]);
-                groups.for_each(|placement| placement.replace(old, new));
-            }
-        }
-        self.members.insert(new, Member { disk, address, retired: false });
-        self.place_when_ready();
         Ok(())
     }
 
@@ -158,13 +163,14 @@ mod tests {
     use crate::{ClusterId, Settings};
 
     fn three_nodes(expected: u32) -> ClusterMap {
-        let founders = (1..=3).map(|n| (DiskId(n), format!("host{n}:1"))).collect();
+        let founders = (1..=3).map(|n| Member::new(DiskId(n), format!("host{n}:1"), "")).collect();
         let settings = Settings { partitions: 8, nodes: expected, ..Settings::default() };
         ClusterMap::found(ClusterId(1), settings, founders)
     }
 
     fn join(token: u64, disk: u64, address: &str) -> Proposal {
-        let amendment = Amendment::Join { disk: DiskId(disk), address: address.into() };
+        let amendment =
+            Amendment::Join { disk: DiskId(disk), address: address.into(), rack: "".into() };
         Proposal { token, amendment }
     }
 

@@ -2,11 +2,17 @@
 //!
 //! All of it is one value, the [`ClusterMap`]. Every node keeps a copy on disk and passes newer
 //! ones to its neighbours, so reads, writes and failover never wait for the control group.
+//! The [`Planner`] works out how the map should change as nodes come and go.
 
 mod amendment;
 mod map;
+mod membership;
 mod placement;
+mod planner;
+mod ring;
 
 pub use amendment::{Amendment, Proposal};
-pub use map::{ClusterId, ClusterMap, DiskId, GroupId, Member, Settings};
-pub use placement::Placement;
+pub use map::{ClusterId, ClusterMap, DiskId, GroupId, Settings};
+pub use membership::{Member, Standing};
+pub use placement::{Move, Placement};
+pub use planner::{Condition, Planner, Survey};

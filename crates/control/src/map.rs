@@ -7,7 +7,7 @@ use derive_more::{Display, From};
 use kore_model::{Catalog, Collection, Invalid, Name, NodeId, PartitionId, limits};
 use serde::{Deserialize, Serialize};
 
-use crate::placement::{self, Placement};
+use crate::{Member, Placement};
 
 /// Drawn at random when a cluster is founded.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -40,15 +40,8 @@ pub struct Settings {
     pub nodes: u32,
     /// How long a minted request ID is remembered.
     pub id_window: Duration,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
-    pub disk: DiskId,
-    /// `host:port`, for clients and peers alike.
-    pub address: String,
-    /// An empty disk has joined in its place. It is gone for good.
-    pub retired: bool,
+    /// How long a node may be silent before its replicas are made anew elsewhere.
+    pub replace_after: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +53,11 @@ pub struct ClusterMap {
     pub members: BTreeMap<NodeId, Member>,
     /// Members up to this number were in the first map.
     pub last_founder: NodeId,
+    /// The members that are not retired, in the order that decides which may share a partition.
+    pub ring: Vec<NodeId>,
     pub control: Placement,
+    /// Whether an operator has chosen the control group's voters.
+    pub voters_are_chosen: bool,
     /// By partition. Empty until enough nodes have joined.
     pub partitions: Vec<Placement>,
     pub catalog: Catalog,
@@ -84,7 +81,13 @@ impl GroupId {
 
 impl Default for Settings {
     fn default() -> Self {
-        Self { partitions: 512, replicas: 3, nodes: 1, id_window: Duration::from_secs(60) }
+        Self {
+            partitions: 512,
+            replicas: 3,
+            nodes: 1,
+            id_window: Duration::from_secs(60),
+            replace_after: Duration::from_secs(300),
+        }
     }
 }
 
@@ -96,6 +99,8 @@ impl Settings {
             "a partition has 1, 3 or 5 replicas"
         } else if !(Duration::from_secs(1)..=limits::LIFETIME).contains(&self.id_window) {
             "request IDs are remembered for at least a second"
+        } else if self.replace_after < Duration::from_secs(1) {
+            "a node is replaced after a second at the soonest"
         } else {
             return Ok(());
         };
@@ -104,20 +109,19 @@ impl Settings {
 }
 
 impl ClusterMap {
-    /// The first map of a cluster. The founders become nodes 1, 2 and so on, and the first
-    /// five at most are the control group.
-    pub fn found(cluster: ClusterId, settings: Settings, founders: Vec<(DiskId, String)>) -> Self {
+    /// The first map of a cluster. The founders become nodes 1, 2 and so on, and five
+    /// of them at most are the control group.
+    pub fn found(cluster: ClusterId, settings: Settings, founders: Vec<Member>) -> Self {
         assert!(!founders.is_empty(), "a cluster needs a founder");
-        let members: BTreeMap<_, _> = (1..)
-            .zip(founders)
-            .map(|(id, (disk, address))| (NodeId(id), Member { disk, address, retired: false }))
-            .collect();
+        let members: BTreeMap<_, _> = (1..).map(NodeId).zip(founders).collect();
         let voters = if members.len() >= 5 { 5 } else { 3 };
         let mut map = Self {
             cluster,
             version: 1,
             settings,
-            control: Placement::new(members.keys().copied().take(voters).collect()),
+            ring: members.keys().copied().collect(),
+            control: Placement::new(Vec::new()),
+            voters_are_chosen: false,
             last_founder: NodeId(members.len() as u32),
             members,
             partitions: Vec::new(),
@@ -126,6 +130,7 @@ impl ClusterMap {
             last_name_id: 0,
             recent_tokens: VecDeque::new(),
         };
+        map.control = Placement::new(map.interleave(&map.ring).into_iter().take(voters).collect());
         map.place_when_ready();
         map
     }
@@ -133,7 +138,7 @@ impl ClusterMap {
     /// The first map, from which the control group's log starts.
     pub fn first(&self) -> Self {
         let founders = self.members.range(..=self.last_founder).map(|(_, member)| member);
-        let founders = founders.map(|member| (member.disk, member.address.clone()));
+        let founders = founders.map(|it| Member::new(it.disk, &it.address, &it.rack));
         Self::found(self.cluster, self.settings, founders.collect())
     }
 
@@ -148,9 +153,23 @@ impl ClusterMap {
         }
     }
 
+    /// The partitions in order, and then the control group.
+    pub fn groups(&self) -> impl Iterator<Item = (GroupId, &Placement)> {
+        let partitions = (0..).map(|partition| PartitionId(partition).into()).zip(&self.partitions);
+        partitions.chain([(GroupId::Control, &self.control)])
+    }
+
+    /// The nodes that run a replica of any group.
+    pub fn holders(&self) -> BTreeSet<NodeId> {
+        self.groups().flat_map(|(_, placement)| placement.holders()).collect()
+    }
+
     /// The members that have not been retired.
     pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &Member)> {
-        self.members.iter().filter(|(_, member)| !member.retired).map(|(&id, member)| (id, member))
+        self.members
+            .iter()
+            .filter(|(_, member)| !member.is_retired())
+            .map(|(&id, member)| (id, member))
     }
 
     pub fn node_with_disk(&self, disk: DiskId) -> Option<NodeId> {
@@ -158,31 +177,28 @@ impl ClusterMap {
     }
 
     pub fn is_retired(&self, node: NodeId) -> bool {
-        self.members.get(&node).is_some_and(|member| member.retired)
+        self.members.get(&node).is_some_and(Member::is_retired)
     }
 
-    /// The nodes that share a group with `node`. Heartbeats go to these alone, so that their
-    /// number does not grow with the fleet. A node with no group leans on the control group.
+    /// Whether so many holders are silent that the network is the likelier cause. None is then
+    /// replaced: copying all that they hold would only swamp the rest.
+    pub fn is_mass_silence(&self) -> bool {
+        let holders = self.holders();
+        let silent = holders.iter().filter(|node| self.members[node].silent_since.is_some());
+        silent.count() > (self.nodes().count() / 4).max(1)
+    }
+
+    /// The nodes that share a group with `node`, or stand beside it on the ring, so that maps reach
+    /// everybody. Heartbeats go to these alone, so that their number does not grow with the fleet.
+    /// A node with no group leans on the control group.
     pub fn neighbours(&self, node: NodeId) -> BTreeSet<NodeId> {
-        let groups = self.partitions.iter().chain([&self.control]);
-        let shared = groups.filter(|placement| placement.holders().any(|holder| holder == node));
-        let mut neighbours: BTreeSet<_> = shared.flat_map(Placement::holders).collect();
-        neighbours.retain(|&other| !self.is_retired(other));
+        let shared = self.groups().filter(|(_, placement)| placement.is_held_by(node));
+        let mut neighbours: BTreeSet<_> = shared.flat_map(|(_, it)| it.holders()).collect();
         if neighbours.len() <= 1 {
             neighbours.extend(&self.control.replicas);
         }
-        if neighbours.len() <= 1 {
-            // It is the whole control group, and still needs other clocks to check its own by.
-            neighbours.extend(self.nodes().map(|(id, _)| id).take(3));
-        }
+        neighbours.extend(self.beside(node));
         neighbours.remove(&node);
         neighbours
-    }
-
-    pub(crate) fn place_when_ready(&mut self) {
-        let nodes: Vec<NodeId> = self.nodes().map(|(id, _)| id).collect();
-        if !self.is_formed() && nodes.len() >= self.settings.nodes as usize {
-            self.partitions = placement::spread(&nodes, &self.settings);
-        }
     }
 }

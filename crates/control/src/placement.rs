@@ -1,9 +1,12 @@
 //! Which nodes hold each group.
+//!
+//! A move only ever adds holders. They are taken away when it is finished, and it is finished only
+//! if no other move has been made since the planner looked.
 
 use kore_model::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::Settings;
+use crate::{ClusterMap, GroupId, Standing};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
@@ -18,6 +21,15 @@ pub struct Placement {
     pub moves: u32,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Move {
+    pub group: GroupId,
+    /// The [`Placement::moves`] that it was planned from. At any other, it is passed over.
+    pub after: u32,
+    /// If these are the same nodes in another order, only the lead moves.
+    pub to: Vec<NodeId>,
+}
+
 impl Placement {
     pub(crate) fn new(replicas: Vec<NodeId>) -> Self {
         Self { founders: replicas.clone(), replicas, leaving: Vec::new(), moves: 0 }
@@ -28,18 +40,51 @@ impl Placement {
         self.replicas.iter().chain(&self.leaving).copied()
     }
 
+    pub fn is_held_by(&self, node: NodeId) -> bool {
+        self.holders().any(|holder| holder == node)
+    }
+
+    /// Whether the replicas are these nodes, in any order.
+    pub fn is_on(&self, nodes: &[NodeId]) -> bool {
+        nodes.len() == self.replicas.len() && self.replicas.iter().all(|it| nodes.contains(it))
+    }
+
     pub(crate) fn replace(&mut self, old: NodeId, new: NodeId) {
         self.leaving.retain(|node| *node != old);
         if let Some(node) = self.replicas.iter_mut().find(|node| **node == old) {
             (*node, self.moves) = (new, self.moves + 1);
         }
     }
+
+    pub(crate) fn move_to(&mut self, replicas: Vec<NodeId>) {
+        self.moves += u32::from(!self.is_on(&replicas));
+        self.leaving = self.holders().filter(|node| !replicas.contains(node)).collect();
+        self.replicas = replicas;
+    }
 }
 
-/// Gives each partition a run of adjacent nodes on a ring. There are then only as many distinct
-/// sets as nodes, so few pairs of failures share a partition, and every node leads its share.
-pub(crate) fn spread(nodes: &[NodeId], settings: &Settings) -> Vec<Placement> {
-    let replicas = nodes.len().min(settings.replicas as usize);
-    let run = |first| nodes.iter().copied().cycle().skip(first).take(replicas).collect();
-    (0..settings.partitions as usize).map(|p| Placement::new(run(p % nodes.len()))).collect()
+impl ClusterMap {
+    pub(crate) fn start_move(&mut self, Move { group, after, to }: Move) {
+        let is_active =
+            |node| self.members.get(node).is_some_and(|it| it.standing == Standing::Active);
+        if to.iter().all(is_active)
+            && let Some(placement) = self.placement_after(group, after)
+        {
+            placement.move_to(to);
+        }
+    }
+
+    pub(crate) fn finish_move(&mut self, group: GroupId, moves: u32) {
+        if let Some(placement) = self.placement_after(group, moves) {
+            placement.leaving.clear();
+        }
+    }
+
+    fn placement_after(&mut self, group: GroupId, moves: u32) -> Option<&mut Placement> {
+        let placement = match group {
+            GroupId::Control => &mut self.control,
+            GroupId::Partition(partition) => self.partitions.get_mut(partition.0 as usize)?,
+        };
+        (placement.moves == moves).then_some(placement)
+    }
 }

@@ -17,6 +17,8 @@ use crate::{Error, Host, Options};
 
 const POLL: Duration = Duration::from_millis(10);
 const LOG_LINES_SHOWN: usize = 20;
+/// The file that lists them, a line for each node.
+const ADDRESSES: &str = "addresses";
 
 /// Nodes are counted from 0, in the order of [`Cluster::addresses`]. Dropping it kills them.
 #[derive(Debug)]
@@ -26,7 +28,7 @@ pub struct Cluster {
     hosts: Vec<Host>,
     options: Options,
     dir: PathBuf,
-    _reservations: Vec<Reservation>,
+    reservations: Vec<Reservation>,
     _temporary: Option<TempDir>,
 }
 
@@ -55,11 +57,36 @@ impl Cluster {
             hosts,
             options,
             dir,
-            _reservations: reservations,
+            reservations,
             _temporary: temporary,
         };
         (0..cluster.nodes()).try_for_each(|node| cluster.restart(node))?;
         Ok(cluster)
+    }
+
+    /// Starts one more node, on a free port, and does not wait until it has joined.
+    pub fn add(&mut self) -> Result<usize, Error> {
+        let reservation = ports::reserve()?;
+        self.hosts.push(Host { address: reservation.address.clone(), prefix: Vec::new() });
+        self.reservations.push(reservation);
+        self.processes.push(None);
+        let file = self.dir.join(ADDRESSES);
+        fs::write(&file, self.addresses().join("\n")).map_err(Error::io("write", &file))?;
+        let node = self.nodes() - 1;
+        self.restart(node).map(|()| node)
+    }
+
+    /// For a node that should end by itself, as one that is removed from the cluster does. It is
+    /// killed if it outlasts the cluster's patience.
+    pub fn await_end(&mut self, node: usize) -> Option<ExitStatus> {
+        let deadline = Instant::now() + self.options.patience;
+        while self.pid(node).is_some()
+            && self.exit_status(node).is_none()
+            && Instant::now() < deadline
+        {
+            sleep(POLL);
+        }
+        self.processes[node].take()?.exit_status()
     }
 
     pub fn nodes(&self) -> usize {
@@ -113,14 +140,7 @@ impl Cluster {
     /// SIGTERM, as for a planned stop. Kills the node if it outlasts the cluster's patience.
     pub fn stop(&mut self, node: usize) {
         self.signal(node, Signal::TERM);
-        let deadline = Instant::now() + self.options.patience;
-        while self.pid(node).is_some()
-            && self.exit_status(node).is_none()
-            && Instant::now() < deadline
-        {
-            sleep(POLL);
-        }
-        self.kill(node);
+        self.await_end(node);
     }
 
     /// Kills all nodes as nearly at once as signals allow.
@@ -217,7 +237,7 @@ fn choose_hosts(options: &Options, dir: &Path) -> Result<(Vec<Host>, Vec<Reserva
     if !options.hosts.is_empty() {
         return Ok((options.hosts.clone(), Vec::new()));
     }
-    let file = dir.join("addresses");
+    let file = dir.join(ADDRESSES);
     let mut reservations = Vec::new();
     if !file.exists() {
         reservations = (0..options.nodes).map(|_| ports::reserve()).collect::<Result<_, _>>()?;

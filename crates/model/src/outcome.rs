@@ -137,6 +137,15 @@ pub enum Invalid {
     IdFromFuture,
     #[error("offset {asked} is no longer kept; the first is {first}")]
     OffsetDropped { asked: Offset, first: Offset },
+    #[error("the cluster has no node {0}")]
+    UnknownNode(NodeId),
+    #[error("node {0} is silent, draining or being removed")]
+    NodeUnavailable(NodeId),
+    #[error("that would leave {left} nodes to take replicas, and {needed} are needed")]
+    TooFewNodes { left: u32, needed: u32 },
+    /// `partition` is `None` for the control group.
+    #[error("another node is silent, and without this one too a group would have no majority")]
+    CostsMajority { partition: Option<PartitionId> },
     #[error("{0}")]
     Malformed(String),
 }

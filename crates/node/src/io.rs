@@ -86,6 +86,9 @@ pub enum Input {
     CheckpointLost { partition: PartitionId },
     /// For every worker, whenever the disk fills up or has room again.
     DiskFull(bool),
+    /// For every worker: the process is soon to end. Its groups hand over their lead, where they
+    /// can, and do not take it back.
+    Stopping,
     /// For the steward: an operator vouches that this node's disk has forgotten nothing.
     TrustDisk,
     /// From another worker of this node.

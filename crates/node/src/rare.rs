@@ -13,6 +13,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a get met pending adds, and locked",
     "a group changed its roster",
     "a home entry queued for too long",
+    "a leader made way",
     "a leader resigned with a batch in its log",
     "a leader stood down for its hung disk",
     "a new leader took over a record",

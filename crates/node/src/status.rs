@@ -32,4 +32,8 @@ pub struct ReplicaStatus {
     pub oldest_intent: Option<Duration>,
     /// Committed batches that some other partition has yet to apply.
     pub records: u64,
+    /// The group's moves so far, in the map that the replica goes by.
+    pub moves: u32,
+    /// Those that it has served as leader, other partitions' included.
+    pub requests: u64,
 }

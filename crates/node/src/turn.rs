@@ -26,6 +26,7 @@ pub(crate) struct Setting {
     pub clock: Option<Clock>,
     pub trust: Trust,
     pub disk_full: bool,
+    pub stopping: bool,
     /// Peers in whose place an empty disk has been seen.
     pub blank: BTreeSet<NodeId>,
     pub wal: Wal,
@@ -55,6 +56,7 @@ impl Setting {
             clock: None,
             trust: if config.disk == DiskState::New { Trust::Whole } else { Trust::None },
             disk_full: false,
+            stopping: false,
             blank: BTreeSet::new(),
             wal: Wal::default(),
             rng,
@@ -92,7 +94,11 @@ impl Turn<'_> {
     }
 
     pub fn holds(&self, group: GroupId) -> bool {
-        self.holders(group).any(|node| node == self.id())
+        self.is_holder(self.id(), group)
+    }
+
+    pub fn is_holder(&self, node: NodeId, group: GroupId) -> bool {
+        self.holders(group).any(|holder| holder == node)
     }
 
     /// The other nodes that hold the group, and still have their disks.

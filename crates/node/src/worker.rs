@@ -71,9 +71,10 @@ impl Worker {
 
     pub fn step(&mut self, now: Now, input: Input, effects: &mut Vec<Effect>) {
         match &input {
-            // Its disk was lost once, so a copy that has come back is an old one.
+            // The groups have gone on without it, so whatever its disk holds is old.
             Input::Peer { from, .. } if self.node.map.is_retired(*from) => return,
             Input::DiskFull(full) => self.node.disk_full = *full,
+            Input::Stopping => self.node.stopping = true,
             Input::LogGrew { bytes, end } => self.node.wal.grew(*bytes, *end),
             Input::Notice(notice) => self.node.learn(&notice.0),
             _ => {}

@@ -33,9 +33,14 @@ pub struct ServeArgs {
     /// Where others reach this node [default: where it listens]
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
-    /// The founding nodes, in the same order on every node [default: a cluster of one]
+    /// The founding nodes, in the same order on each; or to join, any nodes of the cluster
+    /// [default: a cluster of one]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub seeds: Option<Vec<String>>,
+    /// Nodes that may fail together; a partition's replicas are kept in different ones. Fixed when
+    /// the node joins
+    #[arg(long, value_name = "NAME")]
+    pub rack: Option<String>,
     /// Where this node keeps its data [default: kore-data]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
@@ -67,6 +72,11 @@ pub struct ServeArgs {
     #[arg(help_heading = FOUNDING)]
     #[serde(with = "humantime_serde")]
     pub id_window: Option<Duration>,
+    /// How long a node may be silent before its replicas are made anew elsewhere [default: 5m]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(help_heading = FOUNDING)]
+    #[serde(with = "humantime_serde")]
+    pub replace_after: Option<Duration>,
 }
 
 /// [`ServeArgs`], checked and with every default filled in.
@@ -75,6 +85,7 @@ pub struct Options {
     pub listen: String,
     pub advertise: Option<String>,
     pub seeds: Vec<String>,
+    pub rack: String,
     pub data_dir: PathBuf,
     pub shards: usize,
     pub log_bytes: u64,
@@ -95,6 +106,7 @@ impl ServeArgs {
             replicas: self.replicas.or(file.replicas).unwrap_or(usual.replicas),
             nodes: self.nodes.or(file.nodes).unwrap_or(seeds.len() as u32).max(1),
             id_window: self.id_window.or(file.id_window).unwrap_or(usual.id_window),
+            replace_after: self.replace_after.or(file.replace_after).unwrap_or(usual.replace_after),
         };
         settings.check().map_err(Error::Settings)?;
         let half_the_cores = available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
@@ -103,6 +115,7 @@ impl ServeArgs {
             listen: self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into()),
             advertise,
             seeds,
+            rack: self.rack.or(file.rack).unwrap_or_default(),
             data_dir: self.data_dir.or(file.data_dir).unwrap_or_else(|| DATA_DIR.into()),
             shards: self.shards.or(file.shards).map_or(half_the_cores, NonZero::get),
             log_bytes: self.log_size.or(file.log_size).unwrap_or(LOG_SIZE).max(SIZE_MIN).as_u64(),
@@ -152,7 +165,7 @@ mod tests {
         let flags = ServeArgs { partitions: Some(8), ..ServeArgs::default() };
         let file = "partitions = 64\nid-window = '2m'\nseeds = ['a:1', 'b:1']";
         let id_window = Duration::from_secs(120);
-        let expected = Settings { partitions: 8, replicas: 3, nodes: 2, id_window };
+        let expected = Settings { partitions: 8, nodes: 2, id_window, ..Settings::default() };
         assert_eq!(resolve(flags, file).unwrap().settings, expected);
     }
 

@@ -39,8 +39,8 @@ pub struct Door {
 }
 
 impl Door {
-    pub fn new(disk: DiskId, address: String, seeds: Vec<String>) -> Self {
-        let blank = Presence { disk, address, seeds, map: None };
+    pub fn new(disk: DiskId, address: String, rack: String, seeds: Vec<String>) -> Self {
+        let blank = Presence { disk, address, rack, seeds, map: None };
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Self {
             incarnation: Incarnation(rand::random()),

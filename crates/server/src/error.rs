@@ -31,6 +31,8 @@ pub enum Error {
     Checkpoint { partition: PartitionId, cause: kore_node::Corrupt },
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
+    #[error("cannot listen for signals: {0}")]
+    Signal(io::Error),
 }
 
 /// Ends the process from any thread. Nothing is tidied, as a node must survive `kill -9` anyway.

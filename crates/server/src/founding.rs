@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use kore_control::{ClusterId, ClusterMap, DiskId};
+use kore_control::{ClusterId, ClusterMap, DiskId, Member};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
@@ -15,15 +15,22 @@ use thiserror::Error;
 pub struct Presence {
     pub disk: DiskId,
     pub address: String,
+    pub rack: String,
     pub seeds: Vec<String>,
     /// `None` while the node is blank.
     pub map: Option<ClusterMap>,
 }
 
+impl Presence {
+    fn member(&self) -> Member {
+        Member::new(self.disk, &self.address, &self.rack)
+    }
+}
+
 /// What a blank node should do next.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step<'a> {
-    Found(Vec<(DiskId, String)>),
+    Found(Vec<Member>),
     /// This disk is in the map.
     Adopt(&'a ClusterMap),
     Join(&'a ClusterMap),
@@ -62,12 +69,12 @@ pub fn decide<'a>(me: &Presence, answers: &'a [Option<Presence>]) -> Step<'a> {
         }
         // One node may be listed under two names.
         if disks.insert(answer.disk) {
-            founders.push((answer.disk, answer.address.clone()));
+            founders.push(answer.member());
         }
     }
     match founders.first() {
-        None => Step::Found(vec![(me.disk, me.address.clone())]),
-        Some((disk, _)) if *disk == me.disk => Step::Found(founders),
+        None => Step::Found(vec![me.member()]),
+        Some(first) if first.disk == me.disk => Step::Found(founders),
         Some(_) => Step::Wait(Obstacle::Founder(me.seeds[0].clone())),
     }
 }
@@ -77,7 +84,11 @@ pub fn decide<'a>(me: &Presence, answers: &'a [Option<Presence>]) -> Step<'a> {
 pub enum Misfit {
     #[error("it belongs to cluster {ours}, and the seeds to cluster {theirs}")]
     OtherCluster { ours: ClusterId, theirs: ClusterId },
-    #[error("an empty disk has joined in its place; empty it, and it will join as a new node")]
+    #[error(
+        "its node has been removed from the cluster, or an empty disk has joined in its place, so \
+         its data is out of date; to bring the machine back, empty the directory and start it with \
+         --seeds that name live nodes, and it will join as a new node"
+    )]
     Retired,
     #[error("it belongs to the node at {0}; start it with that address")]
     OtherAddress(String),
@@ -95,7 +106,7 @@ pub fn check(me: &Presence, ours: &ClusterMap, answers: &[Option<Presence>]) -> 
     }
     let known = maps(answers).chain([ours]).filter(|map| map.cluster == ours.cluster);
     for member in known.flat_map(|map| map.members.values()).filter(|m| m.disk == me.disk) {
-        if member.retired {
+        if member.is_retired() {
             return Err(Misfit::Retired);
         } else if member.address != me.address {
             return Err(Misfit::OtherAddress(member.address.clone()));
@@ -117,7 +128,7 @@ mod tests {
     /// The blank node with this disk, at seed `a`, `b` or `c`.
     fn blank(disk: u64, address: &str) -> Presence {
         let seeds = ["a", "b", "c"].map(String::from).into();
-        Presence { disk: DiskId(disk), address: address.into(), seeds, map: None }
+        Presence { disk: DiskId(disk), address: address.into(), rack: "".into(), seeds, map: None }
     }
 
     fn member(disk: u64, address: &str, map: &ClusterMap) -> Option<Presence> {
@@ -128,8 +139,8 @@ mod tests {
         [blank(1, "a"), blank(2, "b"), blank(3, "c")].map(Some)
     }
 
-    fn founders() -> Vec<(DiskId, String)> {
-        all_blank().into_iter().flatten().map(|seed| (seed.disk, seed.address)).collect()
+    fn founders() -> Vec<Member> {
+        all_blank().into_iter().flatten().map(|seed| seed.member()).collect()
     }
 
     fn cluster(id: u64) -> ClusterMap {
@@ -147,7 +158,7 @@ mod tests {
     #[test]
     fn no_seeds_make_a_cluster_of_one() {
         let me = Presence { seeds: Vec::new(), ..blank(1, "a") };
-        assert_eq!(decide(&me, &[]), Step::Found(vec![(DiskId(1), "a".into())]));
+        assert_eq!(decide(&me, &[]), Step::Found(vec![me.member()]));
     }
 
     #[test]
@@ -186,7 +197,7 @@ mod tests {
     #[test]
     fn a_disk_that_was_replaced_or_moved_stops() {
         let mut newer = cluster(7);
-        let amendment = Amendment::Join { disk: DiskId(9), address: "c".into() };
+        let amendment = Amendment::Join { disk: DiskId(9), address: "c".into(), rack: "".into() };
         newer.amend(Proposal { token: 1, amendment }).unwrap();
         let answers = [member(1, "a", &newer), None, None];
         assert_eq!(check(&blank(3, "c"), &cluster(7), &answers), Err(Misfit::Retired));

@@ -18,7 +18,8 @@ const CHECK_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Returns, however long it takes, a map that has this blank node's disk.
 pub async fn find_cluster(me: &Presence, settings: Settings) -> ClusterMap {
-    let amendment = Amendment::Join { disk: me.disk, address: me.address.clone() };
+    let amendment =
+        Amendment::Join { disk: me.disk, address: me.address.clone(), rack: me.rack.clone() };
     let proposal = Proposal { token: rand::random(), amendment };
     let (mut pause, mut complained) = (PAUSE_MIN, Instant::now());
     loop {

@@ -21,7 +21,9 @@ mod identity;
 mod joining;
 mod node;
 mod peer;
+mod planning;
 mod start;
+mod stopping;
 mod threads;
 mod view;
 

@@ -1,6 +1,5 @@
 //! From a command line to a running node.
 
-use std::convert::Infallible;
 use std::io::Write;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -20,7 +19,7 @@ use crate::error::halt_on_panic;
 use crate::identity::{Identity, Membership};
 use crate::node::Node;
 use crate::threads::{self, Runtimes};
-use crate::{Error, ServeArgs, api, joining};
+use crate::{Error, ServeArgs, api, joining, planning, stopping};
 
 /// For all shards together: a second or so at full load.
 const LOG_CACHE_BYTES: usize = 256 << 20;
@@ -31,12 +30,12 @@ const ACCEPT_BACKLOG: u32 = 4096;
 const READERS_MAX: usize = 16;
 const READY_POLL: Duration = Duration::from_millis(10);
 
-/// Runs a node until the process ends, or returns why it cannot start. It makes its own runtimes,
-/// so call it from outside any.
+/// Runs a node until it is sent SIGTERM, or returns why it cannot start. The caller must then end
+/// the process. It makes its own runtimes, so call it from outside any.
 ///
 /// The node logs through `tracing`. On standard output it prints one line, which starts with
 /// `ready`, once every partition that it holds has a leader.
-pub fn run(args: ServeArgs) -> Result<Infallible, Error> {
+pub fn run(args: ServeArgs) -> Result<(), Error> {
     let options = args.resolve()?;
     halt_on_panic();
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
@@ -51,7 +50,12 @@ pub fn run(args: ServeArgs) -> Result<Infallible, Error> {
     // An identity found on disk may be an old copy, even one that has yet to join.
     let is_new = saved.is_none();
     let identity = saved.unwrap_or(Identity { disk: DiskId(rand::random()), membership: None });
-    let door = Arc::new(Door::new(identity.disk, address.clone(), options.seeds.clone()));
+    let door = Arc::new(Door::new(
+        identity.disk,
+        address.clone(),
+        options.rack.clone(),
+        options.seeds.clone(),
+    ));
     let (Membership { node: id, map }, wal) = match identity.membership {
         Some(membership) => {
             door.identify(membership.map.clone());
@@ -88,18 +92,24 @@ pub fn run(args: ServeArgs) -> Result<Infallible, Error> {
     threads::start(&node, Worker::all(&config, map), wal, &runtimes, &options)?;
     info!(took = ?began.elapsed(), "replayed the log");
     // History is the less urgent part of catching up.
-    let clients =
-        api::start(node.clone(), options.catch_up_bytes_per_second / 2, &runtimes.clients);
-    door.open(node.clone(), clients);
+    let api = api::start(node.clone(), options.catch_up_bytes_per_second / 2, &runtimes.clients);
+    door.open(node.clone(), api);
 
+    runtimes.clients.spawn(planning::run(node.clone()));
+    runtimes.peers.spawn(announce_when_ready(node.clone(), address));
+
+    let stopped = peers.block_on(stopping::on_signal(&node)).map_err(Error::Signal);
+    // Peers take an orderly end of our connections for proof that the process has ended.
+    std::mem::forget((clients, peers));
+    stopped
+}
+
+async fn announce_when_ready(node: Arc<Node>, address: String) {
     while !node.is_ready() {
-        std::thread::sleep(READY_POLL);
+        tokio::time::sleep(READY_POLL).await;
     }
     info!("ready");
-    _ = writeln!(std::io::stdout(), "ready: node {id} is serving on {address}");
-    loop {
-        std::thread::park();
-    }
+    _ = writeln!(std::io::stdout(), "ready: node {} is serving on {address}", node.id);
 }
 
 fn runtime(name: &str, threads: usize) -> Result<Runtime, Error> {

@@ -28,7 +28,7 @@ impl Shape {
     /// For a script: three replicas of each partition, and nothing unusual.
     pub fn plain(nodes: u32, partitions: u32) -> Self {
         Self {
-            settings: Settings { partitions, replicas: 3, nodes, id_window: FOR_EVER },
+            settings: Settings { partitions, nodes, id_window: FOR_EVER, ..Settings::default() },
             founders: nodes,
             clients: 1,
             tick: TICK,
@@ -48,6 +48,7 @@ impl Shape {
             partitions: chance.pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 6, 7, 8]),
             replicas: chance.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5]),
             id_window: chance.pick(&[FOR_EVER, Duration::from_millis(short_window)]),
+            ..Settings::default()
         };
         Self {
             settings,

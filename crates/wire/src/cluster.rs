@@ -1,14 +1,16 @@
 //! Amendments, and what a node says of the cluster and of itself.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterId, ClusterMap, DiskId, GroupId, Proposal};
+use kore_control::{Amendment, ClusterId, ClusterMap, Condition, DiskId, GroupId, Proposal};
 use kore_model::{Invalid, NodeId};
 use serde::Serialize;
 
 use crate::Options;
 use crate::field::{each, group, group_number, millis, node_numbers, nodes, required};
+use crate::map::standing;
 use crate::pb::{self, amend_request};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,13 +70,48 @@ pub struct ReplicaStatus {
     pub oldest_intent: Option<Duration>,
     /// Committed batches that some other partition has yet to apply.
     pub records: u64,
+    /// The group's moves so far, in the map that the replica goes by.
+    pub moves: u32,
+    /// Those that it has served as leader, other partitions' included.
+    pub requests: u64,
+}
+
+impl NodeStatus {
+    /// What the planner needs to know.
+    pub fn conditions(self) -> BTreeMap<GroupId, Condition> {
+        let condition = |replica: ReplicaStatus| Condition {
+            leads: replica.leader == Some(self.node),
+            moves: replica.moves,
+            has_learners: !replica.learners.is_empty(),
+            is_whole: replica.is_whole(),
+            requests: replica.requests,
+            voters: replica.voters,
+        };
+        self.replicas.into_iter().map(|replica| (replica.group, condition(replica))).collect()
+    }
+}
+
+impl ReplicaStatus {
+    /// Whether it takes part, and has all of its group's state and history.
+    pub fn is_whole(&self) -> bool {
+        self.waiting_for.is_empty() && !self.restoring && self.missing_events == 0
+    }
 }
 
 impl From<Amend> for pb::AmendRequest {
     fn from(Amend { proposal, options }: Amend) -> Self {
-        use amend_request::{Amendment as Kind, CreateStream, Join};
+        use amend_request::{Amendment as Kind, ChooseVoters, CreateStream, Join, SetStanding};
         let amendment = match proposal.amendment {
-            Amendment::Join { disk, address } => Kind::Join(Join { disk: disk.0, address }),
+            Amendment::Join { disk, address, rack } => {
+                Kind::Join(Join { disk: disk.0, address, rack })
+            }
+            Amendment::SetStanding { node, standing } => Kind::SetStanding(SetStanding {
+                node: node.0,
+                standing: pb::Standing::from(standing).into(),
+            }),
+            Amendment::ChooseVoters(voters) => {
+                Kind::ChooseVoters(ChooseVoters { nodes: node_numbers(&voters) })
+            }
             Amendment::CreateTable { name } => Kind::CreateTable(name.into()),
             Amendment::DropTable { name } => Kind::DropTable(name.into()),
             Amendment::CreateStream { name, partitions, retention } => {
@@ -82,8 +119,11 @@ impl From<Amend> for pb::AmendRequest {
                 Kind::CreateStream(CreateStream { name: name.into(), partitions, retention })
             }
             Amendment::DropStream { name } => Kind::DropStream(name.into()),
-            // No client may ask for it, so the API has no word for it, and it is refused.
-            Amendment::FreeName { .. } => return Self::default(),
+            // No client may ask for these, so the API has no words for them, and they are refused.
+            Amendment::FreeName { .. }
+            | Amendment::NoteSilence(_)
+            | Amendment::StartMoves(_)
+            | Amendment::FinishMoves(_) => return Self::default(),
         };
         Self { token: proposal.token, options: Some(options.into()), amendment: Some(amendment) }
     }
@@ -95,7 +135,13 @@ impl TryFrom<pb::AmendRequest> for Amend {
     fn try_from(request: pb::AmendRequest) -> Result<Self, Invalid> {
         use amend_request::{Amendment as Kind, CreateStream, Join};
         let amendment = match required(request.amendment, "the amendment")? {
-            Kind::Join(Join { disk, address }) => Amendment::Join { disk: DiskId(disk), address },
+            Kind::Join(Join { disk, address, rack }) => {
+                Amendment::Join { disk: DiskId(disk), address, rack }
+            }
+            Kind::SetStanding(set) => {
+                Amendment::SetStanding { node: NodeId(set.node), standing: standing(set.standing)? }
+            }
+            Kind::ChooseVoters(voters) => Amendment::ChooseVoters(nodes(voters.nodes)),
             Kind::CreateTable(name) => Amendment::CreateTable { name: name.into() },
             Kind::DropTable(name) => Amendment::DropTable { name: name.into() },
             Kind::CreateStream(CreateStream { name, partitions, retention }) => {
@@ -182,6 +228,8 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
             bytes: replica.bytes,
             oldest_intent_ms: replica.oldest_intent.map(millis),
             records: replica.records,
+            moves: replica.moves,
+            requests: replica.requests,
         }
     }
 }
@@ -205,6 +253,8 @@ impl From<pb::ReplicaStatus> for ReplicaStatus {
             bytes: replica.bytes,
             oldest_intent: replica.oldest_intent_ms.map(Duration::from_millis),
             records: replica.records,
+            moves: replica.moves,
+            requests: replica.requests,
         }
     }
 }

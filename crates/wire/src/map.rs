@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use kore_control::{ClusterId, ClusterMap, DiskId, Member, Placement, Settings};
+use kore_control::{ClusterId, ClusterMap, DiskId, Member, Placement, Settings, Standing};
 use kore_model::{
     Catalog, Collection, Invalid, Name, NodeId, PartitionId, Retention, Stream, StreamId, TableId,
+    Timestamp,
 };
 
 use crate::field::{millis, node_numbers, nodes, required, try_each};
@@ -16,7 +17,9 @@ impl From<&ClusterMap> for pb::ClusterMap {
             node: node.0,
             disk: member.disk.0,
             address: member.address.clone(),
-            retired: member.retired,
+            rack: member.rack.clone(),
+            standing: pb::Standing::from(member.standing).into(),
+            silent_since_ms: member.silent_since.map(|since| since.0),
         });
         let tables = map.catalog.tables.iter();
         let streams = map.catalog.streams.iter().map(|(name, stream)| pb::Stream {
@@ -41,6 +44,8 @@ impl From<&ClusterMap> for pb::ClusterMap {
             last_name_id: map.last_name_id,
             recent_tokens: map.recent_tokens.iter().copied().collect(),
             last_founder: map.last_founder.0,
+            ring: node_numbers(&map.ring),
+            voters_are_chosen: map.voters_are_chosen,
         }
     }
 }
@@ -54,14 +59,13 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
         if ![0, settings.partitions as usize].contains(&map.partitions.len()) {
             return Err(Invalid::Malformed("the map places only some partitions".into()));
         }
-        let members = map.members.into_iter().map(|pb::Member { node, disk, address, retired }| {
-            (NodeId(node), Member { disk: DiskId(disk), address, retired })
-        });
         Ok(Self {
             cluster: ClusterId(map.cluster),
             version: map.version,
             settings,
-            members: members.collect(),
+            members: try_each(map.members)?.into_iter().collect(),
+            ring: nodes(map.ring),
+            voters_are_chosen: map.voters_are_chosen,
             control: required(map.control, "the control group's placement")?.try_into()?,
             partitions: try_each(map.partitions)?,
             catalog: catalog(settings.partitions, map.tables, map.streams)?,
@@ -87,6 +91,37 @@ fn catalog(all: u32, tables: Vec<pb::Table>, streams: Vec<pb::Stream>) -> Result
     Ok(catalog)
 }
 
+impl TryFrom<pb::Member> for (NodeId, Member) {
+    type Error = Invalid;
+
+    fn try_from(member: pb::Member) -> Result<Self, Invalid> {
+        let (standing, silent_since) =
+            (standing(member.standing)?, member.silent_since_ms.map(Timestamp));
+        let joined = Member::new(DiskId(member.disk), member.address, member.rack);
+        Ok((NodeId(member.node), Member { standing, silent_since, ..joined }))
+    }
+}
+
+impl From<Standing> for pb::Standing {
+    fn from(standing: Standing) -> Self {
+        match standing {
+            Standing::Active => Self::Active,
+            Standing::Draining => Self::Draining,
+            Standing::Removing => Self::Removing,
+            Standing::Retired => Self::Retired,
+        }
+    }
+}
+
+pub fn standing(number: i32) -> Result<Standing, Invalid> {
+    Ok(match required(pb::Standing::try_from(number).ok(), "a node's standing")? {
+        pb::Standing::Active => Standing::Active,
+        pb::Standing::Draining => Standing::Draining,
+        pb::Standing::Removing => Standing::Removing,
+        pb::Standing::Retired => Standing::Retired,
+    })
+}
+
 impl From<(&Collection, &Name)> for pb::Dropping {
     fn from((collection, name): (&Collection, &Name)) -> Self {
         let id = match collection {
@@ -110,8 +145,14 @@ impl TryFrom<pb::Dropping> for (Collection, Name) {
 }
 
 impl From<Settings> for pb::Settings {
-    fn from(Settings { partitions, replicas, nodes, id_window }: Settings) -> Self {
-        Self { partitions, replicas, nodes, id_window_ms: millis(id_window) }
+    fn from(Settings { partitions, replicas, nodes, id_window, replace_after }: Settings) -> Self {
+        Self {
+            partitions,
+            replicas,
+            nodes,
+            id_window_ms: millis(id_window),
+            replace_after_ms: millis(replace_after),
+        }
     }
 }
 
@@ -119,9 +160,10 @@ impl TryFrom<pb::Settings> for Settings {
     type Error = Invalid;
 
     fn try_from(settings: pb::Settings) -> Result<Self, Invalid> {
-        let pb::Settings { partitions, replicas, nodes, id_window_ms } = settings;
+        let pb::Settings { partitions, replicas, nodes, id_window_ms, replace_after_ms } = settings;
         let id_window = Duration::from_millis(id_window_ms);
-        let settings = Self { partitions, replicas, nodes, id_window };
+        let replace_after = Duration::from_millis(replace_after_ms);
+        let settings = Self { partitions, replicas, nodes, id_window, replace_after };
         settings.check().map(|()| settings)
     }
 }

@@ -72,6 +72,14 @@ impl From<Invalid> for pb::Invalid {
             Invalid::OffsetDropped { asked, first } => {
                 Reason::OffsetDropped(invalid::OffsetDropped { asked: asked.0, first: first.0 })
             }
+            Invalid::UnknownNode(node) => Reason::UnknownNode(node.0),
+            Invalid::NodeUnavailable(node) => Reason::NodeUnavailable(node.0),
+            Invalid::TooFewNodes { left, needed } => {
+                Reason::TooFewNodes(invalid::TooFewNodes { left, needed })
+            }
+            Invalid::CostsMajority { partition } => Reason::CostsMajority(invalid::CostsMajority {
+                partition: partition.map(|partition| partition.0),
+            }),
             Invalid::Malformed(why) => Reason::Malformed(why),
         };
         Self { reason: Some(reason) }
@@ -95,6 +103,14 @@ impl From<invalid::Reason> for Invalid {
             Reason::IdFromFuture(_) => Self::IdFromFuture,
             Reason::OffsetDropped(invalid::OffsetDropped { asked, first }) => {
                 Self::OffsetDropped { asked: Offset(asked), first: Offset(first) }
+            }
+            Reason::UnknownNode(node) => Self::UnknownNode(NodeId(node)),
+            Reason::NodeUnavailable(node) => Self::NodeUnavailable(NodeId(node)),
+            Reason::TooFewNodes(invalid::TooFewNodes { left, needed }) => {
+                Self::TooFewNodes { left, needed }
+            }
+            Reason::CostsMajority(invalid::CostsMajority { partition }) => {
+                Self::CostsMajority { partition: partition.map(PartitionId) }
             }
             Reason::Malformed(why) => Self::Malformed(why),
         }

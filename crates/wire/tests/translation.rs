@@ -4,7 +4,9 @@ use std::fmt::Debug;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterId, ClusterMap, DiskId, GroupId, Proposal, Settings};
+use kore_control::{
+    Amendment, ClusterId, ClusterMap, DiskId, GroupId, Member, Proposal, Settings, Standing,
+};
 use kore_model::*;
 use kore_wire::*;
 use proptest::prelude::*;
@@ -121,7 +123,9 @@ fn answers() -> Vec<Answer> {
 fn proposals() -> impl Iterator<Item = Proposal> {
     let retention = Retention { age: Duration::from_secs(1), bytes: Some(0) };
     let amendments = [
-        Amendment::Join { disk: DiskId(9), address: "a:1".into() },
+        Amendment::Join { disk: DiskId(9), address: "a:1".into(), rack: "r".into() },
+        Amendment::SetStanding { node: NodeId(2), standing: Standing::Draining },
+        Amendment::ChooseVoters(vec![NodeId(1), NodeId(2), NodeId(3)]),
         Amendment::CreateTable { name: "t".into() },
         Amendment::DropTable { name: "t".into() },
         Amendment::CreateStream { name: "s".into(), partitions: None, retention },
@@ -134,7 +138,8 @@ fn proposals() -> impl Iterator<Item = Proposal> {
 
 fn description() -> Description {
     let settings = Settings { partitions: 4, ..Settings::default() };
-    let mut map = ClusterMap::found(ClusterId(1), settings, vec![(DiskId(1), "a:1".into())]);
+    let mut map =
+        ClusterMap::found(ClusterId(1), settings, vec![Member::new(DiskId(1), "a:1", "r")]);
     proposals().for_each(|proposal| map.amend(proposal).unwrap());
     let leaders = [GroupId::Control, PartitionId(0).into()]
         .map(|group| Leadership { group, leader: Some(NodeId(2)), term: 3 })

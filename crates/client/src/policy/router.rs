@@ -52,7 +52,7 @@ impl Router {
     /// The group's leader, if it is worth sending to.
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
         let leader = self.route(group)?.leader?;
-        let is_member = self.map.members.get(&leader).is_some_and(|member| !member.retired);
+        let is_member = self.map.members.get(&leader).is_some_and(|member| !member.is_retired());
         (is_member && !self.is_suspect(leader)).then_some(leader)
     }
 

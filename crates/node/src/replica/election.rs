@@ -1,4 +1,4 @@
-//! When a replica stands for election, and when a leader hands over. Only speed depends on this.
+//! When a replica stands for election. Only speed depends on this.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use kore_partition::rare;
 use raft::{INVALID_ID, StateRole};
 use rand::Rng;
 
-use super::Replica;
+use super::{Fitness, Replica};
 use crate::turn::Turn;
 
 /// Raft's unit of time.
@@ -16,10 +16,8 @@ pub(crate) const RAFT_TICK: Duration = Duration::from_millis(50);
 pub(super) const HEARTBEAT_TICKS: usize = 2;
 /// Silence for 0.6 to 1 s starts an election.
 pub(super) const ELECTION_TICKS: Range<usize> = 12..20;
-/// How often a leader checks on the replica that should lead, and after how many good checks in
-/// a row it hands over. The range keeps a returning node from getting all its groups at once.
-const CHECK_TICKS: usize = 2 * HEARTBEAT_TICKS;
-const CHECKS_TO_HAND_OVER: Range<usize> = 5..15;
+/// How often a leader checks on its followers.
+pub(super) const CHECK_TICKS: usize = 2 * HEARTBEAT_TICKS;
 
 #[derive(Debug, Default)]
 pub(super) struct Election {
@@ -27,8 +25,6 @@ pub(super) struct Election {
     /// Drawn by us rather than by Raft, so that a seed replays.
     timeout: usize,
     hurry: Option<Hurry>,
-    heard_preferred: bool,
-    good_checks: usize,
     /// The commit index at the last check: a replica that has it is keeping up.
     pub benchmark: u64,
 }
@@ -61,17 +57,15 @@ impl Replica {
         led
     }
 
-    pub(super) fn heard(&mut self, peer: NodeId, turn: &Turn) {
-        self.election.heard_preferred |= turn.replicas(self.group).first() == Some(&peer);
-    }
-
     pub(super) fn tick_election(&mut self, turn: &mut Turn) {
         self.election.ticks += 1;
         if self.is_leader() {
             self.retry_skips();
             self.raft.tick();
+            self.make_way(turn);
             if self.election.ticks.is_multiple_of(CHECK_TICKS) && self.is_leader() {
                 self.check_preferred(turn);
+                self.follow_map(turn);
                 self.election.benchmark = self.raft.raft.raft_log.committed;
             }
             return;
@@ -96,8 +90,7 @@ impl Replica {
     pub(super) fn may_stand(&self, turn: &Turn) -> bool {
         let log = &self.raft.raft.raft_log;
         let is_synced = self.unsynced.is_empty() && log.persisted == log.last_index();
-        let is_whole = self.is_proven() && !self.is_restoring();
-        is_whole && is_synced && !turn.is_stalled() && self.raft.raft.promotable()
+        self.fitness(turn) >= Fitness::Cramped && is_synced && self.raft.raft.promotable()
     }
 
     /// The survivors stand in turn, a tick apart, until the term moves on.
@@ -116,19 +109,5 @@ impl Replica {
         if is_our_turn && self.may_stand(turn) && self.raft.raft.state != StateRole::Candidate {
             self.raft.campaign().expect("a campaign is a local message");
         }
-    }
-
-    fn check_preferred(&mut self, turn: &mut Turn) {
-        let preferred = turn.replicas(self.group).first().copied().filter(|&it| it != turn.id());
-        let heard = std::mem::take(&mut self.election.heard_preferred);
-        let ready = preferred.filter(|&node| heard && self.is_caught_up(node));
-        self.election.good_checks = ready.map_or(0, |_| self.election.good_checks + 1);
-        if let Some(preferred) = ready
-            && self.election.good_checks >= turn.node.rng.random_range(CHECKS_TO_HAND_OVER)
-        {
-            self.election.good_checks = 0;
-            self.raft.transfer_leader(preferred.0.into());
-        }
-        self.follow_map(turn);
     }
 }

@@ -118,6 +118,8 @@ impl Replica {
         if is_current
             && !self.raft.raft.has_pending_conf()
             && let Some(next) = roster.step(turn.replicas(self.group), |it| self.is_caught_up(it))
+            // A leader hands over first, and its heir takes the step that drops it.
+            && next.has_voter(turn.id())
         {
             rare!("a group changed its roster");
             let change = roster.change_to(&next);

@@ -7,6 +7,7 @@ use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::anchor::Summary;
+use super::handover::Fitness;
 use super::probation::{Poll, Report};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,7 +40,7 @@ pub(crate) struct RaftMessage {
     entries: Vec<LogEntry>,
     summary: Option<Box<Summary>>,
     /// Of the sender.
-    pub(super) is_restoring: bool,
+    pub(super) fitness: Fitness,
 }
 
 /// The kinds that cross the network. Proposals are not among them: a Decide that was forwarded
@@ -108,7 +109,7 @@ impl From<LogEntry> for Entry {
 }
 
 impl RaftMessage {
-    pub fn new(message: eraftpb::Message, is_restoring: bool) -> Self {
+    pub(super) fn new(message: eraftpb::Message, fitness: Fitness) -> Self {
         let kind = KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type);
         Self {
             kind: kind.expect("only a leader proposes or reads").0,
@@ -121,7 +122,7 @@ impl RaftMessage {
             reject_hint: message.reject_hint,
             entries: message.entries.iter().map(LogEntry::from).collect(),
             summary: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
-            is_restoring,
+            fitness,
             context: message.context,
         }
     }

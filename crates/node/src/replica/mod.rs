@@ -7,6 +7,7 @@
 mod anchor;
 mod election;
 mod followers;
+mod handover;
 mod log;
 mod message;
 mod probation;
@@ -25,6 +26,7 @@ pub(crate) use self::anchor::Anchor;
 use self::anchor::Summary;
 pub(crate) use self::election::RAFT_TICK;
 use self::election::{ELECTION_TICKS, Election, HEARTBEAT_TICKS};
+use self::handover::{Fitness, Handover};
 pub(crate) use self::log::Log;
 use self::message::RaftMessage;
 pub(crate) use self::message::{LogEntry, Message};
@@ -41,6 +43,7 @@ pub(crate) struct Replica {
     raft: RawNode<Log>,
     probation: Option<Probation>,
     election: Election,
+    handover: Handover,
     unsynced: VecDeque<Unsynced>,
     /// The followers for which old entries are being read, and `needs_from` when that began.
     reading_for: BTreeMap<u64, u64>,
@@ -98,6 +101,7 @@ impl Replica {
             raft: RawNode::new(&config, log, &logger).expect("the settings are valid"),
             probation: Some(Probation::new(is_newcomer, turn)),
             election: Election::default(),
+            handover: Handover::default(),
             unsynced: VecDeque::new(),
             reading_for: BTreeMap::new(),
             restoring_peers: BTreeSet::new(),
@@ -148,10 +152,11 @@ impl Replica {
     pub fn receive(&mut self, from: NodeId, message: Message, turn: &mut Turn) {
         match message {
             Message::Raft(message) => {
-                match message.is_restoring {
-                    true => self.restoring_peers.insert(from),
-                    false => self.restoring_peers.remove(&from),
+                match message.fitness {
+                    Fitness::Restoring => self.restoring_peers.insert(from),
+                    _ => self.restoring_peers.remove(&from),
                 };
+                self.handover.hear(from, message.fitness);
                 self.step(message.into_raft(from, turn.id()), turn);
             }
             Message::Poll(poll) => self.answer_poll(from, poll, turn),
@@ -232,6 +237,8 @@ impl Replica {
             intents: 0,
             oldest_intent: None,
             records: 0,
+            moves: turn.node.map.placement(self.group).map_or(0, |placement| placement.moves),
+            requests: 0,
         }
     }
 
@@ -248,7 +255,7 @@ impl Replica {
                 return rare!("a replica on probation denied a short log its vote");
             }
             MessageType::MsgTimeoutNow
-                if !self.is_proven() || self.is_restoring() || self.is_skipping() =>
+                if self.fitness(turn) < Fitness::Cramped || self.is_skipping() =>
             {
                 return;
             }
@@ -267,7 +274,6 @@ impl Replica {
             MessageType::MsgHeartbeatResponse => self.raft.mut_store().borrowed = Some(Vec::new()),
             _ => {}
         }
-        self.heard(from, turn);
         // It fails only for a sender that is not in the group.
         self.raft.step(message).ok();
         self.raft.mut_store().borrowed = None;
@@ -330,6 +336,11 @@ impl Replica {
         let change = self.roster().change_to(&roster);
         self.raft.apply_conf_change(&change).expect("each roster follows from the last");
         self.raft.mut_store().roster = Some(roster);
+        // Raft would go on leading a group that it has left.
+        let raft = &mut self.raft.raft;
+        if raft.state != StateRole::Follower && !raft.promotable() {
+            raft.become_follower(raft.term, INVALID_ID);
+        }
     }
 
     fn announce(&mut self, turn: &mut Turn) {
@@ -351,7 +362,7 @@ impl Replica {
             }
             self.send(
                 node_id(message.to),
-                Message::Raft(RaftMessage::new(message, self.is_restoring())),
+                Message::Raft(RaftMessage::new(message, self.fitness(turn))),
                 turn,
             );
         }

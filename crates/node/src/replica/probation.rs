@@ -9,7 +9,9 @@
 //! 2. It follows a leader, but neither stands nor votes for a log that ends before the longest
 //!    one reported: its *floor*. Probation ends when its own log reaches the floor.
 //!
-//! With a witness for the disk, a majority's reports will do for the first stage.
+//! With a witness for the disk, a majority's reports will do for the first stage. Nor need a node
+//! that is leaving the group be heard, dead as it may be, once a leader is shown to be the latest
+//! by voters that do not count on us: all that ever committed is then in that leader's log.
 //!
 //! This holds while only a minority has forgotten. If a majority is known to have, we wait.
 
@@ -22,7 +24,7 @@ use kore_partition::rare;
 use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
 
-use super::{Message, Replica};
+use super::{Message, Replica, Roster};
 use crate::notice::News;
 use crate::steward::Trust;
 use crate::turn::{Metronome, Turn};
@@ -45,7 +47,7 @@ pub(crate) struct Poll {
     tip: Tip,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Report {
     round: Round,
     run: Incarnation,
@@ -53,8 +55,12 @@ pub(crate) struct Report {
     tip: Tip,
     /// A newer map may name replicas that we do not know to ask.
     map_version: u64,
-    /// The log is known to lack what this replica, or the one that it replaces, once held.
+    /// If this replica is a voter, its log is known to lack what it once held.
     incomplete: bool,
+    /// As of the entry that it has applied.
+    roster: (u64, Box<Roster>),
+    /// It leads, and no change of that roster is under way.
+    presides: bool,
 }
 
 /// Shows that a report was made after this start of ours.
@@ -101,6 +107,18 @@ impl Probation {
         }
         is_steady
     }
+
+    /// Whether a leader has reported, and any majority that could have elected a later one has a
+    /// voter other than `us` who has reported no later term.
+    fn has_found_latest_leader(&self, us: NodeId) -> bool {
+        self.reports.values().filter(|report| report.presides).any(|leader| {
+            let voters = &leader.roster.1.voters;
+            let agrees =
+                |node: &&NodeId| self.reports.get(node).is_some_and(|it| it.term == leader.term);
+            let needed = if voters.contains(&us) { voters.len() - 1 } else { voters.len() / 2 + 1 };
+            voters.iter().filter(agrees).count() >= needed
+        })
+    }
 }
 
 impl Replica {
@@ -144,6 +162,10 @@ impl Replica {
             tip: if self.is_voter(turn) { self.tip() } else { Tip::default() },
             map_version: turn.node.map.version,
             incomplete: self.is_incomplete(turn),
+            roster: (self.applied(), self.roster().clone().into()),
+            presides: self.established_term().is_some()
+                && !self.raft.raft.has_pending_conf()
+                && self.roster().outgoing.is_empty(),
         };
         self.send(from, Message::Report(report), turn);
     }
@@ -161,14 +183,17 @@ impl Replica {
     pub(super) fn weigh_evidence(&mut self, turn: &Turn) {
         let Some(mut probation) = self.probation.take() else { return };
         let majority = turn.replicas(self.group).len() / 2 + 1;
+        let votes = |(node, report): &(&NodeId, &Report)| report.roster.1.has_voter(**node);
         let is_excused = turn.node.trust == Trust::Witnessed
             && !probation.is_newcomer
             && probation.floor.is_none()
-            && probation.reports.len() + 1 >= majority;
+            && probation.reports.iter().filter(votes).count() + 1 >= majority;
+        let is_led = probation.has_found_latest_leader(turn.id());
         let has_evidence = is_excused
+            || is_led
             || (self.unheard(&probation, turn).is_empty()
                 && (majority <= 2 || probation.is_steady(turn)));
-        if has_evidence && self.forgetful(&probation, turn).len() < majority {
+        if has_evidence && (is_led || self.forgetful(&probation, turn).is_empty()) {
             let reports = || probation.reports.values();
             let longest = reports().map(|report| report.tip).max().unwrap_or(self.tip());
             if probation.floor.is_none() {
@@ -203,19 +228,24 @@ impl Replica {
         others
     }
 
-    /// The replicas that are known to have lost some of their log.
+    /// The voters that are known to have lost some of their log, if they are a majority.
     fn forgetful(&self, probation: &Probation, turn: &Turn) -> Vec<NodeId> {
         let has_lost = |node: &NodeId| match probation.reports.get(node) {
             Some(report) => report.incomplete,
             None if *node == turn.id() => turn.node.config.disk == DiskState::Damaged,
-            None => turn.node.blank.contains(node),
+            None => turn.node.blank.contains(node) || turn.node.map.is_retired(*node),
         };
-        turn.replicas(self.group).iter().copied().filter(has_lost).collect()
+        let reported = probation.reports.values().map(|it| (it.roster.0, &*it.roster.1));
+        let newer = reported.filter(|&(index, _)| index > self.applied());
+        let roster = newer.max_by_key(|&(index, _)| index).map_or(self.roster(), |(_, it)| it);
+        let lost: Vec<_> = roster.voters.iter().copied().filter(has_lost).collect();
+        if lost.len() > roster.voters.len() / 2 { lost } else { Vec::new() }
     }
 
+    /// A newcomer is made a voter only once it has some of the log.
     fn is_incomplete(&self, turn: &Turn) -> bool {
-        let damaged = turn.node.config.disk == DiskState::Damaged && !self.is_proven();
-        damaged || !self.is_voter(turn)
+        let is_blank = self.tip() == Tip::default() && !self.is_voter(turn);
+        is_blank || (turn.node.config.disk == DiskState::Damaged && !self.is_proven())
     }
 
     fn is_voter(&self, turn: &Turn) -> bool {

@@ -24,6 +24,10 @@ impl Roster {
         Self { voters: voters.iter().copied().collect(), ..Self::default() }
     }
 
+    pub fn has_voter(&self, node: NodeId) -> bool {
+        self.voters.contains(&node) || self.outgoing.contains(&node)
+    }
+
     /// The next roster on the way to `target`, if a step can be taken now.
     pub fn step(&self, target: &[NodeId], caught_up: impl Fn(NodeId) -> bool) -> Option<Self> {
         let target = Self::of(target).voters;

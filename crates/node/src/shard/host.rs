@@ -30,6 +30,7 @@ pub(super) struct Host {
     pub transfer: Option<Box<Transfer>>,
     tenure: Option<Box<Tenure>>,
     held: VecDeque<(Instant, Arrival)>,
+    requests: u64,
     /// Whether the shard is to call [`Self::settle`] at the end of the turn.
     pub stirred: bool,
 }
@@ -50,6 +51,7 @@ impl Host {
             transfer: None,
             tenure: None,
             held: VecDeque::new(),
+            requests: 0,
             stirred: false,
         }
     }
@@ -72,6 +74,7 @@ impl Host {
         let now = turn.now.instant;
         let (id, leader) = (self.ledger.partition.id(), self.replica.leader());
         let tenure = self.tenure.as_mut().filter(|_| self.replica.is_leader());
+        self.requests += u64::from(tenure.is_some());
         match (arrival, tenure, leader.filter(|leader| *leader != turn.id())) {
             (Arrival::Job { caller, deadline, .. }, ..) if deadline <= now => {
                 turn.refuse(caller, BUSY);
@@ -147,6 +150,7 @@ impl Host {
             intents: census.intents as u64,
             oldest_intent: now.zip(census.oldest_intent).map(|(now, since)| now - since),
             records: census.records as u64,
+            requests: self.requests,
             ..self.replica.status(turn)
         }
     }

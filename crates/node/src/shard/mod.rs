@@ -147,6 +147,7 @@ impl Shard {
             | Input::Link { .. }
             | Input::LogGrew { .. }
             | Input::DiskFull(_)
+            | Input::Stopping
             | Input::TrustDisk => {}
         }
     }

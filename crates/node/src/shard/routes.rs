@@ -51,12 +51,12 @@ impl Routes {
         self.down.insert(peer, now);
     }
 
-    /// Moves on to the next replica if the last letter went unanswered, or if the node has died.
+    /// Moves on to the next replica if the last letter went unanswered, or the node is gone.
     pub fn choose(&mut self, to: PartitionId, unanswered: bool, turn: &Turn) -> Option<NodeId> {
         let (now, replicas) = (turn.now.instant, turn.replicas(to.into()));
         let (guess, since) = self.guesses.entry(to).or_insert((*replicas.first()?, now));
         let has_died = self.down.get(guess).is_some_and(|down| down >= since);
-        if has_died || (unanswered && now - *since >= GRACE) {
+        if has_died || !turn.is_holder(*guess, to.into()) || (unanswered && now - *since >= GRACE) {
             let next = replicas.iter().position(|node| node == guess).map_or(0, |at| at + 1);
             (*guess, *since) = (replicas[next % replicas.len()], now);
         }

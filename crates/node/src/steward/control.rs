@@ -10,7 +10,7 @@ use rand::Rng;
 use crate::replica::{Log, LogEntry, Replica};
 use crate::turn::Turn;
 use crate::wal::{Location, Record};
-use crate::{Caller, Corrupt};
+use crate::{Caller, Corrupt, Effect};
 
 /// Room for a whole fleet to join at once.
 const WAITING_MAX: usize = 4096;
@@ -73,6 +73,11 @@ impl Control {
                 let waiting = std::mem::take(&mut self.waiting);
                 *self = Self { waiting, ..Self::new(self.map.first()) };
                 turn.node.wal.append(GroupId::Control, &Record::Discard);
+                turn.effects.push(Effect::Leader {
+                    group: GroupId::Control,
+                    leader: None,
+                    term: 0,
+                });
             }
             _ => {}
         }

@@ -124,7 +124,7 @@ impl Steward {
                 }
                 _ => unreachable!("all other news comes from the steward"),
             },
-            Input::DiskFull(_) | Input::LogGrew { .. } => {}
+            Input::DiskFull(_) | Input::Stopping | Input::LogGrew { .. } => {}
             Input::Saved { .. } | Input::CheckpointRead { .. } | Input::CheckpointLost { .. } => {
                 unreachable!("the control group has no checkpoint")
             }

@@ -60,5 +60,7 @@ fn replica_status(
         bytes: replica.bytes,
         oldest_intent: replica.oldest_intent,
         records: replica.records,
+        moves: replica.moves,
+        requests: replica.requests,
     }
 }

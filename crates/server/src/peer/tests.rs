@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kore_control::{ClusterId, ClusterMap, DiskId, Settings};
+use kore_control::{ClusterId, ClusterMap, DiskId, Member, Settings};
 use kore_model::NodeId;
 use kore_node::{Config, DiskState, Effect, Envelope, Incarnation, Input, Link, Worker, WorkerId};
 use kore_storage::{Checkpoints, EventStore, EventStoreConfig, RealDisk};
@@ -24,7 +24,8 @@ const INCARNATION: Incarnation = Incarnation(7);
 
 /// Node 1 sends, and node 2 is at `address`.
 fn map(address: &str) -> ClusterMap {
-    let founders = vec![(DiskId(1), "unused:1".into()), (DiskId(2), address.into())];
+    let founders =
+        vec![Member::new(DiskId(1), "unused:1", ""), Member::new(DiskId(2), address, "")];
     ClusterMap::found(ClusterId(1), Settings { partitions: 1, ..Settings::default() }, founders)
 }
 
@@ -55,7 +56,7 @@ fn node(id: u32, address: &str) -> Arc<Node> {
 async fn door(disk: DiskId) -> (Arc<Door>, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let door = Arc::new(Door::new(disk, address.clone(), Vec::new()));
+    let door = Arc::new(Door::new(disk, address.clone(), String::new(), Vec::new()));
     tokio::spawn(door.clone().accept(listener));
     (door, address)
 }

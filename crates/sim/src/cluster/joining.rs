@@ -48,7 +48,8 @@ impl Cluster {
                 self[host].life = Life::Idle;
                 return self.boot(host, disk);
             }
-            let amendment = Amendment::Join { disk: disk_id, address: host.to_string() };
+            let amendment =
+                Amendment::Join { disk: disk_id, address: host.to_string(), rack: "".into() };
             let job = Job::amend(Proposal { token: incarnation.0, amendment });
             let caller = self.submit(peer, job, PATIENCE);
             self.running(peer).admissions.insert(caller);

@@ -17,7 +17,7 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{ClusterId, ClusterMap, DiskId, GroupId};
+use kore_control::{ClusterId, ClusterMap, DiskId, GroupId, Member};
 use kore_model::{Event, NodeId, Offset, PartitionId, Response, StreamId, Timestamp};
 use kore_node::{Caller, DiskState, Incarnation, Input, Job, WorkerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -97,7 +97,11 @@ impl Cluster {
             (0..shape.settings.nodes).map(|_| Host::new(DiskId(chance.bits()))).collect();
         let founders = &mut hosts[..shape.founders as usize];
         let addresses = (0..).map(|index| HostId(index).to_string());
-        let disks = founders.iter().map(|host| host.disk_id).zip(addresses).collect();
+        let disks = founders
+            .iter()
+            .zip(addresses)
+            .map(|(host, at)| Member::new(host.disk_id, at, ""))
+            .collect();
         let map = ClusterMap::found(ClusterId(chance.bits()), shape.settings, disks);
         for (host, (node, _)) in founders.iter_mut().zip(map.nodes()) {
             host.identity = Some((node, map.clone()));

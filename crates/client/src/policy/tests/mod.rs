@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterId, ClusterMap, DiskId, GroupId, Proposal, Settings};
+use kore_control::{Amendment, ClusterId, ClusterMap, DiskId, GroupId, Member, Proposal, Settings};
 use kore_model::{
     Batch, Doubt, Instant, Key, NodeId, PartitionId, Receipt, Refusal, Request, RequestId,
     Response, Timestamp,
@@ -47,7 +47,7 @@ impl Story {
     }
 
     fn with_seed(seed: u64) -> Self {
-        let founders = (1..=3).map(|n| (DiskId(n), format!("host{n}:1"))).collect();
+        let founders = (1..=3).map(|n| Member::new(DiskId(n), format!("host{n}:1"), "")).collect();
         let settings = Settings { partitions: 6, nodes: 3, ..Settings::default() };
         let map = ClusterMap::found(ClusterId(1), settings, founders);
         let mut story = Self {

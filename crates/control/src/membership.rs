@@ -1,0 +1,139 @@
+//! Who belongs to the cluster.
+//!
+//! A node is retired only when its disk is gone or it holds nothing. One that merely stays silent
+//! may have the only other copy of the newest writes, so it remains a member, and may come back.
+
+use std::collections::BTreeSet;
+
+use kore_model::{Invalid, NodeId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{ClusterMap, DiskId};
+
+const LABEL_BYTES_MAX: usize = 300;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub disk: DiskId,
+    /// `host:port`, for clients and peers alike.
+    pub address: String,
+    /// Nodes that are likely to fail together have the same one.
+    pub rack: String,
+    pub standing: Standing,
+    /// Since when it has not answered the planner.
+    pub silent_since: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    Active,
+    /// Its replicas move to other nodes, and it is given none.
+    Draining,
+    /// The same, and it is retired once it has none.
+    Removing,
+    /// It has been removed, or an empty disk has joined in its place. It is gone for good.
+    Retired,
+}
+
+impl Member {
+    pub fn new(disk: DiskId, address: impl Into<String>, rack: impl Into<String>) -> Self {
+        let (address, rack) = (address.into(), rack.into());
+        Self { disk, address, rack, standing: Standing::Active, silent_since: None }
+    }
+
+    pub fn is_retired(&self) -> bool {
+        self.standing == Standing::Retired
+    }
+
+    /// Whether it may be given replicas.
+    pub fn is_available(&self) -> bool {
+        self.standing == Standing::Active && self.silent_since.is_none()
+    }
+}
+
+impl ClusterMap {
+    pub(crate) fn join(&mut self, member: Member) -> Result<(), Invalid> {
+        if !(1..=LABEL_BYTES_MAX).contains(&member.address.len()) {
+            return Err(Invalid::Malformed("an address is `host:port`".into()));
+        } else if member.rack.len() > LABEL_BYTES_MAX {
+            return Err(Invalid::Malformed("the name of the rack is too long".into()));
+        } else if self.node_with_disk(member.disk).is_some() {
+            return Ok(());
+        }
+        let new = NodeId(self.members.keys().last().map_or(1, |last| last.0 + 1));
+        let old = self.nodes().find(|(_, old)| old.address == member.address).map(|(id, _)| id);
+        self.members.insert(new, member);
+        match old {
+            Some(old) => {
+                let groups = self.partitions.iter_mut().chain([&mut self.control]);
+                groups.for_each(|placement| placement.replace(old, new));
+                self.ring.iter_mut().filter(|node| **node == old).for_each(|node| *node = new);
+                self.members.entry(old).and_modify(|old| old.standing = Standing::Retired);
+            }
+            None => self.ring.insert(self.gap_for(new), new),
+        }
+        self.place_when_ready();
+        Ok(())
+    }
+
+    pub(crate) fn set_standing(&mut self, node: NodeId, standing: Standing) -> Result<(), Invalid> {
+        let holds_any = self.groups().any(|(_, placement)| placement.is_held_by(node));
+        match (self.member(node)?.standing, standing) {
+            (Standing::Removing, Standing::Retired) if !holds_any => {
+                self.ring.retain(|other| *other != node);
+            }
+            (_, Standing::Retired) => {
+                return Err(Invalid::Malformed("only an emptied node can be retired".into()));
+            }
+            (Standing::Active, Standing::Draining | Standing::Removing) if holds_any => {
+                self.check_spare(node)?;
+            }
+            _ => {}
+        }
+        self.members.entry(node).and_modify(|member| member.standing = standing);
+        self.place_when_ready();
+        Ok(())
+    }
+
+    pub(crate) fn choose_voters(&mut self, voters: Vec<NodeId>) -> Result<(), Invalid> {
+        if !voters.is_empty() {
+            let distinct: BTreeSet<_> = voters.iter().collect();
+            if ![3, 5].contains(&voters.len()) || distinct.len() < voters.len() {
+                return Err(Invalid::Malformed("the control group has 3 or 5 voters".into()));
+            }
+            for &node in &voters {
+                if !self.member(node)?.is_available() {
+                    return Err(Invalid::NodeUnavailable(node));
+                }
+            }
+            self.control.move_to(voters.clone());
+        }
+        self.voters_are_chosen = !voters.is_empty();
+        Ok(())
+    }
+
+    /// Whether the cluster can do without the node.
+    fn check_spare(&self, node: NodeId) -> Result<(), Invalid> {
+        let is_silent = |node: &NodeId| self.members[node].silent_since.is_some();
+        for (group, placement) in self.groups().filter(|(_, it)| it.replicas.contains(&node)) {
+            let others = || placement.replicas.iter().filter(|other| **other != node);
+            let left = others().filter(|other| !is_silent(other)).count();
+            if others().any(is_silent) && left <= placement.replicas.len() / 2 {
+                return Err(Invalid::CostsMajority { partition: group.partition() });
+            }
+        }
+        let left = self.nodes().filter(|&(other, it)| other != node && it.is_available()).count();
+        let copies = self.partitions.iter().map(|placement| placement.replicas.len());
+        let needed = copies.fold(self.control.replicas.len().min(3), usize::max);
+        if left < needed {
+            return Err(Invalid::TooFewNodes { left: left as u32, needed: needed as u32 });
+        }
+        Ok(())
+    }
+
+    fn member(&self, node: NodeId) -> Result<&Member, Invalid> {
+        let member = self.members.get(&node).filter(|member| !member.is_retired());
+        member.ok_or(Invalid::UnknownNode(node))
+    }
+}

@@ -1,0 +1,103 @@
+//! Works out how the map should change, from what the nodes say of their replicas.
+//!
+//! It runs beside the control group's leader, and is handed a [`Survey`] about once a second. All
+//! that it remembers is how long things have been so, so a new leader simply starts a new planner.
+//! It may be wrong, late or one of two: its amendments say what they were planned from.
+
+mod leaders;
+mod outlook;
+mod replicas;
+mod voters;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kore_model::{Instant, NodeId, Timestamp};
+
+use self::leaders::Leaders;
+use self::outlook::Outlook;
+use crate::{Amendment, ClusterMap, GroupId, Standing};
+
+/// Silence goes in the map after this long, so that a quick restart leaves the map alone.
+const NOTICE: Duration = Duration::from_secs(3);
+
+/// The replicas of each node that answered.
+pub type Survey = BTreeMap<NodeId, BTreeMap<GroupId, Condition>>;
+
+/// What a node says of one replica.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Condition {
+    pub leads: bool,
+    /// [`crate::Placement::moves`] in the map that it goes by.
+    pub moves: u32,
+    pub voters: Vec<NodeId>,
+    pub has_learners: bool,
+    /// It takes part, and has all of the group's state and history on its own disk.
+    pub is_whole: bool,
+    /// The requests that it has served as leader. The count may start again.
+    pub requests: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Planner {
+    /// Since when each node has missed every survey.
+    absent: BTreeMap<NodeId, Instant>,
+    leaders: Leaders,
+}
+
+impl Planner {
+    /// `map` must be no newer than the survey.
+    pub fn plan(
+        &mut self,
+        now: Instant,
+        wall: Timestamp,
+        map: &ClusterMap,
+        survey: &Survey,
+    ) -> Vec<Amendment> {
+        let mut amendments = self.note_silence(now, wall, map, survey);
+        let outlook = Outlook::new(wall, map, survey);
+
+        let moving = map.groups().filter(|(_, placement)| !placement.leaving.is_empty());
+        let arrived = moving.filter(|(group, _)| outlook.has_arrived(*group));
+        let finished: Vec<_> = arrived.map(|(group, it)| (group, it.moves)).collect();
+        amendments.extend((!finished.is_empty()).then_some(Amendment::FinishMoves(finished)));
+
+        let mut moves = replicas::plan(&outlook);
+        self.leaders.measure(now, &outlook);
+        if moves.is_empty() {
+            moves = self.leaders.plan(now, &outlook);
+        }
+        moves.extend(voters::plan(&outlook));
+        amendments.extend((!moves.is_empty()).then_some(Amendment::StartMoves(moves)));
+
+        for (node, member) in map.nodes() {
+            if member.standing == Standing::Removing && !outlook.holders.contains(&node) {
+                amendments.push(Amendment::SetStanding { node, standing: Standing::Retired });
+            }
+        }
+        amendments
+    }
+
+    fn note_silence(
+        &mut self,
+        now: Instant,
+        wall: Timestamp,
+        map: &ClusterMap,
+        survey: &Survey,
+    ) -> Vec<Amendment> {
+        self.absent.retain(|node, _| !survey.contains_key(node) && !map.is_retired(*node));
+        let mut changes = Vec::new();
+        for (node, member) in map.nodes() {
+            if survey.contains_key(&node) {
+                changes.extend(member.silent_since.map(|_| (node, None)));
+                continue;
+            }
+            let absence = now - *self.absent.entry(node).or_insert(now);
+            if member.silent_since.is_none() && absence >= NOTICE.min(map.settings.replace_after) {
+                let since = Timestamp(wall.0.saturating_sub(absence.as_millis() as u64));
+                changes.push((node, Some(since)));
+            }
+        }
+        Vec::from_iter((!changes.is_empty()).then_some(Amendment::NoteSilence(changes)))
+    }
+}

@@ -1,0 +1,87 @@
+//! What the map and a survey say, taken together.
+
+use std::collections::BTreeSet;
+
+use kore_model::{NodeId, Timestamp};
+
+use super::{Condition, Survey};
+use crate::{ClusterMap, GroupId, Placement, Standing};
+
+pub(super) struct Outlook<'a> {
+    pub map: &'a ClusterMap,
+    survey: &'a Survey,
+    /// The nodes that may be given replicas, in the ring's order.
+    pub available: Vec<NodeId>,
+    /// The nodes that have any.
+    pub holders: BTreeSet<NodeId>,
+    /// The nodes that must give theirs up.
+    unwanted: BTreeSet<NodeId>,
+}
+
+impl<'a> Outlook<'a> {
+    pub fn new(wall: Timestamp, map: &'a ClusterMap, survey: &'a Survey) -> Self {
+        let mut available = map.ring.clone();
+        available.retain(|node| map.members[node].is_available() && survey.contains_key(node));
+        let replaces = !map.is_mass_silence();
+        let unwanted = map.nodes().filter(|(node, member)| {
+            let is_due = |since| wall - since >= map.settings.replace_after;
+            let is_dead = member.silent_since.is_some_and(is_due) && !survey.contains_key(node);
+            member.standing != Standing::Active || (is_dead && replaces)
+        });
+        let unwanted = unwanted.map(|(node, _)| node).collect();
+        Self { map, survey, available, holders: map.holders(), unwanted }
+    }
+
+    pub fn is_unwanted(&self, node: NodeId) -> bool {
+        self.unwanted.contains(&node)
+    }
+
+    /// Whether all who hold anything answer. If not, moves that can wait do.
+    pub fn is_calm(&self) -> bool {
+        let is_back = |node| self.map.members[node].silent_since.is_none();
+        self.holders.iter().all(|node| self.survey.contains_key(node) && is_back(node))
+    }
+
+    pub fn condition(&self, node: NodeId, group: GroupId) -> Option<&Condition> {
+        self.survey.get(&node)?.get(&group)
+    }
+
+    /// A group with no leader can change nothing, and must not lose sight of any replica.
+    pub fn is_led(&self, group: GroupId) -> bool {
+        let leads = |node| self.condition(node, group).is_some_and(|it| it.leads);
+        self.placement(group).holders().any(leads)
+    }
+
+    /// How many of the group's holders have a whole copy, and answer.
+    pub fn copies(&self, group: GroupId) -> usize {
+        let votes = |node| self.condition(node, group).filter(|it| it.voters.contains(&node));
+        self.placement(group).holders().filter_map(votes).filter(|it| it.is_whole).count()
+    }
+
+    /// Whether the replicas need nobody else. The leader's word is not enough: a replica with an
+    /// older roster or map could be elected, and look for those who have left.
+    pub fn has_arrived(&self, group: GroupId) -> bool {
+        let placement = self.placement(group);
+        let conditions = || placement.replicas.iter().map(|&node| self.condition(node, group));
+        let is_final = |it: &Condition| {
+            it.moves == placement.moves && placement.is_on(&it.voters) && !it.has_learners
+        };
+        conditions().all(|it| it.is_some_and(|it| it.is_whole && is_final(it)))
+            && conditions().flatten().any(|it| it.leads)
+    }
+
+    pub fn is_at_rest(&self, group: GroupId) -> bool {
+        self.placement(group).leaving.is_empty() && self.has_arrived(group)
+    }
+
+    /// The replicas that do not yet vote with a whole copy.
+    pub fn newcomers(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
+        self.placement(group).replicas.iter().copied().filter(move |&node| {
+            !self.condition(node, group).is_some_and(|it| it.is_whole && it.voters.contains(&node))
+        })
+    }
+
+    pub fn placement(&self, group: GroupId) -> &'a Placement {
+        self.map.placement(group).expect("the group is in the map")
+    }
+}

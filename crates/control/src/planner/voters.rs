@@ -1,0 +1,48 @@
+//! Keeps the control group at five voters, or three in a small cluster, in as many racks as it can.
+//! Voters that an operator chose are changed only when one must go.
+
+use kore_model::NodeId;
+
+use super::outlook::Outlook;
+use crate::{GroupId, Move, Standing};
+
+pub(super) fn plan(outlook: &Outlook) -> Option<Move> {
+    let (map, group) = (outlook.map, GroupId::Control);
+    let present = &map.control.replicas;
+    let mut to = present.clone();
+    to.retain(|&node| !outlook.is_unwanted(node));
+    let is_forced = to.len() < present.len();
+    let is_free = !map.voters_are_chosen && outlook.is_calm() && outlook.is_at_rest(group);
+    if !(is_forced && outlook.is_led(group) || is_free) {
+        return None;
+    }
+
+    let active = map.nodes().filter(|(_, member)| member.standing == Standing::Active).count();
+    let size = match present.len() {
+        5 if active < 5 => 3,
+        _ if is_free && outlook.available.len() >= 5 => 5,
+        _ if is_free && outlook.available.len() >= 3 => present.len().max(3),
+        size => size,
+    };
+    let is_silent = |node: NodeId| !outlook.available.contains(&node);
+    let most_dispensable = |voters: &[NodeId]| {
+        let nth = 0..voters.len();
+        nth.max_by_key(|&nth| (is_silent(voters[nth]), map.rack_mates(voters[nth], voters)))
+    };
+    let best_spare = |voters: &[NodeId]| {
+        let spare = outlook.available.iter().copied().filter(|node| !voters.contains(node));
+        spare.min_by_key(|&node| map.rack_mates(node, voters))
+    };
+    while to.len() > size {
+        to.remove(most_dispensable(&to)?);
+    }
+    while to.len() < size {
+        to.push(best_spare(&to)?);
+    }
+    if is_free && map.control.is_on(&to) {
+        let crowded = to.remove(most_dispensable(&to)?);
+        let is_better = |&node: &NodeId| map.rack_mates(node, &to) < map.rack_mates(crowded, &to);
+        to.push(best_spare(&to).filter(is_better)?);
+    }
+    Some(Move { group, after: map.control.moves, to })
+}

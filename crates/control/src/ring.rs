@@ -1,0 +1,89 @@
+//! The few sets of nodes that may share a partition.
+//!
+//! The nodes stand on a ring, and each starts one *copyset*: itself and the next few in other
+//! racks. With only as many sets as nodes, few pairs of failures meet in a partition. A node keeps
+//! its place on the ring for life, so a join or a death changes only the sets around it.
+
+use std::collections::BTreeMap;
+
+use kore_model::NodeId;
+
+use crate::{ClusterMap, Placement, Standing};
+
+impl ClusterMap {
+    pub(crate) fn place_when_ready(&mut self) {
+        let mut nodes = self.ring.clone();
+        nodes.retain(|node| self.members[node].standing == Standing::Active);
+        if self.is_formed() || nodes.len() < self.settings.nodes.max(1) as usize {
+            return;
+        }
+        (self.ring, nodes) = (self.interleave(&self.ring), self.interleave(&nodes));
+        let copysets = self.copysets(&nodes, nodes.len().min(self.settings.replicas as usize));
+        let sets = copysets.iter().cycle().take(self.settings.partitions as usize);
+        self.partitions = sets.cloned().map(Placement::new).collect();
+    }
+
+    /// One for each of `nodes`, which are in the ring's order and number at least `size`.
+    pub(crate) fn copysets(&self, nodes: &[NodeId], size: usize) -> Vec<Vec<NodeId>> {
+        let racks = self.racks(nodes);
+        let room = |per_rack: usize| racks.values().map(move |rack| rack.len().min(per_rack));
+        let per_rack = (1..size).find(|&it| room(it).sum::<usize>() >= size).unwrap_or(size);
+        let copyset = |first: usize| {
+            let mut set = Vec::with_capacity(size);
+            for &node in nodes[first..].iter().chain(&nodes[..first]) {
+                if set.len() == size {
+                    break;
+                } else if self.rack_mates(node, &set) < per_rack {
+                    set.push(node);
+                }
+            }
+            set
+        };
+        (0..nodes.len()).map(copyset).collect()
+    }
+
+    /// The place on the ring that is furthest from the node's rack mates, and the last of those.
+    pub(crate) fn gap_for(&self, node: NodeId) -> usize {
+        let reach = self.settings.replicas as usize;
+        let is_stranger = |other: &&NodeId| self.rack(**other) != self.rack(node);
+        let clearance = |&gap: &usize| {
+            let onward = self.ring[gap..].iter().chain(&self.ring[..gap]);
+            let ahead = onward.clone().take(reach).take_while(is_stranger).count();
+            ahead.min(onward.rev().take(reach).take_while(is_stranger).count())
+        };
+        (0..=self.ring.len()).max_by_key(clearance).unwrap_or(0)
+    }
+
+    /// The nodes on either side of this one.
+    pub(crate) fn beside(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+        let (at, len) = (self.ring.iter().position(|other| *other == node), self.ring.len());
+        at.into_iter().flat_map(move |at| [at + 1, at + len - 1]).map(move |at| self.ring[at % len])
+    }
+
+    /// How many of `others` are in the node's rack, apart from itself.
+    pub(crate) fn rack_mates(&self, node: NodeId, others: &[NodeId]) -> usize {
+        others.iter().filter(|&&it| it != node && self.rack(it) == self.rack(node)).count()
+    }
+
+    /// Spaces each rack's nodes evenly.
+    pub(crate) fn interleave(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+        let mut spaced = Vec::new();
+        for mut rack in self.racks(nodes).into_values() {
+            rack.sort_unstable();
+            let place = |nth: usize| (nth as f64 + 0.5) / rack.len() as f64;
+            spaced.extend(rack.iter().enumerate().map(|(nth, &node)| (place(nth), node)));
+        }
+        spaced.sort_by(|a, b| a.0.total_cmp(&b.0));
+        spaced.into_iter().map(|(_, node)| node).collect()
+    }
+
+    fn racks(&self, nodes: &[NodeId]) -> BTreeMap<&str, Vec<NodeId>> {
+        let mut racks = BTreeMap::<_, Vec<_>>::new();
+        nodes.iter().for_each(|&node| racks.entry(self.rack(node)).or_default().push(node));
+        racks
+    }
+
+    fn rack(&self, node: NodeId) -> &str {
+        &self.members[&node].rack
+    }
+}

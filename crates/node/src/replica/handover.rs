@@ -1,0 +1,99 @@
+//! When a leader hands over, and to whom. Only speed depends on this.
+//!
+//! Nothing can be proposed during a handover, so one is offered only to a voter that has just said
+//! that it is fit, and has kept up.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use kore_model::NodeId;
+use kore_partition::rare;
+use rand::Rng;
+use serde::{Deserialize, Serialize};
+
+use super::Replica;
+use super::election::CHECK_TICKS;
+use crate::turn::Turn;
+
+/// After how many good checks in a row the replica that should lead gets to. The range keeps a
+/// returning node from getting all its groups at once.
+const CHECKS_TO_HAND_OVER: Range<usize> = 5..15;
+
+/// How well a replica could lead, worst first. Each of its messages says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Fitness {
+    Restoring,
+    /// It is on probation, its disk hangs, or its node is stopping.
+    Unfit,
+    /// Its disk is full, so it would serve only reads.
+    Cramped,
+    Fit,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Handover {
+    /// Of the ticks spent leading.
+    ticks: usize,
+    /// What each peer last said, and at which tick.
+    peers: BTreeMap<NodeId, (Fitness, usize)>,
+    good_checks: usize,
+}
+
+impl Handover {
+    pub fn hear(&mut self, peer: NodeId, fitness: Fitness) {
+        self.peers.insert(peer, (fitness, self.ticks));
+    }
+}
+
+impl Replica {
+    pub(super) fn fitness(&self, turn: &Turn) -> Fitness {
+        if self.is_restoring() {
+            Fitness::Restoring
+        } else if !self.is_proven() || turn.is_stalled() || turn.node.stopping {
+            Fitness::Unfit
+        } else if turn.node.disk_full {
+            Fitness::Cramped
+        } else {
+            Fitness::Fit
+        }
+    }
+
+    /// Hands over at once if we are leaving the group, or another replica is fitter.
+    pub(super) fn make_way(&mut self, turn: &Turn) {
+        self.handover.ticks += 1;
+        let (replicas, ours) = (turn.replicas(self.group), self.fitness(turn));
+        let is_leaving = !replicas.contains(&turn.id());
+        if !self.can_propose() || (ours == Fitness::Fit && !is_leaving) {
+            return;
+        }
+        let offers = replicas.iter().filter_map(|&node| Some((node, self.offer(node)?)));
+        // Of equals, the first.
+        let best = offers.rev().max_by_key(|&(_, fitness)| fitness);
+        if let Some((heir, _)) = best.filter(|&(_, theirs)| is_leaving || theirs > ours) {
+            rare!("a leader made way");
+            self.raft.transfer_leader(heir.0.into());
+        }
+    }
+
+    /// Due every [`CHECK_TICKS`].
+    pub(super) fn check_preferred(&mut self, turn: &mut Turn) {
+        let preferred = turn.replicas(self.group).first().copied();
+        let ready = preferred.filter(|&node| self.offer(node) >= Some(self.fitness(turn)));
+        self.handover.good_checks = ready.map_or(0, |_| self.handover.good_checks + 1);
+        if let Some(preferred) = ready
+            && self.handover.good_checks >= turn.node.rng.random_range(CHECKS_TO_HAND_OVER)
+        {
+            self.handover.good_checks = 0;
+            self.raft.transfer_leader(preferred.0.into());
+        }
+    }
+
+    /// The peer's fitness, if it could take over now.
+    fn offer(&self, peer: NodeId) -> Option<Fitness> {
+        let &(fitness, heard) = self.handover.peers.get(&peer)?;
+        let is_ready = self.handover.ticks - heard <= CHECK_TICKS
+            && self.roster().voters.contains(&peer)
+            && self.is_caught_up(peer);
+        (is_ready && fitness >= Fitness::Cramped).then_some(fitness)
+    }
+}
