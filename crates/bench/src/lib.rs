@@ -21,4 +21,5 @@ mod verify;
 pub use demo::{Demo, Story};
 pub use error::Error;
 pub use orders::Orders;
+pub use progress::Progress;
 pub use report::Report;

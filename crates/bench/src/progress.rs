@@ -16,6 +16,12 @@ pub enum Progress {
     Plain { last: Mutex<Instant> },
 }
 
+impl Default for Progress {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl Progress {
     pub fn new() -> Self {
         if !io::stderr().is_terminal() {

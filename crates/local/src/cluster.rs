@@ -138,9 +138,9 @@ impl Cluster {
     }
 
     /// SIGTERM, as for a planned stop. Kills the node if it outlasts the cluster's patience.
-    pub fn stop(&mut self, node: usize) {
+    pub fn stop(&mut self, node: usize) -> Option<ExitStatus> {
         self.signal(node, Signal::TERM);
-        self.await_end(node);
+        self.await_end(node)
     }
 
     /// Kills all nodes as nearly at once as signals allow.

@@ -20,15 +20,16 @@ const FAREWELL: Duration = Duration::from_millis(200);
 /// Waits for SIGTERM, and returns once other nodes lead in this one's place.
 pub async fn on_signal(node: &Node) -> io::Result<()> {
     signal(SignalKind::terminate())?.recv().await;
-    info!("stopping, once other nodes have taken the lead");
+    info!("handing over the lead, in order to stop");
     node.inboxes.iter().for_each(|inbox| inbox.post([Input::Stopping]));
     let handover = async {
         while groups_to_hand_over(node) > 0 {
             sleep(POLL).await;
         }
     };
-    if timeout(PATIENCE, handover).await.is_err() {
-        warn!(groups = groups_to_hand_over(node), "no other replica took the lead in time");
+    match timeout(PATIENCE, handover).await {
+        Ok(()) => info!("other nodes have taken the lead"),
+        Err(_) => warn!(groups = groups_to_hand_over(node), "no replica took the lead in time"),
     }
     sleep(FAREWELL).await;
     Ok(())

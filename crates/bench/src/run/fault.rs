@@ -102,7 +102,7 @@ impl Run<'_> {
             Fault::KillHotLeader => ("Killed", cluster.lock().kill(node)),
             Fault::FreezeHotLeader => ("Froze", cluster.lock().freeze(node)),
             Fault::RejoinEmpty => ("Wiped", cluster.lock().wipe(node)?),
-            Fault::RollingRestart => ("Stopped", cluster.lock().stop(node)),
+            Fault::RollingRestart => ("Stopped", _ = cluster.lock().stop(node)),
         };
         self.progress.say(format_args!("{done} {address}."));
         if matches!(fault, Fault::KillHotLeader | Fault::FreezeHotLeader) {

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use kore_client::{ClusterStatus, MemberStatus, NodeStatus, ReplicaStatus};
-use kore_control::GroupId;
+use kore_control::{GroupId, Member, Standing};
 use kore_model::NodeId;
 use serde::Serialize;
 
@@ -25,6 +25,7 @@ pub struct Health {
 struct Node {
     node: NodeId,
     address: String,
+    rack: String,
     state: &'static str,
     replicas: Option<usize>,
     leads: Option<usize>,
@@ -39,10 +40,12 @@ impl Health {
             let led = leaders.iter().filter(|&(_, &leader)| leader == node);
             led.filter_map(|(group, _)| group.partition()).count()
         };
-        let node = |member: &MemberStatus| Node::of(member, leads(member.node));
+        let node = |member: &MemberStatus| {
+            Node::of(member, &status.map.members[&member.node], leads(member.node))
+        };
         Self {
             cluster: status.map.cluster.to_string(),
-            healthy: problems.is_empty(),
+            healthy: !problems.iter().any(Problem::is_fault),
             partitions: status.map.settings.partitions,
             control_leader: leaders.get(&GroupId::Control).copied(),
             nodes: status.members.iter().map(node).collect(),
@@ -52,17 +55,20 @@ impl Health {
 }
 
 impl Node {
-    fn of(member: &MemberStatus, leads: usize) -> Self {
+    fn of(member: &MemberStatus, Member { rack, standing, .. }: &Member, leads: usize) -> Self {
         let status = member.status.as_ref().ok();
         let waits = |replica: &ReplicaStatus| !replica.waiting_for.is_empty();
         let state = match status {
             None => "unreachable",
             Some(status) if status.replicas.iter().any(waits) => "waiting",
+            Some(_) if *standing == Standing::Draining => "draining",
+            Some(_) if *standing == Standing::Removing => "removing",
             Some(_) => "up",
         };
         Self {
             node: member.node,
             address: member.address.clone(),
+            rack: rack.clone(),
             state,
             replicas: status.map(|status| partitions(status).count()),
             leads: status.map(|_| leads),
@@ -71,10 +77,11 @@ impl Node {
         }
     }
 
-    fn row(&self) -> [String; 7] {
+    fn row(&self) -> [String; 8] {
         [
             self.node.to_string(),
             self.address.clone(),
+            or_dash(Some(&self.rack).filter(|rack| !rack.is_empty())),
             self.state.into(),
             or_dash(self.replicas),
             or_dash(self.leads),
@@ -98,9 +105,9 @@ impl fmt::Display for Health {
             write!(f, ", control group led by node {node}")?;
         }
         writeln!(f, ".\n")?;
-        let heading = ["NODE", "ADDRESS", "STATE", "REPLICAS", "LEADS", "KEYS", "INTENTS"];
+        let heading = ["NODE", "ADDRESS", "RACK", "STATE", "REPLICAS", "LEADS", "KEYS", "INTENTS"];
         columns(f, heading, self.nodes.iter().map(Node::row))?;
-        if !self.healthy {
+        if !self.problems.is_empty() {
             writeln!(f)?;
         }
         self.problems.iter().try_for_each(|problem| writeln!(f, "- {problem}"))

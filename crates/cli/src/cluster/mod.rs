@@ -1,13 +1,17 @@
 //! `kore cluster`.
 
+mod fate;
 mod health;
+mod members;
 mod problem;
 
 use std::fmt;
 
+use kore_control::Standing;
 use serde::Serialize;
 
 use self::health::Health;
+use self::members::Target;
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind};
 use crate::output::Output;
@@ -21,6 +25,25 @@ pub enum Verb {
     /// Show the nodes, and what is unhealthy and why
     #[command(after_help = "Example:\n  kore cluster status")]
     Status,
+    /// Move all of a node's replicas to other nodes, and give it no more
+    #[command(after_help = "Example:\n  kore cluster drain 4")]
+    Drain(Target),
+    /// Take back a drain, or a removal that has not finished
+    #[command(after_help = "Example:\n  kore cluster undrain 4")]
+    Undrain(Target),
+    /// Drain a node, live or dead, and then retire it for good
+    #[command(after_help = "Example:\n  kore cluster remove 10.0.0.4:7420")]
+    Remove(Target),
+    /// Show the control group's voters, or choose them
+    #[command(after_help = "Example:\n  kore cluster voters 1,4,7")]
+    Voters {
+        /// Three or five, by number or address
+        #[arg(value_name = "NODE,...", value_delimiter = ',')]
+        nodes: Vec<String>,
+        /// Let the cluster choose them again
+        #[arg(long, conflicts_with = "nodes")]
+        auto: bool,
+    },
     /// Vouch that a restarted node's disk has forgotten nothing, so that it stops waiting for peers
     #[command(after_help = format!(
         "Warning: {TRUST_WARNING}\n\nExample:\n  kore cluster trust-disk 10.0.0.2:7420 --yes"
@@ -41,6 +64,19 @@ impl Verb {
             Self::Status => {
                 let status = connection.open().await?.status().await;
                 Ok(output.print(&Health::of(&status))?)
+            }
+            Self::Drain(node) => {
+                node.set_standing(Standing::Draining, &connection.open().await?, output).await
+            }
+            Self::Undrain(node) => {
+                node.set_standing(Standing::Active, &connection.open().await?, output).await
+            }
+            Self::Remove(node) => {
+                node.set_standing(Standing::Removing, &connection.open().await?, output).await
+            }
+            Self::Voters { nodes, auto } => {
+                let choice = (auto || !nodes.is_empty()).then_some(nodes);
+                members::voters(choice, &connection.open().await?, output).await
             }
             Self::TrustDisk { yes: false, .. } => {
                 Err(Failure::new(Kind::Malformed, "trusting a disk needs --yes")

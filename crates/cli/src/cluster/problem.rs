@@ -1,15 +1,16 @@
-//! What is wrong with a cluster, worst first. Groups that share a cause share a line, so that the
-//! list stays short with thousands of partitions.
+//! What is wrong with a cluster or under way in it, worst first. Groups that share a cause share a
+//! line, so that the list stays short with thousands of partitions.
 
 use std::collections::BTreeMap;
 use std::fmt::{self, Display};
 use std::time::Duration;
 
 use kore_client::{ClusterStatus, ReplicaStatus};
-use kore_control::GroupId;
+use kore_control::{GroupId, Placement, Standing};
 use kore_model::{NodeId, PartitionId};
 use serde::Serialize;
 
+use super::fate::Fate;
 use crate::output::count;
 
 /// Recovery looks into an intent after about 100 ms, so one of this age is stuck.
@@ -29,13 +30,38 @@ pub struct Problem {
 #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 enum Cause {
-    Forming { nodes_needed: u32 },
-    NoMajority { missing: Vec<NodeId> },
+    Forming {
+        nodes_needed: u32,
+    },
+    NoMajority {
+        missing: Vec<NodeId>,
+    },
     NoLeader,
-    Waiting { node: NodeId, address: String, waiting_for: Vec<NodeId> },
-    Unreachable { node: NodeId, why: String },
+    Waiting {
+        node: NodeId,
+        address: String,
+        waiting_for: Vec<NodeId>,
+    },
+    Unreachable {
+        node: NodeId,
+        why: String,
+        #[serde(flatten)]
+        fate: Fate,
+    },
     Undecided,
-    CatchingUp { node: NodeId },
+    Restoring {
+        node: NodeId,
+    },
+    CatchingUp {
+        node: NodeId,
+    },
+    MissingHistory {
+        node: NodeId,
+    },
+    Draining {
+        node: NodeId,
+    },
+    Moving,
 }
 
 #[derive(Debug, Default, PartialEq, Serialize)]
@@ -52,13 +78,15 @@ pub fn find(status: &ClusterStatus) -> Vec<Problem> {
     }
     for member in &status.members {
         if let Err(error) = &member.status {
-            let cause = Cause::Unreachable { node: member.node, why: error.to_string() };
+            let (node, why) = (member.node, error.to_string());
+            let cause = Cause::Unreachable { node, why, fate: Fate::of(node, &status.map) };
             problems.entry(cause).or_default();
         }
     }
-    let partitions = (0..).map(PartitionId).map(GroupId::from).zip(&status.map.partitions);
-    for (group, placement) in partitions.chain([(GroupId::Control, &status.map.control)]) {
-        for cause in survey.causes(group, &placement.replicas) {
+    for (group, placement) in status.map.groups() {
+        let is_draining = |node: &NodeId| status.map.members[node].standing != Standing::Active;
+        let draining = placement.holders().filter(is_draining).map(|node| Cause::Draining { node });
+        for cause in survey.causes(group, placement).into_iter().chain(draining) {
             let groups = problems.entry(cause).or_default();
             groups.control |= group == GroupId::Control;
             groups.partitions.extend(group.partition());
@@ -86,25 +114,36 @@ impl<'a> Survey<'a> {
         Self { replicas, leaders: status.leaders(), addresses }
     }
 
-    fn causes(&self, group: GroupId, placed: &[NodeId]) -> Vec<Cause> {
+    fn causes(&self, group: GroupId, placement: &Placement) -> Vec<Cause> {
         let replica = |node: &NodeId| self.replicas.get(&(group, *node)).copied();
         let leader = self.leaders.get(&group).and_then(replica);
-        let (mut causes, mut missing) = (Vec::new(), Vec::new());
-        for &node in placed {
+        let is_moving = !placement.leaving.is_empty();
+        let (mut causes, mut missing) =
+            (Vec::from_iter(is_moving.then_some(Cause::Moving)), Vec::new());
+        for &node in &placement.replicas {
             match (self.addresses.get(&node), replica(&node)) {
                 (None, _) => missing.push(node),
+                // A newcomer is meant to be behind, while those who leave still hold the group.
+                (Some(_), _) if is_moving && leader.is_some() => {}
                 (Some(&address), Some(replica)) if !replica.waiting_for.is_empty() => {
                     missing.push(node);
                     let waiting_for = replica.waiting_for.clone();
                     causes.push(Cause::Waiting { node, address: address.into(), waiting_for });
                 }
-                (Some(_), Some(replica)) if !is_behind(node, replica, leader) => {}
-                (Some(_), _) => causes.push(Cause::CatchingUp { node }),
+                (_, Some(replica)) if replica.restoring => causes.push(Cause::Restoring { node }),
+                (_, Some(replica)) if !is_behind(node, replica, leader) => {
+                    causes.extend(
+                        (replica.missing_events > 0).then_some(Cause::MissingHistory { node }),
+                    );
+                }
+                _ => causes.push(Cause::CatchingUp { node }),
             }
         }
         missing.sort_unstable();
         match leader {
-            _ if 2 * missing.len() >= placed.len() => causes.push(Cause::NoMajority { missing }),
+            _ if 2 * missing.len() >= placement.replicas.len() => {
+                causes.push(Cause::NoMajority { missing })
+            }
             None => causes.push(Cause::NoLeader),
             Some(led) if led.oldest_intent > Some(INTENT_AGE_MAX) => causes.push(Cause::Undecided),
             Some(_) => {}
@@ -118,6 +157,14 @@ fn is_behind(node: NodeId, replica: &ReplicaStatus, leader: Option<&ReplicaStatu
         let lag = leader.applied_index.saturating_sub(replica.applied_index);
         lag > LAG_ENTRIES_MAX || !leader.voters.contains(&node)
     })
+}
+
+impl Problem {
+    /// The others are things that the cluster is meant to do.
+    pub fn is_fault(&self) -> bool {
+        use Cause::{Draining, Moving, Unreachable};
+        !matches!(self.cause, Draining { .. } | Moving | Unreachable { fate: Fate::Replaced, .. })
+    }
 }
 
 impl Display for Problem {
@@ -143,12 +190,22 @@ impl Display for Problem {
                 )?;
                 write!(f, "  Start what it waits for, or see `kore cluster trust-disk {address}`.")
             }
-            Cause::Unreachable { node, why } => write!(f, "Node {node} is unreachable: {why}."),
+            Cause::Unreachable { node, why, fate } => {
+                write!(f, "Node {node} is unreachable: {why}.\n  {fate}")
+            }
             Cause::Undecided => {
                 write!(f, "Undecided batches hold keys in {groups}.\n  ")?;
                 write!(f, "They settle by themselves once their home partitions have a majority.")
             }
             Cause::CatchingUp { node } => write!(f, "Node {node} is catching up in {groups}."),
+            Cause::Restoring { node } => {
+                write!(f, "Node {node} is fetching the table from its peers, in {groups}.")
+            }
+            Cause::MissingHistory { node } => {
+                write!(f, "Node {node} is fetching old events from its peers, in {groups}.")
+            }
+            Cause::Draining { node } => write!(f, "Node {node} has yet to give up {groups}."),
+            Cause::Moving => write!(f, "Replicas are moving in {groups}."),
         }
     }
 }
@@ -165,7 +222,7 @@ impl Display for Groups {
     }
 }
 
-fn nodes(nodes: &[NodeId]) -> String {
+pub fn nodes(nodes: &[NodeId]) -> String {
     format!("{} {}", if nodes.len() == 1 { "node" } else { "nodes" }, list(nodes))
 }
 

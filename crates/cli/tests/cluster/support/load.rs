@@ -46,9 +46,13 @@ struct Replay {
 
 impl Load {
     pub async fn start(kore: &Kore) -> Self {
+        Self::with_timeout(kore, TIMEOUT).await
+    }
+
+    pub async fn with_timeout(kore: &Kore, timeout: Duration) -> Self {
         let (progress, mut writers) = (Arc::<Progress>::default(), JoinSet::new());
         for writer in 0..WRITERS {
-            let client = kore.stranger().await.with_timeout(TIMEOUT);
+            let client = kore.stranger().await.with_timeout(timeout);
             writers.spawn(write(client, writer, progress.clone()));
         }
         let tail = kore.stranger().await.tail(STREAM, Start::OLDEST).await.unwrap();
@@ -63,7 +67,8 @@ impl Load {
     }
 
     /// Stops the load. Each batch must be there whole and once, or not at all, as it was answered.
-    pub async fn audit(self, kore: &Kore) {
+    /// Returns how many were not answered as committed.
+    pub async fn audit(self, kore: &Kore) -> usize {
         self.progress.stop.store(true, Relaxed);
         let answers = self.writers.join_all().await.concat();
         kore.drain().await;
@@ -98,6 +103,7 @@ impl Load {
             delivered[partition.0 as usize].push(record);
         }
         assert!(delivered == replay.partitions, "the live tail differs from the replay");
+        answers.iter().filter(|(_, outcome)| !matches!(outcome, Outcome::Committed(_))).count()
     }
 }
 

@@ -1,0 +1,154 @@
+//! Draining and removing nodes, and choosing the control group's voters.
+//!
+//! Each is one amendment, after which the cluster does the moving. Waiting is only watching, so
+//! it can be interrupted, and taken up again by repeating the command.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use kore_bench::Progress;
+use kore_client::{Client, ClusterStatus, Error};
+use kore_control::{ClusterMap, GroupId, Standing};
+use kore_model::NodeId;
+use serde::Serialize;
+
+use super::problem::nodes;
+use crate::failure::{CHECK_NODES, Failure, Kind};
+use crate::output::{Output, count};
+
+const POLL: Duration = Duration::from_millis(500);
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// Its number or its address, as `kore cluster status` gives them
+    node: String,
+    /// Return at once, and let the replicas move meanwhile
+    #[arg(long)]
+    no_wait: bool,
+}
+
+#[derive(Serialize)]
+struct Changed {
+    node: NodeId,
+    standing: Standing,
+    replicas: usize,
+}
+
+#[derive(Serialize)]
+struct Voters {
+    voters: Vec<NodeId>,
+    chosen_by_operator: bool,
+}
+
+impl Target {
+    pub async fn set_standing(
+        self,
+        standing: Standing,
+        client: &Client,
+        output: Output,
+    ) -> Result<(), Failure> {
+        let node = find(&*client.describe().await?, &self.node)?;
+        client.set_standing(node, standing).await.map_err(failure)?;
+        let held = |map: &ClusterMap| map.groups().filter(|(_, it)| it.is_held_by(node)).count();
+        if !self.no_wait && standing != Standing::Active {
+            let left = |map: &ClusterMap| {
+                let is_done = standing == Standing::Draining && held(map) == 0;
+                (map.members[&node].standing == standing && !is_done).then(|| held(map))
+            };
+            watch(client, left).await;
+        }
+        let map = client.map();
+        let standing = map.members[&node].standing;
+        Ok(output.print(&Changed { node, standing, replicas: held(&map) })?)
+    }
+}
+
+/// With no choice it only shows them, and an empty one leaves them to the cluster.
+pub async fn voters(
+    choice: Option<Vec<String>>,
+    client: &Client,
+    output: Output,
+) -> Result<(), Failure> {
+    let map = client.describe().await?;
+    if let Some(names) = choice {
+        let voters = names.iter().map(|name| find(&map, name)).collect::<Result<_, _>>()?;
+        client.choose_voters(voters).await.map_err(failure)?;
+        watch(client, |map| Some(map.control.leaving.len()).filter(|&left| left > 0)).await;
+    }
+    let map = client.map();
+    let voters = map.control.replicas.clone();
+    Ok(output.print(&Voters { voters, chosen_by_operator: map.voters_are_chosen })?)
+}
+
+fn find(map: &ClusterMap, name: &str) -> Result<NodeId, Failure> {
+    let at_address = || map.nodes().find(|(_, it)| it.address == name).map(|(node, _)| node);
+    name.parse().ok().map(NodeId).or_else(at_address).ok_or_else(|| {
+        Failure::new(Kind::Refused, format!("the cluster has no node at `{name}`"))
+            .advise("Nothing was changed.")
+            .advise(CHECK_NODES)
+    })
+}
+
+fn failure(error: Error) -> Failure {
+    match error {
+        Error::Unknown(doubt) => Failure::new(Kind::Unknown, doubt)
+            .advise("The change may or may not have been made. It is safe to repeat.")
+            .advise(CHECK_NODES),
+        other => other.into(),
+    }
+}
+
+/// Shows progress for as long as `left` gives the replicas that have yet to move.
+async fn watch(client: &Client, left: impl Fn(&ClusterMap) -> Option<usize>) {
+    let (progress, began, mut all) = (Progress::new(), Instant::now(), 0);
+    loop {
+        let status = client.status().await;
+        let Some(left) = left(&status.map) else { return };
+        all = left.max(all);
+        let done = all - left;
+        progress.show(done as u64, all as u64, || {
+            let pace = pace(done, left, began.elapsed());
+            format!("{done} of {} moved{pace}{}", count(all, "replica"), backlog(&status))
+        });
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+fn pace(done: usize, left: usize, spent: Duration) -> String {
+    if done == 0 {
+        return String::new();
+    }
+    let rate = done as f64 / spent.as_secs_f64();
+    let time_left = Duration::from_secs((left as f64 / rate).ceil() as u64);
+    format!(", {rate:.1} a second, about {} left", humantime::format_duration(time_left))
+}
+
+/// What tells a slow move from a stuck one.
+fn backlog(status: &ClusterStatus) -> String {
+    let answers = status.members.iter().flat_map(|member| &member.status);
+    let replicas = answers.flat_map(|it| &it.replicas).filter(|it| it.group != GroupId::Control);
+    let restoring = replicas.clone().filter(|replica| replica.restoring).count();
+    let events: u64 = replicas.map(|replica| replica.missing_events).sum();
+    let moving = status.map.groups().filter(|(_, it)| !it.leaving.is_empty()).count();
+    format!("; {moving} under way, {restoring} restoring, {events} events to copy")
+}
+
+impl fmt::Display for Changed {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (node, replicas) = (self.node, count(self.replicas, "replica"));
+        match self.standing {
+            Standing::Active => writeln!(f, "node {node} takes replicas again"),
+            Standing::Draining if self.replicas == 0 => writeln!(f, "node {node} is drained"),
+            Standing::Draining => writeln!(f, "node {node} is draining, with {replicas} left"),
+            Standing::Removing => writeln!(f, "node {node} is being removed, with {replicas} left"),
+            Standing::Retired => writeln!(f, "node {node} is removed"),
+        }
+    }
+}
+
+impl fmt::Display for Voters {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let chooser = if self.chosen_by_operator { "an operator" } else { "the cluster" };
+        writeln!(f, "the control group is on {}, chosen by {chooser}", nodes(&self.voters))
+    }
+}
