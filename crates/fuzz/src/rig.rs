@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_control::{Amendment, ClusterId, ClusterMap, DiskId, Proposal, Settings};
+use kore_control::{Amendment, ClusterId, ClusterMap, DiskId, Member, Proposal, Settings};
 use kore_model::{Instant, NodeId, PartitionId, Request, Response, Retention, Timestamp};
 use kore_node::{
     Caller, Config, DiskState, Effect, Envelope, Incarnation, Input, Job, Now, TICK, Worker,
@@ -45,8 +45,9 @@ pub struct Node {
 }
 
 pub fn first_map(nodes: u32) -> ClusterMap {
-    let settings = Settings { partitions: PARTITIONS, replicas: 3, nodes, id_window: ID_WINDOW };
-    let founders = (1..=nodes).map(|n| (DiskId(n.into()), format!("node{n}:1")));
+    let settings =
+        Settings { partitions: PARTITIONS, nodes, id_window: ID_WINDOW, ..Settings::default() };
+    let founders = (1..=nodes).map(|n| Member::new(DiskId(n.into()), format!("node{n}:1"), ""));
     ClusterMap::found(ClusterId(1), settings, founders.collect())
 }
 
