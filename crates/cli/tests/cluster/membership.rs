@@ -2,7 +2,7 @@
 
 use kore_control::{GroupId, Standing};
 use kore_local::Options;
-use kore_model::{NodeId, PartitionId};
+use kore_model::NodeId;
 use tokio::task::block_in_place;
 
 use crate::support::command::Finished;
@@ -111,17 +111,24 @@ async fn a_drained_node_holds_nothing_until_it_is_undrained() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reads_writes_and_failover_go_on_while_the_control_group_is_down() {
-    // The partitions lie on the first seven of nine nodes.
     let mut kore = Kore::start(9).await;
-    assert!(run(&kore, "cluster voters 7,8,9").text().contains("nodes 7, 8, 9"));
+    // These are three apart on the ring, so no two of them share a partition.
+    assert!(run(&kore, "cluster voters 1,4,7").text().contains("nodes 1, 4, 7"));
     let load = Load::start(&kore).await;
     kore.settle().await;
-    (7..9).for_each(|node| kore.nodes.kill(node));
+    let leaders = kore.client.status().await.leaders();
+    let leads = |node: &usize| {
+        let mut led = leaders.iter().filter(|(_, leader)| leader.0 as usize == node + 1);
+        led.any(|(group, _)| *group != GroupId::Control)
+    };
+    let mut voters = [0, 3, 6];
+    voters.sort_by_key(leads);
+    assert!(leads(&voters[2]));
+
+    voters[..2].iter().for_each(|&node| kore.nodes.kill(node));
     assert_ne!(run(&kore, "table create other --timeout 2s").code, 0);
     load.advance().await;
-
-    let leader = kore.client.status().await.leaders()[&GroupId::from(PartitionId(1))];
-    kore.nodes.kill(leader.0 as usize - 1);
+    kore.nodes.kill(voters[2]);
     load.advance().await;
     assert!(kore.stranger().await.get(key("total")).await.unwrap().is_some());
     assert!(!kore.client.status().await.leaders().contains_key(&GroupId::Control));

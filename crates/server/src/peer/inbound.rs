@@ -72,6 +72,10 @@ async fn deliver(socket: &mut TcpStream, from: NodeId, node: &Node) -> io::Resul
     let mut frames = Frames::new(Envelope::BYTES_MAX);
     let mut sorted: Vec<(Vec<Input>, usize)> = node.inboxes.iter().map(|_| (vec![], 0)).collect();
     while frames.fill(socket).await? {
+        // It is sent no more maps, so it must dial again to be told.
+        if node.view.glance().is_retired(from) {
+            return Ok(false);
+        }
         while let Some(body) = frames.take()? {
             let envelope = Envelope::decode(&body).map_err(malformed)?;
             had_heartbeat |= envelope.is_heartbeat();
