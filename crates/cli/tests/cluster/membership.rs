@@ -114,6 +114,7 @@ async fn reads_writes_and_failover_go_on_while_the_control_group_is_down() {
     let mut kore = Kore::start(9).await;
     // These are three apart on the ring, so no two of them share a partition.
     assert!(run(&kore, "cluster voters 1,4,7").text().contains("nodes 1, 4, 7"));
+    until_at_rest(&kore, 9).await;
     let load = Load::start(&kore).await;
     kore.settle().await;
     let leaders = kore.client.status().await.leaders();
