@@ -48,3 +48,21 @@ had not reached it. A's connection to C breaks, and takes some heartbeats with i
 send something else, and is killed before its next heartbeat. C sees an orderly end within a second
 of the last heartbeat that it heard, and takes that one for A's last. Now only a connection that
 carried a heartbeat can end in order (33b1a35).
+
+## By reading the code as an enemy would
+
+**Five replicas could lose an acknowledged write, with never more than two forgetful.** Reports to a
+replica on probation were kept until the last came in. A and B forget; A hears B; B catches up from
+the leader; the leader forgets; A hears it. No report has the write, though some replica always did.
+Shown on the real code by `reports_that_were_never_true_together_set_no_floor`, and by the model of
+probation. With more than three replicas, a floor now needs two rounds from the same runs (6191487).
+
+**One batch could crash every replica of a partition.** Locks go by a hash that is easy to invert, so
+a client could choose a key that collided with its own request ID. A vote against that batch kept the
+key's lock along with the ID's, and later freed only the ID's. The next batch in that queue would look
+for an intent that was gone. The test has such a key, and showed the lock left behind (d217bc7).
+
+**A partition without a majority could stop sound ones.** Batches that waited for its vote stayed at
+their home until their deadlines. At 5,000 a second they filled its 8,192 places in under two seconds,
+and it then refused every batch. They now get half the room (e1ea549). Batches that wait for one locked
+key can still fill it, at about 1,600 a second with a five-second deadline; that is argued, not run.

@@ -48,6 +48,34 @@ one bit there, cut off the only other holder, and lost three acknowledged writes
 (`cargo xtask faults --only last-write-trap`). A witness now only excuses a replica from waiting
 for those that do not answer. It still takes its floor from those that do.
 
+## What the models say
+
+**Probation** is modelled apart from the code, in `crates/node/tests/probation_model.rs`. At bfd83fb:
+
+| replicas | elections | restarts | states | loss |
+|---|---|---|---|---|
+| 3 | 3 | 2, on any earlier disk | 1,042,113 | none |
+| 5 | 2 | 1, on any earlier disk | 225,223 | none |
+| 5 | 1, after a commit on three | 3, each losing it | 338,863 | none |
+
+It does find a loss without the floor, without the spent vote, with a forgetful majority, and with
+the rule as we first wrote it for five replicas: reports that came at different times had never been
+true together. Five replicas with three free restarts did not finish in the minute that we gave it.
+It leaves out changes of roster, witnesses, and messages that outlive their sender's run.
+
+**The witness** is the real one, in `steward/witness_model.rs`, watching three runs of a node in
+steps of half a second (2.2 to 3.4 million states). It vouches for a disk that lacks a write in
+these cases, and in no other:
+
+1. The write came after its run's last heartbeat.
+2. The witness holds no replica of that group, and the write's whole run fell into one blink of
+   its: a second, plus the time that inputs wait in its inbox. A fellow replica cannot miss such a
+   run, because probation polls it.
+3. The witness is far behind with its inbox, yet never idle for a second. It takes old news of a
+   closed port for fresh, and can miss a longer run. Half a second behind is safe, and two are not.
+
+Even then the write is lost only if no replica that the node hears from has it.
+
 ## What it costs, and what it cannot see
 
 - A power cut leaves no witness. If another replica is down too, the partition waits for it, or
@@ -55,4 +83,6 @@ for those that do not answer. It still takes its floor from those that do.
 - With five replicas, a quorum of the others would nearly do in place of all four. We left that
   out: a candidate that is not heard may be holding a vote that the node has forgotten.
 - A copy made after the node's last heartbeat, at most about 100 ms before its end, passes.
+- So does a snapshot of a running machine that is resumed with its memory: there is no restart to
+  set off probation. This is argued, not modelled.
 - A firewall that answers for a live node with "connection refused" can fool a witness.

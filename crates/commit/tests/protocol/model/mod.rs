@@ -29,8 +29,10 @@ struct Scenario {
     /// The batches keep to this many, from the first.
     partitions: usize,
     faults: u8,
-    /// Of those copies.
+    /// For the copies that are sent at the start.
     timeout: Option<Duration>,
+    /// Whether partition 0 starts with a deposed leader beside its own.
+    has_deposed: bool,
     /// What can come of running the batches one at a time.
     serial: HashSet<Outcome>,
 }
@@ -55,6 +57,10 @@ impl Scenario {
     fn copy_to(mut self, home: u32) -> Self {
         self.sends.push((self.batches.len() - 1, PartitionId(home)));
         self
+    }
+
+    fn after_an_election(self) -> Self {
+        Self { has_deposed: true, ..self }
     }
 
     fn timeout(self, timeout: Duration) -> Self {
@@ -93,6 +99,9 @@ impl Model for Scenario {
     fn init_states(&self) -> Vec<World> {
         let start = |slow| {
             let mut world = World { slow: Some(slow), ..World::new(self) };
+            if self.has_deposed {
+                world.cluster.elect(PartitionId(0), 0);
+            }
             for &(batch, home) in &self.sends {
                 world.submit(self, batch, home, self.timeout);
             }

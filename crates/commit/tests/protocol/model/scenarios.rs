@@ -10,6 +10,11 @@ fn one_batch() {
 }
 
 #[test]
+fn one_batch_after_an_election() {
+    Scenario::new(2, 2).after_an_election().send(0, 0, "add balance@1 1, emit credited@0").check();
+}
+
+#[test]
 fn one_batch_with_its_id_and_its_event_away() {
     Scenario::new(2, 2)
         .send(0, 1, "if order@1 absent, put order@1 paid, put copy@0 paid, emit paid@1")
