@@ -54,6 +54,10 @@ bounds. The page cache was warm.
 The first three figures are for each event. What these syncs cost the write-ahead log's latency has
 not been measured, and nor has a start with terabytes.
 
+The simulator runs the real store, and at rest compares every replica's stored events. It passed
+6,000 seeds. With the sync before a seal taken out, 88 of 200 seeds failed. It fills holes with no
+network and no delay, and drops nothing, so borrowing and retention are tested elsewhere.
+
 ## Wrong guesses
 
 - That a repeated offset is always a repeated event. After an operator lets a partition go on from

@@ -1,18 +1,18 @@
 //! The real checkpoint files on a host's disk, served by one thread that takes its time.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use kore_model::{NodeId, PartitionId};
+use kore_model::{NodeId, Offset, PartitionId, StreamId};
 use kore_node::{Cursor, Input, Piece};
-use kore_storage::{Checkpoints, Error, Place};
+use kore_storage::{Checkpoints, Error, EventStore, Place};
 
 use super::disk::RETRY_PAUSE;
-use super::{Cluster, Due, HostId};
+use super::{Cluster, Due, HostId, Process};
 
 pub(super) enum Task {
-    Save { fresh: bool, blocks: Vec<Bytes>, seal: bool },
+    Save { fresh: bool, blocks: Vec<Bytes>, seal: Option<BTreeMap<StreamId, Offset>> },
     Read { to: NodeId, from: Option<Cursor>, max_bytes: usize },
     Remove,
 }
@@ -27,11 +27,13 @@ type Files = Vec<(PartitionId, Vec<Bytes>)>;
 
 impl Checkpointer {
     /// Does the first task, and returns the piece that it read, if any.
-    fn work(&self) -> Result<Option<Piece>, Error> {
+    fn work(&self, events: &EventStore) -> Result<Option<Piece>, Error> {
         let Some(&(partition, ref task)) = self.tasks.front() else { return Ok(None) };
         match *task {
-            Task::Save { fresh, ref blocks, seal } => {
-                self.files.save(partition, fresh, blocks, seal).map(|()| None)
+            Task::Save { fresh, ref blocks, ref seal } => {
+                let mut streams = seal.iter().flat_map(BTreeMap::keys);
+                streams.try_for_each(|&stream| events.sync(stream, partition))?;
+                self.files.save(partition, fresh, blocks, seal.is_some()).map(|()| None)
             }
             Task::Read { from, max_bytes, .. } => {
                 let from = from.map(|Cursor { file, offset }| Place { file, offset });
@@ -66,13 +68,14 @@ impl Cluster {
     }
 
     pub(super) fn finish_task(&mut self, host: HostId) {
+        self.mend(host);
         let is_hung = self[host].is_disk_hung;
         let process = self.running(host);
         let retry = Due::Checkpointed(host, process.incarnation);
         let done = if is_hung || process.is_paused {
             Err(Error::Full)
         } else {
-            process.checkpointer.work()
+            process.checkpointer.work(&process.events)
         };
         let (piece, is_lost) = match done {
             Ok(piece) => (piece, false),
@@ -102,12 +105,12 @@ impl Cluster {
     }
 
     /// The task under way gets no further than a few steps, which may be all that it needs.
-    pub(super) fn interrupt_task(&mut self, host: HostId, checkpointer: &Checkpointer) {
-        if !checkpointer.tasks.is_empty() {
+    pub(super) fn interrupt_task(&mut self, host: HostId, process: &Process) {
+        if !process.checkpointer.tasks.is_empty() {
             let steps = self.chance.within(0..8);
             self[host].disk.resume();
             self[host].disk.halt_after(steps);
-            let _nobody_hears = checkpointer.work();
+            let _nobody_hears = process.checkpointer.work(&process.events);
         }
     }
 

@@ -18,6 +18,7 @@ pub const BEATS_TO_TELL: u64 = 2;
 #[derive(Clone, Debug)]
 pub struct DiskCopy {
     disk: MemoryDisk,
+    events_disk: MemoryDisk,
     of: DiskId,
     flushes: Vec<(u64, u64)>,
 }
@@ -60,7 +61,12 @@ impl DiskCopy {
 impl Cluster {
     pub fn copy_disk(&self, host: HostId) -> DiskCopy {
         let host = &self[host];
-        DiskCopy { disk: host.disk.copy(), of: host.disk_id, flushes: host.flushes.clone() }
+        DiskCopy {
+            disk: host.disk.copy(),
+            events_disk: host.events_disk.copy(),
+            of: host.disk_id,
+            flushes: host.flushes.clone(),
+        }
     }
 
     /// Kills the host's process, and replaces its disk with an earlier copy.
@@ -69,6 +75,7 @@ impl Cluster {
         self.kill(host);
         info!("{host} gets an old copy of its disk");
         (self[host].disk, self[host].flushes) = (copy.disk.copy(), copy.flushes.clone());
+        self[host].events_disk = copy.events_disk.copy();
     }
 
     /// Whether Kore promises to cope, should the host, which is stopped, start from `copy`.

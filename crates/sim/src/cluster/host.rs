@@ -21,6 +21,7 @@ pub struct Host {
     /// No flush finishes meanwhile.
     pub is_disk_hung: bool,
     pub disk: MemoryDisk,
+    pub(super) events_disk: MemoryDisk,
     pub(super) life: Life,
     pub(super) disk_id: DiskId,
     /// The node's ID and first map, once the disk has joined.
@@ -51,6 +52,7 @@ impl Host {
             sync_micros: SYNC_MICROS,
             is_disk_hung: false,
             disk: MemoryDisk::new(),
+            events_disk: MemoryDisk::new(),
             life: Life::Idle,
             disk_id,
             identity: None,
@@ -108,12 +110,13 @@ impl Cluster {
         self.stop(host, Life::Off);
         let luck = self.chance.bits();
         self[host].disk.crash(luck);
+        self[host].events_disk.crash(luck);
     }
 
     fn stop(&mut self, host: HostId, after: Life) {
         if let Life::Running(mut process) = std::mem::replace(&mut self[host].life, after) {
             self.interrupt_flush(host, &mut process.log);
-            self.interrupt_task(host, &process.checkpointer);
+            self.interrupt_task(host, &process);
             self.close_lines(host, &process);
             self.sights.push_back(Sight::Stopped(host));
         }

@@ -21,6 +21,7 @@ impl Cluster {
         let disk_id = DiskId(self.chance.bits());
         let host = &mut self[host];
         (host.disk, host.disk_id, host.identity) = (MemoryDisk::new(), disk_id, None);
+        host.events_disk = MemoryDisk::new();
         host.flushes.clear();
     }
 

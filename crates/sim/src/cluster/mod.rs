@@ -5,6 +5,7 @@
 
 mod checkpoints;
 mod disk;
+mod events;
 mod forgetting;
 mod host;
 mod joining;

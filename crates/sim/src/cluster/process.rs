@@ -10,7 +10,7 @@ use kore_model::NodeId;
 use kore_node::{
     Caller, Config, DiskState, Effect, Incarnation, Input, ReplicaStatus, Worker, WorkerId,
 };
-use kore_storage::Health;
+use kore_storage::{EventStore, Health};
 use kore_wire::{Description, Leadership};
 use tracing::{debug, info};
 
@@ -18,7 +18,7 @@ use super::checkpoints::{Checkpointer, Task};
 use super::disk::Log;
 use super::host::Life;
 use super::network::Line;
-use super::{Cluster, Due, HostId, Sight};
+use super::{Cluster, Due, HostId, Sight, events};
 use crate::Time;
 use crate::oracle::SKEW;
 use crate::wall_clock;
@@ -30,6 +30,7 @@ pub struct Process {
     pub is_paused: bool,
     pub(super) log: Log,
     pub(super) checkpointer: Checkpointer,
+    pub(super) events: EventStore,
     /// The steward's connections.
     pub(super) lines: BTreeMap<NodeId, Line>,
     /// Jobs from hosts that want to join. They watch the map, and ignore the replies.
@@ -164,6 +165,7 @@ impl Cluster {
             is_paused: false,
             log,
             checkpointer,
+            events: events::open(&self[host].events_disk),
             lines: BTreeMap::new(),
             admissions: BTreeSet::new(),
             threads: threads.collect(),
@@ -225,6 +227,7 @@ impl Cluster {
     fn carry_out(&mut self, host: HostId, worker: WorkerId, effects: Vec<Effect>) {
         for effect in effects {
             let Life::Running(process) = &mut self.hosts[host.0].life else { return };
+            events::follow(&process.events, &effect);
             match effect {
                 Effect::Reply { caller, response } => {
                     if !process.admissions.remove(&caller) {
@@ -238,7 +241,7 @@ impl Cluster {
                 Effect::Read { group, ticket, spans } => self.read(host, group, ticket, &spans),
                 Effect::Trim { before } => process.log.needs[worker.0] = before,
                 Effect::Save { partition, fresh, blocks, seal } => {
-                    self.queue(host, partition, Task::Save { fresh, blocks, seal: seal.is_some() });
+                    self.queue(host, partition, Task::Save { fresh, blocks, seal });
                 }
                 Effect::ReadCheckpoint { partition, to, from, max_bytes } => {
                     self.queue(host, partition, Task::Read { to, from, max_bytes });
@@ -252,6 +255,7 @@ impl Cluster {
                     self.sights.push_back(Sight::Resumed { host, partition, next_offsets });
                 }
                 Effect::Time(time) => {
+                    self.mend(host);
                     let truth = wall_clock(self.now()) + SKEW;
                     assert!(time <= truth, "{host} says that {time} has come, at {truth}");
                 }

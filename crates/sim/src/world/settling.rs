@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kore_control::GroupId;
 use kore_model::{
-    Append, Batch, Doubt, Event, Invalid, Key, Refusal, Request, RequestId, Response,
+    Append, Batch, Doubt, Event, Invalid, Key, Offset, Refusal, Request, RequestId, Response,
     StreamPartition,
 };
 use kore_node::ReplicaStatus;
@@ -183,7 +183,13 @@ impl World {
         require!(groups.len() == map.partitions.len() + 1, "a group has no replica");
         for (lane @ (stream, partition), end) in self.history.ends() {
             let is_named = map.catalog.streams.values().any(|named| named.id == stream);
+            let mut first_copy = None;
             for (host, _) in groups[&partition.into()].iter().filter(|_| is_named) {
+                self.cluster.mend(*host);
+                let (copy, Offset(stored)) = self.cluster.stored(*host, lane);
+                require!(stored == end, "{host} stores {stored} of the {end} events of {lane:?}");
+                let first = first_copy.get_or_insert_with(|| copy.clone());
+                require!(*first == copy, "{host} stores other events of {lane:?} than its peers");
                 let next = self.published[host.0].get(&lane).map_or(0, |next| next.0);
                 require!(next == end, "{host} has {next} of the {end} events of {lane:?}");
             }

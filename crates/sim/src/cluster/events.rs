@@ -1,0 +1,79 @@
+//! The real event store, on a disk beside the host's own that shares its power cuts and copies.
+//!
+//! Holes are filled straight from the stores of running peers, in no time. So this tests what the
+//! store keeps, and that the effects tell it enough; it does not test the server's borrowing.
+
+use std::sync::Arc;
+
+use kore_model::{Offset, PartitionId, StreamId};
+use kore_node::Effect;
+use kore_storage::{EventStore, EventStoreConfig, MemoryDisk};
+
+use super::{Cluster, HostId};
+
+/// Small, so that a short run sweeps and closes segments.
+const CONFIG: EventStoreConfig =
+    EventStoreConfig { memory_bytes: 16 << 10, segment_bytes: 4 << 10, extent_bytes: 512 };
+const SOUND: &str = "the disk of events fails only by losing power";
+
+pub(super) fn open(disk: &MemoryDisk) -> EventStore {
+    EventStore::open(Arc::new(disk.clone()), CONFIG).expect(SOUND)
+}
+
+/// Does to the store what the server does.
+pub(super) fn follow(store: &EventStore, effect: &Effect) {
+    match *effect {
+        Effect::Publish { stream, partition, first, time, ref events } => {
+            store.append(stream, partition, first, time, events).expect(SOUND);
+        }
+        Effect::Resume { partition, ref next_offsets } => {
+            next_offsets.iter().for_each(|(&stream, &next)| store.resume(stream, partition, next));
+        }
+        Effect::Discard { partition } => store.remove(|_, carrier| carrier == partition),
+        Effect::Unpublish { stream, partition } => {
+            store.remove(|id, carrier| (id, carrier) == (stream, partition));
+        }
+        Effect::Time(now) => store.tend(now, |_| None).expect(SOUND),
+        _ => {}
+    }
+}
+
+impl Cluster {
+    /// Fills the host's holes, as far as running hosts can.
+    pub(crate) fn mend(&self, host: HostId) {
+        let Some(ours) = self.store(host) else { return };
+        for mut hole in ours.holes() {
+            while !hole.offsets.is_empty() {
+                let read = |store| page(store, (hole.stream, hole.partition), hole.offsets.start);
+                let mut stores = self.hosts().filter_map(|host| self.store(host));
+                let Some((bytes, _)) = stores.find_map(read) else { break };
+                let start = hole.offsets.start;
+                ours.fill(&mut hole, bytes.into()).expect(SOUND);
+                assert!(hole.offsets.start > start, "{host} was lent a misfit for {hole:?}");
+            }
+        }
+    }
+
+    /// The record batches that the host has from offset 0 up to its first hole, and their end.
+    pub(crate) fn stored(&self, host: HostId, lane: (StreamId, PartitionId)) -> (Vec<u8>, Offset) {
+        let (mut all, mut end) = (Vec::new(), Offset(0));
+        while let Some((bytes, next)) = self.store(host).and_then(|store| page(store, lane, end)) {
+            all.extend(bytes);
+            end = next;
+        }
+        (all, end)
+    }
+
+    fn store(&self, host: HostId) -> Option<&EventStore> {
+        self[host].process().map(|process| &process.events)
+    }
+}
+
+fn page(
+    store: &EventStore,
+    (stream, partition): (StreamId, PartitionId),
+    from: Offset,
+) -> Option<(Vec<u8>, Offset)> {
+    let fetched = store.read(stream, partition, from, usize::MAX).expect(SOUND).ok()?;
+    (fetched.next > from).then(|| (fetched.record_batches.concat(), fetched.next))
+}
