@@ -66,3 +66,14 @@ for an intent that was gone. The test has such a key, and showed the lock left b
 their home until their deadlines. At 5,000 a second they filled its 8,192 places in under two seconds,
 and it then refused every batch. They now get half the room (e1ea549). Batches that wait for one locked
 key can still fill it, at about 1,600 a second with a five-second deadline; that is argued, not run.
+
+## By reading
+
+Each was then shown by the test that is named.
+
+**Two skips and one lost disk lost an acknowledged write.** B skips a write that C has acknowledged
+but not applied. The leader restarts, forgets that B is restoring, and lets C skip too, so C drops
+the write. The leader's disk is then lost, and the partition never comes back
+(`a_skip_keeps_what_was_acknowledged_but_not_applied`). A follower that skipped twice lost its
+backlog in the same way (`a_second_skip_keeps_the_entries_that_wait_for_the_first`). Now no
+committed entry is dropped until the follower's own checkpoint has it: see [catch-up](catch-up.md).

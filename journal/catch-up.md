@@ -35,5 +35,11 @@ does, that partition starts again; those already fetched do not.
   some entries on the leader alone. A leader now lets a voter skip only while a majority is whole, as
   far as it knows. A new leader may not know, so a follower also saves its state before it skips,
   and lends that checkpoint even while it is restoring.
+- *"Saving what is applied is enough."* A follower also holds entries that it acknowledged and never
+  heard were committed, and one that is restoring holds entries that it cannot apply yet. Both were
+  thrown away. A skip now names the last committed entry of each of the last 64 terms, from which the
+  follower works out which of its own are committed. It applies and saves those first, and one that
+  is restoring finishes that before it skips again. Only a follower that has slept through more than
+  64 leaders is left to the leader's care alone.
 - *"A peer that was seen with an empty disk stays gone."* A node that is still joining answers as
   empty under its new number, and was then never asked for a checkpoint.

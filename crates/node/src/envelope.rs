@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::shard::TransferMessage;
 use crate::steward::Heartbeat;
-use crate::{Corrupt, replica};
+use crate::{Corrupt, Cursor, replica};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
@@ -57,6 +57,14 @@ impl Envelope {
     pub fn commit_message(&self) -> Option<&kore_commit::Message> {
         match &self.body {
             Body::Commit(letter) => Some(&letter.message),
+            _ => None,
+        }
+    }
+
+    /// Where in its file the piece of a checkpoint ends, if that is what this carries.
+    pub fn checkpoint_piece(&self) -> Option<Cursor> {
+        match &self.body {
+            Body::Transfer(TransferMessage::Piece { next, .. }) => Some(next.cursor),
             _ => None,
         }
     }

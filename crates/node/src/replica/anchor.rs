@@ -12,6 +12,7 @@ use kore_partition::rare;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use serde::{Deserialize, Serialize};
 
+use super::lineage::Lineage;
 use super::{Replica, Roster, Tip};
 use crate::turn::Turn;
 use crate::wal::{Chunk, Location, Record, STALE};
@@ -23,6 +24,7 @@ const KEPT: f64 = 0.75;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Summary {
     pub(super) applied: Tip,
+    pub(super) lineage: Lineage,
     pub(super) roster: Roster,
     pub(super) state: Bytes,
 }
@@ -133,7 +135,18 @@ impl Replica {
         }
     }
 
-    /// A skip throws away a log, so a majority of the voters must be left that have not.
+    /// Commits all that we hold of what `summary` stands for, and returns whether that is applied.
+    /// We may have acknowledged it, and be the only one besides the leader to have it.
+    pub fn salvage(&mut self, summary: &Summary) -> bool {
+        for committed in summary.lineage.tips() {
+            if let Some(ours) = self.raft.store().last_within(committed) {
+                self.learn_committed(Tip { term: committed.term, index: ours.index });
+            }
+        }
+        self.raft.raft.raft_log.committed == self.applied()
+    }
+
+    /// A replica that has skipped cannot lead, so a majority of the voters must be left that can.
     pub(super) fn may_skip(&self, follower: NodeId, turn: &Turn) -> bool {
         let voters = &self.roster().voters;
         let restoring = voters.intersection(&self.restoring_peers);

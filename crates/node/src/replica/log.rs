@@ -11,6 +11,7 @@ use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use super::anchor::{Anchor, Summary};
+use super::lineage::Lineage;
 use super::{LogEntry, Roster, Tip};
 use crate::wal::{Location, Record};
 
@@ -29,6 +30,8 @@ pub(crate) struct Log {
     pub(super) ballot: HardState,
     /// The last entry handed out as committed.
     pub(super) applied: u64,
+    /// As of `applied`.
+    lineage: Lineage,
     /// As of `applied`. `None` is the group's founders.
     pub(super) roster: Option<Roster>,
     /// During replay, the index as of which the roster is known.
@@ -81,6 +84,12 @@ impl Log {
         (self.base.index..=self.last()).contains(&index).then_some(tip)
     }
 
+    /// The last entry that is no later than `limit` in either its term or its index.
+    pub(super) fn last_within(&self, limit: Tip) -> Option<Tip> {
+        let later = self.terms.iter().find(|&&(_, term)| term > limit.term);
+        self.tip_at(later.map_or(self.last(), |&(first, _)| first - 1).min(limit.index))
+    }
+
     pub(super) fn unapplied(&self) -> impl Iterator<Item = &Entry> {
         self.tail.iter().filter(|entry| entry.index > self.applied)
     }
@@ -88,6 +97,7 @@ impl Log {
     pub(super) fn summary(&self) -> Summary {
         Summary {
             applied: self.tip_at(self.applied).expect("the log reaches back to what is applied"),
+            lineage: self.lineage.clone(),
             roster: self.roster.clone().expect("a replica starts with a roster"),
             state: self.state.clone(),
         }
@@ -112,6 +122,11 @@ impl Log {
     pub fn set_ballot(&mut self, ballot: HardState, location: Location) {
         self.anchor.get_or_insert((0, location));
         self.ballot = ballot;
+    }
+
+    pub(super) fn note_applied(&mut self, &LogEntry { term, index, .. }: &LogEntry) {
+        self.applied = index;
+        self.lineage.note(Tip { term, index });
     }
 
     /// Takes the oldest entry out of memory, unless it is past `index`.
@@ -139,6 +154,7 @@ impl Log {
     pub(super) fn take_up(&mut self, summary: Summary) {
         let index = summary.applied.index;
         (self.applied, self.state) = (self.applied.max(index), summary.state);
+        summary.lineage.tips().for_each(|tip| self.lineage.note(tip));
         if index >= self.roster_index {
             (self.roster, self.roster_index) = (Some(summary.roster), index);
         }
@@ -200,7 +216,7 @@ impl Log {
                 self.roster = Some(postcard::from_bytes(&entry.payload)?);
                 self.roster_index = entry.index;
             }
-            self.applied = entry.index;
+            self.note_applied(&entry);
             committed.push(entry);
         }
         Ok(())

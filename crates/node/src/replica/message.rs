@@ -77,8 +77,9 @@ impl Message {
         matches!(self, Self::Raft(message) if message.kind == Kind::Append)
     }
 
-    pub fn is_skip(&self) -> bool {
-        matches!(self, Self::Raft(message) if message.kind == Kind::Skip)
+    /// Where it would have us skip to, if it would.
+    pub fn skip(&self) -> Option<&Summary> {
+        if let Self::Raft(message) = self { message.summary.as_deref() } else { None }
     }
 }
 

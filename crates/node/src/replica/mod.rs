@@ -8,6 +8,7 @@ mod anchor;
 mod election;
 mod followers;
 mod handover;
+mod lineage;
 mod log;
 mod message;
 mod probation;
@@ -22,8 +23,7 @@ use kore_partition::rare;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, RawNode, ReadState, Ready, StateRole};
 
-pub(crate) use self::anchor::Anchor;
-use self::anchor::Summary;
+pub(crate) use self::anchor::{Anchor, Summary};
 pub(crate) use self::election::RAFT_TICK;
 use self::election::{ELECTION_TICKS, Election, HEARTBEAT_TICKS};
 use self::handover::{Fitness, Handover};
@@ -212,7 +212,7 @@ impl Replica {
                 // Or a restart would bring back the old roster, whose majority may be gone by then.
                 self.write_ballot(self.raft.raft.hard_state(), turn);
             }
-            self.raft.mut_store().applied = entry.index;
+            self.raft.mut_store().note_applied(entry);
         }
         self.report_applied();
         Some(Harvest { skipped, committed, confirmed })

@@ -63,8 +63,10 @@ impl Host {
         allowance: &mut Allowance,
         turn: &mut Turn,
     ) {
-        let must_wait = (message.is_skip() && !self.prepare_to_skip(allowance, turn))
-            || ((message.is_skip() || message.is_append()) && self.ledger.is_swamped());
+        let must_wait = match message.skip() {
+            Some(summary) => !self.prepare_to_skip(summary, allowance, turn),
+            None => message.is_append() && self.ledger.is_swamped(),
+        };
         if !must_wait {
             self.replica.receive(from, message, turn);
         }
@@ -124,6 +126,9 @@ impl Host {
             }
             let Some(harvest) = self.replica.advance(turn) else { return };
             let now = turn.now.instant;
+            if let Some((index, _)) = harvest.skipped {
+                self.ledger.pass_over(index);
+            }
             for entry in harvest.committed {
                 let observe = |output, partition: &Partition| {
                     if let Some(tenure) = &mut self.tenure {

@@ -6,6 +6,7 @@ use kore_partition::rare;
 use super::host::Host;
 use super::transfer::{Bookmark, Message, Pace, Transfer};
 use crate::envelope::Body;
+use crate::replica::Summary;
 use crate::turn::Turn;
 use crate::{Cursor, Effect, Piece};
 
@@ -41,15 +42,25 @@ impl Host {
         }
     }
 
-    /// Gets ready for a skip, and returns whether we are. What we have applied is saved first, as
-    /// another replica that has skipped may have nobody else to get it from.
-    pub fn prepare_to_skip(&mut self, allowance: &mut Allowance, turn: &Turn) -> bool {
-        let is_saved = self.replica.saved() >= self.ledger.partition.index();
-        if !is_saved {
+    /// Gets ready for a skip, and returns whether we are. It throws our log away, so every
+    /// committed entry there must first be in our checkpoint: another replica that has skipped may
+    /// have nobody else to get it from.
+    pub fn prepare_to_skip(
+        &mut self,
+        summary: &Summary,
+        allowance: &mut Allowance,
+        turn: &Turn,
+    ) -> bool {
+        let has_backlog = self.gap().is_some_and(|index| index < self.replica.applied());
+        if !self.replica.salvage(summary) || has_backlog {
+            return false;
+        }
+        if self.replica.saved() < self.ledger.partition.index() {
             self.saver.hurry();
+            return false;
         }
         // The tail piles up until the transfer is done, so there must be room for one.
-        is_saved && self.start_transfer(allowance, turn)
+        self.start_transfer(allowance, turn)
     }
 
     /// Returns whether we have one now.

@@ -1,0 +1,253 @@
+//! A follower that is too far behind for the log skips to the present, and fetches the rest.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_control::GroupId;
+use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_node::{Cursor, ReplicaStatus};
+use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Parcel, Shape, TABLE, World};
+
+const GROUP: GroupId = GroupId::Partition(PartitionId(0));
+const LOG_BYTES: u64 = 64 << 10;
+const ROW_BYTES: usize = 1000;
+/// Several times what the log holds. Later writes go round them again.
+const ROWS: usize = 300;
+/// Several heartbeats.
+const A_MOMENT: Duration = Duration::from_millis(300);
+
+#[test]
+fn one_pass_is_enough_while_writes_go_on() -> Judgement {
+    let mut story = Story::with_b_far_behind()?;
+    story.world.cluster.start(story.b);
+    story.write_until(Story::has_half)?;
+    let writes = story.writes;
+    story.write_until(Story::b_is_whole)?;
+
+    assert!((story.writes - writes) * ROW_BYTES > LOG_BYTES as usize, "the log never turned over");
+    assert_eq!(story.passes(), 1);
+    story.b_can_stand_in()
+}
+
+#[test]
+fn a_sender_that_dies_halfway_is_replaced() -> Judgement {
+    let mut story = Story::with_b_far_behind()?;
+    story.world.cluster.start(story.b);
+    story.write_until(Story::has_half)?;
+    let (sender, _) = story.pieces.borrow()[0];
+    assert_eq!(story.world.cluster.host_of(sender), story.c, "the leader is spared");
+
+    // Every write from here on needs B's vote, though it has no state yet.
+    story.world.cluster.kill(story.c);
+    story.write_until(Story::b_is_whole)?;
+
+    assert_eq!(story.passes(), 2);
+    story.world.cluster.start(story.c);
+    story.world.recover()?;
+    story.b_can_stand_in()
+}
+
+#[test]
+fn a_receiver_that_dies_halfway_starts_again() -> Judgement {
+    let mut story = Story::with_b_far_behind()?;
+    story.world.cluster.start(story.b);
+    story.write_until(Story::has_half)?;
+
+    story.world.cluster.cut_power(story.b);
+    story.world.cluster.start(story.b);
+    story.write_until(Story::b_is_whole)?;
+
+    assert_eq!(story.passes(), 2);
+    story.b_can_stand_in()
+}
+
+/// B skips a write that C holds, but has not heard is committed. The leader restarts, forgets that
+/// B is restoring, and lets C skip too. When its disk is lost, only C can have that write.
+#[test]
+fn a_skip_keeps_what_was_acknowledged_but_not_applied() -> Judgement {
+    let mut story = Story::new()?;
+    let Story { leader, b, c, .. } = story;
+    story.keep_entries_from(b);
+    story.write(ROWS)?;
+    story.keep_entries_from(c);
+    let held = story.replica(c);
+    assert!(held.applied_index < held.last_index);
+
+    story.run_until("B has skipped", |story| story.replica(b).restoring)?;
+    story.write(ROWS)?;
+    story.world.run_for(A_MOMENT)?;
+
+    story.keep_entries_from(b);
+    story.restart(leader);
+    story.run_until("C has skipped", |story| story.replica(c).applied_index > held.last_index)?;
+    story.world.run_for(A_MOMENT)?;
+
+    story.world.cluster.wipe_disk(leader);
+    story.world.cluster.network.heal();
+    story.read_all()?;
+    story.world.settle()
+}
+
+/// B is restoring, and with the leader commits writes that C misses. Then C is let skip them, and
+/// B falls behind in its turn. It must not skip them too.
+#[test]
+fn a_second_skip_keeps_the_entries_that_wait_for_the_first() -> Judgement {
+    let mut story = Story::new()?;
+    let Story { leader, b, c, .. } = story;
+    story.keep_entries_from(b);
+    story.write(ROWS)?;
+    story.world.run_for(A_MOMENT)?;
+    story.keep_entries_from(c);
+    story.write(ROWS)?;
+    assert!(story.replica(b).restoring);
+
+    story.keep_entries_from(b);
+    story.restart(leader);
+    story.write(ROWS)?;
+    assert!(story.replica(c).restoring);
+
+    story.keep_entries_from(c);
+    story.restart(leader);
+    story.world.run_for(10 * A_MOMENT)?;
+
+    story.world.cluster.wipe_disk(leader);
+    story.world.cluster.network.heal();
+    story.read_all()?;
+    story.world.settle()
+}
+
+struct Story {
+    world: World,
+    leader: HostId,
+    b: HostId,
+    c: HostId,
+    /// How many writes there have been.
+    writes: usize,
+    /// Who sent each piece of a checkpoint, and where it ended.
+    pieces: Rc<RefCell<Vec<(NodeId, Cursor)>>>,
+}
+
+impl Story {
+    fn new() -> Judgement<Self> {
+        let plain = Shape::plain(3, 1);
+        let shape = Shape { log_bytes: LOG_BYTES, segment_bytes: 4096, slice_bytes: 500, ..plain };
+        let mut world = World::new(shape, 0)?;
+        world.run_for(10 * A_MOMENT)?;
+        let leader = world.cluster.leaders(GROUP)[0];
+        let [b, c] = [1, 2].map(|next| HostId((leader.0 + next) % 3));
+        Ok(Self { world, leader, b, c, writes: 0, pieces: Rc::default() })
+    }
+
+    fn with_b_far_behind() -> Judgement<Self> {
+        let mut story = Self::new()?;
+        story.world.cluster.kill(story.b);
+        story.write(ROWS)?;
+        let pieces = story.pieces.clone();
+        story.world.cluster.network.intercept(move |Parcel { from, envelope, .. }| {
+            pieces.borrow_mut().extend(envelope.checkpoint_piece().map(|end| (*from, end)));
+            Fate::Pass
+        });
+        Ok(story)
+    }
+
+    /// The host hears nothing of the partition, and no transfer gets anywhere.
+    fn keep_entries_from(&mut self, host: HostId) {
+        let node = self.world.cluster[host].node();
+        self.world.cluster.network.intercept(move |Parcel { from, to, envelope }| {
+            let is_cut = envelope.group() == GROUP && [Some(*from), Some(*to)].contains(&node);
+            if is_cut || envelope.checkpoint_piece().is_some() { Fate::Drop } else { Fate::Pass }
+        });
+    }
+
+    /// With an operator's word for its disk, as it cannot hear from all its peers.
+    fn restart(&mut self, host: HostId) {
+        self.world.cluster.kill(host);
+        self.world.cluster.start(host);
+        self.world.cluster.trust_disk(host);
+    }
+
+    fn write(&mut self, count: usize) -> Judgement {
+        for _ in 0..count {
+            let name = self.world.history.next_id().label(0);
+            let batch = Batch::new().with_id(RequestId::Chosen { name, keep: FOR_EVER });
+            let request = Request::Batch(batch.put(key(self.writes), value(self.writes)));
+            let response = self.world.call(request, PATIENCE)?;
+            assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
+            self.writes += 1;
+        }
+        Ok(())
+    }
+
+    fn write_until(&mut self, is_done: fn(&mut Self) -> bool) -> Judgement {
+        let deadline = self.world.now() + 6 * PATIENCE;
+        while !is_done(self) {
+            assert!(self.world.now() < deadline, "B does not catch up");
+            self.write(1)?;
+            self.world.run_for(Duration::from_millis(3))?;
+        }
+        Ok(())
+    }
+
+    fn run_until(&mut self, what: &str, holds: impl Fn(&mut Self) -> bool) -> Judgement {
+        let deadline = self.world.now() + PATIENCE;
+        while !holds(self) {
+            assert!(self.world.now() < deadline, "it never happened that {what}");
+            self.world.run_for(Duration::from_millis(10))?;
+        }
+        Ok(())
+    }
+
+    fn read_all(&mut self) -> Judgement {
+        for row in self.writes - ROWS..self.writes {
+            match self.world.call(Request::Get(key(row)), 6 * PATIENCE)? {
+                Response::Row(Some(found)) => assert_eq!(found.value, value(row)),
+                response => panic!("row {row} is lost: {response:?}"),
+            }
+        }
+        Ok(())
+    }
+
+    /// With the leader gone and C behind, only B can lead.
+    fn b_can_stand_in(mut self) -> Judgement {
+        self.keep_entries_from(self.c);
+        self.write(1)?;
+        self.world.cluster.kill(self.leader);
+        self.world.cluster.network.heal();
+        self.read_all()?;
+        self.world.settle()
+    }
+
+    fn has_half(&mut self) -> bool {
+        let half = (ROWS * ROW_BYTES / 2) as u64;
+        self.pieces.borrow().last().is_some_and(|(_, end)| end.offset > half)
+    }
+
+    fn b_is_whole(&mut self) -> bool {
+        let b = self.replica(self.b);
+        !b.restoring && b.keys as usize == ROWS
+    }
+
+    /// How many times a checkpoint has been sent from its start.
+    fn passes(&self) -> usize {
+        let pieces = self.pieces.borrow();
+        1 + pieces.windows(2).filter(|pair| pair[1].1.offset < pair[0].1.offset).count()
+    }
+
+    fn replica(&mut self, host: HostId) -> ReplicaStatus {
+        while self.world.cluster.status(host).len() < 2 {
+            self.world.step().expect("a node starts");
+        }
+        let mut replicas = self.world.cluster.status(host).into_iter();
+        replicas.find(|replica| replica.group == GROUP).expect("every node has one")
+    }
+}
+
+fn key(row: usize) -> Key {
+    Key::new(TABLE, format!("row/{}", row % ROWS))
+}
+
+fn value(row: usize) -> Bytes {
+    format!("{row:ROW_BYTES$}").into()
+}
