@@ -47,6 +47,9 @@ pub struct Args {
     /// Workloads started each second. Each makes two or three calls
     #[arg(long, default_value_t = 800)]
     rate: u32,
+    /// The nodes' `--log-size`. A small one keeps them checkpointing, trimming and restoring
+    #[arg(long, default_value = "16MiB")]
+    log_size: String,
     /// For the history, the timeline and the nodes' logs [default: target/faults/SEED]
     #[arg(long)]
     out: Option<PathBuf>,
@@ -86,6 +89,7 @@ impl Args {
             fsync_delay: Some(Duration::from_millis(seed % 3)),
             id_window: Some(ID_WINDOW),
             shards: Some(2),
+            flags: vec![format!("--log-size={}", self.log_size)],
             ..Options::new(kore)
         };
         let is_enclosed = env::var_os(ENCLOSED).is_some();

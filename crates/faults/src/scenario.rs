@@ -70,6 +70,7 @@ enum Amnesia {
     Old,
     Empty,
     Damaged(Damage),
+    LastWrite,
 }
 
 impl Scenario {
@@ -142,7 +143,7 @@ impl Scenario {
                 return trap(lab, [a, b, c], Amnesia::Damaged(damage)).await;
             }
             Self::LastWriteTrap => {
-                return trap(lab, [a, b, c], Amnesia::Damaged(Damage::FlipLastBit)).await;
+                return trap(lab, [a, b, c], Amnesia::LastWrite).await;
             }
             Self::FullDisk => return fill_disks(lab, a).await,
             Self::WrongClock => {
@@ -222,8 +223,9 @@ async fn forget(lab: &mut Lab, node: usize, amnesia: Amnesia) -> Result<()> {
     match amnesia {
         Amnesia::Old => lab.restore_disk(node),
         Amnesia::Empty => lab.empty_disk(node),
+        Amnesia::LastWrite => lab.damage_last_write(node).await,
         Amnesia::Damaged(damage) => {
-            if matches!(damage, Damage::FlipLastBit) || lab.rng.random_ratio(3, 4) {
+            if lab.rng.random_ratio(3, 4) {
                 lab.kill(node)?;
             }
             lab.damage_disk(node, damage).await
@@ -250,7 +252,7 @@ async fn recover(lab: &mut Lab, node: usize, amnesia: Amnesia) -> Result<()> {
 async fn trap(lab: &mut Lab, [a, b, c]: [usize; 3], amnesia: Amnesia) -> Result<()> {
     take_away(lab, c)?;
     forget(lab, a, amnesia).await?;
-    if matches!(amnesia, Amnesia::Damaged(Damage::FlipLastBit)) || lab.rng.random() {
+    if matches!(amnesia, Amnesia::LastWrite) || lab.rng.random() {
         // B may speak for A, but is given no time to bring it up to date.
         lab.revive(a)?;
         lab.catch_trusted(a, Duration::from_secs(5)).await;

@@ -1,5 +1,6 @@
 //! Harm to a data directory. It knows no file format, only that the log's files end in `.wal`.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
@@ -7,18 +8,15 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, IteratorRandom};
 use xshell::{Shell, cmd};
 
 const ROOMY: &str = "size=50%";
-const HEADER_BYTES_MAX: u64 = 4096;
 const BALLAST: &str = "ballast";
 
 #[derive(Clone, Copy, Debug)]
 pub enum Damage {
     FlipBit,
-    /// In the last thing that the log wrote, where it looks like a torn write.
-    FlipLastBit,
     Truncate,
     Delete,
 }
@@ -56,40 +54,65 @@ pub fn copy(sh: &Shell, from: &Path, to: &Path) -> Result<()> {
     Ok(cmd!(sh, "cp -a {from}/. {to}").quiet().run()?)
 }
 
-/// Harms one file, most often of the log, and says what it did.
+/// Harms one file, of any kind alike, and says what it did.
 pub fn damage(dir: &Path, damage: Damage, rng: &mut impl Rng) -> Result<String> {
-    let is_last = matches!(damage, Damage::FlipLastBit);
     let mut files = files(dir)?;
-    if is_last || rng.random_ratio(2, 3) {
-        files.retain(|path| path.extension().is_some_and(|extension| extension == "wal"));
-    }
-    let path = match is_last {
-        true => {
-            files.iter().rfind(|path| written(path).is_ok_and(|bytes| bytes > HEADER_BYTES_MAX))
-        }
-        false => files.choose(rng),
-    };
-    let path = path.context("no file to damage")?;
-    let written = written(path)?;
-    let at = if is_last { written } else { rng.random_range(0..=written) };
-
-    let file = File::options().read(true).write(true).open(path)?;
+    let kinds: BTreeSet<_> = files.iter().map(|path| kind(path)).collect();
+    let chosen = kinds.into_iter().choose(rng);
+    files.retain(|path| Some(kind(path)) == chosen);
+    let path = files.choose(rng).context("no file to damage")?;
+    // Files are made long before they are written, and harm to zeroes proves little.
+    let written = last_change(&[], &fs::read(path)?);
+    let at = rng.random_range(0..=written);
     match damage {
-        Damage::FlipBit | Damage::FlipLastBit => {
-            let mut byte = [0];
-            file.read_exact_at(&mut byte, at)?;
-            file.write_all_at(&[byte[0] ^ 1 << rng.random_range(0..8)], at)?;
-        }
-        Damage::Truncate => file.set_len(at)?,
+        Damage::FlipBit => flip(path, at, rng)?,
+        Damage::Truncate => File::options().write(true).open(path)?.set_len(at)?,
         Damage::Delete => fs::remove_file(path)?,
     }
     Ok(format!("{damage:?} {} at byte {at} of {written}", path.strip_prefix(dir)?.display()))
 }
 
-/// Where its last byte other than zero is. Files are made long before they are written, and harm
-/// to zeroes proves little.
-fn written(path: &Path) -> io::Result<u64> {
-    Ok(fs::read(path)?.iter().rposition(|&byte| byte != 0).unwrap_or(0) as u64)
+/// The log's newest file at one moment. Files are reused, so only a second look tells where in
+/// it the log ends.
+pub struct LogEnd {
+    path: PathBuf,
+    bytes: Vec<u8>,
+}
+
+impl LogEnd {
+    pub fn look(dir: &Path) -> Result<Self> {
+        let path = files(dir)?.into_iter().rfind(|path| is_log(path)).context("there is no log")?;
+        Ok(Self { bytes: fs::read(&path)?, path })
+    }
+
+    /// Flips a bit of the last byte to be written since `earlier`, and says which.
+    pub fn flip_last(self, earlier: &Self, rng: &mut impl Rng) -> Result<String> {
+        let before = if earlier.path == self.path { &earlier.bytes[..] } else { &[] };
+        let at = last_change(before, &self.bytes);
+        flip(&self.path, at, rng)?;
+        Ok(format!("FlipBit {} at byte {at}, the last", self.path.display()))
+    }
+}
+
+fn is_log(path: &Path) -> bool {
+    path.extension().is_some_and(|extension| extension == "wal")
+}
+
+/// The log is one kind, and each directory's other files are another.
+fn kind(path: &Path) -> (Option<PathBuf>, bool) {
+    (path.parent().map(Path::to_owned), is_log(path))
+}
+
+/// Where `after` last differs from `before`, which is taken to go on in zeroes.
+fn last_change(before: &[u8], after: &[u8]) -> u64 {
+    (0..after.len()).rfind(|&at| after[at] != before.get(at).copied().unwrap_or(0)).unwrap_or(0)
+        as u64
+}
+
+fn flip(path: &Path, at: u64, rng: &mut impl Rng) -> io::Result<()> {
+    let (file, mut byte) = (File::options().read(true).write(true).open(path)?, [0]);
+    file.read_exact_at(&mut byte, at)?;
+    file.write_all_at(&[byte[0] ^ 1 << rng.random_range(0..8)], at)
 }
 
 /// Those with anything in them, in a fixed order.
@@ -99,7 +122,7 @@ fn files(dir: &Path) -> io::Result<Vec<PathBuf>> {
         let path = entry?.path();
         if path.is_dir() {
             found.extend(files(&path)?);
-        } else if path.metadata()?.len() > 0 {
+        } else if path.metadata().is_ok_and(|file| file.len() > 0) {
             found.push(path);
         }
     }

@@ -95,6 +95,8 @@ fn is_whole(replicas: &BTreeMap<NodeId, ReplicaStatus>, target: u64) -> Result<(
         let is_sound = replica.voters.iter().collect::<BTreeSet<_>>() == holders
             && replica.learners.is_empty()
             && replica.waiting_for.is_empty()
+            && !replica.restoring
+            && replica.missing_events == 0
             && replica.leader.is_some()
             && replica.applied_index >= target;
         ensure!(

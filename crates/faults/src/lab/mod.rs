@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use xshell::Shell;
 
 use self::clock::Clocks;
-use self::disk::Damage;
+use self::disk::{Damage, LogEnd};
 use crate::clients::{Clients, Naming};
 use crate::load::Load;
 use crate::recorder::micros;
@@ -194,12 +194,28 @@ impl Lab {
     /// Damages the files of a node that runs, if it does, and later kills it. Meanwhile it may
     /// come upon the damage and stop.
     pub async fn damage_disk(&mut self, node: usize, damage: Damage) -> Result<()> {
+        // A node that runs renames and deletes its files.
+        self.cluster.freeze(node);
+        sleep(ONSET).await;
         let what = disk::damage(&self.cluster.data_dir(node), damage, &mut self.rng)?;
+        self.cluster.thaw(node);
         say!(self, "  node{}: {what}", node + 1);
         if self.cluster.pid(node).is_some() {
             sleep(Duration::from_secs(2)).await;
             self.cluster.kill(node);
         }
+        Ok(())
+    }
+
+    /// Kills the node, and flips a bit in the last thing that it logged. That looks like a torn
+    /// write, though it was synced and may have been acknowledged.
+    pub async fn damage_last_write(&mut self, node: usize) -> Result<()> {
+        let dir = self.cluster.data_dir(node);
+        let earlier = LogEnd::look(&dir)?;
+        sleep(ONSET / 4).await;
+        self.kill(node)?;
+        let what = LogEnd::look(&dir)?.flip_last(&earlier, &mut self.rng)?;
+        say!(self, "  {what}");
         Ok(())
     }
 
