@@ -1,5 +1,7 @@
 //! Writes that a fault asks for.
 
+use std::time::{Duration, Instant};
+
 use anyhow::{Context, Result};
 use futures::future::join_all;
 use kore_check::record::{Record, Spell};
@@ -34,12 +36,14 @@ impl Load {
         self.consumers.reach(payments, partition, end).await
     }
 
-    /// Writes about a quarter of a megabyte this many times, over a few keys.
+    /// Writes about a quarter of a megabyte this many times, over a few keys. It gives up
+    /// after a while, as a cluster whose disks are all full may answer nothing.
     pub async fn flood(&self, writes: u64) {
         const WRITERS: u64 = 8;
+        let deadline = Instant::now() + Duration::from_secs(15);
         let writer = |_| async {
             let mut actor = self.stage.actor(&mut rand::rng());
-            for _ in 0..writes / WRITERS {
+            for _ in (0..writes / WRITERS).take_while(|_| Instant::now() < deadline) {
                 let name = format!("bulk/{}", actor.below(32));
                 let value = payload::value(&format!("{}{}", self.clients.label(), payload::BULKY));
                 let batch = Batch::new().put(actor.key(name), value);

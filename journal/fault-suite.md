@@ -1,0 +1,70 @@
+# Checking the promises from outside
+
+## The problem
+
+The simulator runs the real state machines, but not the real threads, sockets, files or client. And
+its oracle was written by people who knew how Kore works. We wanted a second judge that knows only
+what clients sent and got back, on real processes, for half an hour at a time.
+
+## How a history is judged
+
+1. **Porcupine alone.** Its search is exponential in the calls that overlap on a key, and an outage
+   makes hundreds overlap. It also knows nothing of batches that span keys. Argued, not measured.
+2. **Versions alone.** Kore reports a version for each write, which gives each key's order for free,
+   and then every check is a sort. But that trusts the server's own numbers, and says little about
+   a write that was never answered nor read.
+3. **Both.** Chosen. Versions give the chains, from which one graph orders all batches, reads and
+   moments. Porcupine is told values and times only. To keep its search small it gets just two reads
+   of each value, the first to end and the last to begin, which loses nothing as values are unique.
+   Keys are named after the time, so none has a long history.
+
+The planted test `two_winners_that_only_porcupine_can_tell` is the case for keeping both. A history
+of 28 minutes (2.9 million calls, 3.2 million deliveries, 1.3 GB) took 33 s to read and check on a
+crowded machine, and Porcupine ran out of time on none of its 460,000 keys.
+
+## How the network is cut
+
+A proxy between nodes would have been portable, but it turns silence into a closed connection, and
+the evidence about old disks rests on that very difference. So each node has a network namespace,
+and nftables drops its packets. Clients are never cut off: a deposed leader that is still being
+asked is the point.
+
+## Can it fail?
+
+Eleven bugs were put into the server by hand, one at a time, at `eeda09f`. Each got one run of 10 to
+30 seconds of a fitting scenario.
+
+| bug | first reported as |
+|---|---|
+| a restarted node trusts its disk | lost writes, two events at one offset |
+| a read asks no majority | stale reads |
+| a leader goes by its own clock | early expiry, the ID window |
+| one request ID in 64 is forgotten | effects of rejected batches, retries that disagree |
+| a get ignores intents | torn batches |
+| a get ignores pending adds | one stale read |
+| an end offset ignores staged events | **missed**, then torn batches |
+| an old intent is aborted on a timeout | lost writes, torn batches |
+| conditions and reads take no lock | cycles, totals that do not add up |
+| a new leader does not take over records | records left at the end |
+| keys open before their batch's events are placed | **missed**, twice |
+
+The first miss was the workload's: nobody asked for an end offset in the millisecond that mattered.
+`watch_a_commit` now does, and caught it 289 times in 25 s. The second seems to need one message to
+overtake another between two leaders, which TCP seldom allows. The commit protocol's stories and the
+simulator hold that rule, and this suite does not.
+
+## What it found
+
+Random faults found no wrong answer. Reading the code for what it assumed, and then writing a
+scenario to break that, did.
+
+- **A flipped bit in the last flush lost acknowledged writes.** It reads as a torn write, and comes
+  after the last heartbeat, so a witness vouched for the disk. `last-write-trap` failed on its sixth
+  play. After the fix (`304e463`) it passed 23.
+- **The same, where the witness never had that flush.** The first fix made the node go by its
+  witness's log, and a partial cut leaves that log short. `lagging-witness-trap` failed on its fifth
+  play with one seed and its sixth with another. With a millisecond added to each sync it passed
+  eleven, perhaps because the last flush is then seldom acknowledged yet.
+- **A newcomer that was killed while catching up never finished,** 28 minutes into a run at
+  `2ff664f`. Two lost appends stayed in flight for ever. `4a14d6d` had mended that meanwhile.
+- **A node with a wrong clock minted IDs that the cluster refused** (`920a2b8`).
