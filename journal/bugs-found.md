@@ -77,3 +77,8 @@ the write. The leader's disk is then lost, and the partition never comes back
 (`a_skip_keeps_what_was_acknowledged_but_not_applied`). A follower that skipped twice lost its
 backlog in the same way (`a_second_skip_keeps_the_entries_that_wait_for_the_first`). Now no
 committed entry is dropped until the follower's own checkpoint has it: see [catch-up](catch-up.md).
+
+**A damaged checkpoint might never be replaced.** The scrub reported the same file on each of its
+rounds, about once a second on a node with one large partition, and each report started the new
+file again. One that took longer to write would never be finished, and would pin the log. Storage
+now reports a file once (`a_damaged_file_is_reported_once`; the endless restart is argued, not run).

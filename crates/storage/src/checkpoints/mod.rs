@@ -37,6 +37,8 @@ struct State {
     sealed: BTreeMap<PartitionId, Place>,
     /// Where the next block of each goes: in that file, or in a draft.
     ends: BTreeMap<PartitionId, Place>,
+    /// The number of each one's last file to be found damaged.
+    damaged: BTreeMap<PartitionId, u64>,
     last_file: u64,
 }
 
@@ -125,7 +127,8 @@ impl Checkpoints {
     }
 
     /// Sealed blocks from `from` or the start, until they come to `max_bytes`, and the place
-    /// after them. `None` if that file is no longer the partition's.
+    /// after them. `None` if that file is no longer the partition's, or has been found damaged
+    /// before: each report would start its replacement again.
     pub fn read(
         &self,
         partition: PartitionId,
@@ -133,23 +136,18 @@ impl Checkpoints {
         max_bytes: usize,
     ) -> Result<Option<(Vec<Bytes>, Place)>> {
         let (path, state) = (file_path(partition), self.state.lock());
-        let end = state.sealed.get(&partition).copied();
-        let Some(end) = end.filter(|end| from.is_none_or(|from| from.file == end.file)) else {
-            return Ok(None);
-        };
-        let file = self.disk.open(&path)?;
-        drop(state);
-        if from.is_none() && unseal(&path, &file.read(0, 512)?)?.is_none() {
-            return Err(Error::Corrupt { path, at: 0 });
-        }
+        let Some(&end) = state.sealed.get(&partition) else { return Ok(None) };
         let start = from.unwrap_or(Place::start(end.file));
-        let (mut blocks, mut at) = (Vec::new(), start);
-        while at.offset < end.offset && at.offset - start.offset < max_bytes as u64 {
-            let Frame { block, next, .. } = sound_frame(&*file, &path, at, end)?;
-            blocks.push(block);
-            at = next;
+        if start.file != end.file || state.damaged.get(&partition) == Some(&end.file) {
+            return Ok(None);
         }
-        Ok(Some((blocks, at)))
+        let file = self.disk.open(&path);
+        drop(state);
+        let read = file.and_then(|file| read_blocks(&*file, &path, start, end, max_bytes));
+        if let Err(Error::Corrupt { .. } | Error::Missing { .. }) = read {
+            self.state.lock().damaged.insert(partition, end.file);
+        }
+        read.map(Some)
     }
 
     pub fn remove(&self, partition: PartitionId) -> Result<()> {
@@ -177,6 +175,25 @@ impl Checkpoints {
         file.resize(HEADER_BYTES)?;
         Ok(Place::start(number))
     }
+}
+
+fn read_blocks(
+    file: &dyn File,
+    path: &str,
+    start: Place,
+    end: Place,
+    max_bytes: usize,
+) -> Result<(Vec<Bytes>, Place)> {
+    if start.offset == HEADER_BYTES && unseal(path, &file.read(0, 512)?)?.is_none() {
+        return Err(Error::Corrupt { path: path.into(), at: 0 });
+    }
+    let (mut blocks, mut at) = (Vec::new(), start);
+    while at.offset < end.offset && at.offset - start.offset < max_bytes as u64 {
+        let Frame { block, next, .. } = sound_frame(file, path, at, end)?;
+        blocks.push(block);
+        at = next;
+    }
+    Ok((blocks, at))
 }
 
 fn sound_frame(file: &dyn File, path: &str, at: Place, end: Place) -> Result<Frame> {

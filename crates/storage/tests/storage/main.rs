@@ -1,5 +1,6 @@
 //! Storage through its public interface, on disks that crash, rot and fill up.
 
+mod checkpoints;
 mod events;
 mod history;
 mod identity;
@@ -9,3 +10,4 @@ mod real_disk;
 mod wal_crashes;
 mod wal_damage;
 mod wal_errors;
+mod wal_trimming;

@@ -1,0 +1,183 @@
+//! Whatever happens to a checkpoint file, what loads is some whole checkpoint. Short of damage, it
+//! is the last that was acknowledged, or the one that was under way.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kore_model::PartitionId;
+use kore_storage::{Checkpoints, Error, MemoryDisk, Result};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+use crate::log::{chunks, noise};
+
+const PARTITION: PartitionId = PartitionId(7);
+
+#[derive(Clone, Debug)]
+enum Step {
+    Save { fresh: bool, blocks: Vec<Bytes>, seals: bool, meets_full_disk: bool },
+    Remove,
+}
+
+#[derive(Default)]
+struct Story {
+    disk: MemoryDisk,
+    /// The checkpoints of which one must load.
+    allowed: Vec<Vec<Bytes>>,
+}
+
+fn steps() -> impl Strategy<Value = Vec<Step>> {
+    let often = proptest::bool::weighted;
+    let save = (often(0.25), chunks(), often(0.6), often(0.15)).prop_map(
+        |(fresh, blocks, seals, meets_full_disk)| Step::Save {
+            fresh,
+            blocks,
+            seals,
+            meets_full_disk,
+        },
+    );
+    vec(prop_oneof![10 => save, 1 => Just(Step::Remove)], 0..8)
+}
+
+fn open(disk: &MemoryDisk) -> Result<(Checkpoints, Vec<Bytes>)> {
+    let files = Checkpoints::open(Arc::new(disk.clone()))?;
+    let blocks = match files.partitions()[..] {
+        [] => Vec::new(),
+        _ => files.load(PARTITION)?.collect::<Result<_>>()?,
+    };
+    Ok((files, blocks))
+}
+
+/// As a peer would, a block at a time.
+fn read(files: &Checkpoints) -> Result<Vec<Bytes>> {
+    let (mut all, mut from) = (Vec::new(), None);
+    while let Some((blocks, next)) = files.read(PARTITION, from, 1)?
+        && !blocks.is_empty()
+    {
+        all.extend(blocks);
+        from = Some(next);
+    }
+    Ok(all)
+}
+
+/// A file of `count` checkpoints, each of two more blocks.
+fn filled(count: u64) -> (MemoryDisk, Checkpoints, Vec<Bytes>) {
+    let disk = MemoryDisk::new();
+    let (files, _) = open(&disk).unwrap();
+    let blocks: Vec<_> = (0..2 * count).map(|seed| noise(seed, 300)).collect();
+    for (index, pair) in blocks.chunks(2).enumerate() {
+        files.save(PARTITION, index == 0, pair, true).unwrap();
+    }
+    (disk, files, blocks)
+}
+
+impl Story {
+    fn new() -> Self {
+        Self { allowed: vec![Vec::new()], ..Self::default() }
+    }
+
+    /// One run of a process: loads, checks what it finds, and takes the steps.
+    fn run(&mut self, steps: &[Step]) -> Result<()> {
+        let (files, mut sealed) = open(&self.disk)?;
+        assert!(self.allowed.contains(&sealed), "a checkpoint was lost, split or invented");
+        self.allowed = vec![sealed.clone()];
+        let mut written = sealed.clone();
+        for step in steps {
+            match *step {
+                Step::Save { fresh, ref blocks, seals, meets_full_disk } => {
+                    let fresh = fresh || written.is_empty();
+                    written.retain(|_| !fresh);
+                    written.extend_from_slice(blocks);
+                    self.allowed.extend(seals.then(|| written.clone()));
+                    if meets_full_disk {
+                        self.disk.set_full(true);
+                        let error = files.save(PARTITION, fresh, blocks, seals).unwrap_err();
+                        self.disk.set_full(false);
+                        let Error::Full = error else { return Err(error) };
+                    }
+                    files.save(PARTITION, fresh, blocks, seals)?;
+                    if seals {
+                        sealed.clone_from(&written);
+                        self.allowed = vec![sealed.clone()];
+                    }
+                }
+                // A power cut may undo it.
+                Step::Remove => {
+                    self.allowed.push(Vec::new());
+                    files.remove(PARTITION)?;
+                    (sealed, written) = Default::default();
+                }
+            }
+            assert_eq!(read(&files)?, sealed, "a peer gets all that is sealed, and no more");
+        }
+        Ok(())
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_power_cut_at_every_step(steps in steps(), seed: u64) {
+        for halt in 0.. {
+            let mut story = Story::new();
+            story.disk.halt_after(halt);
+            let finished = story.run(&steps).is_ok();
+            story.disk.crash(seed ^ halt);
+            story.run(&steps).unwrap();
+            story.run(&[]).unwrap();
+            if finished {
+                break;
+            }
+        }
+    }
+
+    #[test]
+    fn deaths_and_power_cuts_one_after_another(
+        runs in vec((steps(), 0..40_u64, any::<Option<u64>>()), 1..30),
+    ) {
+        let mut story = Story::new();
+        for (steps, halt, power_cut) in runs {
+            story.disk.halt_after(halt);
+            let _ = story.run(&steps);
+            power_cut.map_or_else(|| story.disk.resume(), |seed| story.disk.crash(seed));
+        }
+        story.run(&[]).unwrap();
+    }
+
+    #[test]
+    fn damage_leaves_an_earlier_checkpoint(at: proptest::sample::Index, is_cut: bool) {
+        let (disk, files, blocks) = filled(4);
+        let (path, size) = disk.files().remove(0);
+        let bit = at.index(8 * size as usize) as u64;
+        if is_cut { disk.truncate(&path, bit / 8) } else { disk.flip_bit(&path, bit) }
+
+        match read(&files) {
+            Ok(found) => assert_eq!(found, blocks, "only padding can be harmed unnoticed"),
+            Err(error) => assert!(matches!(error, Error::Corrupt { .. }), "{error}"),
+        }
+        let (_, loaded) = open(&disk).unwrap();
+        assert!(blocks.starts_with(&loaded) && loaded.len() % 2 == 0);
+    }
+}
+
+#[test]
+fn a_reader_learns_that_its_file_was_replaced() {
+    let (_, files, blocks) = filled(2);
+    let (_, halfway) = files.read(PARTITION, None, 1).unwrap().unwrap();
+    files.save(PARTITION, true, &blocks, false).unwrap();
+    assert!(files.read(PARTITION, Some(halfway), 1).unwrap().is_some());
+    files.save(PARTITION, false, &blocks, true).unwrap();
+    assert!(files.read(PARTITION, Some(halfway), 1).unwrap().is_none());
+}
+
+/// Each report starts the replacement again, so a scrub that made more could outrun it for ever.
+#[test]
+fn a_damaged_file_is_reported_once() {
+    let (disk, files, blocks) = filled(2);
+    disk.flip_bit(&disk.files()[0].0, 8 * 4200);
+    assert!(matches!(read(&files), Err(Error::Corrupt { .. })));
+
+    files.save(PARTITION, true, &blocks[..1], false).unwrap();
+    assert!(files.read(PARTITION, None, 1).unwrap().is_none());
+    files.save(PARTITION, false, &blocks[1..], true).unwrap();
+    assert_eq!(read(&files).unwrap(), blocks);
+}

@@ -1,0 +1,126 @@
+//! Trimming drops nothing that is still needed, and a segment that is used again shows nothing of
+//! its past, whichever step a crash follows.
+
+use bytes::Bytes;
+use kore_storage::{Health, MemoryDisk, Result};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use crate::log::{chunks, filled, flush, noise, open, replay, segment};
+
+#[derive(Clone, Debug)]
+enum Step {
+    Flush(Vec<Bytes>),
+    /// Up to one of the chunks, or to the end.
+    Trim(Index),
+    Prepare,
+}
+
+#[derive(Default)]
+struct Story {
+    disk: MemoryDisk,
+    /// Acknowledged or replayed, whether trimmed since or not.
+    flushed: Vec<(u64, Bytes)>,
+    /// Flushes that failed since the last that did not. One of them may turn up.
+    doubtful: Vec<Vec<Bytes>>,
+    needed_from: u64,
+}
+
+fn steps() -> impl Strategy<Value = Vec<Step>> {
+    let step = prop_oneof![
+        4 => chunks().prop_map(Step::Flush),
+        2 => any::<Index>().prop_map(Step::Trim),
+        2 => Just(Step::Prepare),
+    ];
+    vec(step, 0..12)
+}
+
+impl Story {
+    /// With a few segments to trim.
+    fn new() -> Self {
+        let (disk, flushed) = filled(10);
+        Self { disk, flushed, ..Self::default() }
+    }
+
+    /// One run of a process: recovers, checks what it finds, and takes the steps.
+    fn run(&mut self, steps: &[Step]) -> Result<()> {
+        let mut wal = open(&self.disk)?;
+        assert_eq!(wal.health(), Health::Intact);
+        let mut found = replay(&wal);
+        let last = self.flushed.last().map(|(position, _)| *position);
+        let extra = found.split_off(found.partition_point(|(position, _)| Some(*position) <= last));
+        assert!(self.flushed.ends_with(&found), "what is left is not the end of the log");
+        assert!(found.len() >= self.needed().count(), "something that is needed was trimmed");
+        let chunks: Vec<_> = extra.iter().map(|(_, chunk)| chunk.clone()).collect();
+        assert!(extra.is_empty() || self.doubtful.contains(&chunks), "a flush was invented");
+        self.flushed.extend(extra);
+
+        for step in steps {
+            match step {
+                Step::Flush(chunks) => {
+                    self.doubtful.push(chunks.clone());
+                    flush(&mut wal, chunks, &mut self.flushed)?;
+                    self.doubtful.clear();
+                }
+                Step::Trim(choice) => {
+                    let positions = self.needed().map(|(position, _)| *position);
+                    let positions: Vec<_> = positions.chain([wal.end()]).collect();
+                    self.needed_from = *choice.get(&positions);
+                    wal.preparer().trim(self.needed_from)?;
+                }
+                Step::Prepare => _ = wal.preparer().prepare()?,
+            }
+            let spans = self.needed().map(|(position, chunk)| (*position, chunk.len() as u32));
+            assert!(wal.reader().read(spans)?.iter().eq(self.needed().map(|(_, chunk)| chunk)));
+        }
+        Ok(())
+    }
+
+    fn needed(&self) -> impl Iterator<Item = &(u64, Bytes)> {
+        self.flushed.iter().filter(|(position, _)| *position >= self.needed_from)
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_power_cut_at_every_step(steps in steps(), seed: u64) {
+        for halt in 0.. {
+            let mut story = Story::new();
+            story.disk.halt_after(halt);
+            let finished = story.run(&steps).is_ok();
+            story.disk.crash(seed ^ halt);
+            story.run(&steps).unwrap();
+            story.run(&[]).unwrap();
+            if finished {
+                break;
+            }
+        }
+    }
+
+    #[test]
+    fn deaths_and_power_cuts_one_after_another(
+        runs in vec((steps(), 0..80_u64, any::<Option<u64>>()), 1..30),
+    ) {
+        let mut story = Story::new();
+        for (steps, halt, power_cut) in runs {
+            story.disk.halt_after(halt);
+            let _ = story.run(&steps);
+            power_cut.map_or_else(|| story.disk.resume(), |seed| story.disk.crash(seed));
+        }
+        story.run(&[]).unwrap();
+    }
+}
+
+#[test]
+fn a_log_that_is_trimmed_as_it_goes_stays_small() {
+    let (disk, mut flushed) = filled(100);
+    let mut wal = open(&disk).unwrap();
+    for seed in 0..1000 {
+        wal.preparer().trim(flushed[flushed.len() - 10].0).unwrap();
+        wal.preparer().prepare().unwrap();
+        flush(&mut wal, &[noise(seed, 600)], &mut flushed).unwrap();
+        assert!(disk.files().len() < 20, "{:?}", disk.files());
+    }
+    assert!(disk.files().iter().all(|(path, _)| *path != segment(0)));
+}
