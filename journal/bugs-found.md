@@ -48,3 +48,37 @@ had not reached it. A's connection to C breaks, and takes some heartbeats with i
 send something else, and is killed before its next heartbeat. C sees an orderly end within a second
 of the last heartbeat that it heard, and takes that one for A's last. Now only a connection that
 carried a heartbeat can end in order (33b1a35).
+
+## By reading the code as an enemy would
+
+**Five replicas could lose an acknowledged write, with never more than two forgetful.** Reports to a
+replica on probation were kept until the last came in. A and B forget; A hears B; B catches up from
+the leader; the leader forgets; A hears it. No report has the write, though some replica always did.
+Shown on the real code by `reports_that_were_never_true_together_set_no_floor`, and by the model of
+probation. With more than three replicas, a floor now needs two rounds from the same runs (6191487).
+
+**One batch could crash every replica of a partition.** Locks go by a hash that is easy to invert, so
+a client could choose a key that collided with its own request ID. A vote against that batch kept the
+key's lock along with the ID's, and later freed only the ID's. The next batch in that queue would look
+for an intent that was gone. The test has such a key, and showed the lock left behind (d217bc7).
+
+**A partition without a majority could stop sound ones.** Batches that waited for its vote stayed at
+their home until their deadlines. At 5,000 a second they filled its 8,192 places in under two seconds,
+and it then refused every batch. They now get half the room (e1ea549). Batches that wait for one locked
+key can still fill it, at about 1,600 a second with a five-second deadline; that is argued, not run.
+
+## By reading
+
+Each was then shown by the test that is named.
+
+**Two skips and one lost disk lost an acknowledged write.** B skips a write that C has acknowledged
+but not applied. The leader restarts, forgets that B is restoring, and lets C skip too, so C drops
+the write. The leader's disk is then lost, and the partition never comes back
+(`a_skip_keeps_what_was_acknowledged_but_not_applied`). A follower that skipped twice lost its
+backlog in the same way (`a_second_skip_keeps_the_entries_that_wait_for_the_first`). Now no
+committed entry is dropped until the follower's own checkpoint has it: see [catch-up](catch-up.md).
+
+**A damaged checkpoint might never be replaced.** The scrub reported the same file on each of its
+rounds, about once a second on a node with one large partition, and each report started the new
+file again. One that took longer to write would never be finished, and would pin the log. Storage
+now reports a file once (`a_damaged_file_is_reported_once`; the endless restart is argued, not run).

@@ -7,6 +7,7 @@ use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::anchor::Summary;
+use super::handover::Fitness;
 use super::probation::{Poll, Report};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,7 +40,7 @@ pub(crate) struct RaftMessage {
     entries: Vec<LogEntry>,
     summary: Option<Box<Summary>>,
     /// Of the sender.
-    pub(super) is_restoring: bool,
+    pub(super) fitness: Fitness,
 }
 
 /// The kinds that cross the network. Proposals are not among them: a Decide that was forwarded
@@ -76,8 +77,9 @@ impl Message {
         matches!(self, Self::Raft(message) if message.kind == Kind::Append)
     }
 
-    pub fn is_skip(&self) -> bool {
-        matches!(self, Self::Raft(message) if message.kind == Kind::Skip)
+    /// Where it would have us skip to, if it would.
+    pub fn skip(&self) -> Option<&Summary> {
+        if let Self::Raft(message) = self { message.summary.as_deref() } else { None }
     }
 }
 
@@ -108,7 +110,7 @@ impl From<LogEntry> for Entry {
 }
 
 impl RaftMessage {
-    pub fn new(message: eraftpb::Message, is_restoring: bool) -> Self {
+    pub(super) fn new(message: eraftpb::Message, fitness: Fitness) -> Self {
         let kind = KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type);
         Self {
             kind: kind.expect("only a leader proposes or reads").0,
@@ -121,7 +123,7 @@ impl RaftMessage {
             reject_hint: message.reject_hint,
             entries: message.entries.iter().map(LogEntry::from).collect(),
             summary: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
-            is_restoring,
+            fitness,
             context: message.context,
         }
     }

@@ -30,6 +30,7 @@ pub(super) struct Host {
     pub transfer: Option<Box<Transfer>>,
     tenure: Option<Box<Tenure>>,
     held: VecDeque<(Instant, Arrival)>,
+    requests: u64,
     /// Whether the shard is to call [`Self::settle`] at the end of the turn.
     pub stirred: bool,
 }
@@ -50,6 +51,7 @@ impl Host {
             transfer: None,
             tenure: None,
             held: VecDeque::new(),
+            requests: 0,
             stirred: false,
         }
     }
@@ -61,8 +63,10 @@ impl Host {
         allowance: &mut Allowance,
         turn: &mut Turn,
     ) {
-        let must_wait = (message.is_skip() && !self.prepare_to_skip(allowance, turn))
-            || ((message.is_skip() || message.is_append()) && self.ledger.is_swamped());
+        let must_wait = match message.skip() {
+            Some(summary) => !self.prepare_to_skip(summary, allowance, turn),
+            None => message.is_append() && self.ledger.is_swamped(),
+        };
         if !must_wait {
             self.replica.receive(from, message, turn);
         }
@@ -72,6 +76,7 @@ impl Host {
         let now = turn.now.instant;
         let (id, leader) = (self.ledger.partition.id(), self.replica.leader());
         let tenure = self.tenure.as_mut().filter(|_| self.replica.is_leader());
+        self.requests += u64::from(tenure.is_some());
         match (arrival, tenure, leader.filter(|leader| *leader != turn.id())) {
             (Arrival::Job { caller, deadline, .. }, ..) if deadline <= now => {
                 turn.refuse(caller, BUSY);
@@ -121,6 +126,9 @@ impl Host {
             }
             let Some(harvest) = self.replica.advance(turn) else { return };
             let now = turn.now.instant;
+            if let Some((index, _)) = harvest.skipped {
+                self.ledger.pass_over(index);
+            }
             for entry in harvest.committed {
                 let observe = |output, partition: &Partition| {
                     if let Some(tenure) = &mut self.tenure {
@@ -147,6 +155,7 @@ impl Host {
             intents: census.intents as u64,
             oldest_intent: now.zip(census.oldest_intent).map(|(now, since)| now - since),
             records: census.records as u64,
+            requests: self.requests,
             ..self.replica.status(turn)
         }
     }

@@ -21,6 +21,7 @@ impl Cluster {
         let disk_id = DiskId(self.chance.bits());
         let host = &mut self[host];
         (host.disk, host.disk_id, host.identity) = (MemoryDisk::new(), disk_id, None);
+        host.events_disk = MemoryDisk::new();
         host.flushes.clear();
     }
 
@@ -48,7 +49,8 @@ impl Cluster {
                 self[host].life = Life::Idle;
                 return self.boot(host, disk);
             }
-            let amendment = Amendment::Join { disk: disk_id, address: host.to_string() };
+            let amendment =
+                Amendment::Join { disk: disk_id, address: host.to_string(), rack: "".into() };
             let job = Job::amend(Proposal { token: incarnation.0, amendment });
             let caller = self.submit(peer, job, PATIENCE);
             self.running(peer).admissions.insert(caller);
