@@ -20,6 +20,7 @@ mod founding;
 mod identity;
 mod joining;
 mod node;
+mod pace;
 mod peer;
 mod planning;
 mod start;

@@ -39,8 +39,8 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     let options = args.resolve()?;
     halt_on_panic();
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
-    let clients = runtime("kore-clients", options.shards)?;
-    let peers = runtime("kore-peers", options.shards.div_ceil(2))?;
+    let clients = runtime("kore-clients", crate::pace::knob("K_CT", options.shards as u64) as usize, crate::pace::knob("K_CN", 0))?;
+    let peers = runtime("kore-peers", crate::pace::knob("K_PT", 3) as usize, crate::pace::knob("K_PN", 0))?;
     let listening = peers.block_on(listen(&options.listen));
     let cannot_listen = |cause| Error::Listen { address: options.listen.clone(), cause };
     let listener = listening.map_err(cannot_listen)?;
@@ -112,9 +112,10 @@ async fn announce_when_ready(node: Arc<Node>, address: String) {
     _ = writeln!(std::io::stdout(), "ready: node {} is serving on {address}", node.id);
 }
 
-fn runtime(name: &str, threads: usize) -> Result<Runtime, Error> {
+fn runtime(name: &str, threads: usize, nap: u64) -> Result<Runtime, Error> {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(name).worker_threads(threads).max_blocking_threads(READERS_MAX);
+    if nap > 0 { builder.on_thread_park(move || std::thread::sleep(Duration::from_micros(nap))); }
     builder.enable_all().build().map_err(Error::Thread)
 }
 
