@@ -24,6 +24,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a replica on probation denied a short log its vote",
     "a replica on probation learned of a later term",
     "a replica was discarded",
+    "a roll call had to ask everybody",
     "a resolve found its intent gone",
     "a transfer had to start again",
     "a transfer's sender fell silent",

@@ -126,6 +126,11 @@ impl Partition {
             .map(|(&attempt, intent)| (attempt, intent.position))
     }
 
+    /// Whether any intent waits for another's locks.
+    pub fn has_queue(&self) -> bool {
+        self.intents.values().any(|intent| intent.state == State::Queued)
+    }
+
     pub fn has_intent(&self, attempt: Attempt) -> bool {
         self.intents.contains_key(&attempt)
     }

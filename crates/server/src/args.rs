@@ -44,7 +44,7 @@ pub struct ServeArgs {
     /// Where this node keeps its data [default: kore-data]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
-    /// Threads that run partitions; as many again serve clients [default: half the cores]
+    /// Threads that run partitions; nearly as many again serve sockets [default: half the cores]
     #[arg(long, value_name = "N")]
     pub shards: Option<NonZero<usize>>,
     /// The size to which the write-ahead log is kept. More means fewer checkpoints and a slower

@@ -1,50 +1,64 @@
-//! Makes a busy thread work in rounds, rather than wake for each thing that arrives.
+//! Makes a busy node work in rounds, rather than wake a thread for each thing that arrives.
 //!
-//! Waking a thread costs more than most of what it wakes to do, and a round's messages, entries
-//! and flushes cost the same however little they carry. A thread that takes everything at once
-//! therefore burns its whole core at a fraction of its capacity. So after each round it naps,
-//! deaf to wake-ups, for a time that grows with the traffic: none at all when there is little.
+//! Waking a thread costs more than most of what it wakes to do, and a round's messages and flushes
+//! cost the same however little they carry. A worker that takes everything at once therefore burns
+//! its whole core at a fraction of its capacity. So after each round it naps, deaf to wake-ups,
+//! for a time that grows with its traffic: not at all when there is little, or too much.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+/// An update passes through a dozen rounds, one after another.
+const PERIOD_MAX: Duration = Duration::from_micros(400);
+/// The inputs a second at which a worker's rounds are that far apart. Below it they are closer.
+const BUSY_RATE: f64 = 120_000.0;
 /// A shorter nap costs as much as the wake-up that it saves.
 const NAP_MIN: Duration = Duration::from_micros(40);
 /// The rate is that of the last window, which is short so that a burst's end is soon felt.
 const WINDOW: Duration = Duration::from_millis(10);
 
+/// In microseconds, of whichever shard last reckoned its own.
+static SHARDS_PERIOD: AtomicU64 = AtomicU64::new(0);
+
 #[derive(Debug)]
 pub struct Pace {
-    /// Rounds are `period_max` apart from this many arrivals a second, and closer in proportion.
-    full_rate: f64,
-    period_max: Duration,
     period: Duration,
     round_began: Instant,
     window_began: Instant,
-    arrivals: usize,
+    inputs: usize,
 }
 
 impl Pace {
-    pub fn new(full_rate: f64, period_max: Duration) -> Self {
-        let (now, period) = (Instant::now(), Duration::ZERO);
-        Self { full_rate, period_max, period, round_began: now, window_began: now, arrivals: 0 }
+    pub fn start() -> Self {
+        let now = Instant::now();
+        Self { period: Duration::ZERO, round_began: now, window_began: now, inputs: 0 }
     }
 
-    /// Ends a round that took in so many arrivals, and returns when the next may begin.
-    pub fn nap(&mut self, arrivals: usize) {
+    /// Ends a shard's round of so many inputs, and returns when the next may begin.
+    pub fn end_round(&mut self, inputs: usize) {
         let now = Instant::now();
-        self.arrivals += arrivals;
+        self.inputs += inputs;
         let window = now - self.window_began;
         if window >= WINDOW {
-            let rate = std::mem::take(&mut self.arrivals) as f64 / window.as_secs_f64();
-            self.period = self.period_max.mul_f64((rate / self.full_rate).min(1.0));
-            self.window_began = now;
+            let rate = std::mem::take(&mut self.inputs) as f64 / window.as_secs_f64();
+            (self.period, self.window_began) =
+                (PERIOD_MAX.mul_f64((rate / BUSY_RATE).min(1.0)), now);
+            SHARDS_PERIOD.store(self.period.as_micros() as u64, Relaxed);
         }
-        let nap = self.period.saturating_sub(now - self.round_began);
-        if nap >= NAP_MIN {
-            sleep(nap);
-        }
+        nap(self.period.saturating_sub(now - self.round_began));
         self.round_began = Instant::now();
     }
 }
-pub fn knob(name: &str, default: u64) -> u64 { std::env::var(name).map_or(default, |it| it.parse().unwrap()) }
+
+/// For a thread that serves clients and has run out of work. By the time that it looks at its
+/// sockets again several are ready, and nobody has had to wake it.
+pub fn before_waiting_for_clients() {
+    nap(Duration::from_micros(SHARDS_PERIOD.load(Relaxed)) / 4);
+}
+
+fn nap(length: Duration) {
+    if length >= NAP_MIN {
+        sleep(length);
+    }
+}

@@ -39,8 +39,11 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     let options = args.resolve()?;
     halt_on_panic();
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
-    let clients = runtime("kore-clients", crate::pace::knob("K_CT", options.shards as u64) as usize, crate::pace::knob("K_CN", 0))?;
-    let peers = runtime("kore-peers", crate::pace::knob("K_PT", 3) as usize, crate::pace::knob("K_PN", 0))?;
+    // Under the main job, shards, clients and peers take CPU about as 10 to 4 to 2.
+    let mut clients = runtime("kore-clients", (3 * options.shards).div_ceil(5));
+    let clients =
+        clients.on_thread_park(pace::before_waiting_for_clients).build().map_err(Error::Thread)?;
+    let peers = runtime("kore-peers", options.shards.div_ceil(5)).build().map_err(Error::Thread)?;
     let listening = peers.block_on(listen(&options.listen));
     let cannot_listen = |cause| Error::Listen { address: options.listen.clone(), cause };
     let listener = listening.map_err(cannot_listen)?;
@@ -112,11 +115,14 @@ async fn announce_when_ready(node: Arc<Node>, address: String) {
     _ = writeln!(std::io::stdout(), "ready: node {} is serving on {address}", node.id);
 }
 
-fn runtime(name: &str, threads: usize, nap: u64) -> Result<Runtime, Error> {
+fn runtime(name: &str, threads: usize) -> Builder {
     let mut builder = Builder::new_multi_thread();
-    builder.thread_name(name).worker_threads(threads).max_blocking_threads(READERS_MAX);
-    if nap > 0 { builder.on_thread_park(move || std::thread::sleep(Duration::from_micros(nap))); }
-    builder.enable_all().build().map_err(Error::Thread)
+    builder
+        .thread_name(name)
+        .worker_threads(threads)
+        .max_blocking_threads(READERS_MAX)
+        .enable_all();
+    builder
 }
 
 async fn listen(address: &str) -> std::io::Result<TcpListener> {

@@ -34,8 +34,9 @@ use crate::job::STREAM;
 use crate::measure::{Latencies, Tally};
 use crate::plan::{Plan, cores};
 
-/// These keep a lane well under half busy, so that it adds little to the latency it measures.
-const UPDATES_PER_LANE: u64 = 3_000;
+/// These keep a lane about two-thirds busy. An idler one is woken for nearly every answer, which
+/// takes cores from the nodes. What a lane adds to the latency is reported as lateness.
+const UPDATES_PER_LANE: u64 = 7_000;
 const DELIVERIES_PER_LANE: u64 = 50_000;
 /// For each lane. More at once could overflow a node's queue of new connections.
 const CONNECTING_AT_ONCE: usize = 8;

@@ -9,12 +9,15 @@ use serde::{Deserialize, Serialize};
 use super::anchor::Summary;
 use super::handover::Fitness;
 use super::probation::{Poll, Report};
+use super::roll_call::Call;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
     Raft(RaftMessage),
     Poll(Poll),
     Report(Report),
+    RollCall(Call),
+    Present(Call),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -92,9 +95,15 @@ impl LogEntry {
 
 impl From<&Entry> for LogEntry {
     fn from(entry: &Entry) -> Self {
+        entry.clone().into()
+    }
+}
+
+impl From<Entry> for LogEntry {
+    fn from(entry: Entry) -> Self {
         let is_roster = entry.entry_type == EntryType::EntryConfChangeV2;
-        let payload = if is_roster { &entry.context } else { &entry.data };
-        Self { term: entry.term, index: entry.index, is_roster, payload: payload.clone() }
+        let payload = if is_roster { entry.context } else { entry.data };
+        Self { term: entry.term, index: entry.index, is_roster, payload }
     }
 }
 
@@ -113,7 +122,7 @@ impl RaftMessage {
     pub(super) fn new(message: eraftpb::Message, fitness: Fitness) -> Self {
         let kind = KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type);
         Self {
-            kind: kind.expect("only a leader proposes or reads").0,
+            kind: kind.expect("only a leader proposes").0,
             term: message.term,
             log_term: message.log_term,
             index: message.index,
@@ -121,7 +130,7 @@ impl RaftMessage {
             commit_term: message.commit_term,
             reject: message.reject,
             reject_hint: message.reject_hint,
-            entries: message.entries.iter().map(LogEntry::from).collect(),
+            entries: message.entries.into_iter().map(LogEntry::from).collect(),
             summary: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
             fitness,
             context: message.context,

@@ -12,6 +12,7 @@ mod lineage;
 mod log;
 mod message;
 mod probation;
+mod roll_call;
 mod roster;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -21,7 +22,7 @@ use kore_control::GroupId;
 use kore_model::NodeId;
 use kore_partition::rare;
 use raft::eraftpb::{self, MessageType};
-use raft::{INVALID_ID, RawNode, ReadState, Ready, StateRole};
+use raft::{INVALID_ID, RawNode, Ready, StateRole};
 
 pub(crate) use self::anchor::{Anchor, Summary};
 pub(crate) use self::election::RAFT_TICK;
@@ -32,6 +33,7 @@ use self::message::RaftMessage;
 pub(crate) use self::message::{LogEntry, Message};
 use self::probation::Probation;
 pub(crate) use self::probation::Tip;
+use self::roll_call::RollCall;
 use self::roster::Roster;
 use crate::envelope::Body;
 use crate::turn::Turn;
@@ -44,6 +46,7 @@ pub(crate) struct Replica {
     probation: Option<Probation>,
     election: Election,
     handover: Handover,
+    roll_call: RollCall,
     unsynced: VecDeque<Unsynced>,
     /// The followers for which old entries are being read, and `needs_from` when that began.
     reading_for: BTreeMap<u64, u64>,
@@ -68,7 +71,6 @@ pub(crate) struct Harvest {
     /// The log has skipped to this index, and the group's state there, if it is small, is this.
     pub skipped: Option<(u64, Bytes)>,
     pub committed: Vec<LogEntry>,
-    pub confirmed: Vec<ReadState>,
 }
 
 fn node_id(raft_id: u64) -> NodeId {
@@ -102,6 +104,7 @@ impl Replica {
             probation: Some(Probation::new(is_newcomer, turn)),
             election: Election::default(),
             handover: Handover::default(),
+            roll_call: RollCall::default(),
             unsynced: VecDeque::new(),
             reading_for: BTreeMap::new(),
             restoring_peers: BTreeSet::new(),
@@ -143,12 +146,6 @@ impl Replica {
         self.raft.propose(Vec::new(), payload).expect("a leader takes proposals");
     }
 
-    /// Asks a majority whether we still lead. `round` must be new within the term.
-    pub fn confirm_lead(&mut self, round: u64) {
-        assert!(self.established_term().is_some());
-        self.raft.read_index(round.to_le_bytes().into());
-    }
-
     pub fn receive(&mut self, from: NodeId, message: Message, turn: &mut Turn) {
         match message {
             Message::Raft(message) => {
@@ -161,6 +158,8 @@ impl Replica {
             }
             Message::Poll(poll) => self.answer_poll(from, poll, turn),
             Message::Report(report) => self.take_report(from, report, turn),
+            Message::RollCall(call) => self.answer_roll_call(from, call, turn),
+            Message::Present(call) => self.note_present(from, call),
         }
     }
 
@@ -201,11 +200,11 @@ impl Replica {
         }
         let mut ready = self.raft.ready();
         self.send_raft(ready.take_messages(), turn);
-        let (committed, confirmed) = (ready.take_committed_entries(), ready.take_read_states());
+        let committed = ready.take_committed_entries();
         let skip = Some(ready.snapshot()).filter(|it| !it.is_empty()).map(Summary::from);
         let skipped = skip.as_ref().map(|summary| (summary.applied.index, summary.state.clone()));
         self.persist(ready, skip, turn);
-        let committed: Vec<_> = committed.iter().map(LogEntry::from).collect();
+        let committed: Vec<_> = committed.into_iter().map(LogEntry::from).collect();
         for entry in &committed {
             if entry.is_roster {
                 self.adopt(postcard::from_bytes(&entry.payload).expect("a leader wrote it"));
@@ -215,7 +214,7 @@ impl Replica {
             self.raft.mut_store().note_applied(entry);
         }
         self.report_applied();
-        Some(Harvest { skipped, committed, confirmed })
+        Some(Harvest { skipped, committed })
     }
 
     /// All but what the group's entries mean.
@@ -227,7 +226,7 @@ impl Replica {
             term: self.raft.raft.term,
             last_index: self.tip().index,
             applied_index: self.applied(),
-            voters: roster.voters.union(&roster.outgoing).copied().collect(),
+            voters: roster.electors().collect(),
             learners: roster.learners.iter().copied().collect(),
             waiting_for: self.waiting_for(turn),
             restoring: self.is_restoring(),
@@ -292,7 +291,7 @@ impl Replica {
         if ready.must_sync() && ballot != self.raft.store().ballot {
             chunk = Some(self.write_ballot(ballot, turn));
         }
-        // The answer to a heartbeat promises nothing about the disk, and reads wait for it.
+        // The answer to a heartbeat promises nothing about the disk.
         let is_prompt = |it: &eraftpb::Message| it.msg_type == MessageType::MsgHeartbeatResponse;
         let mut messages = ready.take_persisted_messages();
         self.send_raft(messages.extract_if(.., |it| chunk.is_none() || is_prompt(it)), turn);

@@ -28,6 +28,19 @@ impl Roster {
         self.voters.contains(&node) || self.outgoing.contains(&node)
     }
 
+    /// Those whose word counts towards a majority.
+    pub fn electors(&self) -> impl Iterator<Item = NodeId> {
+        self.voters.union(&self.outgoing).copied()
+    }
+
+    /// `nodes` has no repeats.
+    pub fn has_quorum(&self, nodes: &[NodeId]) -> bool {
+        let agrees = |voters: &BTreeSet<NodeId>| {
+            nodes.iter().filter(|node| voters.contains(node)).count() > voters.len() / 2
+        };
+        agrees(&self.voters) && (self.outgoing.is_empty() || agrees(&self.outgoing))
+    }
+
     /// The next roster on the way to `target`, if a step can be taken now.
     pub fn step(&self, target: &[NodeId], caught_up: impl Fn(NodeId) -> bool) -> Option<Self> {
         let target = Self::of(target).voters;

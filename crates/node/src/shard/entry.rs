@@ -1,9 +1,10 @@
 //! A partition's entries as bytes: a stamp, then commands back to back.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
-use kore_model::{Offset, PartitionId};
-use kore_partition::{Command, Output, Partition, Stamp};
+use kore_model::{Instant, Offset, PartitionId};
+use kore_partition::{Command, Decision, Output, Partition, Stamp};
 
 use crate::replica::LogEntry;
 use crate::{Corrupt, Effect};
@@ -11,24 +12,52 @@ use crate::{Corrupt, Effect};
 /// An entry is closed once it is this large, to keep messages modest.
 const ENTRY_BYTES: usize = 256 << 10;
 
-/// Commands on their way into the log. Those of one turn share an entry, and so Raft's costs.
+/// How long a command that nobody waits for may wait for company.
+const LINGER: Duration = Duration::from_millis(10);
+
+/// Commands on their way into the log. An entry costs far more than a command, so those of one
+/// turn share one, and those that nobody waits for ride with the next that somebody does.
 #[derive(Debug, Default)]
-pub(super) struct Drafts(VecDeque<(Stamp, Vec<u8>)>);
+pub(super) struct Drafts {
+    drafts: VecDeque<Vec<u8>>,
+    /// When they must go, if there are any.
+    due: Option<Instant>,
+}
 
 impl Drafts {
-    /// Drafts wait while leadership is being handed over, and a TTL must not count from then. So
-    /// a command joins only one of its own time.
-    pub fn push(&mut self, command: &Command, stamp: Stamp) {
-        if self.0.back().is_none_or(|(its, draft)| *its != stamp || draft.len() >= ENTRY_BYTES) {
-            let draft = postcard::to_io(&stamp, Vec::with_capacity(512));
-            self.0.push_back((stamp, draft.expect("memory has no limit")));
+    pub fn push(&mut self, command: &Command, now: Instant) {
+        if self.drafts.back().is_none_or(|draft| draft.len() >= ENTRY_BYTES) {
+            self.drafts.push_back(Vec::with_capacity(1024));
         }
-        let (_, draft) = self.0.back_mut().expect("there is one now");
+        let draft = self.drafts.back_mut().expect("there is one now");
         postcard::to_io(command, draft).expect("memory has no limit");
+        // The caller has had its answer by the time of these.
+        let can_wait = matches!(
+            command,
+            Command::Resolve { decision: Decision::Commit(_), .. }
+                | Command::Forget(_)
+                | Command::Expire
+        );
+        let due = if can_wait { now + LINGER } else { now };
+        self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
     }
 
-    pub fn pop(&mut self) -> Option<Vec<u8>> {
-        self.0.pop_front().map(|(_, draft)| draft)
+    pub fn is_empty(&self) -> bool {
+        self.drafts.is_empty()
+    }
+
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.due.is_some_and(|due| due <= now)
+    }
+
+    /// The stamp is given now, so that no TTL counts from before its command arrived.
+    pub fn pop(&mut self, stamp: Stamp) -> Option<Vec<u8>> {
+        let commands = self.drafts.pop_front()?;
+        self.due = self.due.filter(|_| !self.is_empty());
+        let entry = postcard::to_io(&stamp, Vec::with_capacity(commands.len() + 16));
+        let mut entry = entry.expect("memory has no limit");
+        entry.extend_from_slice(&commands);
+        Some(entry)
     }
 }
 

@@ -105,6 +105,7 @@ impl Host {
         while self.held.front().is_some_and(|(since, _)| turn.now.instant - *since > HOLD) {
             self.held.pop_front().expect("it is there").1.turn_away(turn);
         }
+        self.replica.repeat_roll_call(turn);
         self.tenure.as_mut().is_some_and(|tenure| tenure.tick(&self.ledger.partition, turn))
     }
 
@@ -113,15 +114,14 @@ impl Host {
         loop {
             self.review_tenure(routes, turn);
             if let Some(tenure) = &mut self.tenure {
-                tenure.serve_reads(&self.ledger.partition, self.replica.applied(), turn);
-                tenure.carry_out(self.ledger.partition.id(), routes, turn);
+                let partition = &self.ledger.partition;
+                tenure.reads.call_roll(&mut self.replica, turn);
+                tenure.serve_reads(partition, self.replica.applied(), turn);
+                tenure.carry_out(partition.id(), routes, turn);
                 while self.replica.can_propose()
-                    && let Some(draft) = tenure.drafts.pop()
+                    && let Some(entry) = tenure.next_entry(partition, turn)
                 {
-                    self.replica.propose(draft);
-                }
-                if let Some(round) = tenure.reads.next_round() {
-                    self.replica.confirm_lead(round);
+                    self.replica.propose(entry);
                 }
             }
             let Some(harvest) = self.replica.advance(turn) else { return };
@@ -136,11 +136,6 @@ impl Host {
                     }
                 };
                 self.ledger.feed(entry, turn.effects, observe).expect("a leader wrote it");
-            }
-            if let Some(tenure) = &mut self.tenure {
-                for state in harvest.confirmed {
-                    tenure.reads.confirm(&state.request_ctx, state.index);
-                }
             }
         }
     }

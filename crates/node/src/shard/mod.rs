@@ -26,7 +26,7 @@ use self::transfer::Pace;
 use self::upkeep::Allowance;
 use crate::envelope::Body;
 use crate::notice::News;
-use crate::replica::{Log, RAFT_TICK};
+use crate::replica::{self, Log, RAFT_TICK};
 use crate::turn::{Metronome, Setting, Turn};
 use crate::wal::{Location, Record};
 use crate::{Corrupt, Effect, Envelope, Input, Status, WorkerId};
@@ -169,6 +169,11 @@ impl Shard {
     fn receive(&mut self, from: NodeId, Envelope { group, body }: Envelope, turn: &mut Turn) {
         if let Body::Commit(letter) = &body {
             self.routes.confirm(letter, from, turn);
+        }
+        // It changes nothing, so there is no need to stir the host.
+        if let Body::Replica(replica::Message::RollCall(call)) = body {
+            let host = group.partition().and_then(|id| self.hosts.get(&id));
+            return host.into_iter().for_each(|it| it.replica.answer_roll_call(from, call, turn));
         }
         let Some(host) = stir(&mut self.hosts, &mut self.stirred, group) else { return };
         match body {

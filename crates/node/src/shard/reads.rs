@@ -13,6 +13,7 @@ use kore_partition::{Lookup, Partition, Position, rare};
 
 use crate::Caller;
 use crate::job::Query;
+use crate::replica::Replica;
 use crate::turn::Turn;
 
 /// Far more than one round gathers, unless the majority is gone or the key is stuck.
@@ -28,7 +29,6 @@ pub(super) struct Read {
 #[derive(Debug, Default)]
 pub(super) struct Reads {
     gathering: Vec<Read>,
-    round: u64,
     confirming: Vec<Read>,
     is_round_open: bool,
     /// With the index that must be applied first.
@@ -46,19 +46,24 @@ impl Reads {
         self.gathering.push(read);
     }
 
-    /// The number of a round to start, if one is called for.
-    pub fn next_round(&mut self) -> Option<u64> {
-        if self.is_round_open || self.gathering.is_empty() {
-            return None;
-        }
-        (self.confirming, self.is_round_open) = (take(&mut self.gathering), true);
-        self.round += 1;
-        Some(self.round)
+    /// Whether any read waits for an intent to be resolved.
+    pub fn is_waiting(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
-    pub fn confirm(&mut self, round: &[u8], index: u64) {
-        if round == self.round.to_le_bytes() && take(&mut self.is_round_open) {
-            self.confirmed.push_back((index, take(&mut self.confirming)));
+    /// Ends the round that is open if a majority has answered, and opens the next.
+    pub fn call_roll(&mut self, replica: &mut Replica, turn: &mut Turn) {
+        loop {
+            if self.is_round_open {
+                let Some(index) = replica.take_confirmation() else { return };
+                self.confirmed.push_back((index, take(&mut self.confirming)));
+            }
+            self.is_round_open = !self.gathering.is_empty();
+            if !self.is_round_open {
+                return;
+            }
+            self.confirming = take(&mut self.gathering);
+            replica.call_roll(turn);
         }
     }
 

@@ -24,7 +24,7 @@ pub(super) const BUSY: Refusal = Refusal::Busy { retry_after: Duration::from_mil
 
 pub(super) struct Tenure {
     pub term: u64,
-    pub drafts: Drafts,
+    drafts: Drafts,
     pub reads: Reads,
     leader: Leader<Asker>,
     actions: Vec<Action<Asker>>,
@@ -116,7 +116,16 @@ impl Tenure {
                 }
             }
         }
-        !self.actions.is_empty()
+        !self.actions.is_empty() || self.drafts.is_due(now)
+    }
+
+    /// A Resolve that is lingering goes at once if a read or a batch turns out to wait for it.
+    pub fn next_entry(&mut self, partition: &Partition, turn: &Turn) -> Option<Vec<u8>> {
+        let is_wanted = !self.drafts.is_empty()
+            && (self.drafts.is_due(turn.now.instant)
+                || self.reads.is_waiting()
+                || partition.has_queue());
+        is_wanted.then(|| self.drafts.pop(stamp(turn)))?
     }
 
     /// Does what the leader has asked for since the last call.
@@ -163,7 +172,7 @@ fn carry_out(
     turn: &mut Turn,
 ) {
     match action {
-        Action::Propose(command) => drafts.push(&command, stamp(turn)),
+        Action::Propose(command) => drafts.push(&command, turn.now.instant),
         Action::Send { to, message, again } => {
             let letter = Letter { from, author: turn.id(), relayed: false, message };
             let node = if to == from { Some(turn.id()) } else { routes.choose(to, again, turn) };

@@ -4,7 +4,7 @@
 //! busier a worker is, the longer its rounds, and the less it pays for each request.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use kore_control::GroupId;
 use kore_model::{PartitionId, Response, StreamId};
@@ -22,7 +22,7 @@ use super::upkeep::{Needs, met_full_disk};
 use crate::api::ReplyTo;
 use crate::founding::Misfit;
 use crate::node::Node;
-use crate::pace::{Pace, knob};
+use crate::pace::Pace;
 use crate::peer::Outbox;
 use crate::{Error, clock, halt};
 
@@ -104,9 +104,9 @@ impl Driver {
     pub fn run(mut self) {
         let mut mail = vec![Mail::Input(Input::Start)];
         let mut next_tick = clock::next_tick();
-        let mut pace = Pace::new(knob("K_RATE", 200_000) as f64, Duration::from_micros(knob("K_T", 1000)));
+        let mut pace = Pace::start();
         loop {
-            let (now, arrivals) = (clock::now(), mail.len());
+            let (now, inputs) = (clock::now(), mail.len());
             mail.drain(..).for_each(|mail| self.open(now, mail));
             // After the mail, so that a thread that was held up hears its peers before it
             // judges their silence.
@@ -117,7 +117,9 @@ impl Driver {
             self.worker.finish(now, &mut self.effects);
             self.carry_out_effects();
             self.hand_over();
-            pace.nap(arrivals);
+            if self.id != WorkerId::STEWARD {
+                pace.end_round(inputs);
+            }
             self.node.inbox(self.id).take(&mut mail, next_tick);
         }
     }

@@ -1,0 +1,94 @@
+//! Finds out whether a leader still leads, for reads.
+//!
+//! If a majority has been in no later term at some time after a read arrived, no other leader
+//! had committed anything when it did. This is Raft's ReadIndex. The library does it with a
+//! heartbeat to every follower, whose answers set off appends; a roll call asks only as many as it
+//! needs, and does not disturb Raft at all.
+
+use std::time::Duration;
+
+use kore_model::{Instant, NodeId};
+use kore_partition::rare;
+use serde::{Deserialize, Serialize};
+
+use super::{Message, Replica};
+use crate::turn::Turn;
+
+/// After this long, everybody is asked. Whoever answers is then the one asked first.
+const PATIENCE: Duration = Duration::from_millis(10);
+const REPEAT_PERIOD: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Call {
+    term: u64,
+    round: u64,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct RollCall {
+    call: Call,
+    /// The commit index when it began, until the outcome has been taken.
+    index: Option<u64>,
+    /// Those who have answered, ourselves included.
+    present: Vec<NodeId>,
+    repeat_at: Instant,
+}
+
+impl Replica {
+    /// Begins a roll call, in place of any that is under way.
+    pub fn call_roll(&mut self, turn: &mut Turn) {
+        let term = self.established_term().expect("only an established leader has reads");
+        let were_enough = self.roster().has_quorum(&self.roll_call.present);
+        let mut asked = std::mem::take(&mut self.roll_call.present);
+        if !were_enough {
+            asked = self.roster().electors().collect();
+        }
+        let call = Call { term, round: self.roll_call.call.round + 1 };
+        self.ask(call, asked.drain(..), turn);
+        asked.push(turn.id());
+        let (index, repeat_at) = (self.raft.raft.raft_log.committed, turn.now.instant + PATIENCE);
+        self.roll_call = RollCall { call, index: Some(index), present: asked, repeat_at };
+    }
+
+    /// Once a majority has answered, the index up to which the log must be applied for the reads.
+    pub fn take_confirmation(&mut self) -> Option<u64> {
+        let RollCall { call, index, present, .. } = &self.roll_call;
+        index.filter(|_| call.term == self.raft.raft.term && self.roster().has_quorum(present))?;
+        self.roll_call.index.take()
+    }
+
+    pub fn repeat_roll_call(&mut self, turn: &mut Turn) {
+        let RollCall { call, index, repeat_at, .. } = self.roll_call;
+        if index.is_some()
+            && turn.now.instant >= repeat_at
+            && self.established_term() == Some(call.term)
+        {
+            rare!("a roll call had to ask everybody");
+            self.roll_call.repeat_at = turn.now.instant + REPEAT_PERIOD;
+            self.ask(call, self.roster().electors(), turn);
+        }
+    }
+
+    /// A replica that has yet to learn which terms it may have forgotten says nothing.
+    pub fn answer_roll_call(&self, leader: NodeId, call: Call, turn: &mut Turn) {
+        let knows_its_term = self.probation.as_ref().is_none_or(|it| it.floor.is_some());
+        if knows_its_term && self.raft.raft.term <= call.term {
+            self.send(leader, Message::Present(call), turn);
+        }
+    }
+
+    pub(super) fn note_present(&mut self, follower: NodeId, call: Call) {
+        let is_needed = !self.roster().has_quorum(&self.roll_call.present);
+        let roll_call = &mut self.roll_call;
+        if is_needed && call == roll_call.call && !roll_call.present.contains(&follower) {
+            roll_call.present.push(follower);
+        }
+    }
+
+    fn ask(&self, call: Call, nodes: impl Iterator<Item = NodeId>, turn: &mut Turn) {
+        let id = turn.id();
+        nodes
+            .filter(|&node| node != id)
+            .for_each(|it| self.send(it, Message::RollCall(call), turn));
+    }
+}
