@@ -43,7 +43,7 @@ were made together, and took one claim at two homes from 884,819 states to 327,3
 - A vote that can change nothing is dropped.
 - A timer that does nothing is no step.
 
-Each further fault still costs 25 to 1,000 times the states, so CI allows from none to three. At
+One more fault still costs from 25 to 14,000 times the states, so CI allows from none to three. At
 4523823 its ten scenarios had 1,902,531 states, and took 43 seconds of one core. It found no bug. It
 missed one of thirteen mutants, which needs four faults, so an eleventh scenario starts after the first.
 
