@@ -21,6 +21,8 @@ use crate::{Effect, Span};
 const STALL: Duration = Duration::from_secs(2);
 /// The share of the log's budget after which a record that is still needed is written again.
 pub(crate) const STALE: f64 = 0.5;
+/// A flush is padded to the end of a sector. A wider gap between two chunks takes no room.
+const PADDING_BYTES_MAX: u64 = 4096;
 const HEADER_BYTES: usize = 4 + 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
@@ -165,6 +167,7 @@ impl Wal {
         bytes: &[u8],
         ours: impl Fn(GroupId) -> bool,
     ) -> Result<Vec<(GroupId, Record, Location)>, Corrupt> {
+        self.grown += (position - self.end).min(PADDING_BYTES_MAX);
         let chunk = self.next_synced();
         let mut records = Vec::new();
         let mut rest = bytes;
@@ -180,7 +183,7 @@ impl Wal {
         if !records.is_empty() {
             self.synced.push_back((position, self.grown));
         }
-        self.grown += bytes.len() as u64;
+        self.grew(bytes.len() as u64, position + bytes.len() as u64);
         Ok(records)
     }
 
@@ -208,4 +211,26 @@ fn split_record(bytes: &[u8]) -> Result<(&[u8], &[u8]), Corrupt> {
     let framed = len.and_then(|len| bytes.get(..HEADER_BYTES + len));
     let framed = framed.ok_or_else(|| Corrupt::new("a record is cut short"))?;
     Ok((framed, &framed[HEADER_BYTES..]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// An idle node's log is nearly all padding. Were that forgotten at each start, a node that is
+    /// restarted now and then would never find its anchors old, and never trim.
+    #[test]
+    fn a_record_is_as_old_after_a_restart_as_before() {
+        let (mut writer, mut effects) = (Wal::default(), Vec::new());
+        writer.append(GroupId::Control, &Record::Discard);
+        writer.seal(Instant::default(), &mut effects);
+        let Some(Effect::Write(chunk)) = effects.pop() else { panic!("nothing was written") };
+
+        let mut wal = Wal::default();
+        let (.., first) = wal.replay(0, &chunk, |_| true).unwrap().remove(0);
+        for flush in 1..=100 {
+            wal.replay(flush * 512, &chunk, |_| true).unwrap();
+        }
+        assert_eq!(wal.age(first), 100 * 512 + chunk.len() as u64);
+    }
 }
