@@ -104,6 +104,17 @@ impl Cluster {
         }
     }
 
+    /// Reads every file through, as if on a thread of its own.
+    pub(super) fn scrub(&mut self, host: HostId) {
+        let files = &self.running(host).checkpointer.files;
+        let mut lost = files.partitions();
+        lost.retain(|&partition| files.read(partition, None, usize::MAX).is_err());
+        for partition in lost {
+            let worker = self.running(host).worker_of(partition.into());
+            self.post(host, worker, Input::CheckpointLost { partition });
+        }
+    }
+
     /// The task under way gets no further than a few steps, which may be all that it needs.
     pub(super) fn interrupt_task(&mut self, host: HostId, process: &Process) {
         if !process.checkpointer.tasks.is_empty() {

@@ -256,6 +256,7 @@ impl Cluster {
                 }
                 Effect::Time(time) => {
                     self.mend(host);
+                    self.scrub(host);
                     let truth = wall_clock(self.now()) + SKEW;
                     assert!(time <= truth, "{host} says that {time} has come, at {truth}");
                 }

@@ -58,6 +58,7 @@ impl Amnesia {
         let mut files = cluster[host].disk.files();
         files.retain(|(_, size)| *size > 0);
         let (path, size) = self.chance.pick_if_any(&files)?;
+        let is_scrubbed = path.starts_with("checkpoints/");
         let harm = match self.chance.within(0..5) {
             0 => Harm::Delete { path },
             1 => Harm::Truncate { path, size: self.chance.within(0..size) },
@@ -65,7 +66,7 @@ impl Amnesia {
         };
         info!("{harm:?}");
         let harmed = cluster.copy_disk(host).harmed(&harm);
-        if !harmed.shows_damage() || self.chance.percent(60) {
+        if !(is_scrubbed || harmed.shows_damage()) || self.chance.percent(60) {
             return self.put_back(cluster, host, &harmed);
         }
         let loss = self.allow(cluster, host)?;
