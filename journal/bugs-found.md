@@ -82,3 +82,12 @@ committed entry is dropped until the follower's own checkpoint has it: see [catc
 rounds, about once a second on a node with one large partition, and each report started the new
 file again. One that took longer to write would never be finished, and would pin the log. Storage
 now reports a file once (`a_damaged_file_is_reported_once`; the endless restart is argued, not run).
+
+**A quiet node that was restarted often never trimmed its log.** A record's age was counted in bytes
+of the disk while running, but in bytes of content on replay, and an idle log is nearly all padding.
+Each restart made the anchors young again, so the log could reach tens of times its budget. Replay
+now counts the padding (`a_record_is_as_old_after_a_restart_as_before`).
+
+**Trimmed segments could use up the reserve of a full disk.** Eight were kept for reuse, which is as
+much as the whole reserve, but nothing is reused while the disk is low. They are now deleted then
+(`a_disk_that_is_short_of_room_gets_back_what_was_kept_for_reuse` tests the deleting alone).

@@ -41,6 +41,9 @@ pub fn tend_log(preparer: &Preparer, needs: &Needs, dir: &Path, space: &Space) {
         let is_low = is_in_reserve(dir);
         space.report(Shortage::Reserve, is_low);
         let is_full = is_low || met_full_disk(preparer.prepare());
+        if is_full {
+            met_full_disk(preparer.shed());
+        }
         sleep(if is_full { PAUSE_WHEN_FULL } else { PAUSE });
     }
 }

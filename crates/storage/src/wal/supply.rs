@@ -74,6 +74,13 @@ impl Preparer {
         })
     }
 
+    /// Deletes the segments that are kept for reuse. On a disk that is nearly full nothing is
+    /// prepared, so they would only take up the room that flushes need.
+    pub fn shed(&self) -> Result<()> {
+        let _spare = self.0.spare.lock();
+        self.0.guard(|| self.0.delete_trimmed(0))
+    }
+
     /// Drops the segments that lie wholly before `position`. No replay may be running.
     pub fn trim(&self, position: u64) -> Result<()> {
         let (supply, first) = (&self.0, Address::of(position).0.segment);
@@ -88,8 +95,7 @@ impl Preparer {
             supply.save(&mut manifest, shorter)?;
             drop(manifest);
             supply.openings.lock().retain(|&number, _| number > first);
-            let mut surplus = supply.trimmed()?.into_iter().skip(RECYCLED_MAX);
-            surplus.try_for_each(|old| supply.disk.remove(&segment::path(old)))
+            supply.delete_trimmed(RECYCLED_MAX)
         })
     }
 }
@@ -160,6 +166,11 @@ impl Supply {
     fn trimmed(&self) -> Result<Vec<u32>> {
         let first = self.manifest.lock().segments.start;
         Ok(segment::list(&*self.disk)?.into_iter().filter(|&number| number < first).collect())
+    }
+
+    fn delete_trimmed(&self, kept: usize) -> Result<()> {
+        let mut surplus = self.trimmed()?.into_iter().skip(kept);
+        surplus.try_for_each(|old| self.disk.remove(&segment::path(old)))
     }
 
     /// Makes a blank file of full size the log's last segment.

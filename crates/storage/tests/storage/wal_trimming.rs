@@ -15,6 +15,7 @@ enum Step {
     /// Up to one of the chunks, or to the end.
     Trim(Index),
     Prepare,
+    Shed,
 }
 
 #[derive(Default)]
@@ -32,6 +33,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
         4 => chunks().prop_map(Step::Flush),
         2 => any::<Index>().prop_map(Step::Trim),
         2 => Just(Step::Prepare),
+        1 => Just(Step::Shed),
     ];
     vec(step, 0..12)
 }
@@ -70,6 +72,7 @@ impl Story {
                     wal.preparer().trim(self.needed_from)?;
                 }
                 Step::Prepare => _ = wal.preparer().prepare()?,
+                Step::Shed => wal.preparer().shed()?,
             }
             let spans = self.needed().map(|(position, chunk)| (*position, chunk.len() as u32));
             assert!(wal.reader().read(spans)?.iter().eq(self.needed().map(|(_, chunk)| chunk)));
@@ -123,4 +126,18 @@ fn a_log_that_is_trimmed_as_it_goes_stays_small() {
         assert!(disk.files().len() < 20, "{:?}", disk.files());
     }
     assert!(disk.files().iter().all(|(path, _)| *path != segment(0)));
+}
+
+#[test]
+fn a_disk_that_is_short_of_room_gets_back_what_was_kept_for_reuse() {
+    let (disk, flushed) = filled(41);
+    let wal = open(&disk).unwrap();
+    let segments = || disk.files().iter().filter(|(path, _)| path.ends_with(".wal")).count();
+    wal.preparer().trim(flushed[40].0).unwrap();
+    assert_eq!(segments(), 9);
+
+    disk.set_full(true);
+    wal.preparer().shed().unwrap();
+    assert_eq!(segments(), 1);
+    assert_eq!(replay(&wal), flushed[40..]);
 }
