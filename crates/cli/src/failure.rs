@@ -106,6 +106,7 @@ fn remedy(refusal: &Refusal) -> &'static str {
         Refusal::Busy { .. } | Refusal::Contended => "Try again, or allow more with --timeout.",
         Refusal::NotLeader { .. } | Refusal::Unavailable { .. } => CHECK_NODES,
         Refusal::DiskFull => "Make room on the nodes' disks, and try again.",
+        Refusal::NearLimit { .. } => "Delete or drop data, or raise the limit, and try again.",
         Refusal::Invalid(invalid) => match invalid {
             Invalid::UnknownTable(_) => "See `kore table list` and `kore table create`.",
             Invalid::UnknownStream(_) => "See `kore stream list` and `kore stream create`.",

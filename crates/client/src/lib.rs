@@ -37,6 +37,6 @@ pub use builder::Builder;
 pub use client::Client;
 pub use error::Error;
 pub use kore_records::Record;
-pub use kore_wire::{Fetch, NodeStatus, Page, Position, ReplicaStatus, Start};
+pub use kore_wire::{Fetch, Gauge, NodeStatus, Page, Position, ReplicaStatus, Start};
 pub use policy::Counts;
 pub use tail::{Delivery, Pages, Tail};

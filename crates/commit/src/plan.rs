@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kore_model::{Batch, Catalog, Condition, Invalid, Key, PartitionId, RequestId, limits};
+use kore_model::{Batch, Catalog, Change, Condition, Invalid, Key, PartitionId, RequestId, limits};
 use kore_partition::{Check, IdLifetime, IdShare, RowKey, Share, StagedEvent};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -74,6 +74,16 @@ impl Plan {
 
     pub fn home(&self) -> PartitionId {
         self.home
+    }
+
+    /// The partitions to which the batch would add a row or an event.
+    pub fn adds_to(&self) -> impl Iterator<Item = PartitionId> {
+        let away = self.away.iter().map(|(partition, share)| (*partition, share));
+        let adds = |share: &Share| {
+            !share.events.is_empty() || share.writes.iter().any(|write| write.2 != Change::Delete)
+        };
+        let shares = away.chain([(self.home, &self.own)]);
+        shares.filter_map(move |(partition, share)| adds(share).then_some(partition))
     }
 
     pub fn id(&self) -> Option<&IdShare> {

@@ -16,7 +16,8 @@ pub use batch::{Add, Append, Batch, Change, Condition, Event, Expect, Header, Ke
 pub use catalog::{Catalog, Collection, Name, Retention, Stream};
 pub use ids::{NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Version};
 pub use outcome::{
-    Doubt, Found, Invalid, Outcome, Placed, Receipt, Refusal, Rejection, Row, Verdict, Written,
+    Doubt, Found, Invalid, Outcome, Placed, Receipt, Refusal, Rejection, Resource, Row, Verdict,
+    Written,
 };
 pub use request::{Request, Response};
 pub use request_id::{MintedId, RequestId};

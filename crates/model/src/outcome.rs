@@ -107,8 +107,22 @@ pub enum Refusal {
     Unavailable { partition: Option<PartitionId> },
     #[error("the node's disk is full")]
     DiskFull,
+    /// Batches that only read or delete are still taken.
+    #[error("node {node} is near its {resource} limit, and this batch would add to it")]
+    NearLimit { node: NodeId, resource: Resource },
     #[error(transparent)]
     Invalid(#[from] Invalid),
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, derive_more::Display,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Resource {
+    #[display("memory")]
+    Memory,
+    #[display("disk")]
+    Disk,
 }
 
 impl Refusal {

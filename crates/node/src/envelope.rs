@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Collection, NodeId, PartitionId};
+use kore_model::{Collection, NodeId, PartitionId, Resource};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::TransferMessage;
@@ -29,6 +29,8 @@ pub(crate) enum Body {
     Map(Arc<ClusterMap>),
     /// From a partition's leader to the control group: these drops are in its log.
     Dropped(PartitionId, Vec<Collection>),
+    /// From a steward to all others: its node is near this limit, or is no longer near any.
+    Plea(Option<Resource>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

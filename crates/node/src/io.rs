@@ -7,7 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use derive_more::Display;
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Event, Instant, NodeId, Offset, PartitionId, Response, StreamId, Timestamp};
+use kore_model::{
+    Event, Instant, NodeId, Offset, PartitionId, Resource, Response, StreamId, Timestamp,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Envelope, Job, Notice, Status, WorkerId};
@@ -86,6 +88,8 @@ pub enum Input {
     CheckpointLost { partition: PartitionId },
     /// For every worker, whenever the disk fills up or has room again.
     DiskFull(bool),
+    /// For the steward, whenever it changes: the limit that the node is near, if any.
+    ShortOf(Option<Resource>),
     /// For every worker: the process is soon to end. Its groups hand over their lead, where they
     /// can, and do not take it back.
     Stopping,

@@ -13,7 +13,7 @@ pub struct Job {
 
 #[derive(Debug)]
 pub(crate) enum Work {
-    Batch { plan: Plan, writes: bool },
+    Batch(Plan),
     Read(Query),
     Amend(Proposal),
 }
@@ -33,7 +33,7 @@ impl Job {
         let (partition, work) = match request {
             Request::Batch(batch) => {
                 let plan = Plan::new(catalog, batch)?;
-                (plan.home(), Work::Batch { plan, writes: !batch.is_read_only() })
+                (plan.home(), Work::Batch(plan))
             }
             Request::Get(key) => {
                 limits::check_key(key)?;

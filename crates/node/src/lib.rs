@@ -25,6 +25,6 @@ pub use io::{Caller, Cursor, Effect, Incarnation, Input, Link, Now, Piece, Span}
 pub use job::Job;
 pub use notice::Notice;
 pub use rare::RARE_PATHS;
-pub use status::{ReplicaStatus, Status};
+pub use status::{Intake, ReplicaStatus, Status};
 pub use wal::Corrupt;
 pub use worker::Worker;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kore_control::ClusterMap;
-use kore_model::NodeId;
+use kore_model::{NodeId, Resource};
 
 use crate::steward::{Clock, Trust};
 use crate::{Incarnation, WorkerId};
@@ -13,7 +13,7 @@ pub struct Notice(pub(crate) News);
 
 #[derive(Clone, Debug)]
 pub(crate) enum News {
-    /// From the steward, as are the next five.
+    /// From the steward, as are the next six.
     Map(Arc<ClusterMap>),
     Clock(Clock),
     /// The peer's process is known not to be running.
@@ -23,6 +23,8 @@ pub(crate) enum News {
     /// The peer has been heard after all. It was the empty disk, still joining.
     Joined(NodeId),
     Trust(Trust),
+    /// The node is near this limit, or is no longer near any.
+    Cramped(NodeId, Option<Resource>),
     /// To the steward: by this map, every replica of the shard is past its probation.
     Proven {
         shard: WorkerId,

@@ -8,6 +8,16 @@ use kore_model::NodeId;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     pub replicas: Vec<ReplicaStatus>,
+    pub intake: Intake,
+}
+
+/// What has been fetched of peers' checkpoints since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Intake {
+    pub bytes: u64,
+    pub finished: u64,
+    /// Transfers that threw away what they had, and started again.
+    pub restarted: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

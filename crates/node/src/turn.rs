@@ -1,11 +1,12 @@
 //! What a worker's parts are lent while they act.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use kore_commit::Plan;
 use kore_control::{ClusterMap, GroupId, Placement};
-use kore_model::{Instant, NodeId, Refusal, Response};
+use kore_model::{Instant, NodeId, Refusal, Resource, Response};
 use kore_partition::Stamp;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -14,7 +15,7 @@ use crate::envelope::Body;
 use crate::notice::News;
 use crate::steward::{Clock, Trust};
 use crate::wal::{Location, Wal};
-use crate::{Caller, Config, DiskState, Effect, Envelope, Input, Notice, Now, WorkerId};
+use crate::{Caller, Config, DiskState, Effect, Envelope, Input, Intake, Notice, Now, WorkerId};
 
 /// What a worker knows of its node and of the cluster. The steward keeps the shards' up to date.
 #[derive(Debug)]
@@ -26,6 +27,9 @@ pub(crate) struct Setting {
     pub clock: Option<Clock>,
     pub trust: Trust,
     pub disk_full: bool,
+    /// The nodes that are near a limit, this one included.
+    pub cramped: BTreeMap<NodeId, Resource>,
+    pub intake: Intake,
     pub stopping: bool,
     /// Peers in whose place an empty disk has been seen.
     pub blank: BTreeSet<NodeId>,
@@ -56,6 +60,8 @@ impl Setting {
             clock: None,
             trust: if config.disk == DiskState::New { Trust::Whole } else { Trust::None },
             disk_full: false,
+            cramped: BTreeMap::new(),
+            intake: Intake::default(),
             stopping: false,
             blank: BTreeSet::new(),
             wal: Wal::default(),
@@ -70,6 +76,8 @@ impl Setting {
             News::Blank(peer) => _ = self.blank.insert(*peer),
             News::Joined(peer) => _ = self.blank.remove(peer),
             News::Trust(trust) => self.trust = self.trust.max(*trust),
+            News::Cramped(node, Some(resource)) => _ = self.cramped.insert(*node, *resource),
+            News::Cramped(node, None) => _ = self.cramped.remove(node),
             News::Down(_) | News::Proven { .. } | News::Met { .. } => {}
         }
     }
@@ -105,6 +113,15 @@ impl Turn<'_> {
     pub fn fellows(&self, group: GroupId) -> Vec<NodeId> {
         let is_gone = |node| self.node.blank.contains(&node) || self.node.map.is_retired(node);
         self.holders(group).filter(|&node| node != self.id() && !is_gone(node)).collect()
+    }
+
+    /// Why this node may not begin the batch.
+    pub fn lack_of_room(&self, plan: &Plan) -> Option<Refusal> {
+        plan.adds_to().next()?;
+        let lands_on = |node| plan.adds_to().any(|id| self.holders(id.into()).any(|it| it == node));
+        let cramped = self.node.cramped.iter().find(|&(&node, _)| lands_on(node));
+        let near = cramped.map(|(&node, &resource)| Refusal::NearLimit { node, resource });
+        near.or(self.node.disk_full.then_some(Refusal::DiskFull))
     }
 
     /// How much of the log's budget the node has written since the record.

@@ -10,7 +10,7 @@ use bytesize::ByteSize;
 use kore_control::Settings;
 use serde::Deserialize;
 
-use crate::Error;
+use crate::{Error, machine};
 
 const LISTEN: &str = "127.0.0.1:7420";
 const DATA_DIR: &str = "kore-data";
@@ -48,9 +48,17 @@ pub struct ServeArgs {
     #[arg(long, value_name = "N")]
     pub shards: Option<NonZero<usize>>,
     /// The size to which the write-ahead log is kept. More means fewer checkpoints and a slower
-    /// restart [default: 4GiB]
+    /// restart [default: 4GiB, or an eighth of the disk limit if that is less]
     #[arg(long, value_name = "SIZE")]
     pub log_size: Option<ByteSize>,
+    /// Near this much resident memory, batches that add data are refused [default: the machine's
+    /// memory, or its cgroup's]
+    #[arg(long, value_name = "SIZE")]
+    pub memory_limit: Option<ByteSize>,
+    /// Near this much in the data directory, batches that add data are refused [default: the size
+    /// of its file system]
+    #[arg(long, value_name = "SIZE")]
+    pub disk_limit: Option<ByteSize>,
     /// The most that this node takes each second while it catches up [default: 256MiB]
     #[arg(long, value_name = "SIZE")]
     pub catch_up_rate: Option<ByteSize>,
@@ -89,6 +97,8 @@ pub struct Options {
     pub data_dir: PathBuf,
     pub shards: usize,
     pub log_bytes: u64,
+    pub memory_limit: u64,
+    pub disk_limit: u64,
     pub catch_up_bytes_per_second: u64,
     pub fsync_delay: Duration,
     pub settings: Settings,
@@ -111,14 +121,24 @@ impl ServeArgs {
         settings.check().map_err(Error::Settings)?;
         let half_the_cores = available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
         let catch_up_rate = self.catch_up_rate.or(file.catch_up_rate).unwrap_or(CATCH_UP_RATE);
+        let data_dir = self.data_dir.or(file.data_dir).unwrap_or_else(|| DATA_DIR.into());
+        let limit = |given: Option<ByteSize>, most: Option<u64>| {
+            given.map(|size| size.as_u64()).or(most).unwrap_or(u64::MAX)
+        };
+        let memory_limit = limit(self.memory_limit.or(file.memory_limit), machine::memory_bytes());
+        let disk_limit = limit(self.disk_limit.or(file.disk_limit), machine::disk_bytes(&data_dir));
+        // Then checkpoints of all that the log holds fit in what the limit keeps back.
+        let log_size = LOG_SIZE.min(ByteSize(disk_limit / 8));
         Ok(Options {
             listen: self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into()),
             advertise,
             seeds,
             rack: self.rack.or(file.rack).unwrap_or_default(),
-            data_dir: self.data_dir.or(file.data_dir).unwrap_or_else(|| DATA_DIR.into()),
+            data_dir,
             shards: self.shards.or(file.shards).map_or(half_the_cores, NonZero::get),
-            log_bytes: self.log_size.or(file.log_size).unwrap_or(LOG_SIZE).max(SIZE_MIN).as_u64(),
+            log_bytes: self.log_size.or(file.log_size).unwrap_or(log_size).max(SIZE_MIN).as_u64(),
+            memory_limit,
+            disk_limit,
             catch_up_bytes_per_second: catch_up_rate.max(SIZE_MIN).as_u64(),
             fsync_delay: self.fsync_delay.or(file.fsync_delay).unwrap_or_default(),
             settings,

@@ -19,6 +19,7 @@ mod error;
 mod founding;
 mod identity;
 mod joining;
+mod machine;
 mod node;
 mod peer;
 mod planning;

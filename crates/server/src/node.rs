@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::api::ReplyTo;
 use crate::bells::Bells;
-use crate::threads::{Charge, Inbox};
+use crate::threads::{Charge, Gauges, Inbox};
 use crate::view::View;
 
 pub struct Node {
@@ -24,6 +24,7 @@ pub struct Node {
     pub checkpoints: Checkpoints,
     pub bells: Arc<Bells>,
     pub is_disk_full: AtomicBool,
+    pub gauges: Gauges,
 }
 
 impl Node {
@@ -42,6 +43,7 @@ impl Node {
             events,
             checkpoints,
             is_disk_full: false.into(),
+            gauges: Gauges::default(),
         }
     }
 

@@ -21,7 +21,7 @@ use crate::node::Node;
 use crate::threads::{self, Runtimes};
 use crate::{Error, ServeArgs, api, joining, planning, stopping};
 
-/// For all shards together: a second or so at full load.
+/// For all shards together: a second or so at full load. Less under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
 const SLICE_BYTES: usize = 256 << 10;
 /// Room for every client to reconnect at once.
@@ -79,7 +79,7 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
         disk: disk_state(&wal, is_new),
         shards: options.shards,
         seed: rand::random(),
-        log_cache_bytes: LOG_CACHE_BYTES / options.shards,
+        log_cache_bytes: LOG_CACHE_BYTES.min(options.memory_limit as usize / 16) / options.shards,
         log_bytes: options.log_bytes,
         slice_bytes: SLICE_BYTES,
         transfer_bytes_per_second: options.catch_up_bytes_per_second,

@@ -44,6 +44,24 @@ pub struct NodeStatus {
     /// User and system time since the process started.
     pub cpu: Duration,
     pub peak_rss_bytes: u64,
+    /// The process's resident memory.
+    pub memory: Gauge,
+    /// The data directory.
+    pub disk: Gauge,
+    /// What has been fetched of peers' checkpoints since the process started.
+    pub transferred_bytes: u64,
+    pub transfers_finished: u64,
+    /// Those that threw away what they had, and started again.
+    pub transfers_restarted: u64,
+}
+
+/// In bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Gauge {
+    pub used: u64,
+    pub limit: u64,
+    /// While it is, batches that would add data to the node are refused.
+    pub is_near: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -194,6 +212,11 @@ impl From<NodeStatus> for pb::NodeStatus {
             replicas: each(status.replicas),
             cpu_us: status.cpu.as_micros().try_into().unwrap_or(u64::MAX),
             peak_rss_bytes: status.peak_rss_bytes,
+            memory: Some(status.memory.into()),
+            disk: Some(status.disk.into()),
+            transferred_bytes: status.transferred_bytes,
+            transfers_finished: status.transfers_finished,
+            transfers_restarted: status.transfers_restarted,
         }
     }
 }
@@ -205,7 +228,24 @@ impl From<pb::NodeStatus> for NodeStatus {
             replicas: each(status.replicas),
             cpu: Duration::from_micros(status.cpu_us),
             peak_rss_bytes: status.peak_rss_bytes,
+            memory: status.memory.unwrap_or_default().into(),
+            disk: status.disk.unwrap_or_default().into(),
+            transferred_bytes: status.transferred_bytes,
+            transfers_finished: status.transfers_finished,
+            transfers_restarted: status.transfers_restarted,
         }
+    }
+}
+
+impl From<Gauge> for pb::Gauge {
+    fn from(Gauge { used, limit, is_near }: Gauge) -> Self {
+        Self { used, limit, is_near }
+    }
+}
+
+impl From<pb::Gauge> for Gauge {
+    fn from(pb::Gauge { used, limit, is_near }: pb::Gauge) -> Self {
+        Self { used, limit, is_near }
     }
 }
 

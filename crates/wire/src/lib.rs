@@ -21,7 +21,7 @@ pub mod pb {
 }
 
 pub use call::{Answer, Call, DEFAULT_TIMEOUT, Options};
-pub use cluster::{Amend, Description, Leadership, NodeStatus, ReplicaStatus};
+pub use cluster::{Amend, Description, Gauge, Leadership, NodeStatus, ReplicaStatus};
 pub use page::{Page, PageRecords};
 pub use stream::{Fetch, KEEP_ALIVE, Position, Push, Start, Stop, Subscription};
 

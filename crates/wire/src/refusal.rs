@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use kore_model::{Doubt, Invalid, NodeId, Offset, PartitionId, Refusal};
+use kore_model::{Doubt, Invalid, NodeId, Offset, PartitionId, Refusal, Resource};
 
 use crate::field::{millis, required};
+use crate::pb::refusal::near_limit;
 use crate::pb::{self, Unit, invalid, refusal};
 
 impl From<Refusal> for pb::Refusal {
@@ -23,6 +24,13 @@ impl From<Refusal> for pb::Refusal {
                 partition: partition.map(|partition| partition.0),
             }),
             Refusal::DiskFull => Reason::DiskFull(Unit {}),
+            Refusal::NearLimit { node, resource } => {
+                let resource = match resource {
+                    Resource::Memory => near_limit::Resource::Memory,
+                    Resource::Disk => near_limit::Resource::Disk,
+                };
+                Reason::NearLimit(refusal::NearLimit { node: node.0, resource: resource.into() })
+            }
             Refusal::Invalid(invalid) => Reason::Invalid(invalid.into()),
         };
         Self { reason: Some(reason) }
@@ -47,6 +55,13 @@ impl TryFrom<pb::Refusal> for Refusal {
                 Self::Unavailable { partition: partition.map(PartitionId) }
             }
             Reason::DiskFull(_) => Self::DiskFull,
+            Reason::NearLimit(near) => Self::NearLimit {
+                node: NodeId(near.node),
+                resource: match near.resource() {
+                    near_limit::Resource::Memory => Resource::Memory,
+                    near_limit::Resource::Disk => Resource::Disk,
+                },
+            },
             Reason::Invalid(invalid) => {
                 Self::Invalid(required(invalid.reason, "what is invalid")?.into())
             }

@@ -79,6 +79,7 @@ fn refusals() -> impl Iterator<Item = Refusal> {
         Refusal::Contended,
         Refusal::Unavailable { partition: None },
         Refusal::DiskFull,
+        Refusal::NearLimit { node: NodeId(2), resource: kore_model::Resource::Disk },
     ];
     invalid.map(Refusal::Invalid).into_iter().chain(passing)
 }

@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use kore_client::{ClusterStatus, MemberStatus, NodeStatus, ReplicaStatus};
+use bytesize::ByteSize;
+use kore_client::{ClusterStatus, Gauge, MemberStatus, NodeStatus, ReplicaStatus};
 use kore_control::{GroupId, Member, Standing};
 use kore_model::NodeId;
 use serde::Serialize;
@@ -31,6 +32,8 @@ struct Node {
     leads: Option<usize>,
     keys: Option<u64>,
     intents: Option<u64>,
+    memory: Option<Gauge>,
+    disk: Option<Gauge>,
 }
 
 impl Health {
@@ -74,10 +77,12 @@ impl Node {
             leads: status.map(|_| leads),
             keys: status.map(|status| partitions(status).map(|replica| replica.keys).sum()),
             intents: status.map(|status| partitions(status).map(|replica| replica.intents).sum()),
+            memory: status.map(|status| status.memory),
+            disk: status.map(|status| status.disk),
         }
     }
 
-    fn row(&self) -> [String; 8] {
+    fn row(&self) -> [String; 10] {
         [
             self.node.to_string(),
             self.address.clone(),
@@ -87,8 +92,14 @@ impl Node {
             or_dash(self.leads),
             or_dash(self.keys),
             or_dash(self.intents),
+            or_dash(self.memory.map(share)),
+            or_dash(self.disk.map(share)),
         ]
     }
+}
+
+fn share(Gauge { used, limit, .. }: Gauge) -> String {
+    format!("{} of {}", ByteSize(used), ByteSize(limit))
 }
 
 fn partitions(status: &NodeStatus) -> impl Iterator<Item = &ReplicaStatus> {
@@ -105,7 +116,10 @@ impl fmt::Display for Health {
             write!(f, ", control group led by node {node}")?;
         }
         writeln!(f, ".\n")?;
-        let heading = ["NODE", "ADDRESS", "RACK", "STATE", "REPLICAS", "LEADS", "KEYS", "INTENTS"];
+        let heading = [
+            "NODE", "ADDRESS", "RACK", "STATE", "REPLICAS", "LEADS", "KEYS", "INTENTS", "MEMORY",
+            "DISK",
+        ];
         columns(f, heading, self.nodes.iter().map(Node::row))?;
         if !self.problems.is_empty() {
             writeln!(f)?;

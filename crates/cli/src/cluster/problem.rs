@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kore_client::{ClusterStatus, ReplicaStatus};
 use kore_control::{GroupId, Placement, Standing};
-use kore_model::{NodeId, PartitionId};
+use kore_model::{NodeId, PartitionId, Resource};
 use serde::Serialize;
 
 use super::fate::Fate;
@@ -48,6 +48,10 @@ enum Cause {
         #[serde(flatten)]
         fate: Fate,
     },
+    NearLimit {
+        node: NodeId,
+        resource: Resource,
+    },
     Undecided,
     Restoring {
         node: NodeId,
@@ -75,6 +79,12 @@ pub fn find(status: &ClusterStatus) -> Vec<Problem> {
     let mut problems: BTreeMap<Cause, Groups> = BTreeMap::new();
     if !status.map.is_formed() {
         problems.entry(Cause::Forming { nodes_needed: status.map.settings.nodes }).or_default();
+    }
+    for answer in status.members.iter().flat_map(|member| &member.status) {
+        let gauges = [(Resource::Memory, answer.memory), (Resource::Disk, answer.disk)];
+        for (resource, _) in gauges.into_iter().filter(|(_, gauge)| gauge.is_near) {
+            problems.entry(Cause::NearLimit { node: answer.node, resource }).or_default();
+        }
     }
     for member in &status.members {
         if let Err(error) = &member.status {
@@ -192,6 +202,10 @@ impl Display for Problem {
             }
             Cause::Unreachable { node, why, fate } => {
                 write!(f, "Node {node} is unreachable: {why}.\n  {fate}")
+            }
+            Cause::NearLimit { node, resource } => {
+                write!(f, "Node {node} is near its {resource} limit, so new data is refused.\n  ")?;
+                write!(f, "Delete or drop data, add nodes, or raise its --{resource}-limit.")
             }
             Cause::Undecided => {
                 write!(f, "Undecided batches hold keys in {groups}.\n  ")?;

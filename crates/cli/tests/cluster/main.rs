@@ -13,6 +13,7 @@ mod dev;
 mod edge;
 mod history;
 mod joining;
+mod limits;
 mod membership;
 mod outages;
 mod random;

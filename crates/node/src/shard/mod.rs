@@ -140,13 +140,15 @@ impl Shard {
             }
             Input::Status { caller } => {
                 let replicas = self.hosts.values().map(|host| host.status(turn)).collect();
-                turn.effects.push(Effect::Status { caller, status: Status { replicas } });
+                let status = Status { replicas, intake: turn.node.intake };
+                turn.effects.push(Effect::Status { caller, status });
             }
             Input::Notice(notice) => self.hear(notice.0, turn),
             Input::Start
             | Input::Link { .. }
             | Input::LogGrew { .. }
             | Input::DiskFull(_)
+            | Input::ShortOf(_)
             | Input::Stopping
             | Input::TrustDisk => {}
         }
@@ -175,7 +177,7 @@ impl Shard {
             Body::Replica(message) => host.receive(from, message, &mut self.allowance, turn),
             Body::Commit(letter) => host.admit(Arrival::Letter(letter), turn),
             Body::Transfer(message) => host.receive_transfer(from, message, &mut self.pace, turn),
-            Body::Heartbeat(_) | Body::Map(_) | Body::Dropped(..) => {}
+            Body::Heartbeat(_) | Body::Map(_) | Body::Dropped(..) | Body::Plea(_) => {}
         }
     }
 
@@ -190,7 +192,11 @@ impl Shard {
                 self.visit_all(|host| host.replica.lose(peer, turn));
             }
             // The next tick stirs every host, and it acts on these then.
-            News::Clock(_) | News::Blank(_) | News::Joined(_) | News::Trust(_) => {}
+            News::Clock(_)
+            | News::Blank(_)
+            | News::Joined(_)
+            | News::Trust(_)
+            | News::Cramped(..) => {}
             News::Proven { .. } | News::Met { .. } => unreachable!("these are for the steward"),
         }
     }

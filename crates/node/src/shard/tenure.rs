@@ -56,16 +56,14 @@ impl Tenure {
         turn: &mut Turn,
     ) {
         match work {
-            Work::Batch { writes: true, .. } if turn.node.disk_full => {
-                turn.refuse(caller, Refusal::DiskFull);
-            }
             // Its record would have to be kept until then.
-            Work::Batch { plan, .. } if is_from_future(&plan, turn) => {
+            Work::Batch(plan) if is_from_future(&plan, turn) => {
                 turn.refuse(caller, Invalid::IdFromFuture.into());
             }
-            Work::Batch { plan, .. } => {
-                self.coordinate(Asker::Batch(caller), plan, deadline, partition, turn);
-            }
+            Work::Batch(plan) => match turn.lack_of_room(&plan) {
+                Some(refusal) => turn.refuse(caller, refusal),
+                None => self.coordinate(Asker::Batch(caller), plan, deadline, partition, turn),
+            },
             Work::Read(_) if self.reads.is_full() => turn.refuse(caller, BUSY),
             Work::Read(query) => self.reads.push(Read { caller, query, deadline }),
             Work::Amend(_) => unreachable!("amendments are for the control group"),

@@ -111,7 +111,7 @@ impl Transfer {
         message: Message,
         index: u64,
         pace: &mut Pace,
-        turn: &Turn,
+        turn: &mut Turn,
     ) -> Option<Partition> {
         let now = turn.now.instant;
         match message {
@@ -120,8 +120,10 @@ impl Transfer {
                 (self.bookmark, self.heard, self.ask_at) = (Some(next), now, now);
                 for block in blocks {
                     pace.charge(block.len(), turn);
+                    turn.node.intake.bytes += block.len() as u64;
                     self.loader.load(&block).expect("a peer saved it, and checked it");
                     if self.loader.index() >= Some(index) {
+                        turn.node.intake.finished += 1;
                         return std::mem::replace(self, Self::new(self.id, turn)).loader.finish();
                     }
                 }
@@ -129,7 +131,7 @@ impl Transfer {
             Message::Wait => (self.heard, self.ask_at) = (now, now + ASK_SOON),
             Message::Gone(bookmark) if Some(bookmark) == self.bookmark => {
                 rare!("a transfer had to start again");
-                *self = Self { tries: self.tries, ..Self::new(self.id, turn) };
+                self.start_again(turn);
             }
             // A follower is often a heartbeat behind, so it gets a moment.
             Message::Behind if now - self.heard > ASK_AGAIN => self.try_another(turn),
@@ -139,7 +141,13 @@ impl Transfer {
         None
     }
 
-    fn try_another(&mut self, turn: &Turn) {
-        *self = Self { tries: self.tries + 1, ..Self::new(self.id, turn) };
+    fn try_another(&mut self, turn: &mut Turn) {
+        self.tries += 1;
+        self.start_again(turn);
+    }
+
+    fn start_again(&mut self, turn: &mut Turn) {
+        turn.node.intake.restarted += u64::from(self.bookmark.is_some());
+        *self = Self { tries: self.tries, ..Self::new(self.id, turn) };
     }
 }

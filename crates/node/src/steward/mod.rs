@@ -4,6 +4,7 @@
 mod clock;
 mod control;
 mod neighbours;
+mod pleas;
 mod witness;
 #[cfg(test)]
 mod witness_model;
@@ -19,6 +20,7 @@ pub(crate) use self::clock::Clock;
 use self::control::Control;
 pub(crate) use self::neighbours::Heartbeat;
 use self::neighbours::Neighbours;
+use self::pleas::Pleas;
 use self::witness::{EXPOSURE, Testimony};
 pub(crate) use self::witness::{Mark, Trust};
 use crate::envelope::Body;
@@ -34,6 +36,7 @@ const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 pub(crate) struct Steward {
     control: Control,
     neighbours: Neighbours,
+    pleas: Pleas,
     /// The newest map that we know of, until the end of the turn makes it the node's.
     next_map: Option<Arc<ClusterMap>>,
     /// Where the map and the last synced mark are in the log.
@@ -58,6 +61,7 @@ impl Steward {
         Self {
             control: Control::new(map.first()),
             neighbours: Neighbours::default(),
+            pleas: Pleas::default(),
             next_map: Some(Arc::clone(map)),
             map_at: None,
             mark_at: None,
@@ -93,7 +97,7 @@ impl Steward {
             Input::Tick => self.tick(turn),
             Input::Job { caller, job, deadline } => match job.work {
                 Work::Amend(proposal) => self.control.submit(caller, proposal, deadline, turn),
-                Work::Batch { .. } | Work::Read(_) => unreachable!("these are for a shard"),
+                Work::Batch(_) | Work::Read(_) => unreachable!("these are for a shard"),
             },
             Input::Peer { from, envelope } => self.receive(from, envelope.body, turn),
             Input::Link { peer, link } => self.note_link(peer, link, turn),
@@ -114,8 +118,10 @@ impl Steward {
             }
             Input::Status { caller } => {
                 let replicas = self.control.replica.iter().map(|it| it.status(turn)).collect();
-                turn.effects.push(Effect::Status { caller, status: Status { replicas } });
+                let status = Status { replicas, intake: turn.node.intake };
+                turn.effects.push(Effect::Status { caller, status });
             }
+            Input::ShortOf(resource) => self.pleas.plead(resource, turn),
             Input::TrustDisk => announce(News::Trust(Trust::Whole), turn),
             Input::Notice(notice) => match notice.0 {
                 News::Proven { shard, map_version } => self.proven[shard.0 - 1] = Some(map_version),
@@ -171,6 +177,7 @@ impl Steward {
             }
             Body::Map(map) if map.version > self.newest_version(turn) => self.next_map = Some(map),
             Body::Dropped(partition, drops) => self.control.count_drops(partition, drops, turn),
+            Body::Plea(short_of) => self.pleas.hear(from, short_of, turn),
             Body::Map(_) | Body::Commit(_) | Body::Transfer(_) => {}
         }
     }
@@ -204,6 +211,7 @@ impl Steward {
                 announce(News::Clock(clock), turn);
             }
             self.release_log(turn);
+            self.pleas.tick(turn);
         }
         if let Some(stamp) = turn.stamp()
             && self.seconds.is_due(turn.now.instant, Duration::from_secs(1))

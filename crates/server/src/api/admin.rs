@@ -7,6 +7,7 @@ use kore_model::PartitionId;
 use kore_wire::{Description, NodeStatus, ReplicaStatus};
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::machine;
 use crate::node::Node;
 
 pub fn describe(node: &Node, known_version: u64) -> Description {
@@ -24,18 +25,23 @@ pub async fn status(node: &Node) -> NodeStatus {
     let statuses = join_all(node.inboxes.iter().map(|inbox| inbox.status())).await;
     // Second, so that a replica that is no longer restoring has its holes counted.
     let missing = node.events.missing();
+    let intakes: Vec<_> = statuses.iter().map(|status| status.intake).collect();
     let replicas = statuses.into_iter().flat_map(|status| status.replicas);
     let mut replicas: Vec<_> = replicas.map(|replica| replica_status(replica, &missing)).collect();
     replicas.sort_unstable_by_key(|replica| replica.group);
     let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-    NodeStatus { node: node.id, replicas, cpu, peak_rss_bytes: peak_rss_bytes().unwrap_or(0) }
-}
-
-/// Linux alone tells.
-fn peak_rss_bytes() -> Option<u64> {
-    let status = std::fs::read_to_string("/proc/self/status").ok()?;
-    let kibibytes = status.split_once("VmHWM:")?.1.split_whitespace().next()?;
-    Some(kibibytes.parse::<u64>().ok()? << 10)
+    let gauges = node.gauges.read();
+    NodeStatus {
+        node: node.id,
+        replicas,
+        cpu,
+        peak_rss_bytes: machine::peak_rss_bytes().unwrap_or(0),
+        memory: gauges.memory,
+        disk: gauges.disk,
+        transferred_bytes: intakes.iter().map(|intake| intake.bytes).sum(),
+        transfers_finished: intakes.iter().map(|intake| intake.finished).sum(),
+        transfers_restarted: intakes.iter().map(|intake| intake.restarted).sum(),
+    }
 }
 
 fn replica_status(

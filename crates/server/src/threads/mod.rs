@@ -4,6 +4,7 @@
 mod checkpointer;
 mod driver;
 mod flusher;
+mod gauges;
 mod history;
 mod inbox;
 mod space;
@@ -11,6 +12,7 @@ mod upkeep;
 
 use std::sync::{Arc, Barrier};
 
+use kore_model::Resource;
 use kore_node::{Worker, WorkerId};
 use kore_storage::Wal;
 use tokio::runtime::Handle;
@@ -18,15 +20,16 @@ use tokio::runtime::Handle;
 use self::checkpointer::Checkpointer;
 use self::driver::{Disks, Driver};
 use self::flusher::Flusher;
+pub use self::gauges::Gauges;
 #[cfg(test)]
 pub use self::inbox::Mail;
 pub use self::inbox::{BUSY, Charge, Inbox};
 use self::space::Space;
 use self::upkeep::Needs;
 pub use self::upkeep::met_full_disk;
-use crate::Error;
 use crate::args::Options;
 use crate::node::Node;
+use crate::{Error, machine};
 
 /// Clients and peers have a runtime each, so that a flood of requests delays no heartbeat.
 #[derive(Clone)]
@@ -76,6 +79,14 @@ pub fn start(
         move || flusher.run(wal, &options, &node, &space)
     })?;
     replayed.wait();
+    spawn("memory-gauge", {
+        let (node, limit) = (node.clone(), options.memory_limit);
+        move || gauges::watch(&node, Resource::Memory, limit, || machine::rss_bytes().unwrap_or(0))
+    })?;
+    spawn("disk-gauge", {
+        let (node, limit, dir) = (node.clone(), options.disk_limit, options.data_dir.clone());
+        move || gauges::watch(&node, Resource::Disk, limit, || machine::bytes_under(&dir))
+    })?;
     let chores: [(_, fn(&Node)); 3] = [
         ("scrubber", checkpointer::scrub),
         ("tender", history::tend),

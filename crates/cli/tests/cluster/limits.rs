@@ -1,0 +1,69 @@
+//! Near a limit, only batches that add data are refused, and only until there is room.
+
+use std::time::Duration;
+
+use kore_model::{Batch, Event, Outcome, Refusal, Resource};
+
+use crate::support::{Kore, STREAM, committed, key, until};
+
+const VALUE: [u8; 1000] = [7; 1000];
+const KEYS_PER_BATCH: usize = 500;
+
+async fn start(limit: &str) -> Kore {
+    let mut options = Kore::options(3);
+    options.flags.push(limit.into());
+    Kore::start_with(options).await
+}
+
+/// Commits batches until one is refused for want of `resource`, and returns how many it began.
+async fn fill(kore: &Kore, resource: Resource, batch: impl Fn(usize) -> Batch) -> usize {
+    let hasty = kore.client.with_timeout(Duration::from_secs(2));
+    for number in 0..2000 {
+        if let Outcome::Refused(Refusal::NearLimit { resource: short_of, .. }) =
+            hasty.commit(batch(number)).await
+        {
+            assert_eq!(short_of, resource);
+            return number + 1;
+        }
+    }
+    panic!("a gigabyte was taken");
+}
+
+async fn until_there_is_room(kore: &Kore) {
+    until("no node is near a limit", async || {
+        let members = kore.client.status().await.members;
+        let mut statuses = members.into_iter().map(|member| member.status);
+        statuses.all(|status| status.is_ok_and(|it| !it.memory.is_near && !it.disk.is_near))
+    })
+    .await;
+    committed(kore.client.commit(Batch::new().put(key("again"), "there is room")).await);
+}
+
+#[tokio::test]
+async fn deleting_keys_gives_memory_back() {
+    let kore = start("--memory-limit=400MiB").await;
+    let keys = |number| (0..KEYS_PER_BATCH).map(move |n| key(format!("{number}/{n}")));
+    let puts = |number| keys(number).fold(Batch::new(), |batch, key| batch.put(key, &VALUE[..]));
+    committed(kore.client.commit(Batch::new().put(key("early"), "kept")).await);
+    let batches = fill(&kore, Resource::Memory, puts).await;
+
+    assert_eq!(kore.value(&key("early")).await.unwrap(), "kept");
+    for number in 0..batches {
+        committed(kore.client.commit(keys(number).fold(Batch::new(), Batch::delete)).await);
+    }
+    until_there_is_room(&kore).await;
+}
+
+#[tokio::test]
+async fn dropping_a_stream_gives_disk_back() {
+    let kore = start("--disk-limit=64MiB").await;
+    let append =
+        |batch: Batch, n: usize| batch.append(STREAM, Event::new(n.to_string(), &VALUE[..]));
+    committed(kore.client.commit(Batch::new().put(key("early"), "kept")).await);
+    fill(&kore, Resource::Disk, |_| (0..KEYS_PER_BATCH).fold(Batch::new(), append)).await;
+
+    assert_eq!(kore.value(&key("early")).await.unwrap(), "kept");
+    committed(kore.client.commit(Batch::new().delete(key("early"))).await);
+    kore.client.drop_stream(STREAM).await.unwrap();
+    until_there_is_room(&kore).await;
+}

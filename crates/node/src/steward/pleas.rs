@@ -1,0 +1,55 @@
+//! Which nodes are near a limit, and so must be sent no more data.
+//!
+//! A replica cannot decline what its group has committed, and any node may be home to a batch that
+//! lands on it. So a node that is near a limit pleads with every other, and keeps on pleading. A
+//! plea that is not repeated lapses: a node that has died or is cut off holds up no writes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kore_control::GroupId;
+use kore_model::{Instant, NodeId, Resource};
+
+use super::announce;
+use crate::envelope::Body;
+use crate::notice::News;
+use crate::turn::{Metronome, Turn};
+
+const PERIOD: Duration = Duration::from_millis(250);
+const LAPSE: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Default)]
+pub(super) struct Pleas {
+    /// What this node is short of.
+    ours: Option<Resource>,
+    repeats: Metronome,
+    heard: BTreeMap<NodeId, Instant>,
+}
+
+impl Pleas {
+    pub fn plead(&mut self, short_of: Option<Resource>, turn: &mut Turn) {
+        self.ours = short_of;
+        let nodes: Vec<_> = turn.node.map.nodes().map(|(node, _)| node).collect();
+        nodes.into_iter().for_each(|node| turn.send(node, GroupId::Control, Body::Plea(short_of)));
+    }
+
+    pub fn hear(&mut self, node: NodeId, short_of: Option<Resource>, turn: &mut Turn) {
+        match short_of {
+            Some(_) => self.heard.insert(node, turn.now.instant),
+            None => self.heard.remove(&node),
+        };
+        if turn.node.cramped.get(&node) != short_of.as_ref() {
+            announce(News::Cramped(node, short_of), turn);
+        }
+    }
+
+    pub fn tick(&mut self, turn: &mut Turn) {
+        let now = turn.now.instant;
+        if self.ours.is_some() && self.repeats.is_due(now, PERIOD) {
+            self.plead(self.ours, turn);
+        }
+        while let Some((&node, _)) = self.heard.iter().find(|&(_, &heard)| now - heard > LAPSE) {
+            self.hear(node, None, turn);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Measures memory and disk against their limits, and tells the steward when either is near.
+//!
+//! The last part of each limit is kept for what must go on regardless: batches under way, deletes,
+//! and the checkpoints without which the log could never be trimmed.
+
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use kore_model::Resource;
+use kore_node::{Input, WorkerId};
+use kore_wire::Gauge;
+use parking_lot::Mutex;
+use tracing::{info, warn};
+
+use crate::node::Node;
+
+/// Percentages of a limit. The gap keeps the node from changing its mind at every reading.
+const NEAR: u64 = 85;
+const CLEAR: u64 = 80;
+const PAUSE_MIN: Duration = Duration::from_millis(100);
+/// Counting a large directory takes a while, and may have no more than a hundredth of the time.
+const PAUSE_PER_READING: u32 = 100;
+
+#[derive(Debug, Default)]
+pub struct Gauges(Mutex<Readings>);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Readings {
+    pub memory: Gauge,
+    pub disk: Gauge,
+}
+
+impl Gauges {
+    pub fn read(&self) -> Readings {
+        *self.0.lock()
+    }
+}
+
+impl Readings {
+    fn short_of(self) -> Option<Resource> {
+        let memory = self.memory.is_near.then_some(Resource::Memory);
+        memory.or(self.disk.is_near.then_some(Resource::Disk))
+    }
+}
+
+pub fn watch(node: &Node, resource: Resource, limit: u64, measure: impl Fn() -> u64) {
+    loop {
+        let began = Instant::now();
+        let used = measure();
+        let pause = PAUSE_MIN.max(began.elapsed() * PAUSE_PER_READING);
+        record(node, resource, used, limit);
+        sleep(pause);
+    }
+}
+
+fn record(node: &Node, resource: Resource, used: u64, limit: u64) {
+    // Held while posting, so that the steward hears the changes in order.
+    let mut readings = node.gauges.0.lock();
+    let gauge = match resource {
+        Resource::Memory => &mut readings.memory,
+        Resource::Disk => &mut readings.disk,
+    };
+    let was_near = gauge.is_near;
+    let is_near = used > limit / 100 * if was_near { CLEAR } else { NEAR };
+    *gauge = Gauge { used, limit, is_near };
+    match (was_near, is_near) {
+        (false, true) => warn!(used, limit, "near the {resource} limit, so new data is refused"),
+        (true, false) => info!(used, limit, "clear of the {resource} limit again"),
+        _ => return,
+    }
+    node.inbox(WorkerId::STEWARD).post([Input::ShortOf(readings.short_of())]);
+}
