@@ -37,10 +37,8 @@ impl Demo {
              partitions: it claims an idempotency key, sets the order's status, adds to the\n\
              merchant's balance and publishes an event. Part-way through, a node is killed.\n"
         ));
-        let parent = std::env::temp_dir();
-        let local = Local { nodes: 3, partitions: 64, fsync_delay: None, shards: None, parent };
         let plan = Plan {
-            place: Place::Local(local),
+            place: Place::Local(Local::new(3, 64)),
             rate,
             warm_up: Duration::from_secs(1),
             duration: self.duration,
@@ -53,6 +51,9 @@ impl Demo {
             event_bytes: 300,
             seed: rand::random::<u32>().into(),
             fault: Some(Fault::KillHotLeader),
+            fault_after: self.duration / 3,
+            keep_for: None,
+            keeps_diary: false,
             plant: None,
             give_up: GiveUp::Never,
         };
@@ -70,7 +71,7 @@ impl Display for Story {
             "When the node died, writes paused for {pause}; {failed} were refused or timed out.\n"
         )?;
         if !report.verified {
-            return report.write_findings(f);
+            return report.findings.fmt(f);
         }
         f.write_str(
             "Every answer was verified:

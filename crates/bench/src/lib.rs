@@ -7,9 +7,11 @@
 mod capacity;
 mod demo;
 mod error;
+mod footprint;
 mod job;
 mod load;
 mod measure;
+mod node_flags;
 mod orders;
 mod plan;
 mod progress;
@@ -20,6 +22,8 @@ mod verify;
 
 pub use demo::{Demo, Story};
 pub use error::Error;
+pub use footprint::{Costs, Footprint};
 pub use orders::Orders;
 pub use progress::Progress;
 pub use report::Report;
+pub use verify::Verdict;

@@ -1,5 +1,7 @@
 //! `kore bench orders`.
 
+use std::fs::File;
+use std::io::Write;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -9,7 +11,8 @@ use humantime::parse_duration;
 
 use crate::job::Label;
 use crate::load::Plant;
-use crate::plan::{GiveUp, Local, Place, Plan};
+use crate::node_flags::NodeFlags;
+use crate::plan::{GiveUp, Place, Plan};
 use crate::run::{self, Fault};
 use crate::{Error, Report, capacity};
 
@@ -31,6 +34,7 @@ pub struct Orders {
     local: Option<usize>,
     /// Use the running cluster that has these nodes
     #[arg(long, value_name = "HOST:PORT", group = "cluster", value_delimiter = ',')]
+    #[arg(conflicts_with = "NodeFlags")]
     servers: Vec<String>,
 
     /// Offer this many updates a second
@@ -68,6 +72,12 @@ pub struct Orders {
     #[arg(long, default_value_t = 300)]
     #[arg(value_parser = RangedU64ValueParser::<usize>::new().range(EVENT_BYTES_MIN..=1_000_000))]
     event_bytes: usize,
+    /// Keep events for only this long [default: as long as fits the disk]
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    keep: Option<Duration>,
+    /// Sample memory, disk and latency every five seconds, and draw them in this SVG file
+    #[arg(long, value_name = "FILE")]
+    timeline: Option<PathBuf>,
     /// For the times of arrivals; keys and values are new in every run [default: random]
     #[arg(long)]
     seed: Option<u64>,
@@ -78,33 +88,30 @@ pub struct Orders {
     /// Harm the cluster a third of the way through the measurement
     #[arg(long, conflicts_with_all = ["servers", "find_capacity"], help_heading = "Local cluster")]
     fault: Option<Fault>,
-    /// How many partitions it has
-    #[arg(long, default_value_t = 512, conflicts_with = "servers", help_heading = "Local cluster")]
-    partitions: u32,
-    /// Add this to every sync of the write-ahead log
-    #[arg(long, value_parser = parse_duration)]
-    #[arg(conflicts_with = "servers", help_heading = "Local cluster")]
-    fsync_delay: Option<Duration>,
-    /// Shards for each node [default: by cores]
-    #[arg(long, conflicts_with = "servers", help_heading = "Local cluster")]
-    shards: Option<usize>,
-    /// Keep its data under this directory [default: the system's temporary one]
-    #[arg(long, conflicts_with = "servers", help_heading = "Local cluster")]
-    dir: Option<PathBuf>,
+    /// Cause the fault this long into the measurement instead
+    #[arg(long, value_parser = parse_duration, requires = "fault", help_heading = "Local cluster")]
+    fault_after: Option<Duration>,
+    #[command(flatten)]
+    nodes: NodeFlags,
 }
 
 impl Orders {
     /// Progress goes to stderr. A local cluster is made of copies of the running program.
     pub async fn run(self) -> Result<Report, Error> {
+        // Now, so that a long run is not lost to a mistyped path.
+        let picture = self.timeline.as_ref().map(File::create).transpose()?;
         let find_capacity = self.find_capacity;
         let plan = self.plan();
-        if find_capacity { capacity::find(plan).await } else { run::run(&plan).await }
+        let report =
+            if find_capacity { capacity::find(plan).await } else { run::run(&plan).await }?;
+        if let Some(mut file) = picture {
+            file.write_all(report.chart().to_string().as_bytes())?;
+        }
+        Ok(report)
     }
 
     fn plan(self) -> Plan {
-        let Self { partitions, fsync_delay, shards, .. } = self;
-        let parent = self.dir.unwrap_or_else(std::env::temp_dir);
-        let local = |nodes| Place::Local(Local { nodes, partitions, fsync_delay, shards, parent });
+        let local = |nodes| Place::Local(self.nodes.local(nodes));
         Plan {
             place: self.local.map_or(Place::Servers(self.servers), local),
             rate: self.rate.unwrap_or_default(),
@@ -118,7 +125,10 @@ impl Orders {
             hot_balance: self.hot_balance,
             event_bytes: self.event_bytes,
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
+            keep_for: self.keep,
+            keeps_diary: self.timeline.is_some(),
             fault: self.fault,
+            fault_after: self.fault_after.unwrap_or(self.duration / 3).min(self.duration),
             plant: self.plant,
             give_up: GiveUp::Never,
         }

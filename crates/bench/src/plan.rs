@@ -4,8 +4,13 @@ use std::path::PathBuf;
 use std::thread::available_parallelism;
 use std::time::Duration;
 
+use bytesize::ByteSize;
+
 use crate::load::Plant;
 use crate::run::Fault;
+
+/// A node's default, on all but a small disk.
+const LOG_SIZE: ByteSize = ByteSize::gib(4);
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -24,7 +29,12 @@ pub struct Plan {
     pub event_bytes: usize,
     /// For the arrivals.
     pub seed: u64,
+    /// The stream's retention. By default, as long as fits the disk.
+    pub keep_for: Option<Duration>,
+    pub keeps_diary: bool,
     pub fault: Option<Fault>,
+    /// From the start of the measurement.
+    pub fault_after: Duration,
     pub plant: Option<Plant>,
     pub give_up: GiveUp,
 }
@@ -42,6 +52,9 @@ pub struct Local {
     pub partitions: u32,
     pub fsync_delay: Option<Duration>,
     pub shards: Option<usize>,
+    pub log_size: ByteSize,
+    /// Further flags for every node.
+    pub flags: Vec<String>,
     /// Its directory is made inside this one.
     pub parent: PathBuf,
 }
@@ -54,6 +67,20 @@ pub enum GiveUp {
     Swamped,
     /// Then too, and when so many updates were late that the run can no longer pass.
     Failed,
+}
+
+impl Local {
+    pub fn new(nodes: usize, partitions: u32) -> Self {
+        Self {
+            nodes,
+            partitions,
+            fsync_delay: None,
+            shards: None,
+            log_size: LOG_SIZE,
+            flags: Vec::new(),
+            parent: std::env::temp_dir(),
+        }
+    }
 }
 
 impl Plan {

@@ -5,11 +5,13 @@
 use std::fmt::{self, Display};
 use std::time::Duration;
 
+use kore_chart::Chart;
 use serde::{Serialize, Serializer};
 
 use crate::measure::Moment;
-use crate::run::Fault;
-use crate::verify::Findings;
+use crate::run::diary::{self, Sample};
+use crate::run::{Fault, Rejoin};
+use crate::verify::{Findings, Verdict};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
@@ -34,9 +36,12 @@ pub struct Report {
     pub(crate) recovery_s: Option<f64>,
     pub(crate) attempts_per_commit_after_fault: Option<f64>,
     pub(crate) catch_up_s: Option<f64>,
+    #[serde(flatten)]
+    pub(crate) rejoin: Option<Rejoin>,
 
     /// Every check was made, and every answer was right.
     pub verified: bool,
+    pub verdict: Verdict,
     /// Verified, run in full, and within both limits on latency.
     pub(crate) passed: bool,
     /// Warm-up included.
@@ -49,6 +54,7 @@ pub struct Report {
     #[serde(flatten)]
     pub(crate) setting: Setting,
     pub(crate) seconds: Vec<Moment>,
+    pub(crate) timeline: Vec<Sample>,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -118,16 +124,20 @@ impl Report {
         let remark = match self.cut_short {
             Some(Limit::Latency) => ", given up early",
             Some(Limit::Disk) => ", the disk filled",
-            None if !self.verified => ", not verified",
+            None if self.verdict == Verdict::Violated => ", WRONG ANSWERS",
+            None if !self.verified => ", some checks not made",
             None => "",
         };
         format!("p50 {p50}, p99 {p99}, consumers' p99 {consumers}{remark}")
     }
 
-    pub(crate) fn write_findings(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Findings { violations, examples, unchecked } = &self.findings;
-        writeln!(f, "NOT VERIFIED: {violations} wrong answer(s), {unchecked} check(s) not made.")?;
-        examples.iter().try_for_each(|example| writeln!(f, "  {example}"))
+    pub(crate) fn chart(&self) -> Chart {
+        let Setting { rate, nodes, partitions, preload, cores, .. } = self.setting;
+        let caption = format!(
+            "{rate} updates a second on {nodes} nodes, with {partitions} partitions and {preload} \
+             lasting records. {cores} cores in all."
+        );
+        diary::draw(&self.timeline, caption)
     }
 
     fn write_fault(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -140,16 +150,16 @@ impl Report {
             "fault       writes paused {writes}; bystanders' events took up to {bystanders}"
         )?;
         writeln!(f, "            p99 recovered {recovery}; {attempts} attempts per commit")?;
-        if matches!(self.setting.fault, Some(Fault::RejoinEmpty | Fault::RollingRestart)) {
+        if self.setting.fault.is_some_and(Fault::has_catch_up) {
             let took = self.catch_up_s.map_or("longer than the run".into(), |s| format!("{s} s"));
             writeln!(f, "            catching up took {took}")?;
         }
-        Ok(())
+        self.rejoin.map_or(Ok(()), |rejoin| rejoin.fmt(f))
     }
 
     fn write_verdict(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if !self.verified {
-            return self.write_findings(f);
+            return self.findings.fmt(f);
         }
         let remark = match self.cut_short {
             Some(Limit::Disk) => "The run was cut short, as the disk was nearly full.",

@@ -1,6 +1,6 @@
 //! `kore bench` and `kore demo`.
 
-use kore_bench::{Demo, Orders, Report};
+use kore_bench::{Demo, Footprint, Orders, Verdict};
 
 use crate::failure::{Failure, Kind};
 use crate::output::Output;
@@ -8,26 +8,39 @@ use crate::output::Output;
 #[derive(clap::Subcommand)]
 pub enum Job {
     Orders(Box<Orders>),
+    Footprint(Box<Footprint>),
 }
 
 impl Job {
     pub async fn run(self, output: Output) -> Result<(), Failure> {
-        let Self::Orders(orders) = self;
-        let report = orders.run().await?;
-        output.print(&report)?;
-        require_verified(&report)
+        match self {
+            Self::Orders(orders) => {
+                let report = orders.run().await?;
+                output.print(&report)?;
+                require_verified(report.verdict)
+            }
+            Self::Footprint(footprint) => {
+                let costs = footprint.run().await?;
+                output.print(&costs)?;
+                require_verified(costs.verdict)
+            }
+        }
     }
 }
 
 pub async fn demo(demo: Demo, output: Output) -> Result<(), Failure> {
     let story = demo.run().await?;
     output.print(&story)?;
-    require_verified(&story.report)
+    require_verified(story.report.verdict)
 }
 
-fn require_verified(report: &Report) -> Result<(), Failure> {
-    let failure = || Failure::new(Kind::Failed, "the run was not verified").after_result();
-    report.verified.then_some(()).ok_or_else(failure)
+fn require_verified(verdict: Verdict) -> Result<(), Failure> {
+    let why = match verdict {
+        Verdict::Verified => return Ok(()),
+        Verdict::Incomplete => "the run was not verified: some checks could not be made",
+        Verdict::Violated => "the run was not verified: the cluster gave wrong answers",
+    };
+    Err(Failure::new(Kind::Failed, why).after_result())
 }
 
 impl From<kore_bench::Error> for Failure {

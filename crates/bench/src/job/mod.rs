@@ -10,7 +10,7 @@ use std::time::Duration;
 
 pub use order::{Order, STATES, Waiting};
 pub use payload::{LASTING_BYTES, Label, Payloads, RunId, Update};
-pub use payload::{fingerprint, lasting_key, lasting_value};
+pub use payload::{fingerprint, is_lasting_value, lasting_key, lasting_value};
 pub use traffic::{Arrivals, MERCHANTS, Merchant, Merchants};
 
 pub const TABLE: &str = "orders";

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use kore_model::{Add, Batch, Catalog, Change, Event, Expect, Instant, Key, Name, PartitionId};
-use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::{Rng, RngCore, SeedableRng};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Merchant, Order, STATES, STREAM, TABLE, TTL};
@@ -140,10 +141,17 @@ pub fn lasting_key(number: u64) -> Key {
     key("store", RunId(0), number)
 }
 
-pub fn lasting_value(rng: &mut impl Rng) -> Vec<u8> {
+/// It opens with `salt`, and the rest follows from that and the key, so anyone can check it.
+pub fn lasting_value(key: &Key, salt: u64) -> Vec<u8> {
     let mut value = vec![0; LASTING_BYTES - KEY_BYTES];
-    rng.fill_bytes(&mut value);
+    let (opening, rest) = value.split_at_mut(size_of::<u64>());
+    opening.copy_from_slice(&salt.to_le_bytes());
+    SmallRng::seed_from_u64(xxh3_64_with_seed(&key.bytes, salt)).fill_bytes(rest);
     value
+}
+
+pub fn is_lasting_value(key: &Key, value: &[u8]) -> bool {
+    value.first_chunk().is_some_and(|&salt| value == lasting_value(key, u64::from_le_bytes(salt)))
 }
 
 fn key(kind: &str, run: RunId, number: u64) -> Key {
@@ -168,7 +176,7 @@ mod tests {
         let update = update(0);
         assert_eq!((update.claim_key.bytes.len(), update.claim.len()), (40, 60));
         assert_eq!((update.status.len(), update.event.value.unwrap().len()), (200, 300));
-        assert_eq!(lasting_key(9).bytes.len() + lasting_value(&mut rand::rng()).len(), 667);
+        assert_eq!(lasting_key(9).bytes.len() + lasting_value(&lasting_key(9), 0).len(), 667);
     }
 
     #[test]

@@ -9,13 +9,15 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use super::Shared;
-use crate::job::{Merchant, Order, STREAM};
-use crate::verify::Stored;
+use crate::job::{Merchant, Order, STREAM, lasting_key};
+use crate::verify::{Stored, Verifier};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const BACK_OFF_MS: std::ops::Range<u64> = 100..500;
 /// Reads in flight, where there are many to make.
 const AT_ONCE: usize = 1024;
+/// Enough to meet each of 512 partitions some twenty times.
+const PRELOADED_READ: u64 = 10_000;
 
 /// Every update that times out leaves a check to be retried. Unbounded, those retries would
 /// outgrow the job itself, and keep a cluster that stumbled once from ever getting up.
@@ -38,6 +40,16 @@ pub async fn remainder(shared: &Shared, client: &Client) {
     stream::iter(orders).for_each_concurrent(AT_ONCE, |order| status(shared, client, order)).await;
     let merchants = stream::iter(shared.verifier.paid());
     merchants.for_each_concurrent(AT_ONCE, |merchant| balance(shared, client, merchant)).await;
+}
+
+/// Reads back a sample of the records that were preloaded.
+pub async fn preloaded(verifier: &Verifier, client: &Client, records: u64) {
+    let numbers = (0..records.min(PRELOADED_READ)).map(|_| rand::random_range(0..records));
+    let check = async |key: Key| match patiently(|| client.get(key.clone())).await {
+        Ok(found) => verifier.preloaded(&key, found.as_ref()),
+        Err(_) => verifier.unchecked(),
+    };
+    stream::iter(numbers.map(lasting_key)).for_each_concurrent(AT_ONCE, check).await;
 }
 
 pub async fn end_offsets(client: &Client) -> Result<Vec<Offset>, Error> {

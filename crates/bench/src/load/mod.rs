@@ -1,6 +1,6 @@
 //! The load generator: real clients and consumers, spread over a few threads.
 
-mod audit;
+pub mod audit;
 mod clock;
 mod consumer;
 mod errand;
@@ -139,11 +139,11 @@ impl Load {
         self.gateways.iter().map(|gateway| gateway.in_flight()).sum()
     }
 
-    /// Of the updates that have ended since it was last asked.
-    pub fn take_recent(&self) -> Latencies {
+    /// Empties one of every tally's latencies, and returns their sum.
+    pub fn take(&self, which: fn(&mut Tally) -> &mut Latencies) -> Latencies {
         let mut recent = Latencies::default();
         for tally in self.tallies() {
-            let taken = std::mem::take(&mut tally.lock().recent);
+            let taken = std::mem::take(which(&mut tally.lock()));
             recent.absorb(&taken);
         }
         recent

@@ -2,13 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_client::{Client, Error as ClientError};
 use kore_model::{Batch, Invalid, Key, Outcome, Refusal, Retention};
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
 
 use super::audit::patiently;
 use super::plant::DECOY_STREAM;
@@ -25,15 +22,11 @@ const BATCH_RECORDS: usize = 128;
 const BATCHES_IN_FLIGHT: usize = 64;
 
 /// What exists already is kept, so that several generators can share a cluster.
-pub async fn create_names(
-    client: &Client,
-    plan: &Plan,
-    keep_for: Option<Duration>,
-) -> Result<(), Error> {
+pub async fn create_names(client: &Client, plan: &Plan) -> Result<(), Error> {
     // No limit in bytes could trim the cold partitions and still leave the hot one a second.
-    let age = keep_for.unwrap_or(Retention::default().age);
+    let age = plan.keep_for.unwrap_or(Retention::default().age);
     let retention = Retention { age, bytes: Some(KEPT_BYTES) };
-    create(patiently(|| client.create_table(TABLE)).await)?;
+    create_table(client).await?;
     for name in [STREAM].into_iter().chain(plan.plant.map(|_| DECOY_STREAM)) {
         create(patiently(|| client.create_stream(name, None, retention)).await)?;
     }
@@ -42,13 +35,24 @@ pub async fn create_names(
     (spanned == Some(map.catalog.partitions)).then_some(()).ok_or(Error::NarrowStream)
 }
 
-pub async fn preload(client: &Client, records: u64, progress: &Progress) -> Result<(), Error> {
-    let rounds = (0..records).step_by(ROUND_RECORDS as usize);
+pub async fn create_table(client: &Client) -> Result<(), Error> {
+    create(patiently(|| client.create_table(TABLE)).await)
+}
+
+pub async fn preload(
+    client: &Client,
+    numbers: Range<u64>,
+    progress: &Progress,
+) -> Result<(), Error> {
+    let (mut done, records) = (numbers.start, numbers.end);
+    let rounds = numbers.step_by(ROUND_RECORDS as usize);
     let batches =
         rounds.flat_map(|first| batches(client, first..records.min(first + ROUND_RECORDS)));
-    let mut puts =
-        stream::iter(batches).map(|keys| put(client, keys)).buffer_unordered(BATCHES_IN_FLIGHT);
-    let mut done = 0;
+    // Tasks of their own, so that making the values is not the work of one thread.
+    let spawn =
+        async |keys| tokio::spawn(put(client.clone(), keys)).await.expect("it does not panic");
+    let mut puts = stream::iter(batches).map(spawn).buffer_unordered(BATCHES_IN_FLIGHT);
+
     while let Some(count) = puts.try_next().await.map_err(Error::cannot("preload the table"))? {
         done += count;
         progress.show(done, records, || format!("preloading: {done} of {records} records"));
@@ -71,10 +75,10 @@ fn batches(client: &Client, numbers: Range<u64>) -> Vec<Vec<Key>> {
     by_partition.values().flat_map(|keys| keys.chunks(BATCH_RECORDS)).map(<[Key]>::to_vec).collect()
 }
 
-async fn put(client: &Client, keys: Vec<Key>) -> Result<u64, ClientError> {
+async fn put(client: Client, keys: Vec<Key>) -> Result<u64, ClientError> {
     let send = || async {
-        let mut rng = SmallRng::from_rng(&mut rand::rng());
-        let put = |batch: Batch, key: &Key| batch.put(key.clone(), lasting_value(&mut rng));
+        let salt = rand::random();
+        let put = |batch: Batch, key: &Key| batch.put(key.clone(), lasting_value(key, salt));
         match client.commit(keys.iter().fold(Batch::new(), put)).await {
             Outcome::Committed(_) => Ok(keys.len() as u64),
             Outcome::Rejected(why) => Err(why.into()),

@@ -23,6 +23,9 @@ pub struct Tally {
     pub slowest_bystander: Option<Duration>,
     /// Emptied by whoever shows progress.
     pub recent: Latencies,
+    /// Likewise, by the diary and by a fault.
+    pub since_sample: Latencies,
+    pub since_fault: Latencies,
 }
 
 impl Tally {
@@ -43,7 +46,9 @@ impl Tally {
             self.updates.record(latency);
         }
         self.timeline.record(intended, latency);
-        self.recent.record(latency);
+        for latencies in [&mut self.recent, &mut self.since_sample, &mut self.since_fault] {
+            latencies.record(latency);
+        }
     }
 
     pub fn delivered(&mut self, intended: Instant, is_bystander: bool, now: Instant) {

@@ -13,8 +13,6 @@ pub const RESERVE_BYTES: u64 = 2 << 30;
 /// What an update adds to a write-ahead log, and to a stream, besides its event's value.
 const LOGGED_BYTES: u64 = 700;
 const FRAMING_BYTES: u64 = 80;
-/// A node's default.
-const LOG_BYTES: u64 = 4 << 30;
 /// For a consumer to outlast a fault.
 const KEPT_MIN: Duration = Duration::from_secs(10);
 const SYNCS_TIMED: u64 = 101;
@@ -33,20 +31,23 @@ pub fn used(path: &Path) -> u64 {
     }
 }
 
-/// Before the first update.
+/// For all but events: the table, and the logs, which are trimmed to their size.
 pub fn needed_to_start(local: &Local, plan: &Plan) -> u64 {
-    RESERVE_BYTES + plan.preload * LASTING_BYTES as u64 * copies(local) * 11 / 10
+    let table = plan.preload * LASTING_BYTES as u64 * copies(local) * 21 / 20;
+    let logged = per_second(LOGGED_BYTES, local, plan) * plan.length().as_secs();
+    RESERVE_BYTES + table + (table + logged).min(local.log_size.as_u64() * local.nodes as u64)
 }
 
 /// For how long events fit in `free` bytes, unless those of the whole run do.
 pub fn time_that_fits(free: u64, local: &Local, plan: &Plan) -> Option<Duration> {
-    let per_second = |more: u64| plan.rate * (plan.event_bytes as u64 + more) * copies(local);
-    let logs =
-        (per_second(LOGGED_BYTES) * plan.length().as_secs()).min(LOG_BYTES * local.nodes as u64);
-    let room = free.saturating_sub(needed_to_start(local, plan) + logs);
+    let room = free.saturating_sub(needed_to_start(local, plan));
     // Half is left for checkpoints, and for segments that are about to go.
-    let fits = Duration::from_secs(room / 2 / per_second(FRAMING_BYTES).max(1));
+    let fits = Duration::from_secs(room / 2 / per_second(FRAMING_BYTES, local, plan).max(1));
     (fits < plan.length()).then_some(fits.max(KEPT_MIN))
+}
+
+fn per_second(besides_event: u64, local: &Local, plan: &Plan) -> u64 {
+    plan.rate * (plan.event_bytes as u64 + besides_event) * copies(local)
 }
 
 fn copies(local: &Local) -> u64 {

@@ -11,6 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Run;
 use super::meter::Meter;
+use super::rejoin::Rejoin;
 use super::testbed::Testbed;
 use crate::Error;
 use crate::job::Merchant;
@@ -18,7 +19,7 @@ use crate::load::Shared;
 
 /// Retries are counted for this long after a fault.
 const AFTERMATH: Duration = Duration::from_secs(10);
-const POLL: Duration = Duration::from_millis(250);
+pub const POLL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -27,10 +28,24 @@ pub enum Fault {
     KillHotLeader,
     /// SIGSTOP that node for good, so that its connections stay open and silent
     FreezeHotLeader,
-    /// kill -9 that node, delete its data, and start it again
+    /// kill -9 that node, delete its data, and start it again; once it is whole, kill another
     RejoinEmpty,
+    /// The same, and halfway through, kill -9 and start a node that sends to it
+    RejoinKillSender,
+    /// The same, and halfway through, kill -9 and start the node itself
+    RejoinKillReceiver,
     /// SIGTERM and start each node in turn, once the one before has caught up
     RollingRestart,
+}
+
+impl Fault {
+    fn is_rejoin(self) -> bool {
+        matches!(self, Self::RejoinEmpty | Self::RejoinKillSender | Self::RejoinKillReceiver)
+    }
+
+    pub fn has_catch_up(self) -> bool {
+        self.is_rejoin() || self == Self::RollingRestart
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +54,7 @@ pub struct Strike {
     pub attempts_per_commit: Option<f64>,
     /// Of the slowest node that was started again, if all caught up before the run ended.
     pub catch_up: Option<Duration>,
+    pub rejoin: Option<Rejoin>,
 }
 
 impl Run<'_> {
@@ -50,27 +66,34 @@ impl Run<'_> {
         meter: &mut Meter,
     ) -> Result<Strike, Error> {
         let Shared { clock, measured, pauses, .. } = &*self.load.shared;
-        clock.sleep_until(measured.start + self.plan.duration / 3).await;
+        clock.sleep_until(measured.start + self.plan.fault_after).await;
         let victims = match fault {
             Fault::RollingRestart => testbed.cluster.lock().addresses(),
             _ => vec![self.single_out_hot_leader().await?],
         };
         pauses.iter().for_each(|pauses| _ = pauses.take_longest());
         let (before, at) = (self.load.attempts(), clock.now());
+        let (mut catch_up, mut rejoin) = (None, fault.is_rejoin().then(Rejoin::default));
         let harm_each = async {
             let mut slowest = None;
             for address in &victims {
                 slowest = slowest.max(self.harm(fault, address, testbed, meter).await?);
             }
-            Ok::<_, Error>(slowest)
+            catch_up = slowest;
+            if let Some((rejoin, took)) = rejoin.as_mut().zip(catch_up) {
+                let started = Instant(clock.now().0 - took.as_micros() as u64);
+                self.complete_rejoin(&victims[0], started, rejoin, testbed, meter).await?;
+            }
+            Ok::<_, Error>(())
         };
         let count_attempts = async {
             clock.sleep_until(measured.end.min(at + AFTERMATH)).await;
             self.load.attempts().per_commit_since(before)
         };
-        let (catch_up, attempts_per_commit) =
+        let (harmed, attempts_per_commit) =
             tokio::join!(timeout(measured.end - at, harm_each), count_attempts);
-        Ok(Strike { at, attempts_per_commit, catch_up: catch_up.unwrap_or(Ok(None))? })
+        harmed.unwrap_or(Ok(()))?;
+        Ok(Strike { at, attempts_per_commit, catch_up, rejoin })
     }
 
     /// Returns its address, and tells the consumers which partitions it leads.
@@ -93,7 +116,7 @@ impl Run<'_> {
         &self,
         fault: Fault,
         address: &str,
-        Testbed { cluster, .. }: &Testbed,
+        testbed @ Testbed { cluster, .. }: &Testbed,
         meter: &mut Meter,
     ) -> Result<Option<Duration>, Error> {
         let node = cluster.lock().node_at(address).ok_or(Error::NoHotLeader)?;
@@ -101,17 +124,21 @@ impl Run<'_> {
         let (done, ()) = match fault {
             Fault::KillHotLeader => ("Killed", cluster.lock().kill(node)),
             Fault::FreezeHotLeader => ("Froze", cluster.lock().freeze(node)),
-            Fault::RejoinEmpty => ("Wiped", cluster.lock().wipe(node)?),
+            Fault::RejoinEmpty | Fault::RejoinKillSender | Fault::RejoinKillReceiver => {
+                ("Wiped", cluster.lock().wipe(node)?)
+            }
             Fault::RollingRestart => ("Stopped", _ = cluster.lock().stop(node)),
         };
         self.progress.say(format_args!("{done} {address}."));
-        if matches!(fault, Fault::KillHotLeader | Fault::FreezeHotLeader) {
+        if !fault.has_catch_up() {
             return Ok(None);
         }
         cluster.lock().restart(node)?;
         meter.open(address);
         let clock = self.load.shared.clock;
         let restarted = clock.now();
+        self.load.take(|tally| &mut tally.since_fault);
+        self.interrupt(fault, address, testbed, meter).await?;
         self.wait_until_caught_up(address).await;
         let took = clock.now() - restarted;
         self.progress.say(format_args!("{address} has caught up, after {took:.1?}."));
@@ -145,6 +172,7 @@ fn has_caught_up(address: &str, earlier: &ClusterStatus, now: &ClusterStatus) ->
     let is_whole = |replica: &&ReplicaStatus| {
         replica.voters.contains(&status.node)
             && replica.waiting_for.is_empty()
+            && !replica.restoring
             && applied.get(&replica.group).is_some_and(|&most| replica.applied_index >= most)
     };
     let placements = now.map.partitions.iter().chain([&now.map.control]);

@@ -47,16 +47,14 @@ impl Run<'_> {
             attempts_per_commit: readings.attempts_per_commit.map(|ratio| round(ratio, 4)),
             write_pause_ms: strike.and(pauses.as_ref()).map(|pauses| pauses.take_longest().into()),
             bystander_consumer_pause_ms: tally.slowest_bystander.map(Millis::from),
-            recovery_s: strike
-                .and_then(|strike| tally.timeline.recovery(strike.at))
-                .map(|span| round(span.as_secs_f64(), 1)),
+            recovery_s: strike.and_then(|strike| tally.timeline.recovery(strike.at)).map(seconds),
             attempts_per_commit_after_fault: strike
                 .and_then(|strike| strike.attempts_per_commit)
                 .map(|ratio| round(ratio, 4)),
-            catch_up_s: strike
-                .and_then(|strike| strike.catch_up)
-                .map(|span| round(span.as_secs_f64(), 1)),
+            catch_up_s: strike.and_then(|strike| strike.catch_up).map(seconds),
+            rejoin: strike.and_then(|strike| strike.rejoin),
             verified: findings.is_verified(),
+            verdict: findings.verdict(),
             passed: findings.is_verified()
                 && ran_in_full
                 && p99.is_some_and(|p99| p99.is_within(ACKNOWLEDGED_WITHIN))
@@ -69,6 +67,7 @@ impl Run<'_> {
             cut_short,
             limited_by: None,
             setting: self.setting(),
+            timeline: self.diary.samples(),
             seconds: tally.timeline.by_second(measured.start..measured.end.min(ended)),
         }
     }
@@ -98,6 +97,10 @@ impl Run<'_> {
             fsync_delay_ms: fsync_delay.map(Millis::from),
         }
     }
+}
+
+pub fn seconds(span: Duration) -> f64 {
+    round(span.as_secs_f64(), 1)
 }
 
 fn round(figure: f64, decimals: i32) -> f64 {

@@ -1,9 +1,11 @@
 //! One run, from an empty directory to its report.
 
+pub mod diary;
 pub mod disk;
 mod fault;
 mod figures;
 mod meter;
+mod rejoin;
 mod testbed;
 
 use std::time::Duration;
@@ -11,12 +13,14 @@ use std::time::Duration;
 use kore_client::Client;
 use kore_model::Instant;
 
+use self::diary::Diary;
 pub use self::fault::Fault;
 use self::fault::Strike;
 use self::meter::{Meter, own_cpu};
-use self::testbed::Testbed;
+pub use self::rejoin::Rejoin;
+pub use self::testbed::Testbed;
 use crate::Error;
-use crate::load::{Load, Shared, setup};
+use crate::load::{Load, Shared, audit, setup};
 use crate::plan::{GiveUp, Place, Plan};
 use crate::progress::Progress;
 use crate::report::{Limit, Millis, Report, or_dash};
@@ -31,6 +35,7 @@ struct Run<'a> {
     client: &'a Client,
     load: &'a Load,
     progress: &'a Progress,
+    diary: Diary,
 }
 
 /// What is known only of a run that reached its end. Costs are of the measured span.
@@ -58,7 +63,8 @@ async fn run_to_end(plan: &Plan) -> Result<Report, Error> {
     match &plan.place {
         Place::Servers(seeds) => run_on(seeds, None, plan, progress).await,
         Place::Local(local) => {
-            let testbed = Testbed::start(local, plan, progress)?;
+            let keep_for = testbed::fit(local, plan, progress)?;
+            let (testbed, plan) = (Testbed::start(local)?, &Plan { keep_for, ..plan.clone() });
             let seeds = testbed.cluster.lock().addresses();
             let report = run_on(&seeds, Some(&testbed), plan, progress).await;
             // A node's death explains more than whatever followed from it.
@@ -75,13 +81,17 @@ async fn run_on(
     progress: &Progress,
 ) -> Result<Report, Error> {
     let client = &Client::connect(seeds).await.map_err(Error::cannot("reach the cluster"))?;
-    setup::create_names(client, plan, testbed.and_then(|it| it.keep_for)).await?;
-    setup::preload(client, plan.preload, progress).await?;
+    setup::create_names(client, plan).await?;
+    setup::preload(client, 0..plan.preload, progress).await?;
+    if let Some(testbed) = testbed.filter(|_| plan.preload > 0) {
+        testbed.settle(progress).await;
+    }
     let (load, offering) = Load::start(plan, client).await?;
-    let run = Run { plan, testbed, client, load: &load, progress };
+    let run = Run { plan, testbed, client, load: &load, progress, diary: Diary::default() };
     let (readings, cut_short) = tokio::select! {
         readings = run.measure() => (readings?, None),
         limit = run.watch() => (Readings::default(), Some(limit?)),
+        never = run.keep_diary(), if plan.keeps_diary => never,
     };
     let ended = load.shared.clock.now();
     if cut_short.is_some() {
@@ -89,6 +99,7 @@ async fn run_on(
     }
     progress.show(1, 1, || "verifying what is left".into());
     load.finish(offering, client).await?;
+    audit::preloaded(&load.shared.verifier, client, plan.preload).await;
     Ok(run.report(readings, cut_short, ended))
 }
 
@@ -152,7 +163,7 @@ impl Run<'_> {
 
     fn show(&self, now: Instant) {
         let Shared { measured, verifier, .. } = &*self.load.shared;
-        let recent = self.load.take_recent();
+        let recent = self.load.take(|tally| &mut tally.recent);
         self.progress.show(now.0, measured.end.0, || {
             let phase = if now <= measured.start { "warming up" } else { "measuring" };
             let (second, failed) = ((now - Instant(0)).as_secs(), recent.infinite());

@@ -5,46 +5,70 @@ use std::time::Duration;
 use kore_local::{Cluster, Options};
 use parking_lot::Mutex;
 use tempfile::TempDir;
+use tokio::time::sleep;
 
 use super::disk;
 use crate::Error;
 use crate::plan::{GiveUp, Local, Plan};
 use crate::progress::Progress;
 
+/// Checkpoints have settled when the nodes' files change by less than this in a second.
+const SETTLED_BYTES: u64 = 1 << 20;
+const SETTLING_SECONDS_MAX: u32 = 120;
+
 /// Dropping it kills the nodes, and then deletes their data.
 #[derive(Debug)]
 pub struct Testbed {
     pub cluster: Mutex<Cluster>,
     pub sync_time: Duration,
-    /// Set if the disk has no room for all of the run's events.
-    pub keep_for: Option<Duration>,
     dir: TempDir,
 }
 
+/// Checks that the run can be made, and returns for how long to keep events, if not for all of it.
+pub fn fit(local: &Local, plan: &Plan, progress: &Progress) -> Result<Option<Duration>, Error> {
+    let Local { nodes, partitions, ref parent, .. } = *local;
+    if plan.fault.is_some() && nodes < 3 {
+        return Err(Error::TooFewNodes);
+    }
+    std::fs::create_dir_all(parent)?;
+    let (free, needed) = (disk::free(parent)?, disk::needed_to_start(local, plan));
+    if free < needed {
+        return Err(Error::TooLittleDisk { free_mb: free >> 20, needed_mb: needed >> 20 });
+    }
+    let keep_for = plan.keep_for.or_else(|| disk::time_that_fits(free, local, plan));
+    if plan.give_up == GiveUp::Never {
+        if let Some(age) = keep_for {
+            progress.say(format_args!("Events are kept for {age:?}."));
+        }
+        progress.say(format_args!("Starting {nodes} node(s) with {partitions} partitions."));
+    }
+    Ok(keep_for)
+}
+
 impl Testbed {
-    pub fn start(local: &Local, plan: &Plan, progress: &Progress) -> Result<Self, Error> {
-        let Local { nodes, partitions, fsync_delay, shards, ref parent } = *local;
-        if plan.fault.is_some() && nodes < 3 {
-            return Err(Error::TooFewNodes);
-        }
-        std::fs::create_dir_all(parent)?;
-        let (free, needed) = (disk::free(parent)?, disk::needed_to_start(local, plan));
-        if free < needed {
-            return Err(Error::TooLittleDisk { free_mb: free >> 20, needed_mb: needed >> 20 });
-        }
-        let keep_for = disk::time_that_fits(free, local, plan);
-        if plan.give_up == GiveUp::Never {
-            if let Some(age) = keep_for {
-                progress.say(format_args!("To fit the disk, events are kept for {age:?}."));
-            }
-            progress.say(format_args!("Starting {nodes} node(s) with {partitions} partitions."));
-        }
-        let dir = TempDir::with_prefix_in("kore-bench-", parent)?;
+    pub fn start(local: &Local) -> Result<Self, Error> {
+        let Local { nodes, partitions, fsync_delay, shards, .. } = *local;
+        let dir = TempDir::with_prefix_in("kore-bench-", &local.parent)?;
         let sync_time = disk::sync_time(dir.path())?;
         let options = Options::new(std::env::current_exe()?);
         let (data, _) = (Some(dir.path().into()), kore_local::raise_open_files_limit());
-        let options = Options { nodes, partitions, fsync_delay, shards, dir: data, ..options };
-        Ok(Self { cluster: Mutex::new(Cluster::start(options)?), sync_time, keep_for, dir })
+        let log_size = format!("--log-size={}", local.log_size.as_u64());
+        let flags = local.flags.iter().cloned().chain([log_size]).collect();
+        let options =
+            Options { nodes, partitions, fsync_delay, shards, flags, dir: data, ..options };
+        Ok(Self { cluster: Mutex::new(Cluster::start(options)?), sync_time, dir })
+    }
+
+    /// Waits until the checkpoints that a burst of writes has made due are written.
+    pub async fn settle(&self, progress: &Progress) {
+        for _ in 0..SETTLING_SECONDS_MAX {
+            let before = self.disk_used();
+            progress.show(1, 1, || format!("waiting for checkpoints: {} MB on disk", before >> 20));
+            sleep(Duration::from_secs(1)).await;
+            if self.disk_used().abs_diff(before) < SETTLED_BYTES {
+                return;
+            }
+        }
     }
 
     pub fn disk_used(&self) -> u64 {

@@ -9,17 +9,18 @@ mod stored;
 mod tests;
 mod violation;
 
+use std::fmt;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::Duration;
 
-use kore_model::{Instant, Offset, Placed, Receipt, Row, StreamPartition, Version, Written};
+use kore_model::{Instant, Key, Offset, Placed, Receipt, Row, StreamPartition, Version, Written};
 use parking_lot::Mutex;
 use serde::Serialize;
 
 use self::ledger::Ledger;
 pub use self::stored::Stored;
 pub use self::violation::Violation;
-use crate::job::{MERCHANTS, Merchant, Order, TTL, Update};
+use crate::job::{MERCHANTS, Merchant, Order, TTL, Update, is_lasting_value};
 
 /// An event and its acknowledgement must meet within this long. It is longer than anyone tries
 /// to settle an unknown outcome.
@@ -44,6 +45,15 @@ pub struct Findings {
     pub unchecked: u64,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Verdict {
+    Verified,
+    /// No answer was wrong, but some checks could not be made.
+    Incomplete,
+    Violated,
+}
+
 /// An event as a consumer got it.
 #[derive(Clone, Copy, Debug)]
 pub struct Delivery {
@@ -53,8 +63,36 @@ pub struct Delivery {
 }
 
 impl Findings {
+    pub fn verdict(&self) -> Verdict {
+        match (self.violations, self.unchecked) {
+            (0, 0) => Verdict::Verified,
+            (0, _) => Verdict::Incomplete,
+            _ => Verdict::Violated,
+        }
+    }
+
     pub fn is_verified(&self) -> bool {
-        self.violations == 0 && self.unchecked == 0
+        self.verdict() == Verdict::Verified
+    }
+}
+
+impl fmt::Display for Findings {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { violations, examples, unchecked } = self;
+        match self.verdict() {
+            Verdict::Verified => writeln!(f, "Every answer was verified."),
+            Verdict::Incomplete => writeln!(
+                f,
+                "INCOMPLETE: no answer was wrong, but {unchecked} check(s) could not be made in time."
+            ),
+            Verdict::Violated => {
+                writeln!(
+                    f,
+                    "VIOLATION: {violations} wrong answer(s); {unchecked} check(s) not made."
+                )?;
+                examples.iter().try_for_each(|example| writeln!(f, "  {example}"))
+            }
+        }
     }
 }
 
@@ -82,6 +120,12 @@ impl Verifier {
             _ => self.flag(Violation::WrongVersion { key: key(), expected, found: version }),
         }
         false
+    }
+
+    pub fn preloaded(&self, key: &Key, found: Option<&Row>) {
+        if !found.is_some_and(|row| is_lasting_value(key, &row.value)) {
+            self.flag(Violation::LostRecord { key: key.bytes.escape_ascii().to_string() });
+        }
     }
 
     /// Takes note of an update that was first sent at `sent`, and moves its order on. Returns the

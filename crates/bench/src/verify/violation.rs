@@ -25,6 +25,8 @@ pub enum Violation {
     WrongVersion { key: String, expected: Option<Version>, found: Option<Version> },
     #[error("`{key}` has the right version, but not the value or the TTL that was put")]
     WrongValue { key: String },
+    #[error("the preloaded record `{key}` is gone, or has changed")]
+    LostRecord { key: String },
     #[error("the version of order {order:016x} went from {earlier} to {later}")]
     VersionFell { order: u64, earlier: Version, later: Version },
     #[error("merchant {merchant} was paid {expected}, and its balance is {found}")]

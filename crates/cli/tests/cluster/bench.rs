@@ -48,6 +48,14 @@ fn a_run_is_verified_through_each_fault() {
 }
 
 #[test]
+fn a_footprint_is_measured_and_survives_its_restarts() {
+    let (code, stdout) = kore("bench footprint --json --keys 2000 --rewrites 1 --partitions 8");
+    let costs: Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    assert_eq!((code, costs["verdict"].as_str()), (0, Some("verified")), "{costs}");
+    assert!(costs["bytes_per_key"].is_number() && costs["restarts"][1].is_object(), "{costs}");
+}
+
+#[test]
 fn each_planted_fault_fails_the_run() {
     for (plant, symptoms) in [
         ("lost-event", &["lost-event"][..]),

@@ -1,0 +1,45 @@
+//! How the nodes of a local cluster are to be run.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+
+use crate::plan::Local;
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Local cluster")]
+pub struct NodeFlags {
+    /// How many partitions it has
+    #[arg(long, default_value_t = 512)]
+    partitions: u32,
+    /// Add this to every sync of the write-ahead log
+    #[arg(long, value_parser = humantime::parse_duration)]
+    fsync_delay: Option<Duration>,
+    /// Shards for each node [default: by cores]
+    #[arg(long)]
+    shards: Option<usize>,
+    /// The size of each node's write-ahead log [default: 4GiB]
+    #[arg(long, value_name = "SIZE")]
+    log_size: Option<ByteSize>,
+    /// Any other flag of `kore serve`, as in --node-flag=--catch-up-rate=1GiB
+    #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
+    node_flag: Vec<String>,
+    /// Keep its data under this directory [default: the system's temporary one]
+    #[arg(long)]
+    dir: Option<PathBuf>,
+}
+
+impl NodeFlags {
+    pub fn local(self, nodes: usize) -> Local {
+        let usual = Local::new(nodes, self.partitions);
+        Local {
+            fsync_delay: self.fsync_delay,
+            shards: self.shards,
+            log_size: self.log_size.unwrap_or(usual.log_size),
+            flags: self.node_flag,
+            parent: self.dir.unwrap_or(usual.parent),
+            ..usual
+        }
+    }
+}
