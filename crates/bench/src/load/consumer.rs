@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use kore_client::{Client, Delivery, Error, Position, Start, Tail};
-use kore_model::{Event, Offset, StreamPartition};
+use kore_model::{Event, Invalid, Offset, Refusal, StreamPartition};
 use parking_lot::Mutex;
 
 use super::Shared;
@@ -37,9 +37,13 @@ impl Consumer {
             self.take(delivery);
             std::future::ready(Ok(()))
         });
-        if let Err(error) = read.await {
-            let (group, why) = (self.group, error.to_string());
-            self.shared.verifier.flag(Violation::TailFailed { group, why });
+        let (group, verifier) = (self.group, &self.shared.verifier);
+        match read.await {
+            Ok(()) => {}
+            Err(Error::Refused(Refusal::Invalid(Invalid::OffsetDropped { .. }))) => {
+                verifier.leave_behind();
+            }
+            Err(error) => verifier.flag(Violation::TailFailed { group, why: error.to_string() }),
         }
     }
 

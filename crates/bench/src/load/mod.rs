@@ -124,10 +124,9 @@ impl Load {
         audit::remainder(&self.shared, client).await;
         let ends = audit::end_offsets(client).await.map_err(Error::cannot("read the stream"))?;
         let deadline = clock.now() + CONSUMERS_CATCH_UP_WITHIN;
-        while !verifier.has_read_to(&ends) {
+        while !verifier.has_read_to(&ends) && !verifier.has_straggler() {
             if clock.now() > deadline {
-                verifier.unchecked();
-                break;
+                verifier.leave_behind();
             }
             tokio::time::sleep(POLL).await;
         }

@@ -177,5 +177,8 @@ fn has_caught_up(address: &str, earlier: &ClusterStatus, now: &ClusterStatus) ->
     };
     let placements = now.map.partitions.iter().chain([&now.map.control]);
     let due = placements.filter(|placement| placement.replicas.contains(&status.node)).count();
-    due > 0 && status.replicas.iter().filter(is_whole).count() >= due
+    // Until the node's former self is out of a group, that group can spare no other member.
+    let replicas = now.members.iter().flat_map(|member| &member.status).flat_map(|s| &s.replicas);
+    let is_haunted = replicas.flat_map(|it| &it.voters).any(|&voter| now.map.is_retired(voter));
+    due > 0 && !is_haunted && status.replicas.iter().filter(is_whole).count() >= due
 }

@@ -10,7 +10,7 @@ mod tests;
 mod violation;
 
 use std::fmt;
-use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
 use kore_model::{Instant, Key, Offset, Placed, Receipt, Row, StreamPartition, Version, Written};
@@ -34,6 +34,7 @@ pub struct Verifier {
     /// By merchant: the sum of its acknowledged payments.
     balances: Vec<AtomicI64>,
     findings: Mutex<Findings>,
+    has_straggler: AtomicBool,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -104,6 +105,7 @@ impl Verifier {
             ledgers: (0..).zip(starts).map(ledger).map(Mutex::new).collect(),
             balances: (0..MERCHANTS).map(|_| AtomicI64::new(0)).collect(),
             findings: Mutex::default(),
+            has_straggler: AtomicBool::new(false),
         }
     }
 
@@ -182,6 +184,17 @@ impl Verifier {
         self.ledgers.iter().zip(ends).all(|(ledger, &end)| ledger.lock().read_to() >= end)
     }
 
+    /// A consumer has fallen too far behind to finish. The run is not verified, but an event that
+    /// some consumer never gets is no longer proof of a loss.
+    pub fn leave_behind(&self) {
+        self.has_straggler.store(true, Ordering::Relaxed);
+        self.unchecked();
+    }
+
+    pub fn has_straggler(&self) -> bool {
+        self.has_straggler.load(Ordering::Relaxed)
+    }
+
     /// Judges, and forgets, what has waited too long for its match.
     pub fn sweep(&self, now: Instant) {
         self.judge(|since| since + PATIENCE <= now);
@@ -225,7 +238,10 @@ impl Verifier {
 
     fn judge(&self, is_due: impl Fn(Instant) -> bool) {
         for ledger in &self.ledgers {
-            ledger.lock().judge(&is_due).for_each(|violation| self.flag(violation));
+            ledger.lock().judge(&is_due).for_each(|violation| match violation {
+                Violation::LostEvent { .. } if self.has_straggler() => self.unchecked(),
+                violation => self.flag(violation),
+            });
         }
     }
 

@@ -1,0 +1,48 @@
+# Limits on memory and disk
+
+## The problem
+
+A node knew one thing: that its file system was nearly full. It then refused every write that it led,
+deletes included, and went on taking whatever other leaders sent it. Memory had no limit at all.
+
+## Who must refuse
+
+Data reaches a node in three ways: as a batch's home, as another partition of the batch, and as a
+follower of either. These options were argued, and only the last was built.
+
+| option | why not |
+|---|---|
+| Each leader minds its own node. | Two thirds of a node's data comes as a follower, and what is committed must be applied. It would be killed for want of memory, and again on every restart. |
+| A follower near its limit stops taking entries. | It lives, but the partition silently runs on two copies. It cannot apply the deletes that would free it without the puts before them. And replicas hold the same data, so its fellows are about to do the same. |
+| Heartbeats carry it, and participants vote against. | Heartbeats go only between nodes that share a partition, so a new kind of vote is needed too. A refused batch would by then have been logged on its other partitions. |
+| **The node pleads with all others, and a home refuses before anything is logged.** | Chosen: one check in one place, and the commit protocol is untouched. |
+
+A plea is repeated four times a second and lapses after two, so a dead node stops no writes. It is
+advice, and no promise rests on it: a node that is cut off can overshoot when it catches up. It costs
+the pleading node a connection to every other, which has not been tried in a large cluster.
+
+A follower does not die of a full disk, so for disk the rule is stricter than survival needs. But one
+that is filled to the last byte can write no checkpoint, so it can never trim its log, and stays out
+until an operator comes. So the node's *own* growth stops writes. A disk that *something else* fills
+is still that node's trouble alone: it hands over what it leads, and the majority goes on.
+
+## How much is kept back
+
+Refusal starts at 85% and ends at 80%. The log is by default no more than an eighth of the disk limit,
+and a checkpoint is due before half of that is unsaved. So all that is owed to checkpoints is about
+6% of the limit, and the rest is for files that are being rewritten. Argued, not measured.
+
+## Does freed memory go back?
+
+The gauge is resident memory, since that is what the kernel kills for. The guess was that mimalloc
+would have to be told to collect. It did not: a node with a million records of 667 B went from 901 MiB
+to 216 MiB within four seconds of dropping the table, with no traffic (32 partitions, two shards; it
+had started at 34 MiB). Scattered deletes should do as well, because shelves close their holes. The
+test in `crates/cli/tests/cluster/limits.rs` deletes every key, and sees writes resume.
+
+## Not done
+
+- The simulator does not yet bring nodes near a limit.
+- The planner does not look at limits when it places replicas.
+- A retry of a batch that did commit is refused like any other, so its caller cannot learn the
+  outcome until there is room.
