@@ -40,6 +40,12 @@ to 216 MiB within four seconds of dropping the table, with no traffic (32 partit
 had started at 34 MiB). Scattered deletes should do as well, because shelves close their holes. The
 test in `crates/cli/tests/cluster/limits.rs` deletes every key, and sees writes resume.
 
+## A wrong guess
+
+The gauges first rested for a hundred times as long as a reading had taken by the clock. The first
+drawing of a soak showed lines that went dead flat after the machine stalled: the gauges were asleep.
+They now go by the CPU time that a reading took.
+
 ## Not done
 
 - The simulator does not yet bring nodes near a limit.

@@ -4,12 +4,13 @@
 //! and the checkpoints without which the log could never be trimmed.
 
 use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use kore_model::Resource;
 use kore_node::{Input, WorkerId};
 use kore_wire::Gauge;
 use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
 use tracing::{info, warn};
 
 use crate::node::Node;
@@ -18,7 +19,8 @@ use crate::node::Node;
 const NEAR: u64 = 85;
 const CLEAR: u64 = 80;
 const PAUSE_MIN: Duration = Duration::from_millis(100);
-/// Counting a large directory takes a while, and may have no more than a hundredth of the time.
+/// Counting a large directory takes a while, and may have no more than a hundredth of a core.
+/// It is not paced by the clock, or one stall would blind the gauge for a hundred times as long.
 const PAUSE_PER_READING: u32 = 100;
 
 #[derive(Debug, Default)]
@@ -45,12 +47,14 @@ impl Readings {
 
 pub fn watch(node: &Node, resource: Resource, limit: u64, measure: impl Fn() -> u64) {
     loop {
-        let began = Instant::now();
-        let used = measure();
-        let pause = PAUSE_MIN.max(began.elapsed() * PAUSE_PER_READING);
-        record(node, resource, used, limit);
-        sleep(pause);
+        let before = thread_cpu();
+        record(node, resource, measure(), limit);
+        sleep(PAUSE_MIN.max((thread_cpu() - before) * PAUSE_PER_READING));
     }
+}
+
+fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn record(node: &Node, resource: Resource, used: u64, limit: u64) {
