@@ -17,7 +17,7 @@ use super::{Replica, Roster, Tip};
 use crate::turn::Turn;
 use crate::wal::{Chunk, Location, Record, STALE};
 
-/// The share of the log's budget for which entries are kept, though a checkpoint has them, for followers that lag.
+/// The share of the log's budget for which entries that a checkpoint has are kept for laggards.
 const KEPT: f64 = 0.75;
 
 /// What stands for the entries up to `applied`, apart from a checkpoint. Raft's snapshot.
@@ -78,7 +78,7 @@ impl Replica {
 
     /// How much of the log's budget has gone by since the first entry that is not yet saved.
     pub fn unsaved_age(&self, turn: &Turn) -> f64 {
-        self.raft.store().location(self.saved + 1).map_or(0.0, |location| turn.age(location))
+        self.age(self.saved + 1, turn)
     }
 
     /// Moves the anchor up to the checkpoint, if that lets entries go.
@@ -94,37 +94,25 @@ impl Replica {
         self.reading_for.values().copied().fold(self.needs_from, u64::min)
     }
 
+    /// Lets go of what has grown old, and writes again what is old but still needed.
     pub(super) fn release_log(&mut self, turn: &mut Turn) {
-        let log = self.raft.store();
-        let Some((anchored, anchor)) = log.anchor else {
+        let Some((_, anchor)) = self.raft.store().anchor else {
             return self.needs_from = turn.node.wal.end();
         };
         // Until the new anchor is synced, the old one is needed.
         let Some(position) = turn.node.wal.position(anchor) else { return };
-        let is_older = |index, age| log.location(index).is_some_and(|it| turn.age(it) > age);
-        let unwanted = (log.first()..=anchored).take_while(|&index| is_older(index, KEPT)).last();
-        let is_stuck = is_older(anchored + 1, STALE) && anchored == self.applied();
-        let is_overtaken =
-            is_older(anchored + 1, STALE) && self.saved.min(self.applied()) > anchored;
-        if let Some(base) = unwanted.and_then(|index| log.tip_at(index)) {
-            self.raft.mut_store().forget(base);
-        }
+        self.forget_old_entries(turn);
         let log = self.raft.store();
         let first = log.location(log.first()).and_then(|first| turn.node.wal.position(first));
         self.needs_from = position.min(first.unwrap_or(u64::MAX));
-        if self.is_settled() && (is_stuck || is_overtaken || turn.age(anchor) > STALE) {
-            self.drop_anchor(anchored.max(self.saved.min(self.applied())), is_stuck, turn);
-            if is_stuck {
-                rare!("entries that cannot commit were written again");
-                let tail: Vec<Entry> = self.raft.store().unapplied().cloned().collect();
-                tail.into_iter().for_each(|entry| _ = self.write_entry(entry, turn));
-            }
+        if self.is_settled() {
+            self.renew_anchor(anchor, turn);
         }
     }
 
-    /// The committed entry at `index`, which is not before the anchor.
+    /// The committed entry at `index`, which must not have been forgotten.
     pub fn committed_tip(&self, index: u64) -> Tip {
-        self.raft.store().tip_at(index).expect("no entry past the anchor is forgotten")
+        self.raft.store().tip_at(index).expect("the entry is still in the log")
     }
 
     /// A peer that is restoring cannot lead. If its log is the longest, nobody can, and it is the
@@ -162,6 +150,32 @@ impl Replica {
         log.restart(summary.applied);
         log.take_up(summary.clone());
         self.write_anchor(Anchor { base: summary.applied, starts_over: true, summary }, turn).chunk
+    }
+
+    fn forget_old_entries(&mut self, turn: &Turn) {
+        let anchored = self.raft.store().first()..=self.anchor_index();
+        if let Some(last) = anchored.take_while(|&index| self.age(index, turn) > KEPT).last() {
+            let base = self.committed_tip(last);
+            self.raft.mut_store().forget(base);
+        }
+    }
+
+    fn renew_anchor(&mut self, anchor: Location, turn: &mut Turn) {
+        let (anchored, covered) = (self.anchor_index(), self.saved.min(self.applied()));
+        let next_is_stale = self.age(anchored + 1, turn) > STALE;
+        if next_is_stale && anchored == self.applied() {
+            rare!("entries that cannot commit were written again");
+            self.drop_anchor(anchored, true, turn);
+            let tail: Vec<Entry> = self.raft.store().unapplied().cloned().collect();
+            tail.into_iter().for_each(|entry| _ = self.write_entry(entry, turn));
+        } else if (next_is_stale && covered > anchored) || turn.age(anchor) > STALE {
+            self.drop_anchor(anchored.max(covered), false, turn);
+        }
+    }
+
+    /// How much of the log's budget has gone by since the entry, if we have it.
+    fn age(&self, index: u64, turn: &Turn) -> f64 {
+        self.raft.store().location(index).map_or(0.0, |location| turn.age(location))
     }
 
     fn anchor_index(&self) -> u64 {

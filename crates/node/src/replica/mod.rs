@@ -263,8 +263,8 @@ impl Replica {
             // entry of its own term shows how far our log is the same as its.
             MessageType::MsgHeartbeat => {
                 let tip = self.tip();
-                message.commit =
-                    message.commit.min(tip.index * u64::from(tip.term == message.term));
+                let shared = if tip.term == message.term { tip.index } else { 0 };
+                message.commit = message.commit.min(shared);
             }
             MessageType::MsgAppendResponse if message.reject => {
                 self.doubt_progress(from, message.reject_hint);
