@@ -43,3 +43,15 @@ does, that partition starts again; those already fetched do not.
   64 leaders is left to the leader's care alone.
 - *"A peer that was seen with an empty disk stays gone."* A node that is still joining answers as
   empty under its new number, and was then never asked for a checkpoint.
+
+## What is left
+
+Both were found by reading, and neither has been run.
+
+- The checkpoint that a follower gets is a little newer than its skip, so it never applies the first
+  entries of its backlog, and must fetch their events like any older ones. If the other follower was
+  down, it was this one's vote that committed them. Once its log has let them go, and until the
+  fetch reaches them, the leader's disk has the only copy. Withholding the vote until the state has
+  arrived would close this, and would stop writes for as long as the transfer takes.
+- A replica that is restoring keeps the log from its skip onwards. If no peer can ever serve it, and
+  the node's other partitions go on writing, the node's log grows past its budget.
