@@ -6,7 +6,7 @@
 use kore_model::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, GroupId, Standing};
+use crate::{ClusterMap, GroupId, Member};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
@@ -65,9 +65,11 @@ impl Placement {
 
 impl ClusterMap {
     pub(crate) fn start_move(&mut self, Move { group, after, to }: Move) {
-        let is_active =
-            |node| self.members.get(node).is_some_and(|it| it.standing == Standing::Active);
-        if to.iter().all(is_active)
+        let is_fit = |node: &NodeId| {
+            self.members.get(node).is_some_and(Member::is_available)
+                || self.placement(group).is_some_and(|it| it.replicas.contains(node))
+        };
+        if to.iter().all(is_fit)
             && let Some(placement) = self.placement_after(group, after)
         {
             placement.move_to(to);

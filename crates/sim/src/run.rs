@@ -19,6 +19,8 @@ const STORM: Duration = Duration::from_secs(20);
 /// How long traffic goes on after a last fault, which the cluster must then live with.
 const AFTERSHOCK: Duration = Duration::from_millis(500);
 
+const CHURN_PERCENT: u32 = 35;
+
 /// What a run, or the sum of many, went through.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
@@ -62,7 +64,11 @@ pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
 
 fn simulate(seed: u64) -> Judgement<Report> {
     let mut chance = Chance::new(seed);
-    let shape = Shape::draw(&mut chance);
+    let mut shape = Shape::draw(&mut chance);
+    let mut churn = Chance::new(!seed);
+    if churn.percent(CHURN_PERCENT) {
+        shape = shape.with_churn(&mut churn);
+    }
     let mut world = World::new(shape, chance.bits())?;
     info!("{shape:?}");
     let mut traffic = Traffic::new(chance.fork(), shape.settings.id_window);
@@ -81,6 +87,9 @@ fn simulate(seed: u64) -> Judgement<Report> {
         nemesis.cripple_one(&mut world.cluster);
         traffic.run_for(AFTERSHOCK, &mut world)?;
         world.check_available()?;
+        if shape.churns {
+            world.check_replaced()?;
+        }
     }
     world.settle()?;
     Ok(Report {

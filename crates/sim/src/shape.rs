@@ -5,6 +5,7 @@ use std::time::Duration;
 use kore_control::Settings;
 use kore_node::TICK;
 
+use crate::HostId;
 use crate::chance::Chance;
 use crate::workload::FOR_EVER;
 
@@ -22,6 +23,11 @@ pub struct Shape {
     pub slice_bytes: usize,
     /// Whether one node's wall clock may go wrong.
     pub wrong_clock: bool,
+    /// Whether nodes come and go, and the planner runs.
+    pub churns: bool,
+    /// Machines that are off until the operator adds them.
+    pub spares: u32,
+    pub racks: u32,
 }
 
 impl Shape {
@@ -37,6 +43,9 @@ impl Shape {
             log_bytes: 1 << 30,
             slice_bytes: 256 << 10,
             wrong_clock: false,
+            churns: false,
+            spares: 0,
+            racks: 1,
         }
     }
 
@@ -62,7 +71,25 @@ impl Shape {
             slice_bytes: chance.pick(&[60, 200, 1000, 256 << 10]),
             // It takes two sound clocks to outvote a wrong one.
             wrong_clock: nodes >= 3 && chance.percent(30),
+            ..Self::plain(nodes, settings.partitions)
         }
+    }
+
+    pub(crate) fn with_churn(self, chance: &mut Chance) -> Self {
+        let replace_after = chance.millis(1000..4000);
+        Self {
+            settings: Settings { replace_after, ..self.settings },
+            churns: true,
+            spares: chance.within(1..=3),
+            racks: chance.pick(&[1, 1, 2, 3]),
+            // The sound clocks might be the ones to leave.
+            wrong_clock: false,
+            ..self
+        }
+    }
+
+    pub(crate) fn rack(&self, host: HostId) -> String {
+        (host.0 % self.racks as usize).to_string()
     }
 
     pub(crate) fn replicas(&self) -> u32 {
@@ -71,7 +98,7 @@ impl Shape {
 
     /// How many nodes may have forgotten something at once: a minority of every group.
     pub(crate) fn forgetful_max(&self) -> usize {
-        let control = if self.founders >= 5 { 5 } else { self.founders.min(3) };
+        let control = if self.founders >= 5 && !self.churns { 5 } else { self.founders.min(3) };
         (self.replicas().min(control) as usize - 1) / 2
     }
 }

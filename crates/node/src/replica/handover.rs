@@ -62,11 +62,14 @@ impl Replica {
     pub(super) fn make_way(&mut self, turn: &Turn) {
         self.handover.ticks += 1;
         let (replicas, ours) = (turn.replicas(self.group), self.fitness(turn));
-        let is_leaving = !replicas.contains(&turn.id());
+        // Halfway through a joint step the map may have changed its mind, but the step must end.
+        let voters = Some(&self.roster().voters).filter(|it| !it.contains(&turn.id()));
+        let is_leaving = !replicas.contains(&turn.id()) || voters.is_some();
         if !self.can_propose() || (ours == Fitness::Fit && !is_leaving) {
             return;
         }
-        let offers = replicas.iter().filter_map(|&node| Some((node, self.offer(node)?)));
+        let heirs = replicas.iter().chain(voters.into_iter().flatten());
+        let offers = heirs.filter_map(|&node| Some((node, self.offer(node)?)));
         // Of equals, the first.
         let best = offers.rev().max_by_key(|&(_, fitness)| fitness);
         if let Some((heir, _)) = best.filter(|&(_, theirs)| is_leaving || theirs > ours) {

@@ -33,6 +33,8 @@ pub struct Host {
 }
 
 pub(super) enum Life {
+    /// Off, and not to be started: a spare, or dead for all that anybody knows.
+    Shelved,
     /// The machine answers nothing at all.
     Off,
     /// The machine refuses connections.
@@ -66,7 +68,11 @@ impl Host {
     }
 
     pub fn has_power(&self) -> bool {
-        !matches!(self.life, Life::Off)
+        !matches!(self.life, Life::Shelved | Life::Off)
+    }
+
+    pub fn is_shelved(&self) -> bool {
+        matches!(self.life, Life::Shelved)
     }
 
     pub fn node(&self) -> Option<NodeId> {
@@ -75,7 +81,7 @@ impl Host {
 
     pub fn incarnation(&self) -> Option<Incarnation> {
         match &self.life {
-            Life::Off | Life::Idle => None,
+            Life::Shelved | Life::Off | Life::Idle => None,
             Life::Joining { incarnation, .. } => Some(*incarnation),
             Life::Running(process) => Some(process.incarnation),
         }
@@ -85,7 +91,7 @@ impl Host {
 impl Cluster {
     /// Powers the host up and starts its process, unless it has one.
     pub fn start(&mut self, host: HostId) {
-        if self[host].incarnation().is_none() {
+        if self[host].incarnation().is_none() && !self[host].is_shelved() {
             info!("{host} starts");
             self[host].life = Life::Idle;
             match self[host].identity {
@@ -106,11 +112,36 @@ impl Cluster {
 
     /// Nobody is told, and whatever was not synced may be lost or torn.
     pub fn cut_power(&mut self, host: HostId) {
-        info!("{host} loses power");
-        self.stop(host, Life::Off);
-        let luck = self.chance.bits();
-        self[host].disk.crash(luck);
-        self[host].events_disk.crash(luck);
+        if !self[host].is_shelved() {
+            info!("{host} loses power");
+            self.stop(host, Life::Off);
+            let luck = self.chance.bits();
+            self[host].disk.crash(luck);
+            self[host].events_disk.crash(luck);
+        }
+    }
+
+    pub fn shelve(&mut self, host: HostId) {
+        self.cut_power(host);
+        info!("{host} is taken out of service");
+        self[host].life = Life::Shelved;
+    }
+
+    /// It comes back with whatever its disk holds.
+    pub fn unshelve(&mut self, host: HostId) {
+        info!("{host} is put in service");
+        self[host].life = Life::Off;
+        self.start(host);
+    }
+
+    /// Empties and shelves each host whose node has been removed.
+    pub fn clear_away_retired(&mut self) {
+        for host in (0..self.hosts.len()).map(HostId) {
+            if self[host].node().is_some_and(|node| self.map.is_retired(node)) {
+                self.wipe_disk(host);
+                self.shelve(host);
+            }
+        }
     }
 
     fn stop(&mut self, host: HostId, after: Life) {

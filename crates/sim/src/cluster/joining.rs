@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterMap, DiskId, Proposal};
-use kore_node::{DiskState, Incarnation, Job};
+use kore_control::{Amendment, ClusterMap, DiskId};
+use kore_node::{DiskState, Incarnation};
 use kore_storage::MemoryDisk;
 use tracing::info;
 
@@ -11,7 +11,6 @@ use super::host::Life;
 use super::{Cluster, Due, HostId};
 
 const PAUSE: Duration = Duration::from_millis(150);
-const PATIENCE: Duration = Duration::from_secs(1);
 
 impl Cluster {
     /// Kills the host's process, and gives it an empty disk.
@@ -49,11 +48,12 @@ impl Cluster {
                 self[host].life = Life::Idle;
                 return self.boot(host, disk);
             }
-            let amendment =
-                Amendment::Join { disk: disk_id, address: host.to_string(), rack: "".into() };
-            let job = Job::amend(Proposal { token: incarnation.0, amendment });
-            let caller = self.submit(peer, job, PATIENCE);
-            self.running(peer).admissions.insert(caller);
+            let amendment = Amendment::Join {
+                disk: disk_id,
+                address: host.to_string(),
+                rack: self.shape.rack(host),
+            };
+            self.amend(peer, incarnation.0, amendment);
         }
         self.agenda.after(PAUSE, Due::Join(host, incarnation));
     }

@@ -10,6 +10,7 @@ mod forgetting;
 mod host;
 mod joining;
 mod network;
+mod planning;
 mod process;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -61,6 +62,7 @@ pub(crate) enum Due {
     Flushed(HostId, Incarnation),
     Checkpointed(HostId, Incarnation),
     Join(HostId, Incarnation),
+    Plan(HostId, Incarnation),
     /// For whichever process runs as its node when it arrives.
     Arrival(Box<Parcel>),
 }
@@ -94,14 +96,18 @@ pub enum Sight {
 
 impl Cluster {
     pub(crate) fn found(shape: Shape, mut chance: Chance) -> Self {
-        let mut hosts: Vec<_> =
-            (0..shape.settings.nodes).map(|_| Host::new(DiskId(chance.bits()))).collect();
+        let mut hosts: Vec<_> = (0..shape.settings.nodes + shape.spares)
+            .map(|_| Host::new(DiskId(chance.bits())))
+            .collect();
+        hosts[shape.settings.nodes as usize..]
+            .iter_mut()
+            .for_each(|host| host.life = Life::Shelved);
         let founders = &mut hosts[..shape.founders as usize];
-        let addresses = (0..).map(|index| HostId(index).to_string());
+        let addresses = (0..).map(HostId);
         let disks = founders
             .iter()
             .zip(addresses)
-            .map(|(host, at)| Member::new(host.disk_id, at, ""))
+            .map(|(host, at)| Member::new(host.disk_id, at.to_string(), shape.rack(at)))
             .collect();
         let map = ClusterMap::found(ClusterId(chance.bits()), shape.settings, disks);
         for (host, (node, _)) in founders.iter_mut().zip(map.nodes()) {
@@ -136,8 +142,14 @@ impl Cluster {
         &self.shape
     }
 
+    /// Those that are in service, running or not.
     pub fn hosts(&self) -> impl Iterator<Item = HostId> + Clone + use<> {
-        (0..self.hosts.len()).map(HostId)
+        let all = (0..self.hosts.len()).map(HostId);
+        all.filter(|&host| !self[host].is_shelved()).collect::<Vec<_>>().into_iter()
+    }
+
+    pub fn shelved(&self) -> impl Iterator<Item = HostId> {
+        (0..self.hosts.len()).map(HostId).filter(|&host| self[host].is_shelved())
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
@@ -182,6 +194,7 @@ impl Cluster {
             | Due::Input(host, incarnation, ..)
             | Due::Flushed(host, incarnation)
             | Due::Checkpointed(host, incarnation)
+            | Due::Plan(host, incarnation)
             | Due::Join(host, incarnation) => (host, incarnation),
         };
         if self[host].incarnation() != Some(incarnation) {
@@ -194,6 +207,7 @@ impl Cluster {
             Due::Input(.., worker, input) => self.post(host, worker, *input),
             Due::Flushed(..) => self.finish_flush(host),
             Due::Checkpointed(..) => self.finish_task(host),
+            Due::Plan(..) => self.plan(host),
             Due::Join(..) => self.try_to_join(host),
             Due::Arrival(_) => unreachable!("it has been delivered"),
         }

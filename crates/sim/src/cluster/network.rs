@@ -179,7 +179,7 @@ impl Cluster {
             return line.into_iter().for_each(|line| self.break_line(from, incarnation, to, &line));
         }
         let link = match &self[peer].life {
-            Life::Off => return,
+            Life::Shelved | Life::Off => return,
             Life::Idle => Link::Refused,
             Life::Joining { .. } => Link::Blank,
             Life::Running(process) if process.node != to => return,

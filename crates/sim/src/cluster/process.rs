@@ -18,6 +18,7 @@ use super::checkpoints::{Checkpointer, Task};
 use super::disk::Log;
 use super::host::Life;
 use super::network::Line;
+use super::planning::Planning;
 use super::{Cluster, Due, HostId, Sight, events};
 use crate::Time;
 use crate::oracle::SKEW;
@@ -28,13 +29,15 @@ pub struct Process {
     pub incarnation: Incarnation,
     pub map: Arc<ClusterMap>,
     pub is_paused: bool,
+    pub is_stopping: bool,
     pub(super) log: Log,
     pub(super) checkpointer: Checkpointer,
     pub(super) events: EventStore,
     /// The steward's connections.
     pub(super) lines: BTreeMap<NodeId, Line>,
-    /// Jobs from hosts that want to join. They watch the map, and ignore the replies.
-    pub(super) admissions: BTreeSet<Caller>,
+    pub(super) planning: Planning,
+    /// Amendments from those who watch the map, and ignore the replies.
+    pub(super) unheeded: BTreeSet<Caller>,
     threads: Vec<Thread>,
     leaders: BTreeMap<GroupId, Leadership>,
 }
@@ -90,6 +93,15 @@ impl Cluster {
         {
             info!("{host} resumes");
             process.workers().for_each(|worker| self.rouse(host, worker));
+        }
+    }
+
+    /// As `SIGTERM` does, but it is for the caller to end the process.
+    pub fn begin_stopping(&mut self, host: HostId) {
+        if let Life::Running(process) = &mut self[host].life {
+            info!("{host} is told to stop");
+            process.is_stopping = true;
+            process.workers().for_each(|worker| self.post(host, worker, Input::Stopping));
         }
     }
 
@@ -163,11 +175,13 @@ impl Cluster {
             incarnation: config.incarnation,
             map: Arc::new(map),
             is_paused: false,
+            is_stopping: false,
             log,
             checkpointer,
             events: events::open(&self[host].events_disk),
             lines: BTreeMap::new(),
-            admissions: BTreeSet::new(),
+            planning: Planning::default(),
+            unheeded: BTreeSet::new(),
             threads: threads.collect(),
             leaders: BTreeMap::new(),
         };
@@ -176,6 +190,9 @@ impl Cluster {
         self.carry_out(host, WorkerId::STEWARD, effects);
         workers.for_each(|worker| self.rouse(host, worker));
         self.agenda.after(self.shape.tick, Due::Tick(host, config.incarnation));
+        if self.shape.churns {
+            self.agenda.after(self.shape.tick, Due::Plan(host, config.incarnation));
+        }
     }
 
     pub(super) fn post(&mut self, host: HostId, worker: WorkerId, input: Input) {
@@ -230,7 +247,7 @@ impl Cluster {
             events::follow(&process.events, &effect);
             match effect {
                 Effect::Reply { caller, response } => {
-                    if !process.admissions.remove(&caller) {
+                    if !process.unheeded.remove(&caller) {
                         self.sights.push_back(Sight::Replied { host, caller, response });
                     }
                 }

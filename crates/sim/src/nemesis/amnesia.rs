@@ -106,7 +106,7 @@ impl Amnesia {
 
     fn allow(&self, cluster: &mut Cluster, host: HostId) -> Option<Loss> {
         let has_room = self.forgetful.len() < cluster.shape().forgetful_max();
-        if !has_room || self.forgetful.contains_key(&host) {
+        if !has_room || self.forgetful.contains_key(&host) || cluster[host].is_shelved() {
             return None;
         }
         let mut marks = BTreeMap::new();
@@ -142,15 +142,16 @@ impl Loss {
         let Some(node) = cluster[host].node().filter(|_| cluster.has_sound_log(host)) else {
             return false;
         };
+        let everybody: Vec<_> = cluster.hosts().flat_map(|host| cluster.status(host)).collect();
         let (replicas, map) = (cluster.status(host), cluster.map());
-        let placements = map.partitions.iter().chain([&map.control]);
-        replicas.len() == placements.filter(|placement| placement.replicas.contains(&node)).count()
+        // An empty disk does not take its forerunner's place in a group that that was leaving.
+        everybody.iter().flat_map(|replica| &replica.voters).all(|&voter| !map.is_retired(voter))
+            && replicas.len() == map.groups().filter(|(_, it)| it.is_held_by(node)).count()
             && replicas.iter().all(|replica| {
                 replica.waiting_for.is_empty()
                     && !replica.restoring
                     && replica.leader.is_some()
                     && replica.voters.contains(&node)
-                    && replica.voters.iter().all(|&voter| !map.is_retired(voter))
                     && self.marks.get(&replica.group).is_none_or(|&at| replica.applied_index >= at)
             })
     }

@@ -4,6 +4,7 @@
 //! something and not yet caught up, and one clock at most is wrong. Anything else may overlap.
 
 mod amnesia;
+mod churn;
 mod plots;
 
 use std::collections::BTreeMap;
@@ -13,6 +14,7 @@ use kore_model::PartitionId;
 use tracing::info;
 
 use self::amnesia::Amnesia;
+use self::churn::CHURN;
 use crate::agenda::Agenda;
 use crate::chance::Chance;
 use crate::cluster::SYNC_MICROS;
@@ -45,6 +47,13 @@ pub enum Fault {
     OldDiskTrap,
     LostLetters,
     UndeadLeader,
+    AddNode,
+    Drain,
+    Undrain,
+    Remove,
+    ChooseVoters,
+    Death,
+    PlannedStop,
 }
 
 const FAULTS: [Fault; 23] = {
@@ -131,12 +140,19 @@ impl Nemesis {
         };
         let mut mix = chance.mix(&FAULTS.into_iter().filter(is_fair).collect::<Vec<_>>());
         mix.extend([Fault::WrongClock; 4].into_iter().filter(is_fair));
+        if shape.churns {
+            // About half of all that happens.
+            let churn =
+                [chance.mix(&CHURN), vec![Fault::AddNode, Fault::Drain, Fault::Remove]].concat();
+            mix.extend(churn.repeat(mix.len().div_ceil(churn.len())));
+        }
         let mut agenda = Agenda::new();
         agenda.at(cluster.now() + chance.millis(10..1000), Move::Plan);
         agenda.at(cluster.now(), Move::Rounds);
         Self {
             inflicted: BTreeMap::new(),
-            mean_gap_ms: chance.pick(&[400, 1000, 1000, 2000, 3000]),
+            mean_gap_ms: chance.pick(&[400, 1000, 1000, 2000, 3000])
+                / if shape.churns { 2 } else { 1 },
             bad_clock: HostId(chance.within(0..cluster.hosts().count())),
             amnesia: Amnesia::new(chance.fork()),
             chance,
@@ -217,7 +233,7 @@ impl Nemesis {
     fn victim(&mut self, cluster: &Cluster) -> HostId {
         let partition = PartitionId(self.chance.within(0..cluster.shape().settings.partitions));
         let leader = cluster.leaders(partition.into()).first().copied();
-        let anyone = HostId(self.chance.within(0..cluster.hosts().count()));
+        let anyone = self.chance.pick(&cluster.hosts().collect::<Vec<_>>());
         leader.filter(|_| self.chance.percent(60)).unwrap_or(anyone)
     }
 
@@ -313,6 +329,13 @@ impl Nemesis {
             Fault::OldDiskTrap => self.set_trap(cluster),
             Fault::LostLetters => self.lose_letters(cluster, 2 * span),
             Fault::UndeadLeader => self.raise_undead(cluster),
+            Fault::AddNode
+            | Fault::Drain
+            | Fault::Undrain
+            | Fault::Remove
+            | Fault::ChooseVoters
+            | Fault::Death
+            | Fault::PlannedStop => self.churn(fault, victim, cluster, span),
         }
         *self.inflicted.entry(fault).or_default() += 1;
     }
@@ -375,6 +398,10 @@ impl Nemesis {
             .filter(|host| !self.kept_down.contains(host))
             .for_each(|host| cluster.start(host));
         self.amnesia.review(cluster);
+        // Until then it runs on, as a node does that has not heard of its removal.
+        if cluster.shape().churns && self.chance.percent(10) {
+            cluster.clear_away_retired();
+        }
         if self.mix.contains(&Fault::OldDisk) && self.chance.percent(15) {
             let host = self.victim(cluster);
             self.amnesia.copy_disk(cluster, host);

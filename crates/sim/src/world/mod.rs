@@ -67,7 +67,7 @@ impl World {
             news: Vec::new(),
             clients: Clients::new(shape.clients, cluster.map(), &mut chance),
             jobs: BTreeMap::new(),
-            published: vec![BTreeMap::new(); settings.nodes as usize],
+            published: vec![BTreeMap::new(); (settings.nodes + shape.spares) as usize],
             cluster,
             chance,
         };

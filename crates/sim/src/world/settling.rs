@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_control::GroupId;
+use kore_control::{GroupId, Placement, Standing};
 use kore_model::{
-    Append, Batch, Doubt, Event, Invalid, Key, Offset, Refusal, Request, RequestId, Response,
-    StreamPartition,
+    Append, Batch, Doubt, Event, Invalid, Key, NodeId, Offset, Refusal, Request, RequestId,
+    Response, StreamPartition,
 };
 use kore_node::ReplicaStatus;
 use tracing::info;
@@ -52,11 +52,39 @@ impl World {
         self.read_everything()
     }
 
+    /// With no operator, nodes that are down come to hold nothing, if there is room without them.
+    pub fn check_replaced(&mut self) -> Judgement {
+        self.poll("the dead are replaced", |World { cluster, .. }| {
+            let map = cluster.map();
+            let is_up = |node: &NodeId| cluster[cluster.host_of(*node)].process().is_some();
+            let room = map.nodes().filter(|(node, it)| is_up(node) && it.is_available()).count();
+            let is_stuck = |(_, placement): &(GroupId, &Placement)| {
+                placement.replicas.len() <= room && !placement.holders().all(|node| is_up(&node))
+            };
+            let stuck = map.groups().find(is_stuck).filter(|_| map.control.replicas.len() >= 3);
+            require!(stuck.is_none(), "{stuck:?}");
+            Ok(())
+        })
+    }
+
     fn heal(&mut self) {
         info!("all is healed");
         let cluster = &mut self.cluster;
         cluster.network.heal();
+        cluster.clear_away_retired();
+        for id in cluster.shelved().collect::<Vec<_>>() {
+            // One that has been replaced may stay dead.
+            let map = cluster.map();
+            let is_missed =
+                |node| map.members[&node].is_available() || map.holders().contains(&node);
+            if map.nodes().any(|(node, _)| cluster.host_of(node) == id && is_missed(node)) {
+                cluster.unshelve(id);
+            }
+        }
         for id in cluster.hosts() {
+            if cluster[id].process().is_some_and(|process| process.is_stopping) {
+                cluster.kill(id);
+            }
             let host = &mut cluster[id];
             (host.sync_micros, host.is_disk_hung) = (SYNC_MICROS, false);
             host.clock_error_ms = host.clock_error_ms.clamp(-5, 5);
@@ -152,6 +180,7 @@ impl World {
 
     /// Every job is answered, and every group's replicas are whole, equal and free of locks.
     fn check_at_rest(&mut self) -> Judgement {
+        self.cluster.clear_away_retired();
         let mut groups: BTreeMap<GroupId, Vec<(HostId, ReplicaStatus)>> = BTreeMap::new();
         for host in self.cluster.hosts() {
             for replica in self.cluster.status(host) {
@@ -162,6 +191,9 @@ impl World {
         for (group, replicas) in &groups {
             let placement = map.placement(*group).expect("a group with replicas is placed");
             let wanted: BTreeSet<_> = placement.replicas.iter().collect();
+            let room = map.nodes().filter(|(_, member)| member.is_available()).count();
+            let is_draining = wanted.iter().any(|it| map.members[it].standing != Standing::Active);
+            require!(!is_draining || room < wanted.len(), "{group} has not left a draining node");
             let essence =
                 |r: &ReplicaStatus| (r.leader, r.applied_index, r.keys, r.request_ids, r.bytes);
             let is_at_rest = |(_, replica): &(HostId, ReplicaStatus)| {

@@ -1,0 +1,84 @@
+//! Runs the real planner on every process that believes it leads the control group.
+//!
+//! It asks one node at a time, and takes a while over it, so a survey mixes moments as real ones do.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_control::{Amendment, ClusterMap, Condition, GroupId, Planner, Proposal, Survey};
+use kore_model::NodeId;
+use kore_node::{Job, ReplicaStatus};
+use tracing::info;
+
+use super::{Cluster, Due, HostId};
+
+const PERIOD: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Planning {
+    planner: Planner,
+    round: Option<Round>,
+}
+
+struct Round {
+    map: Arc<ClusterMap>,
+    unasked: Vec<NodeId>,
+    survey: Survey,
+}
+
+impl Cluster {
+    /// Gives an amendment to the host's process, which must be running. Nobody hears the answer.
+    pub fn amend(&mut self, host: HostId, token: u64, amendment: Amendment) {
+        let caller = self.submit(host, Job::amend(Proposal { token, amendment }), PATIENCE);
+        self.running(host).unheeded.insert(caller);
+    }
+
+    pub(super) fn plan(&mut self, host: HostId) {
+        let process = self.running(host);
+        let next = Due::Plan(host, process.incarnation);
+        if process.is_paused {
+            return self.agenda.after(PERIOD, next);
+        }
+        let Some(mut round) = process.planning.round.take() else {
+            if process.term_led(GroupId::Control).is_none() {
+                process.planning = Planning::default();
+            } else {
+                let map = process.map.clone();
+                let unasked = map.nodes().map(|(node, _)| node).collect();
+                process.planning.round = Some(Round { map, unasked, survey: Survey::new() });
+            }
+            return self.agenda.after(PERIOD, next);
+        };
+        if let Some(node) = round.unasked.pop() {
+            round.survey.extend(self.ask(host, node).map(|conditions| (node, conditions)));
+            self.running(host).planning.round = Some(round);
+        } else {
+            let now = self.clocks(host);
+            let planner = &mut self.running(host).planning.planner;
+            for amendment in planner.plan(now.instant, now.wall, &round.map, &round.survey) {
+                info!("plans {amendment:?}");
+                let token = self.chance.bits();
+                self.amend(host, token, amendment);
+            }
+        }
+        self.agenda.after(self.chance.micros(100..100_000), next);
+    }
+
+    fn ask(&mut self, asker: HostId, node: NodeId) -> Option<BTreeMap<GroupId, Condition>> {
+        let host = self.host_of(node);
+        let answers = self[host].process().is_some_and(|it| it.node == node && !it.is_paused)
+            && self.network.joins(asker.into(), host.into());
+        let condition = |replica: ReplicaStatus| Condition {
+            leads: replica.leader == Some(node),
+            moves: replica.moves,
+            has_learners: !replica.learners.is_empty(),
+            is_whole: replica.waiting_for.is_empty() && !replica.restoring,
+            // As if the load were heavy enough to be worth balancing.
+            requests: replica.requests * 1000,
+            voters: replica.voters,
+        };
+        answers.then(|| self.status(host).into_iter().map(|it| (it.group, condition(it))).collect())
+    }
+}

@@ -1,0 +1,65 @@
+//! An operator who adds, drains and removes nodes at the worst of times, and nodes that die.
+
+use std::time::Duration;
+
+use kore_control::{Amendment, GroupId, Standing};
+use tracing::info;
+
+use super::{Fault, Nemesis};
+use crate::{Cluster, HostId};
+
+pub(super) const CHURN: [Fault; 7] = {
+    use Fault::*;
+    [AddNode, Drain, Undrain, Remove, ChooseVoters, Death, PlannedStop]
+};
+
+impl Nemesis {
+    pub(super) fn churn(
+        &mut self,
+        fault: Fault,
+        victim: HostId,
+        cluster: &mut Cluster,
+        span: Duration,
+    ) {
+        let members = cluster.map().nodes();
+        let (active, leaving): (Vec<_>, Vec<_>) =
+            members.partition(|(_, member)| member.standing == Standing::Active);
+        let node = cluster[victim].node();
+        let is_active =
+            |&host: &HostId| active.iter().any(|(node, _)| cluster[host].node() == Some(*node));
+        let set = |standing| move |node| Amendment::SetStanding { node, standing };
+        let amendment = match fault {
+            Fault::Drain => node.map(set(Standing::Draining)),
+            Fault::Remove => node.map(set(Standing::Removing)),
+            Fault::Undrain => {
+                self.chance.pick_if_any(&leaving).map(|(node, _)| node).map(set(Standing::Active))
+            }
+            Fault::ChooseVoters => {
+                let mut voters: Vec<_> = active.iter().map(|(node, _)| *node).collect();
+                let size = self.chance.pick(&[0, 3, 3, 5]);
+                while voters.len() > size {
+                    voters.remove(self.chance.within(0..voters.len()));
+                }
+                Some(Amendment::ChooseVoters(voters))
+            }
+            Fault::AddNode => {
+                let spare = self.chance.pick_if_any(&cluster.shelved().collect::<Vec<_>>());
+                return spare.into_iter().for_each(|host| cluster.unshelve(host));
+            }
+            Fault::Death if cluster.hosts().filter(is_active).count() > 1 => {
+                return cluster.shelve(victim);
+            }
+            _ => {
+                cluster.begin_stopping(victim);
+                return self.then(span / 10, move |nemesis, cluster| {
+                    nemesis.stop(cluster, victim, Cluster::kill, span);
+                });
+            }
+        };
+        if let Some((&leader, amendment)) = cluster.leaders(GroupId::Control).first().zip(amendment)
+        {
+            info!("the operator asks for {amendment:?}");
+            cluster.amend(leader, self.chance.bits(), amendment);
+        }
+    }
+}
