@@ -1,7 +1,7 @@
 //! Gives the [`Dispatcher`] a clock and connections.
 //!
 //! There is no task in the middle. A caller or a link takes the lock, steps the dispatcher and
-//! carries out its effects, none of which blocks. An idle driver has no timer running.
+//! carries out its effects, none of which blocks.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
@@ -15,6 +15,10 @@ use tokio::sync::{oneshot, watch};
 
 use crate::policy::{Dispatcher, Effect, Input, Task};
 use crate::transport::{Link, Report};
+
+/// How often a client asks for news unprompted. Otherwise, if it were idle while every node that it
+/// knows was removed, it would be lost.
+const KEEP_IN_TOUCH: Duration = Duration::from_secs(30);
 
 type Waiter = oneshot::Sender<Response>;
 
@@ -138,10 +142,16 @@ impl Driver {
     fn ringing(self: Arc<Self>, mut settings: watch::Receiver<Option<Instant>>) -> Arc<Self> {
         let (driver, origin) = (self.myself.clone(), self.origin);
         tokio::spawn(async move {
+            let first = origin + KEEP_IN_TOUCH.mul_f64(rand::random_range(0.5..1.5));
+            let mut news = tokio::time::interval_at(first, KEEP_IN_TOUCH);
             loop {
                 let due = settings.borrow_and_update().map(|at| origin + (at - Instant(0)));
                 tokio::select! {
                     changed = settings.changed() => if changed.is_err() { return },
+                    _ = news.tick() => {
+                        let Some(driver) = driver.upgrade() else { return };
+                        driver.with(Dispatcher::keep_in_touch);
+                    }
                     () = tokio::time::sleep_until(due.unwrap_or(origin)), if due.is_some() => {
                         let Some(driver) = driver.upgrade() else { return };
                         driver.step(&mut driver.state.lock(), Input::Alarm);

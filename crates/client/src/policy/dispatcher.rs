@@ -141,6 +141,11 @@ impl<W> Dispatcher<W> {
         self.surveys.want([node]);
     }
 
+    /// Has some node asked for news, though nothing is wrong.
+    pub fn keep_in_touch(&mut self) {
+        self.surveys.want(self.router.map().nodes().map(|(node, _)| node));
+    }
+
     /// Sends no calls to the node until it is heard from.
     pub fn suspect(&mut self, node: NodeId) {
         self.router.suspect(node);

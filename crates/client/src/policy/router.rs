@@ -97,6 +97,10 @@ impl Router {
             self.partitions.extend(placed.map(|placement| Route::guess(&placement.replicas)));
             self.map = map;
         }
+        // Calls that wait for the latest map get no refusal from a node that has left the group.
+        if !description.leaders.iter().any(|it| it.group == GroupId::Control && it.term > 0) {
+            self.redirect(description.node, GroupId::Control, None);
+        }
         for belief in description.leaders {
             self.weigh(description.node, belief);
         }

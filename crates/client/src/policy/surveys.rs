@@ -3,7 +3,7 @@
 //! - Surveys go in rounds that grow apart while trouble lasts, however many calls are waiting.
 //! - A round asks one node that seems well, for news, and one suspect, to see if it is back.
 //! - A call that needs the latest map is no sign of trouble, and waits for no round.
-//! - A node has one survey open at most, and an untroubled client sends none.
+//! - A node has one survey open at most, and an untroubled client sends next to none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

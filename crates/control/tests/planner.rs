@@ -1,0 +1,241 @@
+//! The planner on a fleet whose replicas do as the map says, a second later.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kore_control::{
+    Amendment, ClusterId, ClusterMap, Condition, DiskId, GroupId, Member, Move, Planner, Proposal,
+    Settings, Standing, Survey,
+};
+use kore_model::{Instant, Invalid, NodeId, PartitionId, Refusal, Timestamp};
+
+const HOT: GroupId = GroupId::Partition(PartitionId(0));
+
+struct Fleet {
+    map: ClusterMap,
+    planner: Planner,
+    seconds: u64,
+    down: BTreeSet<NodeId>,
+    /// These have yet to get all of anything.
+    slow: BTreeSet<NodeId>,
+    /// Requests a second, given the time.
+    rate: fn(GroupId, u64) -> u64,
+    served: BTreeMap<(GroupId, NodeId), u64>,
+    copied: usize,
+}
+
+impl Fleet {
+    fn new(nodes: u32, racks: u32) -> Self {
+        let member = |n: u32| {
+            Member::new(DiskId(n.into()), format!("{n}:1"), (n * racks / nodes).to_string())
+        };
+        let settings =
+            Settings { nodes, replace_after: Duration::from_secs(60), ..Settings::default() };
+        let map = ClusterMap::found(ClusterId(1), settings, (0..nodes).map(member).collect());
+        let (planner, seconds, down, slow, served, copied) = Default::default();
+        Self { map, planner, seconds, down, slow, rate: |_, _| 0, served, copied }
+    }
+
+    fn amend(&mut self, amendment: Amendment) -> Result<(), Refusal> {
+        if let Amendment::StartMoves(moves) = &amendment {
+            let is_new = |it: &Move, node| !self.map.placement(it.group).unwrap().is_held_by(node);
+            let copies = |it: &Move| it.to.iter().filter(|&&node| is_new(it, node)).count();
+            self.copied += moves.iter().map(copies).sum::<usize>();
+        }
+        self.map.amend(Proposal { token: self.map.version, amendment })
+    }
+
+    fn join(&mut self, rack: &str) {
+        let n = self.map.members.len() as u64;
+        self.amend(Amendment::Join {
+            disk: DiskId(n),
+            address: format!("{n}:1"),
+            rack: rack.into(),
+        })
+        .unwrap();
+    }
+
+    fn set(&mut self, node: u32, standing: Standing) -> Result<(), Refusal> {
+        self.amend(Amendment::SetStanding { node: NodeId(node), standing })
+    }
+
+    /// Returns how many amendments were made.
+    fn run(&mut self, seconds: u64) -> u64 {
+        let before = self.map.version;
+        for _ in 0..seconds {
+            self.seconds += 1;
+            let (now, wall) = (Instant(self.seconds * 1_000_000), Timestamp(self.seconds * 1000));
+            let survey = self.survey();
+            for amendment in self.planner.plan(now, wall, &self.map, &survey) {
+                self.amend(amendment).unwrap();
+            }
+        }
+        self.map.version - before
+    }
+
+    fn survey(&mut self) -> Survey {
+        let up = self.map.nodes().map(|(node, _)| node).filter(|node| !self.down.contains(node));
+        let mut survey: Survey = up.map(|node| (node, BTreeMap::new())).collect();
+        for (group, placement) in self.map.groups() {
+            let live: Vec<_> = placement.holders().filter(|it| !self.down.contains(it)).collect();
+            for &node in &live {
+                let leads = node == live[0] && 2 * live.len() > placement.replicas.len();
+                let requests = self.served.entry((group, node)).or_default();
+                *requests += u64::from(leads) * (self.rate)(group, self.seconds);
+                let condition = Condition {
+                    leads,
+                    moves: placement.moves,
+                    voters: placement.replicas.clone(),
+                    has_learners: false,
+                    is_whole: !self.slow.contains(&node),
+                    requests: *requests,
+                };
+                survey.get_mut(&node).unwrap().insert(group, condition);
+            }
+        }
+        survey
+    }
+
+    fn held(&self, node: u32) -> usize {
+        self.map.partitions.iter().filter(|it| it.is_held_by(NodeId(node))).count()
+    }
+
+    fn led(&self, node: NodeId) -> usize {
+        self.map.partitions.iter().filter(|it| it.replicas[0] == node).count()
+    }
+
+    /// Nothing moves, racks are apart, sets are few, and the nodes that hold anything are even.
+    #[track_caller]
+    fn assert_settled(&mut self, racks: usize) {
+        assert_eq!(self.run(30), 0);
+        let mut sets = BTreeSet::new();
+        for placement in &self.map.partitions {
+            let spread = placement.replicas.iter().map(|node| &self.map.members[node].rack);
+            assert_eq!(spread.collect::<BTreeSet<_>>().len(), racks, "{placement:?}");
+            assert_eq!((placement.replicas.len(), placement.leaving.len()), (3, 0));
+            sets.insert(BTreeSet::from_iter(&placement.replicas));
+        }
+        let available = self.map.nodes().filter(|(_, member)| member.is_available());
+        let held: Vec<_> = available.map(|(node, _)| self.held(node.0)).collect();
+        let mean = 3 * self.map.partitions.len() / held.len();
+        assert!(sets.len() <= held.len());
+        assert!(held.iter().all(|&it| 4 * it.abs_diff(mean) <= mean), "{held:?}");
+    }
+}
+
+#[test]
+fn a_new_cluster_is_placed_across_racks_and_left_alone() {
+    Fleet::new(40, 1).assert_settled(1);
+    Fleet::new(40, 4).assert_settled(3);
+    Fleet::new(6, 2).assert_settled(2);
+    let fleet = Fleet::new(40, 5);
+    let racks = fleet.map.control.replicas.iter().map(|node| &fleet.map.members[node].rack);
+    assert_eq!(racks.collect::<BTreeSet<_>>().len(), 5);
+}
+
+#[test]
+fn one_node_grows_to_three_replicas_and_five_voters() {
+    let mut fleet = Fleet::new(1, 1);
+    (0..5).for_each(|_| fleet.join("0"));
+    fleet.run(200);
+    fleet.assert_settled(1);
+    assert_eq!(fleet.map.control.replicas.len(), 5);
+}
+
+#[test]
+fn a_join_moves_little_more_than_the_newcomer_needs() {
+    for (racks, apart) in [(1, 1), (4, 3)] {
+        let mut fleet = Fleet::new(40, racks);
+        fleet.join("0");
+        fleet.run(100);
+        fleet.assert_settled(apart);
+        println!(
+            "a join in {racks} racks: {} copies, of which it has {}",
+            fleet.copied,
+            fleet.held(41)
+        );
+        assert!(fleet.copied <= 3 * fleet.held(41));
+    }
+}
+
+#[test]
+fn a_dead_node_is_replaced_in_time_and_stays_a_member() {
+    for (racks, apart) in [(1, 1), (4, 3), (3, 3)] {
+        let mut fleet = Fleet::new(40, racks);
+        let held = fleet.held(7);
+        fleet.down.insert(NodeId(7));
+        fleet.run(59);
+        assert_eq!(fleet.copied, 0);
+        fleet.run(100);
+        fleet.assert_settled(apart);
+        println!("a death in {racks} racks: {} copies, for the {held} that it had", fleet.copied);
+        assert_eq!((fleet.held(7), fleet.map.is_retired(NodeId(7))), (0, false));
+
+        fleet.down.clear();
+        fleet.run(100);
+        fleet.assert_settled(apart);
+    }
+}
+
+#[test]
+fn nobody_is_replaced_with_nowhere_to_go_or_when_many_are_silent() {
+    for (nodes, down) in [(3, vec![1]), (12, vec![1, 4, 7, 10])] {
+        let mut fleet = Fleet::new(nodes, 1);
+        fleet.down.extend(down.into_iter().map(NodeId));
+        fleet.run(200);
+        assert_eq!(fleet.copied, 0);
+    }
+}
+
+#[test]
+fn no_copy_is_dropped_until_the_newcomer_has_everything() {
+    let mut fleet = Fleet::new(3, 1);
+    fleet.join("0");
+    fleet.slow.insert(NodeId(4));
+    fleet.set(1, Standing::Removing).unwrap();
+    fleet.run(50);
+    assert_eq!((fleet.held(1), fleet.held(4)), (512, 32));
+    fleet.slow.clear();
+    fleet.run(100);
+    fleet.assert_settled(1);
+    assert!(fleet.map.is_retired(NodeId(1)));
+}
+
+#[test]
+fn a_plan_from_an_older_placement_is_passed_over() {
+    let mut fleet = Fleet::new(5, 1);
+    let to = |nodes: [u32; 3], after| {
+        Amendment::StartMoves(vec![Move { group: HOT, after, to: nodes.map(NodeId).into() }])
+    };
+    let finish = Amendment::FinishMoves(vec![(HOT, 1)]);
+    for amendment in [to([2, 3, 4], 0), to([1, 2, 5], 0), to([3, 4, 5], 1), finish] {
+        fleet.amend(amendment).unwrap();
+    }
+    assert_eq!(fleet.map.partitions[0].holders().collect::<Vec<_>>(), [3, 4, 5, 2, 1].map(NodeId));
+}
+
+#[test]
+fn a_node_that_cannot_be_spared_is_not_drained() {
+    let too_few = Invalid::TooFewNodes { left: 2, needed: 3 };
+    assert_eq!(Fleet::new(3, 1).set(1, Standing::Draining), Err(too_few.into()));
+    let mut fleet = Fleet::new(9, 1);
+    fleet.down.insert(NodeId(2));
+    fleet.run(5);
+    let costly = Invalid::CostsMajority { partition: Some(PartitionId(0)) };
+    assert_eq!(fleet.set(1, Standing::Removing), Err(costly.into()));
+    assert_eq!(fleet.set(2, Standing::Removing), Ok(()));
+}
+
+#[test]
+fn a_hot_partition_gets_its_node_to_itself_and_noise_moves_nothing() {
+    let mut fleet = Fleet::new(40, 4);
+    fleet.rate = |group, second| {
+        let usual = if group == HOT { 75_000 } else { 340 };
+        let noise = (second * 31 + group.partition().map_or(0, |it| u64::from(it.0) * 17)) % 61;
+        usual * (70 + noise) / 100
+    };
+    let leader = fleet.map.partitions[0].replicas[0];
+    println!("{} amendments", fleet.run(120));
+    assert_eq!((fleet.map.partitions[0].replicas[0], fleet.led(leader)), (leader, 1));
+    assert_eq!((fleet.run(600), fleet.copied), (0, 0));
+}
