@@ -40,6 +40,14 @@ seeds in 3,000.
 replica of each partition and one control voter, that voter shared a group with nobody. It had no
 neighbours to wait for, and so believed its own clock. It now has two.
 
+**A client waited for ever for the latest map.** Seeds 225, 983 and five more in 5,600. It believed
+that a node led the control group, and that node had since left the group. It went on answering
+surveys, and said nothing of the group, so nothing corrected the belief. Its silence now does.
+
+**A roster stayed joint for good.** Seed 2061. A leader was halfway through a step that dropped it
+when the map put it back among the replicas. It would not end the step, which needs another leader,
+and saw no reason to hand over. It now hands over whenever the step drops it.
+
 ## By a script
 
 **A witness vouched for an old disk, and an acknowledged write was lost.** Suspected while modelling

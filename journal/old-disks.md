@@ -48,6 +48,13 @@ one bit there, cut off the only other holder, and lost three acknowledged writes
 (`cargo xtask faults --only last-write-trap`). A witness now only excuses a replica from waiting
 for those that do not answer. It still takes its floor from those that do.
 
+## While replicas move
+
+"Hear from everyone" would have a dead node's replacement wait for the dead node. So a replica may
+also go by a leader that has no change of roster under way, if that leader's voters report its term:
+all the others if the replica is one of them, and a majority if it is not. This rule is simulated,
+and is in neither model.
+
 ## What the models say
 
 **Probation** is modelled apart from the code, in `crates/node/tests/probation_model.rs`. At bfd83fb:

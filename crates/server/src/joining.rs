@@ -30,7 +30,7 @@ pub async fn find_cluster(me: &Presence, settings: Settings) -> ClusterMap {
             }
             Step::Adopt(map) => return map.clone(),
             Step::Join(map) => {
-                let voters = map.control.replicas.iter().filter_map(|id| map.members.get(id));
+                let voters = map.control.holders().filter_map(|id| map.members.get(&id));
                 let voters: Vec<_> = voters.map(|member| member.address.clone()).collect();
                 let hello = Hello::Admit(map.cluster, proposal.clone());
                 let answers = ask_all(&voters, &hello, handshake::PATIENCE).await;

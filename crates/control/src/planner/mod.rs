@@ -55,7 +55,7 @@ impl Planner {
         survey: &Survey,
     ) -> Vec<Amendment> {
         let mut amendments = self.note_silence(now, wall, map, survey);
-        let outlook = Outlook::new(wall, map, survey);
+        let outlook = Outlook::new(map, survey, |node| self.is_dead(node, now, wall, map));
 
         let moving = map.groups().filter(|(_, placement)| !placement.leaving.is_empty());
         let arrived = moving.filter(|(group, _)| outlook.has_arrived(*group));
@@ -76,6 +76,15 @@ impl Planner {
             }
         }
         amendments
+    }
+
+    /// The map's time lets a new leader go on where the last left off. Our own is for when that one's
+    /// clock was ahead.
+    fn is_dead(&self, node: NodeId, now: Instant, wall: Timestamp, map: &ClusterMap) -> bool {
+        let times = self.absent.get(&node).zip(map.members[&node].silent_since);
+        times.is_some_and(|(&ours, theirs)| {
+            (now - ours).max(wall - theirs) >= map.settings.replace_after
+        })
     }
 
     fn note_silence(

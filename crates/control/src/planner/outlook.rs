@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kore_model::{NodeId, Timestamp};
+use kore_model::NodeId;
 
 use super::{Condition, Survey};
 use crate::{ClusterMap, GroupId, Placement, Standing};
@@ -19,14 +19,12 @@ pub(super) struct Outlook<'a> {
 }
 
 impl<'a> Outlook<'a> {
-    pub fn new(wall: Timestamp, map: &'a ClusterMap, survey: &'a Survey) -> Self {
+    pub fn new(map: &'a ClusterMap, survey: &'a Survey, is_dead: impl Fn(NodeId) -> bool) -> Self {
         let mut available = map.ring.clone();
         available.retain(|node| map.members[node].is_available() && survey.contains_key(node));
         let replaces = !map.is_mass_silence();
         let unwanted = map.nodes().filter(|(node, member)| {
-            let is_due = |since| wall - since >= map.settings.replace_after;
-            let is_dead = member.silent_since.is_some_and(is_due) && !survey.contains_key(node);
-            member.standing != Standing::Active || (is_dead && replaces)
+            member.standing != Standing::Active || (is_dead(*node) && replaces)
         });
         let unwanted = unwanted.map(|(node, _)| node).collect();
         Self { map, survey, available, holders: map.holders(), unwanted }

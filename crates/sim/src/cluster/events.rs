@@ -54,6 +54,12 @@ impl Cluster {
         }
     }
 
+    /// The partitions of which the host lacks some events, or has yet to sync them.
+    pub(super) fn short_of_history(&self, host: HostId) -> Vec<PartitionId> {
+        let missing = self.store(host).into_iter().flat_map(EventStore::missing);
+        missing.filter(|&(_, events)| events > 0).map(|(partition, _)| partition).collect()
+    }
+
     /// The record batches that the host has from offset 0 up to its first hole, and their end.
     pub(crate) fn stored(&self, host: HostId, lane: (StreamId, PartitionId)) -> (Vec<u8>, Offset) {
         let (mut all, mut end) = (Vec::new(), Offset(0));

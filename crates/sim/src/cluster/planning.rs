@@ -70,11 +70,18 @@ impl Cluster {
         let host = self.host_of(node);
         let answers = self[host].process().is_some_and(|it| it.node == node && !it.is_paused)
             && self.network.joins(asker.into(), host.into());
+        // The server fills holes all the time, and a move has to wait for it.
+        if answers && self.chance.percent(20) {
+            self.mend(host);
+        }
+        let short = self.short_of_history(host);
         let condition = |replica: ReplicaStatus| Condition {
             leads: replica.leader == Some(node),
             moves: replica.moves,
             has_learners: !replica.learners.is_empty(),
-            is_whole: replica.waiting_for.is_empty() && !replica.restoring,
+            is_whole: replica.waiting_for.is_empty()
+                && !replica.restoring
+                && !replica.group.partition().is_some_and(|it| short.contains(&it)),
             // As if the load were heavy enough to be worth balancing.
             requests: replica.requests * 1000,
             voters: replica.voters,
