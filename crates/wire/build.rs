@@ -4,5 +4,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     const PROTO: &str = "../../proto";
     println!("cargo::rerun-if-changed={PROTO}");
     let files = protox::compile(["kore/v1/kore.proto"], [PROTO])?;
-    Ok(tonic_prost_build::configure().bytes(".").compile_fds(files)?)
+    Ok(tonic_prost_build::configure()
+        .bytes(".")
+        .codec_path("crate::codec::Codec")
+        .compile_fds(files)?)
 }

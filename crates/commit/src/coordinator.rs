@@ -17,7 +17,8 @@ const RUNS_MAX: usize = 8192;
 const BYTES_MAX: usize = 32 << 20;
 /// Copies of one batch that may wait for it together.
 const CALLERS_MAX: usize = 16;
-const BUSY: Response = Response::Refused(Refusal::Busy { retry_after: Duration::from_millis(20) });
+pub(crate) const BUSY: Response =
+    Response::Refused(Refusal::Busy { retry_after: Duration::from_millis(20) });
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Coordinator<C> {
@@ -84,8 +85,11 @@ impl<C> Coordinator<C> {
     }
 
     pub fn count(&mut self, attempt: Attempt, from: PartitionId, vote: Vote, cx: &mut Context<C>) {
+        let room = BYTES_MAX - self.bytes;
         if let Some(run) = self.run(attempt) {
-            let next = run.count(from, vote, cx);
+            let before = run.read_bytes;
+            let next = run.count(from, vote, room, cx);
+            self.bytes += run.read_bytes - before;
             self.follow(attempt.sequence, next, cx);
         }
     }
@@ -153,13 +157,14 @@ impl<C> Coordinator<C> {
         match next {
             Next::Continue => {}
             Next::Retry => {
-                let run = take();
+                let mut run = take();
+                self.bytes -= std::mem::take(&mut run.read_bytes);
                 let attempt = self.next_attempt(cx);
                 self.begin(run, attempt, cx);
             }
             Next::Answer(response) => {
                 let run = take();
-                self.bytes -= run.plan.bytes;
+                self.bytes -= run.plan.bytes + run.read_bytes;
                 if let Some(id) = &run.plan.id {
                     self.sequences.remove(&body(id));
                 }

@@ -7,18 +7,25 @@ use kore_model::{Batch, Catalog, Change, Condition, Invalid, Key, PartitionId, R
 use kore_partition::{Check, IdLifetime, IdShare, RowKey, Share, StagedEvent};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// What even an empty part or header counts for. A part is dear because its lock takes longer to
+/// get and to free for each other batch that shares it, so few wide batches may run at once.
+const PART_BYTES: usize = 256;
+const HEADER_BYTES: usize = 64;
+
 #[derive(Clone, Debug, Hash)]
 pub struct Plan {
     pub(crate) home: PartitionId,
     pub(crate) own: Arc<Share>,
     pub(crate) away: Vec<(PartitionId, Arc<Share>)>,
     pub(crate) id: Option<IdShare>,
+    /// What it counts for against the bound on batches in flight.
     pub(crate) bytes: usize,
 }
 
 impl Plan {
     pub fn new(catalog: &Catalog, batch: &Batch) -> Result<Self, Invalid> {
-        let bytes = limits::check_batch(batch)?;
+        let size = limits::check_batch(batch)?;
+        let bytes = size + batch.parts() * PART_BYTES + batch.headers() * HEADER_BYTES;
         if batch.id.is_none() && !batch.is_read_only() {
             return Err(Invalid::Malformed("a batch that writes needs a request ID".into()));
         }
@@ -59,6 +66,11 @@ impl Plan {
         let id = batch.id.as_ref().map(|id| id_share(id, batch));
         if let Some(request_id) = &batch.id {
             shares.entry(catalog.partition_of_id(request_id)?).or_default().id = id;
+        }
+        if id.is_some() && !batch.reads.is_empty() {
+            shares.entry(home).or_default();
+            let limit = limits::READ_BYTES.min(size + limits::KEPT_BYTES) as u32;
+            shares.values_mut().for_each(|share| share.read_limit = Some(limit));
         }
         let own = Arc::new(shares.remove(&home).unwrap_or_default());
         let away = shares.into_iter().map(|(partition, share)| (partition, Arc::new(share)));

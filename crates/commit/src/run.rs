@@ -6,12 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_model::{Doubt, Instant, Invalid, PartitionId, Refusal, Rejection, Response, limits};
+use kore_model::{Doubt, Instant, Invalid, PartitionId, Refusal, Rejection, Response};
 use kore_partition::{
     Attempt, Command, Decide, Decision, Participant, Priority, Repeat, Results, Ruling, Vote, rare,
 };
 use smallvec::SmallVec;
 
+use crate::coordinator::BUSY;
 use crate::message::Reminder;
 use crate::{Action, Context, Message, Plan};
 
@@ -28,6 +29,8 @@ pub(crate) struct Run<C> {
     /// With their deadlines. A retry of a batch in flight joins it.
     pub callers: SmallVec<[(C, Instant); 1]>,
     pub attempt: Attempt,
+    /// Of the values in this attempt's votes.
+    pub read_bytes: usize,
     priority: Priority,
     stage: Stage,
     conflicts: u32,
@@ -74,6 +77,7 @@ impl<C> Run<C> {
             plan,
             callers: smallvec::smallvec![(caller, deadline)],
             attempt: priority.first,
+            read_bytes: 0,
             priority,
             stage: Stage::Resting { until: Instant::default() },
             conflicts: 0,
@@ -102,13 +106,33 @@ impl<C> Run<C> {
         self.ask(false, cx);
     }
 
-    pub fn count(&mut self, from: PartitionId, vote: Vote, cx: &mut Context<C>) -> Next {
+    /// What a vote has read is held here and goes into our log, so it must fit in `room`.
+    pub fn count(
+        &mut self,
+        from: PartitionId,
+        mut vote: Vote,
+        room: usize,
+        cx: &mut Context<C>,
+    ) -> Next {
         let patience = self.patience();
         let Stage::Voting { votes, until, .. } = &mut self.stage else { return Next::Continue };
         let voter = self.plan.away.binary_search_by_key(&from, |(partition, _)| *partition);
-        let Some(slot) = voter.ok().map(|at| &mut votes[at]).filter(|slot| slot.is_none()) else {
+        let Some(voter) = voter.ok().filter(|&at| votes[at].is_none()) else {
             return Next::Continue;
         };
+        if let Vote::Yes { position, ref results } = vote {
+            let (read, (_, share)) = (results.read_bytes(), &self.plan.away[voter]);
+            if self.read_bytes + read > share.read_bytes_max() {
+                let position = share.id.map(|_| position);
+                vote = Vote::No { position, rejection: Rejection::ReadsTooLarge };
+            } else if read > room {
+                self.give_up(cx);
+                return Next::Answer(BUSY);
+            } else {
+                self.read_bytes += read;
+            }
+        }
+        let slot = &mut votes[voter];
         match vote {
             Vote::Conflict => return self.conflict(cx),
             Vote::Repeat(repeat) => return self.repeated(repeat, cx),
@@ -231,8 +255,7 @@ impl<C> Run<C> {
                 has_events,
             }));
         }
-        let too_large = results.read_bytes() > limits::READ_BYTES;
-        let (tally, share) = match refusal.or(too_large.then_some(Rejection::ReadsTooLarge)) {
+        let (tally, share) = match refusal {
             None => (Ok(results), Arc::clone(&self.plan.own)),
             Some(rejection) => (Err(rejection), Arc::new(self.plan.own.id_alone())),
         };

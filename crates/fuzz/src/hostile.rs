@@ -6,13 +6,17 @@ use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
-use kore_control::{Amendment, Proposal};
+use kore_control::{Amendment, Proposal, Standing};
 use kore_model::{
-    Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, MintedId, Name, Offset,
-    PartitionId, Request, RequestId, Retention, StreamPartition, Timestamp, Version, Write, limits,
+    Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, MintedId, Name, NodeId,
+    Offset, PartitionId, Request, RequestId, Retention, StreamPartition, Timestamp, Version, Write,
+    limits,
 };
 
 use crate::rig::{ID_WINDOW, PARTITIONS, STREAM, TABLE};
+
+const STANDINGS: [Standing; 4] =
+    [Standing::Active, Standing::Draining, Standing::Removing, Standing::Retired];
 
 pub struct Hostile<'a>(pub Unstructured<'a>);
 
@@ -29,10 +33,16 @@ impl Hostile<'_> {
     }
 
     pub fn proposal(&mut self) -> Result<Proposal> {
-        let amendment = match self.choice(6)? {
+        let amendment = match self.choice(8)? {
             0 => Amendment::DropTable { name: self.name(TABLE)? },
             1 => Amendment::DropStream { name: self.name(STREAM)? },
             2 | 3 => Amendment::CreateTable { name: self.name(TABLE)? },
+            4 => {
+                Amendment::SetStanding { node: self.node()?, standing: *self.0.choose(&STANDINGS)? }
+            }
+            5 => Amendment::ChooseVoters(
+                (0..self.choice(6)?).map(|_| self.node()).collect::<Result<_>>()?,
+            ),
             _ => Amendment::CreateStream {
                 name: self.name(STREAM)?,
                 partitions: self.maybe(Self::partition)?,
@@ -150,6 +160,10 @@ impl Hostile<'_> {
         } else {
             self.0.int_in_range(0..=PARTITIONS - 1)
         }
+    }
+
+    fn node(&mut self) -> Result<NodeId> {
+        Ok(NodeId(self.choice(5)?.into()))
     }
 
     fn span(&mut self) -> Result<Duration> {

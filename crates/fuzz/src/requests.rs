@@ -49,6 +49,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
     seeds
 }
 
-fn decode<M: Message + Default>(bytes: &[u8]) -> Option<M> {
-    M::decode(bytes).ok()
+fn decode<M: Message + Default + 'static>(bytes: &[u8]) -> Option<M> {
+    kore_wire::codec::decode(bytes.to_vec().into()).ok()
 }

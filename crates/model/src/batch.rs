@@ -168,6 +168,14 @@ impl Batch {
         self
     }
 
+    pub fn parts(&self) -> usize {
+        self.conditions.len() + self.reads.len() + self.writes.len() + self.events.len()
+    }
+
+    pub fn headers(&self) -> usize {
+        self.events.iter().map(|append| append.event.headers.len()).sum()
+    }
+
     pub fn is_read_only(&self) -> bool {
         self.writes.is_empty() && self.events.is_empty()
     }

@@ -15,8 +15,13 @@ pub const EVENT_HEADERS: usize = 128;
 pub const BATCH_BYTES: usize = 4 << 20;
 /// Conditions, reads, writes and events together.
 pub const BATCH_PARTS: usize = 4096;
+/// Of all a batch's events together.
+pub const BATCH_HEADERS: usize = 16 * BATCH_PARTS;
 /// All values that a batch reads, together.
 pub const READ_BYTES: usize = 4 << 20;
+/// A verdict is kept for as long as its request ID. So a batch that has an ID may read only this
+/// much beyond its own size, and a failed condition shows no larger value.
+pub const KEPT_BYTES: usize = 64 << 10;
 pub const CHOSEN_ID_BYTES: usize = 256;
 /// For a TTL, and for how long a chosen ID is kept.
 pub const LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -46,9 +51,7 @@ pub fn check_key(key: &Key) -> Result<usize, Invalid> {
 
 /// Returns the batch's size.
 pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
-    let parts =
-        batch.conditions.len() + batch.reads.len() + batch.writes.len() + batch.events.len();
-    if at_most("a batch's number of parts", parts, BATCH_PARTS)? == 0 {
+    if at_most("a batch's number of parts", batch.parts(), BATCH_PARTS)? == 0 {
         return malformed("the batch is empty");
     }
     if let Some(RequestId::Chosen { name, keep }) = &batch.id {
@@ -71,6 +74,7 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
         check_name_size(&append.stream)?;
         size += check_event(&append.event)?;
     }
+    at_most("a batch's number of headers", batch.headers(), BATCH_HEADERS)?;
     let mut written: Vec<&Key> = batch.writes.iter().map(|write| &write.key).collect();
     written.sort_unstable();
     if written.windows(2).any(|pair| pair[0] == pair[1]) {
@@ -79,7 +83,7 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
     at_most("a batch's size in bytes", size, BATCH_BYTES)
 }
 
-fn check_name_size(name: &str) -> Result<usize, Invalid> {
+pub fn check_name_size(name: &str) -> Result<usize, Invalid> {
     at_most("a name's size in bytes", name.len(), NAME_BYTES)
 }
 
@@ -122,7 +126,8 @@ fn check_lifetime(lifetime: Duration) -> Result<(), Invalid> {
     Ok(())
 }
 
-fn at_most(what: &str, size: usize, limit: usize) -> Result<usize, Invalid> {
+/// Returns `size`.
+pub fn at_most(what: &str, size: usize, limit: usize) -> Result<usize, Invalid> {
     if size > limit {
         return Err(Invalid::TooLarge {
             what: what.into(),

@@ -87,7 +87,7 @@ pub enum Found {
     #[error("the key is absent")]
     Absent,
     /// The value comes only when the key was expected absent: it tells the loser of a claim
-    /// what the winner stored.
+    /// what the winner stored, unless that is over [`crate::limits::KEPT_BYTES`].
     #[error("the key is at version {version}")]
     Present { version: Version, value: Option<Bytes> },
     #[error("the next offset is {0}")]

@@ -37,12 +37,12 @@ impl Partition {
             self.check(check).map_err(|found| Rejection::ConditionFailed { condition, found })?;
         }
         let rows = share.reads.iter().filter_map(|(_, key)| self.row(key));
-        if rows.map(|row| row.value.len()).sum::<usize>() > limits::READ_BYTES {
+        if rows.map(|row| row.value.len()).sum::<usize>() > share.read_bytes_max() {
             return Err(Rejection::ReadsTooLarge.into());
         }
         let mut results = Results::default();
         for (read, key) in &share.reads {
-            results.reads.push((*read, self.row(key).map(RowRef::to_row)));
+            results.reads.push((*read, self.read(key)));
         }
         for &(write, ref key, ref change) in &share.writes {
             let written = match change {
@@ -67,7 +67,8 @@ impl Partition {
                 (None, _) => Err(Found::Absent),
                 (Some(row), _) => Err(Found::Present {
                     version: row.version,
-                    value: (*expect == Expect::Absent).then(|| Bytes::copy_from_slice(row.value)),
+                    value: (*expect == Expect::Absent && row.value.len() <= limits::KEPT_BYTES)
+                        .then(|| Bytes::copy_from_slice(row.value)),
                 }),
             },
         }

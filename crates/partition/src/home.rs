@@ -6,7 +6,7 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use kore_model::{Rejection, Verdict, limits};
+use kore_model::{Rejection, Verdict};
 
 use crate::evaluate::Obstacle;
 use crate::intent::Turn;
@@ -35,7 +35,7 @@ impl Partition {
         }
         let judged = tally.map_err(Obstacle::Rejection).and_then(|away| {
             let own = self.evaluate(attempt, &share)?;
-            if own.read_bytes() + away.read_bytes() > limits::READ_BYTES {
+            if own.read_bytes() + away.read_bytes() > share.read_bytes_max() {
                 return Err(Rejection::ReadsTooLarge.into());
             }
             Ok((own, away))

@@ -7,7 +7,6 @@
 use kore_model::{Offset, Row, StreamId};
 
 use crate::locks::{Mode, Target};
-use crate::table::RowRef;
 use crate::{Collection, Partition, Position, RowKey};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,7 +33,7 @@ impl Partition {
                 return Lookup::Wait;
             }
         }
-        Lookup::Found(self.row(key).map(RowRef::to_row))
+        Lookup::Found(self.read(key))
     }
 
     pub fn end_offset(&self, stream: StreamId, began: Position) -> Lookup<Offset> {

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_model::{Event, Offset, PartitionId, StreamId, TableId, Timestamp};
+use kore_model::{Event, Offset, PartitionId, Row, StreamId, TableId, Timestamp};
 
 use crate::intent::Intent;
 use crate::locks::{Locks, Target};
@@ -171,6 +171,10 @@ impl Partition {
 
     pub(crate) fn row(&self, key: &RowKey) -> Option<RowRef<'_>> {
         self.tables.get(&key.table)?.get(&key.bytes)
+    }
+
+    pub(crate) fn read(&self, key: &RowKey) -> Option<Row> {
+        self.tables.get(&key.table)?.read(&key.bytes)
     }
 
     pub(crate) fn next_offset(&self, stream: StreamId) -> Offset {

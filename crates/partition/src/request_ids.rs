@@ -39,6 +39,7 @@ pub(crate) struct RequestIds {
     chosen: HashMap<Digest, Due>,
     hasher: DefaultHashBuilder,
     len: usize,
+    bytes: usize,
     /// Cohorts with answers that no checkpoint has.
     grown: BTreeSet<Due>,
     /// Cohorts that a checkpoint has, and that have since expired.
@@ -76,6 +77,12 @@ pub(crate) enum UnsavedId {
     Answer { due: Due, until: Timestamp, is_chosen: bool, answer: Answer },
 }
 
+impl Answer {
+    fn bytes(&self) -> usize {
+        size_of::<Self>() + self.verdict.len().saturating_sub(self.verdict.inline_size())
+    }
+}
+
 impl Due {
     fn after(time: Timestamp) -> Self {
         Self(Timestamp((time.0 - time.0 % COHORT_MILLIS).saturating_add(COHORT_MILLIS)))
@@ -92,7 +99,7 @@ impl Hash for RequestIds {
 impl RequestIds {
     pub fn new(window: Duration) -> Self {
         let (cohorts, chosen, hasher, grown, tombstones) = Default::default();
-        Self { window, cohorts, chosen, hasher, len: 0, grown, tombstones }
+        Self { window, cohorts, chosen, hasher, len: 0, bytes: 0, grown, tombstones }
     }
 
     pub fn len(&self) -> usize {
@@ -100,7 +107,7 @@ impl RequestIds {
     }
 
     pub fn bytes(&self) -> usize {
-        self.len * size_of::<Answer>()
+        self.bytes
     }
 
     pub fn repeat(&self, id: &IdShare, now: Timestamp) -> Option<Repeat> {
@@ -207,6 +214,7 @@ impl RequestIds {
         answer: Answer,
     ) -> &mut Cohort {
         self.len += 1;
+        self.bytes += answer.bytes();
         self.chosen.extend(is_chosen.then_some((answer.digest, due)));
         let cohort = self.cohorts.entry(due).or_default();
         let Cohort { answers, index, .. } = cohort;
@@ -225,6 +233,7 @@ impl RequestIds {
     fn remove(&mut self, due: Due) -> Option<Cohort> {
         let cohort = self.cohorts.remove(&due)?;
         self.len -= cohort.answers.len();
+        self.bytes -= cohort.answers.iter().map(Answer::bytes).sum::<usize>();
         if !self.chosen.is_empty() {
             cohort.answers.iter().for_each(|answer| _ = self.chosen.remove(&answer.digest));
             self.chosen.shrink_to(4 * self.chosen.len());

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::{
     Change, Collection, Event, Expect, Offset, StreamId, StreamPartition, TableId, Timestamp,
+    limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,8 @@ pub struct Share {
     pub reads: Vec<(u32, RowKey)>,
     pub writes: Vec<(u32, RowKey, Change)>,
     pub events: Vec<(u32, StagedEvent)>,
+    /// For the whole batch, if its request ID will keep what it reads.
+    pub read_limit: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -57,6 +60,11 @@ impl Share {
     /// All that a rejected batch writes.
     pub fn id_alone(&self) -> Self {
         Self { id: self.id, ..Self::default() }
+    }
+
+    /// The most that the whole batch may read.
+    pub fn read_bytes_max(&self) -> usize {
+        self.read_limit.map_or(limits::READ_BYTES, |limit| limit as usize)
     }
 
     pub(crate) fn collections(&self) -> impl Iterator<Item = Collection> {

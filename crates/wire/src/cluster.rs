@@ -4,14 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterId, ClusterMap, Condition, DiskId, GroupId, Proposal};
-use kore_model::{Invalid, NodeId};
+use kore_control::{Amendment, ClusterId, ClusterMap, Condition, GroupId, Proposal};
+use kore_model::{Invalid, NodeId, limits};
+use prost::Message;
 use serde::Serialize;
 
 use crate::Options;
 use crate::field::{each, group, group_number, millis, node_numbers, nodes, required};
 use crate::map::standing;
 use crate::pb::{self, amend_request};
+
+/// An amendment is judged only once it is in the control group's log, which must stay light.
+const AMENDMENT_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Amend {
@@ -118,11 +122,8 @@ impl ReplicaStatus {
 
 impl From<Amend> for pb::AmendRequest {
     fn from(Amend { proposal, options }: Amend) -> Self {
-        use amend_request::{Amendment as Kind, ChooseVoters, CreateStream, Join, SetStanding};
+        use amend_request::{Amendment as Kind, ChooseVoters, CreateStream, SetStanding};
         let amendment = match proposal.amendment {
-            Amendment::Join { disk, address, rack } => {
-                Kind::Join(Join { disk: disk.0, address, rack })
-            }
             Amendment::SetStanding { node, standing } => Kind::SetStanding(SetStanding {
                 node: node.0,
                 standing: pb::Standing::from(standing).into(),
@@ -138,7 +139,8 @@ impl From<Amend> for pb::AmendRequest {
             }
             Amendment::DropStream { name } => Kind::DropStream(name.into()),
             // No client may ask for these, so the API has no words for them, and they are refused.
-            Amendment::FreeName { .. }
+            Amendment::Join { .. }
+            | Amendment::FreeName { .. }
             | Amendment::NoteSilence(_)
             | Amendment::StartMoves(_)
             | Amendment::FinishMoves(_) => return Self::default(),
@@ -151,11 +153,9 @@ impl TryFrom<pb::AmendRequest> for Amend {
     type Error = Invalid;
 
     fn try_from(request: pb::AmendRequest) -> Result<Self, Invalid> {
-        use amend_request::{Amendment as Kind, CreateStream, Join};
+        limits::at_most("an amendment's size in bytes", request.encoded_len(), AMENDMENT_BYTES)?;
+        use amend_request::{Amendment as Kind, CreateStream};
         let amendment = match required(request.amendment, "the amendment")? {
-            Kind::Join(Join { disk, address, rack }) => {
-                Amendment::Join { disk: DiskId(disk), address, rack }
-            }
             Kind::SetStanding(set) => {
                 Amendment::SetStanding { node: NodeId(set.node), standing: standing(set.standing)? }
             }

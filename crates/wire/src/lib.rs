@@ -7,6 +7,7 @@
 mod batch;
 mod call;
 mod cluster;
+pub mod codec;
 mod field;
 mod map;
 mod outcome;

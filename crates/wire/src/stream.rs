@@ -180,6 +180,8 @@ impl TryFrom<pb::TailRequest> for Subscription {
     type Error = Invalid;
 
     fn try_from(tail: pb::TailRequest) -> Result<Self, Invalid> {
+        // A refusal repeats the name for each partition.
+        limits::check_name_size(&tail.stream)?;
         let mut partitions: Vec<u32> = tail.from.iter().map(|from| from.partition).collect();
         partitions.sort_unstable();
         if partitions.windows(2).any(|pair| pair[0] == pair[1]) {

@@ -137,6 +137,10 @@ fn proposals() -> impl Iterator<Item = Proposal> {
     (1..).zip(amendments).map(|(token, amendment)| Proposal { token, amendment })
 }
 
+fn is_join(proposal: &Proposal) -> bool {
+    matches!(proposal.amendment, Amendment::Join { .. })
+}
+
 fn description() -> Description {
     let settings = Settings { partitions: 4, ..Settings::default() };
     let mut map =
@@ -166,12 +170,29 @@ fn every_kind_of_message_survives_the_wire() {
     survives::<pb::Call, _>(calls());
     survives::<pb::Answer, _>(answers());
     survives::<pb::AmendRequest, _>(
-        proposals().map(|proposal| Amend { proposal, options: OPTIONS }),
+        proposals().filter(|it| !is_join(it)).map(|proposal| Amend { proposal, options: OPTIONS }),
     );
     survives::<pb::Description, _>([description()]);
     survives::<pb::Push, _>([push(), Push::default()]);
     let starts = [Start::Offset(Offset(0)), Start::OLDEST, Start::End];
     survives::<pb::FetchRequest, _>(starts.map(|start| Fetch::new("s", StreamPartition(1), start)));
+}
+
+/// A join at a member's address retires that member.
+#[test]
+fn no_client_can_ask_for_a_join_or_fill_the_control_log() {
+    let name = "n".repeat(1 << 20).into();
+    let huge = Proposal { token: 1, amendment: Amendment::DropTable { name } };
+    for proposal in proposals().filter(is_join).chain([huge]) {
+        let request = pb::AmendRequest::from(Amend { proposal, options: OPTIONS });
+        assert!(Amend::try_from(request).is_err());
+    }
+}
+
+#[test]
+fn a_subscription_cannot_have_a_huge_name_repeated_to_it() {
+    let tail = pb::TailRequest { stream: "n".repeat(1 << 20), ..Default::default() };
+    assert!(kore_wire::Subscription::try_from(tail).is_err());
 }
 
 #[test]

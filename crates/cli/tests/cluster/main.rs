@@ -11,6 +11,7 @@ mod commands;
 mod crashes;
 mod dev;
 mod edge;
+mod greed;
 mod history;
 mod joining;
 mod limits;

@@ -3,12 +3,13 @@
 
 mod row;
 mod shelf;
+mod slots;
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use hashbrown::{DefaultHashBuilder, HashTable};
-use kore_model::{Timestamp, Version};
+use kore_model::{Row, Timestamp, Version};
 
 pub(crate) use self::row::RowRef;
 use self::shelf::{Shelf, slot_bytes};
@@ -70,6 +71,11 @@ impl Table {
 
     pub fn get(&self, key: &[u8]) -> Option<RowRef<'_>> {
         self.find(self.key_hash(key), key).map(|place| self.row(place))
+    }
+
+    pub fn read(&self, key: &[u8]) -> Option<Row> {
+        let place = self.find(self.key_hash(key), key)?;
+        Some(self.shelves[&place.shelf].read(place.slot as usize))
     }
 
     pub fn put(&mut self, row: RowRef) {

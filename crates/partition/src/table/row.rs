@@ -4,8 +4,7 @@
 //! version 8 | expiry 6 | key length 2 | value length 3 | key | value
 //! ```
 
-use bytes::Bytes;
-use kore_model::{Row, Timestamp, Version};
+use kore_model::{Timestamp, Version};
 
 const HEADER_BYTES: usize = 8 + 6 + 2 + 3;
 /// Nine thousand years after 1970.
@@ -48,11 +47,6 @@ impl<'a> RowRef<'a> {
         let (key, value) = into[HEADER_BYTES..self.packed_len()].split_at_mut(self.key.len());
         key.copy_from_slice(self.key);
         value.copy_from_slice(self.value);
-    }
-
-    pub fn to_row(self) -> Row {
-        let value = Bytes::copy_from_slice(self.value);
-        Row { value, version: self.version, expires: self.expires }
     }
 
     pub(super) fn expiry(&self) -> Option<(Timestamp, Version)> {

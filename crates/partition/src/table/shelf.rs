@@ -5,16 +5,15 @@
 //! memory follows the number of rows, down as well as up.
 
 use fixedbitset::FixedBitSet;
+use kore_model::Row;
 
 use super::RowRef;
-
-const PAGE_BYTES: usize = 64 << 10;
+use super::slots::Slots;
 
 #[derive(Clone, Debug)]
 pub(super) struct Shelf {
     slot_bytes: usize,
-    slots_per_page: usize,
-    pages: Vec<Vec<u8>>,
+    slots: Slots,
     len: usize,
     /// The rows that have changed since they were last saved.
     pub dirty: FixedBitSet,
@@ -29,9 +28,8 @@ pub(super) fn slot_bytes(len: usize) -> usize {
 
 impl Shelf {
     pub fn new(slot_bytes: usize) -> Self {
-        let (pages, dirty, saved) = Default::default();
-        let slots_per_page = (PAGE_BYTES / slot_bytes).max(1);
-        Self { slot_bytes, slots_per_page, pages, len: 0, dirty, saved }
+        let (dirty, saved) = Default::default();
+        Self { slot_bytes, slots: Slots::new(slot_bytes), len: 0, dirty, saved }
     }
 
     pub fn len(&self) -> usize {
@@ -43,32 +41,26 @@ impl Shelf {
     }
 
     pub fn packed(&self, slot: usize) -> &[u8] {
-        let at = slot % self.slots_per_page * self.slot_bytes;
-        &self.pages[slot / self.slots_per_page][at..at + self.slot_bytes]
+        self.slots.get(slot)
     }
 
     pub fn get(&self, slot: usize) -> RowRef<'_> {
         RowRef::unpack(self.packed(slot)).expect("a slot holds a row")
     }
 
+    pub fn read(&self, slot: usize) -> Row {
+        let RowRef { value, version, expires, .. } = self.get(slot);
+        Row { value: self.slots.keep(slot, value), version, expires }
+    }
+
     pub fn set(&mut self, slot: usize, row: RowRef) {
-        let at = slot % self.slots_per_page * self.slot_bytes;
-        row.pack(&mut self.pages[slot / self.slots_per_page][at..]);
+        self.slots.set(slot, row);
         self.dirty.insert(slot);
     }
 
     /// Returns the row's slot.
     pub fn push(&mut self, row: RowRef, saved: bool) -> usize {
-        if self.len.is_multiple_of(self.slots_per_page) {
-            self.pages.push(Vec::new());
-        }
-        let page = self.pages.last_mut().expect("there is a page with room");
-        if page.len() == page.capacity() {
-            // The first page grows by doubling, since most shelves stay small.
-            let slots = (2 * self.len).clamp(1, self.slots_per_page);
-            page.reserve_exact(slots * self.slot_bytes - page.len());
-        }
-        page.resize(page.len() + self.slot_bytes, 0);
+        self.slots.grow(self.len);
         self.len += 1;
         self.dirty.grow(self.len.next_multiple_of(1024));
         self.saved.grow(self.dirty.len());
@@ -80,15 +72,7 @@ impl Shelf {
     /// Moves the last row into the slot, unless it is the last.
     pub fn swap_remove(&mut self, slot: usize) {
         self.len -= 1;
-        let (last_page, earlier) = self.pages.split_last_mut().expect("there is a row");
-        let from = last_page.len() - self.slot_bytes;
-        let to = slot % self.slots_per_page * self.slot_bytes;
-        match earlier.get_mut(slot / self.slots_per_page) {
-            Some(page) => page[to..to + self.slot_bytes].copy_from_slice(&last_page[from..]),
-            None => last_page.copy_within(from.., to),
-        }
-        last_page.truncate(from);
-        self.pages.pop_if(|page| page.is_empty());
+        self.slots.swap_remove(slot);
         for bits in [&mut self.dirty, &mut self.saved] {
             bits.copy_bit(self.len, slot);
             bits.remove(self.len);

@@ -1,6 +1,7 @@
 //! The gRPC service of `proto/`. Refusals and doubts are answers, and never gRPC errors.
 
 mod admin;
+mod backlog;
 mod borrow;
 mod calls;
 mod feed;
@@ -25,8 +26,11 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
+use tonic::codegen::http::Response;
 use tonic::transport::Server;
+use tower::util::MapResponseLayer;
 
+use self::backlog::Backlog;
 use self::borrow::Silences;
 pub use self::pipeline::ReplyTo;
 use self::service::Service;
@@ -76,7 +80,11 @@ pub fn start(
     let sockets =
         stream::poll_fn(move |cx| arrivals.poll_recv(cx).map(|s| s.map(TcpStream::from_std)));
     runtime.spawn(async move {
-        let server = Server::builder().max_concurrent_streams(STREAMS_MAX);
+        let backlog = Backlog::new();
+        let meter = move |response: Response<_>| response.map(|body| backlog.meter(body));
+        let server = Server::builder()
+            .max_concurrent_streams(STREAMS_MAX)
+            .layer(MapResponseLayer::new(meter));
         server
             .serve_with_incoming(service, sockets)
             .await

@@ -25,6 +25,8 @@ use crate::{Error, halt};
 
 /// Beyond this, a shard's envelopes are dropped, and a steward's connection is reset.
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
+/// A shard's envelopes beyond this in one round are dropped too: small reads can ask for gigabytes.
+const ROUND_BYTES_MAX: usize = 4 * BACKLOG_BYTES_MAX;
 /// How long a shard waits after a failure before it dials again. The steward does not wait.
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
 /// A buffer that has grown beyond this for one burst is given back.
@@ -72,7 +74,9 @@ impl Outbox {
         if frames.is_empty() {
             self.due.push(peer);
         }
-        frame::put(frames, |out| envelope.encode(out));
+        if self.is_steward || frames.len() < ROUND_BYTES_MAX {
+            frame::put(frames, |out| envelope.encode(out));
+        }
     }
 
     /// Never blocks.

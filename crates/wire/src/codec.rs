@@ -1,0 +1,139 @@
+//! Protobuf for gRPC, with a bound on what a request may become when it is decoded.
+//!
+//! An element of a list takes two bytes on the wire and a hundred in memory. So the elements of a
+//! large request are counted first.
+
+use std::any::TypeId;
+use std::marker::PhantomData;
+
+use bytes::{Buf, Bytes};
+use kore_model::limits;
+use prost::Message;
+use prost::encoding::{DecodeContext, WireType, decode_key, decode_varint, skip_field};
+use tonic::Status;
+use tonic::codec::{BufferSettings, DecodeBuf};
+use tonic_prost::ProstEncoder;
+
+use crate::pb;
+
+/// Well above any request that is within its limits, so that one a little over is told which.
+const ELEMENTS_MAX: usize = 2 * (limits::BATCH_PARTS + limits::BATCH_HEADERS);
+
+/// The numbers of a message's fields that are lists, or lead to lists.
+struct Lists(&'static [(u32, Lists)]);
+
+const NONE: Lists = Lists(&[]);
+const APPEND: Lists = Lists(&[(3, Lists(&[(3, NONE)]))]);
+const BATCH: Lists = Lists(&[(3, NONE), (4, NONE), (5, NONE), (6, APPEND)]);
+
+pub struct Codec<Out, In>(PhantomData<(Out, In)>);
+
+pub struct Decoder<In>(PhantomData<In>);
+
+/// Decodes a message as the other end of a connection would.
+pub fn decode<M: Message + Default + 'static>(bytes: Bytes) -> Result<M, Status> {
+    let could_be_over = bytes.len() > 2 * ELEMENTS_MAX;
+    if could_be_over && Lists::of::<M>().count(&bytes) > ELEMENTS_MAX {
+        return Err(Status::out_of_range(format!("the request has over {ELEMENTS_MAX} parts")));
+    }
+    M::decode(bytes).map_err(|error| Status::internal(error.to_string()))
+}
+
+impl Lists {
+    fn of<M: 'static>() -> Self {
+        let requests = [
+            (TypeId::of::<pb::Call>(), Self(&[(3, BATCH)])),
+            (TypeId::of::<pb::BatchRequest>(), Self(&[(1, BATCH)])),
+            (TypeId::of::<pb::TailRequest>(), Self(&[(3, NONE)])),
+        ];
+        requests.into_iter().find(|(id, _)| *id == TypeId::of::<M>()).map_or(NONE, |(_, it)| it)
+    }
+
+    /// Stops at malformed bytes, as decoding will.
+    fn count(&self, mut bytes: &[u8]) -> usize {
+        let mut elements = 0;
+        while !bytes.is_empty()
+            && let Ok((number, kind)) = decode_key(&mut bytes)
+        {
+            match self.0.iter().find(|(known, _)| *known == number) {
+                Some((_, inner)) if kind == WireType::LengthDelimited => {
+                    let len = decode_varint(&mut bytes).ok();
+                    let Some(field) = len.and_then(|len| bytes.split_off(..len as usize)) else {
+                        break;
+                    };
+                    // Only an element that has lists of its own is looked into.
+                    elements += 1 + if inner.0.is_empty() { 0 } else { inner.count(field) };
+                }
+                _ if skip_field(kind, number, &mut bytes, DecodeContext::default()).is_ok() => {}
+                _ => break,
+            }
+        }
+        elements
+    }
+}
+
+impl<Out, In> Default for Codec<Out, In> {
+    fn default() -> Self {
+        Self(PhantomData)
+    }
+}
+
+impl<Out, In> tonic::codec::Codec for Codec<Out, In>
+where
+    Out: Message + Send + 'static,
+    In: Message + Default + Send + 'static,
+{
+    type Encode = Out;
+    type Decode = In;
+    type Encoder = ProstEncoder<Out>;
+    type Decoder = Decoder<In>;
+
+    fn encoder(&mut self) -> Self::Encoder {
+        ProstEncoder::new(BufferSettings::default())
+    }
+
+    fn decoder(&mut self) -> Self::Decoder {
+        Decoder(PhantomData)
+    }
+}
+
+impl<In: Message + Default + 'static> tonic::codec::Decoder for Decoder<In> {
+    type Item = In;
+    type Error = Status;
+
+    fn decode(&mut self, buffer: &mut DecodeBuf<'_>) -> Result<Option<In>, Status> {
+        decode(buffer.copy_to_bytes(buffer.remaining())).map(Some)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn passes<M: Message + Default + 'static>(message: M) -> bool {
+        decode::<M>(message.encode_to_vec().into()).is_ok()
+    }
+
+    #[test]
+    fn every_list_of_a_request_is_counted() {
+        fn list<T: Clone + Default>(len: usize) -> Vec<T> {
+            vec![T::default(); len]
+        }
+        for (len, is_fine) in [(limits::BATCH_HEADERS, true), (ELEMENTS_MAX + 1, false)] {
+            let event = Some(pb::Event { headers: list(len), ..Default::default() });
+            let headed = vec![pb::Append { event, ..Default::default() }];
+            for batch in [
+                pb::Batch { conditions: list(len), ..Default::default() },
+                pb::Batch { reads: list(len), ..Default::default() },
+                pb::Batch { writes: list(len), ..Default::default() },
+                pb::Batch { events: list(len), ..Default::default() },
+                pb::Batch { events: headed, ..Default::default() },
+            ] {
+                let request = pb::BatchRequest { batch: Some(batch), options: None };
+                assert_eq!(passes(request.clone()), is_fine);
+                assert_eq!(passes(pb::Call::from(request)), is_fine);
+            }
+            assert_eq!(passes(pb::TailRequest { from: list(len), ..Default::default() }), is_fine);
+        }
+    }
+}
