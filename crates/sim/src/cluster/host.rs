@@ -1,5 +1,7 @@
 //! One machine, and how its process starts and ends.
 
+use std::time::Duration;
+
 use std::ops::Range;
 
 use kore_control::{ClusterMap, DiskId};
@@ -89,6 +91,12 @@ impl Host {
 }
 
 impl Cluster {
+    pub fn set_clock(&mut self, host: HostId, error_ms: i64) {
+        self[host].clock_error_ms = error_ms;
+        let behind = u64::try_from(-error_ms).map(Duration::from_millis);
+        self.sights.extend(behind.map(Sight::ClockSetBack));
+    }
+
     /// Powers the host up and starts its process, unless it has one.
     pub fn start(&mut self, host: HostId) {
         if self[host].incarnation().is_none() && !self[host].is_shelved() {

@@ -90,6 +90,7 @@ pub enum Sight {
     },
     Mapped(Arc<ClusterMap>),
     Flushing(HostId),
+    ClockSetBack(Duration),
     Elected(HostId),
     Stopped(HostId),
 }

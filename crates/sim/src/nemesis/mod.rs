@@ -298,7 +298,7 @@ impl Nemesis {
             Fault::WrongClock => {
                 let (host, error) = (self.bad_clock, self.chance.millis(100..200_000_000));
                 let error = self.chance.pick(&[error, error.min(2 * span)]).as_millis() as i64;
-                cluster[host].clock_error_ms = error * self.chance.pick(&[1, 1, -1]);
+                cluster.set_clock(host, error * self.chance.pick(&[1, 1, -1]));
                 info!("{host}'s clock is {} ms ahead", cluster[host].clock_error_ms);
                 let span = span * self.chance.pick(&[1, 10]);
                 self.undo(span, move |cluster| cluster[host].clock_error_ms = 0);

@@ -9,7 +9,8 @@ use super::history::Operation;
 use super::{History, Judgement, OperationId, SKEW, require};
 use crate::{Time, wall_clock};
 
-/// Doubt about the time keeps an ID alive, and sound clocks leave this much at most.
+/// Doubt about the time keeps an ID alive, and sound clocks leave this much at most. A slow clock
+/// that is not outvoted adds its error, and a fast one nothing.
 const LAG_MAX: Duration = Duration::from_millis(1020);
 
 pub fn check(history: &History) -> Judgement {
@@ -64,12 +65,14 @@ fn check_age(
         RequestId::Chosen { .. } => None,
     };
     let may_be_closed = |at: Time| closes.is_some_and(|closes| wall_clock(at) + SKEW >= closes);
-    let is_closed = |at: Time| closes.is_some_and(|closes| wall_clock(at) > closes + LAG_MAX);
+    let is_closed = |at: Time| {
+        closes.is_some_and(|closes| wall_clock(at) > closes + LAG_MAX + history.slowest_clock)
+    };
     for (at, answer) in operation.copies.iter().filter_map(|copy| copy.answer.as_ref()) {
         let too_old = *answer == Response::Unknown(Doubt::TooOld);
         require!(!too_old || may_be_closed(*at), "{id} was called too old at {at:?}");
     }
-    let born_too_old = !history.shape.wrong_clock && operation.began().is_some_and(is_closed);
+    let born_too_old = operation.began().is_some_and(is_closed);
     require!(!(born_too_old && is_decided(operation)), "{id} was run, though it was too old");
     Ok(())
 }

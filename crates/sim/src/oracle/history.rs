@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Index;
+use std::time::Duration;
 
 use bytes::Bytes;
 use derive_more::Display;
@@ -33,6 +34,8 @@ pub struct History {
     /// When somebody first asked for each name to be dropped.
     pub(super) doomed: BTreeMap<Name, Time>,
     pub(super) shape: Shape,
+    /// The furthest that any clock has been set back.
+    pub slowest_clock: Duration,
 }
 
 pub(super) struct Operation {
@@ -121,6 +124,7 @@ impl History {
             catalog: Catalog::new(shape.settings.partitions),
             doomed: BTreeMap::new(),
             shape: *shape,
+            slowest_clock: Duration::ZERO,
         }
     }
 

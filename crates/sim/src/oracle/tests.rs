@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use kore_model::{
-    Add, Batch, Catalog, Doubt, Event, Expect, Key, Offset, PartitionId, Placed, Receipt, Refusal,
-    Request, RequestId, Response, Retention, Row, Stream, StreamId, StreamPartition, Timestamp,
-    Version, Written,
+    Add, Batch, Catalog, Doubt, Event, Expect, Key, MintedId, Offset, PartitionId, Placed, Receipt,
+    Refusal, Request, RequestId, Response, Retention, Row, Stream, StreamId, StreamPartition,
+    Timestamp, Version, Written,
 };
 
 use super::{History, Judgement, OperationId};
-use crate::{FOR_EVER, STREAM, Shape, TABLE, Time};
+use crate::{FOR_EVER, STREAM, Shape, TABLE, Time, wall_clock};
 
 /// Its times are in milliseconds.
 struct Story(History);
@@ -132,6 +132,20 @@ fn a_key_expires_late_and_for_good() {
         story.batch(lease, 100, 110, wrote(&[1], &[]));
         story.get("a", gone_at, gone_at + 1, None);
         story.get("a", 2000, 2001, row("mine", 1).filter(|_| returns));
+        assert_eq!(story.is_sound(), is_sound);
+    }
+}
+
+#[test]
+fn only_a_slow_clock_excuses_running_an_id_after_its_window() {
+    let mut shape = Shape { wrong_clock: true, ..Shape::plain(3, 1) };
+    shape.settings.id_window = Duration::from_secs(1);
+    for (sent, slow_ms, is_sound) in [(900, 0, true), (2100, 0, false), (2100, 500, true)] {
+        let mut story = Story(History::new(&shape));
+        story.0.slowest_clock = Duration::from_millis(slow_ms);
+        let id = RequestId::Minted(MintedId::new(wall_clock(Time::ZERO), PartitionId(0), 0));
+        let batch = Batch::new().put(key("a"), "late").with_id(id);
+        story.call(Request::Batch(batch), sent, sent + 1, wrote(&[1], &[]));
         assert_eq!(story.is_sound(), is_sound);
     }
 }

@@ -262,6 +262,9 @@ impl World {
                 }
             }
             Sight::Mapped(map) => self.history.named(&map.catalog),
+            Sight::ClockSetBack(by) => {
+                self.history.slowest_clock = by.max(self.history.slowest_clock)
+            }
             Sight::Flushing(host) => self.news.push(News::Flushing(host)),
             Sight::Elected(host) => self.news.push(News::Elected(host)),
             Sight::Stopped(host) => {
