@@ -80,7 +80,10 @@ impl Share {
         let events =
             self.events.iter().map(|(_, staged)| (Target::stream(staged.stream), Mode::Add(0)));
         let all = id.chain(conditions).chain(reads).chain(writes).chain(events);
+        // Many events on one stream, or reads of one key, need not each go through its queue.
+        let mut last = None;
         all.map(|(target, mode)| Lock { target, mode })
+            .filter(move |&it| last.replace(it) != Some(it))
     }
 }
 

@@ -4,7 +4,7 @@ use futures::future::join_all;
 use futures::stream;
 use kore_client::{Fetch, Start};
 use kore_model::{
-    Batch, Expect, Found, Outcome, PartitionId, Refusal, Rejection, Request, RequestId, Response,
+    Batch, Doubt, Expect, Found, Outcome, PartitionId, Rejection, Request, RequestId, Response,
     StreamPartition, limits,
 };
 use kore_wire::{Answer, Call, MESSAGE_BYTES_MAX, Options, pb};
@@ -43,8 +43,9 @@ async fn flood(kore: &Kore, request: Request, copies: u64) {
         let answer = Answer::try_from(answers.message().await.unwrap().unwrap()).unwrap();
         match answer.response {
             Response::Row(_) | Response::Verdict(Ok(_)) => {}
-            Response::Refused(Refusal::Busy { .. }) => {}
-            other => panic!("{other:?}"),
+            // Which refusal it gets, and whether a slow disk deposes its leader, depends on speeds.
+            Response::Refused(refusal) => assert!(refusal.is_retryable(), "{refusal}"),
+            other => assert_eq!(other, Response::Unknown(Doubt::Interrupted)),
         }
     }
 }
@@ -149,7 +150,7 @@ async fn pages_that_nobody_reads_do_not_pile_up() {
 }
 
 #[tokio::test]
-async fn wide_batches_that_share_their_locks_leave_room_for_others() {
+async fn few_wide_batches_run_at_once() {
     let kore = start().await;
     let reads = vec![kore.key_on(1, "shared"); limits::BATCH_PARTS];
     let home = Batch { home: Some(PartitionId(0)), ..Batch::new() };
