@@ -126,7 +126,7 @@ fn proposals() -> impl Iterator<Item = Proposal> {
     let amendments = [
         Amendment::Join { disk: DiskId(9), address: "a:1".into(), rack: "r".into() },
         Amendment::SetStanding { node: NodeId(2), standing: Standing::Draining },
-        Amendment::ChooseVoters(vec![NodeId(1), NodeId(2), NodeId(3)]),
+        Amendment::ChooseVoters(vec![NodeId(1), NodeId(3), NodeId(4)]),
         Amendment::CreateTable { name: "t".into() },
         Amendment::DropTable { name: "t".into() },
         Amendment::CreateStream { name: "s".into(), partitions: None, retention },
@@ -143,8 +143,8 @@ fn is_join(proposal: &Proposal) -> bool {
 
 fn description() -> Description {
     let settings = Settings { partitions: 4, ..Settings::default() };
-    let mut map =
-        ClusterMap::found(ClusterId(1), settings, vec![Member::new(DiskId(1), "a:1", "r")]);
+    let founders = (1..=4).map(|n| Member::new(DiskId(n), format!("host{n}:1"), "r"));
+    let mut map = ClusterMap::found(ClusterId(1), settings, founders.collect());
     proposals().for_each(|proposal| map.amend(proposal).unwrap());
     let leaders = [GroupId::Control, PartitionId(0).into()]
         .map(|group| Leadership { group, leader: Some(NodeId(2)), term: 3 })
