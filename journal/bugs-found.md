@@ -99,3 +99,35 @@ now counts the padding (`a_record_is_as_old_after_a_restart_as_before`).
 **Trimmed segments could use up the reserve of a full disk.** Eight were kept for reuse, which is as
 much as the whole reserve, but nothing is reused while the disk is low. They are now deleted then
 (`a_disk_that_is_short_of_room_gets_back_what_was_kept_for_reuse` tests the deleting alone).
+
+## By a greedy client
+
+The fuzzers found nothing in their first runs, of 90 to 490 seconds each. Their inputs are small,
+and these bugs need size. They came from asking of each request what it makes a node hold, and
+`greed.rs` shows the first five on a real node. Figures are that node's peak memory, before and
+after the fix.
+
+**One 16 MiB message of empty parts: 1,740 MiB, and now 53.** Limits were checked after decoding.
+The elements of a large request are now counted first.
+
+**2,000 gets of one 1 MiB value: 2,193 MiB, and now 62.** Each answer had its own copy. A row over
+4 KiB is now an allocation of its own, which answers share.
+
+**800 fetches that nobody read: 3,498 MiB, and now 658.** HTTP/2 bounds each stream, and nothing
+bounded their sum. Large answers that are unread now count against 512 MiB for the node.
+
+**A home counted neither parts nor what its votes read.** 600 small batches that each read 1 MiB
+from another partition cost the leader its place. 1,000 batches of 4,096 reads of one key kept
+their votes from coming, as a lock costs more for each batch that shares it. Both now count against
+the home's 32 MiB, and a lock that repeats is taken once.
+
+**A request ID kept up to 4 MiB for a request of a hundred bytes**, for as long as a century, and
+status did not count it. It now keeps at most 64 KiB more than its batch brought.
+
+Three more were found by reading alone. Any client could ask for a join at a member's address, which
+retired that member. An amendment of 16 MiB went into the control group's log before it was judged.
+And a subscription to an unknown stream had the name, however long, repeated for each partition.
+
+What is still open: nothing limits a node's tables or request IDs, so a client can fill its memory
+by writing. A request that is half sent is held whole, on any number of streams. And a client that
+keeps the 512 MiB full denies large answers to all others.
