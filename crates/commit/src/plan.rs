@@ -3,9 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use kore_model::{Batch, Catalog, Condition, Invalid, Key, PartitionId, RequestId, limits};
+use kore_model::{Batch, Catalog, Change, Condition, Invalid, Key, PartitionId, RequestId, limits};
 use kore_partition::{Check, IdLifetime, IdShare, RowKey, Share, StagedEvent};
 use xxhash_rust::xxh3::xxh3_64;
+
+/// What even an empty part or header counts for. A part is dear because its lock takes longer to
+/// get and to free for each other batch that shares it, so few wide batches may run at once.
+const PART_BYTES: usize = 256;
+const HEADER_BYTES: usize = 64;
 
 #[derive(Clone, Debug, Hash)]
 pub struct Plan {
@@ -13,12 +18,14 @@ pub struct Plan {
     pub(crate) own: Arc<Share>,
     pub(crate) away: Vec<(PartitionId, Arc<Share>)>,
     pub(crate) id: Option<IdShare>,
+    /// What it counts for against the bound on batches in flight.
     pub(crate) bytes: usize,
 }
 
 impl Plan {
     pub fn new(catalog: &Catalog, batch: &Batch) -> Result<Self, Invalid> {
-        let bytes = limits::check_batch(batch)?;
+        let size = limits::check_batch(batch)?;
+        let bytes = size + batch.parts() * PART_BYTES + batch.headers() * HEADER_BYTES;
         if batch.id.is_none() && !batch.is_read_only() {
             return Err(Invalid::Malformed("a batch that writes needs a request ID".into()));
         }
@@ -60,6 +67,11 @@ impl Plan {
         if let Some(request_id) = &batch.id {
             shares.entry(catalog.partition_of_id(request_id)?).or_default().id = id;
         }
+        if id.is_some() && !batch.reads.is_empty() {
+            shares.entry(home).or_default();
+            let limit = limits::READ_BYTES.min(size + limits::KEPT_BYTES) as u32;
+            shares.values_mut().for_each(|share| share.read_limit = Some(limit));
+        }
         let own = Arc::new(shares.remove(&home).unwrap_or_default());
         let away = shares.into_iter().map(|(partition, share)| (partition, Arc::new(share)));
         Ok(Self { home, own, away: away.collect(), id, bytes })
@@ -74,6 +86,16 @@ impl Plan {
 
     pub fn home(&self) -> PartitionId {
         self.home
+    }
+
+    /// The partitions to which the batch would add a row or an event.
+    pub fn adds_to(&self) -> impl Iterator<Item = PartitionId> {
+        let away = self.away.iter().map(|(partition, share)| (*partition, share));
+        let adds = |share: &Share| {
+            !share.events.is_empty() || share.writes.iter().any(|write| write.2 != Change::Delete)
+        };
+        let shares = away.chain([(self.home, &self.own)]);
+        shares.filter_map(move |(partition, share)| adds(share).then_some(partition))
     }
 
     pub fn id(&self) -> Option<&IdShare> {

@@ -87,7 +87,7 @@ pub enum Found {
     #[error("the key is absent")]
     Absent,
     /// The value comes only when the key was expected absent: it tells the loser of a claim
-    /// what the winner stored.
+    /// what the winner stored, unless that is over [`crate::limits::KEPT_BYTES`].
     #[error("the key is at version {version}")]
     Present { version: Version, value: Option<Bytes> },
     #[error("the next offset is {0}")]
@@ -107,8 +107,22 @@ pub enum Refusal {
     Unavailable { partition: Option<PartitionId> },
     #[error("the node's disk is full")]
     DiskFull,
+    /// Batches that only read or delete are still taken.
+    #[error("node {node} is near its {resource} limit, and this batch would add to it")]
+    NearLimit { node: NodeId, resource: Resource },
     #[error(transparent)]
     Invalid(#[from] Invalid),
+}
+
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, derive_more::Display,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Resource {
+    #[display("memory")]
+    Memory,
+    #[display("disk")]
+    Disk,
 }
 
 impl Refusal {

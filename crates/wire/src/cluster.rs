@@ -4,14 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterId, ClusterMap, Condition, DiskId, GroupId, Proposal};
-use kore_model::{Invalid, NodeId};
+use kore_control::{Amendment, ClusterId, ClusterMap, Condition, GroupId, Proposal};
+use kore_model::{Invalid, NodeId, limits};
+use prost::Message;
 use serde::Serialize;
 
 use crate::Options;
 use crate::field::{each, group, group_number, millis, node_numbers, nodes, required};
 use crate::map::standing;
 use crate::pb::{self, amend_request};
+
+/// An amendment is judged only once it is in the control group's log, which must stay light.
+const AMENDMENT_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Amend {
@@ -44,6 +48,24 @@ pub struct NodeStatus {
     /// User and system time since the process started.
     pub cpu: Duration,
     pub peak_rss_bytes: u64,
+    /// The process's resident memory.
+    pub memory: Gauge,
+    /// The data directory.
+    pub disk: Gauge,
+    /// What has been fetched of peers' checkpoints since the process started.
+    pub transferred_bytes: u64,
+    pub transfers_finished: u64,
+    /// Those that threw away what they had, and started again.
+    pub transfers_restarted: u64,
+}
+
+/// In bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Gauge {
+    pub used: u64,
+    pub limit: u64,
+    /// While it is, batches that would add data to the node are refused.
+    pub is_near: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -100,11 +122,8 @@ impl ReplicaStatus {
 
 impl From<Amend> for pb::AmendRequest {
     fn from(Amend { proposal, options }: Amend) -> Self {
-        use amend_request::{Amendment as Kind, ChooseVoters, CreateStream, Join, SetStanding};
+        use amend_request::{Amendment as Kind, ChooseVoters, CreateStream, SetStanding};
         let amendment = match proposal.amendment {
-            Amendment::Join { disk, address, rack } => {
-                Kind::Join(Join { disk: disk.0, address, rack })
-            }
             Amendment::SetStanding { node, standing } => Kind::SetStanding(SetStanding {
                 node: node.0,
                 standing: pb::Standing::from(standing).into(),
@@ -120,7 +139,8 @@ impl From<Amend> for pb::AmendRequest {
             }
             Amendment::DropStream { name } => Kind::DropStream(name.into()),
             // No client may ask for these, so the API has no words for them, and they are refused.
-            Amendment::FreeName { .. }
+            Amendment::Join { .. }
+            | Amendment::FreeName { .. }
             | Amendment::NoteSilence(_)
             | Amendment::StartMoves(_)
             | Amendment::FinishMoves(_) => return Self::default(),
@@ -133,11 +153,9 @@ impl TryFrom<pb::AmendRequest> for Amend {
     type Error = Invalid;
 
     fn try_from(request: pb::AmendRequest) -> Result<Self, Invalid> {
-        use amend_request::{Amendment as Kind, CreateStream, Join};
+        limits::at_most("an amendment's size in bytes", request.encoded_len(), AMENDMENT_BYTES)?;
+        use amend_request::{Amendment as Kind, CreateStream};
         let amendment = match required(request.amendment, "the amendment")? {
-            Kind::Join(Join { disk, address, rack }) => {
-                Amendment::Join { disk: DiskId(disk), address, rack }
-            }
             Kind::SetStanding(set) => {
                 Amendment::SetStanding { node: NodeId(set.node), standing: standing(set.standing)? }
             }
@@ -194,6 +212,11 @@ impl From<NodeStatus> for pb::NodeStatus {
             replicas: each(status.replicas),
             cpu_us: status.cpu.as_micros().try_into().unwrap_or(u64::MAX),
             peak_rss_bytes: status.peak_rss_bytes,
+            memory: Some(status.memory.into()),
+            disk: Some(status.disk.into()),
+            transferred_bytes: status.transferred_bytes,
+            transfers_finished: status.transfers_finished,
+            transfers_restarted: status.transfers_restarted,
         }
     }
 }
@@ -205,7 +228,24 @@ impl From<pb::NodeStatus> for NodeStatus {
             replicas: each(status.replicas),
             cpu: Duration::from_micros(status.cpu_us),
             peak_rss_bytes: status.peak_rss_bytes,
+            memory: status.memory.unwrap_or_default().into(),
+            disk: status.disk.unwrap_or_default().into(),
+            transferred_bytes: status.transferred_bytes,
+            transfers_finished: status.transfers_finished,
+            transfers_restarted: status.transfers_restarted,
         }
+    }
+}
+
+impl From<Gauge> for pb::Gauge {
+    fn from(Gauge { used, limit, is_near }: Gauge) -> Self {
+        Self { used, limit, is_near }
+    }
+}
+
+impl From<pb::Gauge> for Gauge {
+    fn from(pb::Gauge { used, limit, is_near }: pb::Gauge) -> Self {
+        Self { used, limit, is_near }
     }
 }
 

@@ -31,7 +31,7 @@ pub fn split<In: Message + Default, Out: Message>(socket: TcpStream) -> (Reader<
     (FramedRead::new(read, Codec(PhantomData)), FramedWrite::new(write, Codec(PhantomData)))
 }
 
-impl<M: Message + Default> Decoder for Codec<M> {
+impl<M: Message + Default + 'static> Decoder for Codec<M> {
     type Item = M;
     type Error = io::Error;
 
@@ -46,7 +46,7 @@ impl<M: Message + Default> Decoder for Codec<M> {
             return Ok(None);
         }
         buffer.advance(LENGTH_BYTES);
-        Ok(Some(M::decode(buffer.split_to(length).freeze())?))
+        crate::codec::decode(buffer.split_to(length).freeze()).map(Some).map_err(io::Error::other)
     }
 }
 

@@ -7,6 +7,7 @@
 mod batch;
 mod call;
 mod cluster;
+pub mod codec;
 mod field;
 pub mod framed;
 mod map;
@@ -22,7 +23,7 @@ pub mod pb {
 }
 
 pub use call::{Answer, Call, DEFAULT_TIMEOUT, Options};
-pub use cluster::{Amend, Description, Leadership, NodeStatus, ReplicaStatus};
+pub use cluster::{Amend, Description, Gauge, Leadership, NodeStatus, ReplicaStatus};
 pub use page::{Page, PageRecords};
 pub use stream::{Fetch, KEEP_ALIVE, Position, Push, Start, Stop, Subscription};
 

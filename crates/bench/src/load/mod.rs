@@ -1,6 +1,6 @@
 //! The load generator: real clients and consumers, spread over a few threads.
 
-mod audit;
+pub mod audit;
 mod clock;
 mod consumer;
 mod errand;
@@ -125,10 +125,9 @@ impl Load {
         audit::remainder(&self.shared, client).await;
         let ends = audit::end_offsets(client).await.map_err(Error::cannot("read the stream"))?;
         let deadline = clock.now() + CONSUMERS_CATCH_UP_WITHIN;
-        while !verifier.has_read_to(&ends) {
+        while !verifier.has_read_to(&ends) && !verifier.has_straggler() {
             if clock.now() > deadline {
-                verifier.unchecked();
-                break;
+                verifier.leave_behind();
             }
             tokio::time::sleep(POLL).await;
         }
@@ -140,11 +139,11 @@ impl Load {
         self.gateways.iter().map(|gateway| gateway.in_flight()).sum()
     }
 
-    /// Of the updates that have ended since it was last asked.
-    pub fn take_recent(&self) -> Latencies {
+    /// Empties one of every tally's latencies, and returns their sum.
+    pub fn take(&self, which: fn(&mut Tally) -> &mut Latencies) -> Latencies {
         let mut recent = Latencies::default();
         for tally in self.tallies() {
-            let taken = std::mem::take(&mut tally.lock().recent);
+            let taken = std::mem::take(which(&mut tally.lock()));
             recent.absorb(&taken);
         }
         recent

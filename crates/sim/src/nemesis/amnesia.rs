@@ -58,6 +58,7 @@ impl Amnesia {
         let mut files = cluster[host].disk.files();
         files.retain(|(_, size)| *size > 0);
         let (path, size) = self.chance.pick_if_any(&files)?;
+        let is_scrubbed = path.starts_with("checkpoints/");
         let harm = match self.chance.within(0..5) {
             0 => Harm::Delete { path },
             1 => Harm::Truncate { path, size: self.chance.within(0..size) },
@@ -65,7 +66,7 @@ impl Amnesia {
         };
         info!("{harm:?}");
         let harmed = cluster.copy_disk(host).harmed(&harm);
-        if !harmed.shows_damage() || self.chance.percent(60) {
+        if !(is_scrubbed || harmed.shows_damage()) || self.chance.percent(60) {
             return self.put_back(cluster, host, &harmed);
         }
         let loss = self.allow(cluster, host)?;
@@ -105,7 +106,7 @@ impl Amnesia {
 
     fn allow(&self, cluster: &mut Cluster, host: HostId) -> Option<Loss> {
         let has_room = self.forgetful.len() < cluster.shape().forgetful_max();
-        if !has_room || self.forgetful.contains_key(&host) {
+        if !has_room || self.forgetful.contains_key(&host) || cluster[host].is_shelved() {
             return None;
         }
         let mut marks = BTreeMap::new();
@@ -141,15 +142,16 @@ impl Loss {
         let Some(node) = cluster[host].node().filter(|_| cluster.has_sound_log(host)) else {
             return false;
         };
+        let everybody: Vec<_> = cluster.hosts().flat_map(|host| cluster.status(host)).collect();
         let (replicas, map) = (cluster.status(host), cluster.map());
-        let placements = map.partitions.iter().chain([&map.control]);
-        replicas.len() == placements.filter(|placement| placement.replicas.contains(&node)).count()
+        // An empty disk does not take its forerunner's place in a group that that was leaving.
+        everybody.iter().flat_map(|replica| &replica.voters).all(|&voter| !map.is_retired(voter))
+            && replicas.len() == map.groups().filter(|(_, it)| it.is_held_by(node)).count()
             && replicas.iter().all(|replica| {
                 replica.waiting_for.is_empty()
                     && !replica.restoring
                     && replica.leader.is_some()
                     && replica.voters.contains(&node)
-                    && replica.voters.iter().all(|&voter| !map.is_retired(voter))
                     && self.marks.get(&replica.group).is_none_or(|&at| replica.applied_index >= at)
             })
     }

@@ -67,7 +67,7 @@ impl World {
             news: Vec::new(),
             clients: Clients::new(shape.clients, cluster.map(), &mut chance),
             jobs: BTreeMap::new(),
-            published: vec![BTreeMap::new(); settings.nodes as usize],
+            published: vec![BTreeMap::new(); (settings.nodes + shape.spares) as usize],
             cluster,
             chance,
         };
@@ -262,6 +262,9 @@ impl World {
                 }
             }
             Sight::Mapped(map) => self.history.named(&map.catalog),
+            Sight::ClockSetBack(by) => {
+                self.history.slowest_clock = by.max(self.history.slowest_clock)
+            }
             Sight::Flushing(host) => self.news.push(News::Flushing(host)),
             Sight::Elected(host) => self.news.push(News::Elected(host)),
             Sight::Stopped(host) => {
