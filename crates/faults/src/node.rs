@@ -41,6 +41,7 @@ impl Node {
         let exchange = async {
             let options = call.options;
             let answer = match call.request? {
+                pb::call::Request::Describe(_) => return None,
                 pb::call::Request::Batch(batch) => {
                     grpc.batch(pb::BatchRequest { batch: Some(batch), options }).await
                 }

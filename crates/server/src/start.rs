@@ -10,7 +10,7 @@ use kore_storage::{
     Checkpoints, Disk, EventStore, EventStoreConfig, Health, RealDisk, Wal, WalConfig,
 };
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::Builder;
 use tracing::{info, warn};
 
 use crate::args::Options;
