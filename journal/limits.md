@@ -48,7 +48,7 @@ They now go by the CPU time that a reading took.
 
 ## Not done
 
-- The simulator does not yet bring nodes near a limit.
+- The simulator tells a node that it is near a limit, at random. It does not model what it uses.
 - The planner does not look at limits when it places replicas.
 - A retry of a batch that did commit is refused like any other, so its caller cannot learn the
   outcome until there is room.

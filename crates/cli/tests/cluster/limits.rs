@@ -67,3 +67,21 @@ async fn dropping_a_stream_gives_disk_back() {
     kore.client.drop_stream(STREAM).await.unwrap();
     until_there_is_room(&kore).await;
 }
+
+#[tokio::test]
+async fn a_follower_near_its_limit_is_sent_no_more_for_as_long_as_it_lives() {
+    let mut kore = start("--disk-limit=64MiB").await;
+    kore.settle().await;
+    std::fs::write(kore.nodes.data_dir(2).join("ballast"), vec![1; 60 << 20]).unwrap();
+    let hasty = kore.client.with_timeout(Duration::from_millis(500));
+    for partition in 0..Kore::PARTITIONS {
+        let put = || Batch::new().put(kore.key_on(partition, "more"), "data");
+        until("the partition refuses new data", async || {
+            matches!(hasty.commit(put()).await, Outcome::Refused(Refusal::NearLimit { .. }))
+        })
+        .await;
+    }
+
+    kore.nodes.kill(2);
+    committed(kore.client.commit(Batch::new().put(key("again"), "two have room")).await);
+}

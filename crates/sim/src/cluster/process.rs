@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::NodeId;
+use kore_model::{NodeId, Resource};
 use kore_node::{
     Caller, Config, DiskState, Effect, Incarnation, Input, ReplicaStatus, Worker, WorkerId,
 };
@@ -112,6 +112,13 @@ impl Cluster {
             let worker = self.chance.within(0..process.threads.len());
             info!("worker {worker} of {host} stalls");
             process.threads[worker].stalled_until = until;
+        }
+    }
+
+    /// The process comes near a limit, or clear of it. The next process starts clear.
+    pub fn set_short_of(&mut self, host: HostId, resource: Option<Resource>) {
+        if matches!(self[host].life, Life::Running(_)) {
+            self.post(host, WorkerId::STEWARD, Input::ShortOf(resource));
         }
     }
 

@@ -10,7 +10,7 @@ mod plots;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kore_model::PartitionId;
+use kore_model::{PartitionId, Resource};
 use tracing::info;
 
 use self::amnesia::Amnesia;
@@ -40,6 +40,7 @@ pub enum Fault {
     SlowDisk,
     HungDisk,
     FullDisk,
+    NearLimit,
     FailingDisk,
     DamagedDisk,
     OldDisk,
@@ -56,7 +57,7 @@ pub enum Fault {
     PlannedStop,
 }
 
-const FAULTS: [Fault; 23] = {
+const FAULTS: [Fault; 24] = {
     use Fault::*;
     [
         Kill,
@@ -75,6 +76,7 @@ const FAULTS: [Fault; 23] = {
         SlowDisk,
         HungDisk,
         FullDisk,
+        NearLimit,
         FailingDisk,
         DamagedDisk,
         OldDisk,
@@ -314,6 +316,10 @@ impl Nemesis {
             Fault::FullDisk => {
                 cluster[victim].disk.set_full(true);
                 self.undo(span, move |cluster| cluster[victim].disk.set_full(false));
+            }
+            Fault::NearLimit => {
+                cluster.set_short_of(victim, Some(Resource::Memory));
+                self.undo(span, move |cluster| cluster.set_short_of(victim, None));
             }
             Fault::FailingDisk if self.chance.percent(50) => cluster[victim].disk.fail_next_sync(),
             Fault::FailingDisk => cluster[victim].disk.fail_next_write(),

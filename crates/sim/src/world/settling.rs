@@ -90,6 +90,7 @@ impl World {
             host.clock_error_ms = host.clock_error_ms.clamp(-5, 5);
             host.disk.set_full(false);
             host.disk.resume();
+            cluster.set_short_of(id, None);
             cluster.resume(id);
             cluster.start(id);
         }
