@@ -36,7 +36,7 @@ leader is heard only through others, letters to it now go both ways (f7c6e3b). T
 switched between the two ways on a timer. It fell into step with the resends, and still failed 9
 seeds in 3,000.
 
-**One wrong clock expired keys and request IDs early.** Seed 8980 and four more in 20,000. With one
+**One wrong clock expired keys and request IDs early.** Seed 8980 and seven more in 30,000. With one
 replica of each partition and one control voter, that voter shared a group with nobody. It had no
 neighbours to wait for, and so believed its own clock. It now has two.
 

@@ -17,6 +17,10 @@ of about 150 ms for each seed.
    both with a hung disk and a crowd of batches whose receipts nobody had. Traffic now asks again for
    such a receipt at once, and the search branches only among batches that share keys.
 
+One seed in 100,000 still gave up (79199): a rejection open for seven seconds needed one order of a
+few adds near its start. From a dead end the search now goes back first to choices on the stuck
+batch's keys. That seed takes 40,000 branches, and none of 6,000 others more than 3,000.
+
 A search that gives up counts as a failure.
 
 ## Where the oracle was wrong

@@ -17,7 +17,7 @@ use super::versions::{Place, narrow, place};
 use super::{History, Judgement, SKEW, Violation};
 use crate::Time;
 
-/// Hundreds of times what a sound history needs. An unsound one may have no end of dead ends.
+/// Five times the most that a sound history has needed. An unsound one may go on for ever.
 const BRANCHES_MAX: usize = 200_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -60,31 +60,36 @@ pub fn find_order<'a>(history: &'a History, mut transactions: Vec<Transaction<'a
     let search = Search { history, transactions, places };
     let empty = Prefix { table: vec![Default::default(); keys], open: Vec::new(), unopened: 0 };
     let mut longest = empty.clone();
-    let mut untried = vec![empty];
+    // Each with the transaction that it chose to go on with.
+    let mut untried: Vec<(usize, Prefix)> = Vec::new();
     let mut tried = HashSet::new();
-    while let Some(mut prefix) = untried.pop() {
+    let mut prefix = empty;
+    while tried.len() < BRANCHES_MAX {
         search.extend_without_choice(&mut prefix);
         if prefix.open.is_empty() {
             return Ok(());
         }
-        if !tried.insert(BuildHasherDefault::<DefaultHasher>::new().hash_one(&prefix)) {
-            continue;
+        let known = untried.len();
+        if tried.insert(BuildHasherDefault::<DefaultHasher>::new().hash_one(&prefix)) {
+            untried.extend(search.branches(&prefix).rev());
         }
-        if tried.len() > BRANCHES_MAX {
-            break;
-        }
-        for next in search.entangled(&prefix).into_iter().rev() {
-            if let Some(cells) = search.run(&prefix, next) {
-                let mut longer = prefix.clone();
-                search.append(&mut longer, next, &cells);
-                untried.push(longer);
-            }
-        }
-        if prefix.unopened - prefix.open.len() >= longest.unopened - longest.open.len() {
+        if prefix.len() >= longest.len() {
             longest = prefix;
         }
+        // From a dead end, go back first to a choice that bears on what is stuck.
+        let is_dead_end = untried.len() == known;
+        let bears = |(chosen, _): &(usize, Prefix)| search.bears_on(*chosen, longest.open[0]);
+        let related = if is_dead_end { untried.iter().rposition(bears) } else { None };
+        let Some(next) = related.or(untried.len().checked_sub(1)) else { break };
+        (_, prefix) = untried.remove(next);
     }
-    Err(search.explain(&longest, untried.is_empty()))
+    Err(search.explain(&longest, tried.len() < BRANCHES_MAX))
+}
+
+impl Prefix<'_> {
+    fn len(&self) -> usize {
+        self.unopened - self.open.len()
+    }
 }
 
 impl<'a> Search<'a> {
@@ -109,6 +114,24 @@ impl<'a> Search<'a> {
             prefix.open.insert(at, prefix.unopened);
             prefix.unopened += 1;
         }
+    }
+
+    /// The ways to go on, the likeliest first.
+    fn branches(
+        &self,
+        prefix: &Prefix<'a>,
+    ) -> impl DoubleEndedIterator<Item = (usize, Prefix<'a>)> {
+        self.entangled(prefix).into_iter().filter_map(move |next| {
+            let (cells, mut longer) = (self.run(prefix, next)?, prefix.clone());
+            self.append(&mut longer, next, &cells);
+            Some((next, longer))
+        })
+    }
+
+    fn bears_on(&self, chosen: usize, stuck: usize) -> bool {
+        let is_shared = |ours: &Place| self.places[stuck].iter().any(|it| it.cell == ours.cell);
+        self.transactions[chosen].to > self.transactions[stuck].from
+            && self.places[chosen].iter().any(is_shared)
     }
 
     /// The open transaction that ends first, and those that shared keys tie to it. Some order goes
