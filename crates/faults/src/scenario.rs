@@ -32,7 +32,7 @@ pub enum Scenario {
     MajorityDown,
     /// Kill all nodes at once
     KillAll,
-    /// Kill and start each node in turn
+    /// Kill or stop each node in turn, and start it again
     RollingRestart,
     /// Kill and start two nodes in turn while a third is away; they must serve with no operator
     RestartWhileDown,
@@ -179,9 +179,10 @@ async fn pause(lab: &mut Lab, least_ms: u64, most_ms: u64) -> Result<()> {
 }
 
 fn take_away(lab: &mut Lab, node: usize) -> Result<()> {
-    match lab.rng.random_range(0..3) {
-        0 => lab.freeze(node),
-        1 if lab.is_enclosed => lab.isolate(node)?,
+    match lab.rng.random_range(0..7) {
+        0 | 1 => lab.freeze(node),
+        2 | 3 if lab.is_enclosed => lab.isolate(node)?,
+        4 => lab.stop(node)?,
         _ => lab.kill(node)?,
     }
     Ok(())
@@ -189,7 +190,7 @@ fn take_away(lab: &mut Lab, node: usize) -> Result<()> {
 
 async fn restart_in_turn(lab: &mut Lab) -> Result<()> {
     for node in 0..lab.nodes() {
-        lab.kill(node)?;
+        if lab.rng.random() { lab.kill(node) } else { lab.stop(node) }?;
         pause(lab, 0, 300).await?;
         lab.revive(node)?;
         pause(lab, 0, 1500).await?;
@@ -279,6 +280,10 @@ async fn fill_disks(lab: &mut Lab, one: usize) -> Result<()> {
     (0..lab.nodes())
         .filter(|&node| is_all || node == one)
         .try_for_each(|node| lab.fill_disk(node))?;
+    if !is_all {
+        pause(lab, 1500, 3000).await?;
+        lab.expect_service().await?;
+    }
     lab.load.flood(FLOOD_WRITES).await;
     if lab.rng.random() {
         lab.kill(one)?;

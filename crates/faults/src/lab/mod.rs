@@ -110,6 +110,18 @@ impl Lab {
         Ok(())
     }
 
+    /// A planned stop, in which the node hands over what it leads. A frozen one is just killed.
+    pub fn stop(&mut self, node: usize) -> Result<()> {
+        self.cluster.check()?;
+        if self.cluster.pid(node).is_none() || self.frozen.contains(&node) {
+            return self.kill(node);
+        }
+        say!(self, "  stop node{}", node + 1);
+        let status = self.cluster.stop(node);
+        ensure!(status.is_some_and(|status| status.success()), "the stop ended with {status:?}");
+        Ok(())
+    }
+
     pub fn kill_all(&mut self) -> Result<()> {
         self.cluster.check()?;
         say!(self, "  kill -9 all nodes");
