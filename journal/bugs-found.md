@@ -48,6 +48,12 @@ surveys, and said nothing of the group, so nothing corrected the belief. Its sil
 when the map put it back among the replicas. It would not end the step, which needs another leader,
 and saw no reason to hand over. It now hands over whenever the step drops it.
 
+**A sound log was thrown away at a restart, and committed events were lost.** Seed 11027; 1 in
+12,000. A new leader overwrote a replica's uncommitted tail, and trimming then took the start of the
+old tail and left its end. Replay met that gap after the anchor, took it for damage, and gave up the
+whole log. When a second replica got an old disk, a majority had forgotten. Replay now goes back to
+the anchor when an entry follows on from it. A run also fails if a log is given up with no disk harmed.
+
 ## By a script
 
 **A witness vouched for an old disk, and an acknowledged write was lost.** Suspected while modelling

@@ -9,7 +9,7 @@ use tracing::{Level, info};
 
 use crate::chance::Chance;
 use crate::nemesis::{Fault, Nemesis};
-use crate::oracle::{Judgement, Violation};
+use crate::oracle::{Judgement, Violation, require};
 use crate::trace::Listener;
 use crate::traffic::Traffic;
 use crate::{Shape, World};
@@ -59,7 +59,15 @@ pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
         Violation(format!("panic: {}", message.or(panic.downcast_ref().copied()).unwrap_or("?")))
     })??;
     let rare_paths = listener.rare_paths().into_iter().map(|path| (path, 1)).collect();
-    Ok(Report { rare_paths, ..report })
+    let report = Report { rare_paths, ..report };
+    // Peers make up for a lost log, so nothing else would show that Kore itself had lost one.
+    let harms = [Fault::DamagedDisk, Fault::OldDisk, Fault::OldDiskTrap];
+    require!(
+        harms.iter().any(|harm| report.faults.contains_key(harm))
+            || !report.rare_paths.contains_key("damage left a log without its anchor"),
+        "a log was lost, though no disk was harmed"
+    );
+    Ok(report)
 }
 
 fn simulate(seed: u64) -> Judgement<Report> {
@@ -82,12 +90,13 @@ fn simulate(seed: u64) -> Judgement<Report> {
     nemesis.retire(&mut world.cluster);
     if shape.replicas() >= 3 && chance.percent(50) {
         world.recover()?;
+        let can_replace = shape.churns && world.cluster.map().control.replicas.len() >= 3;
         traffic.surge(&mut world);
         traffic.run_for(chance.micros(100..10_000), &mut world)?;
         nemesis.cripple_one(&mut world.cluster);
         traffic.run_for(AFTERSHOCK, &mut world)?;
         world.check_available()?;
-        if shape.churns {
+        if can_replace {
             world.check_replaced()?;
         }
     }

@@ -42,6 +42,8 @@ pub(crate) struct Log {
     pub(super) anchor: Option<(u64, Location)>,
     /// Replay has met entries whose forerunners were trimmed, and no anchor for them yet.
     is_adrift: bool,
+    /// The base of the last anchor that replay has met.
+    mooring: Tip,
 }
 
 /// What a record from before the restart has to tell the group's state.
@@ -167,8 +169,10 @@ impl Log {
         match record {
             Record::Entry(entry) => {
                 if !(self.first_in_memory()..=self.last() + 1).contains(&entry.index) {
-                    self.restart(Tip { term: 0, index: entry.index.saturating_sub(1) });
-                    self.is_adrift = true;
+                    // Once a tail is overwritten, its start may be trimmed and its end not.
+                    let before = Tip { term: 0, index: entry.index.saturating_sub(1) };
+                    self.is_adrift = before.index != self.mooring.index;
+                    self.restart(if self.is_adrift { before } else { self.mooring });
                 }
                 if entry.index > 0 {
                     self.append(entry.into(), at);
@@ -188,7 +192,7 @@ impl Log {
                     self.forget(base);
                     self.is_adrift = false;
                 }
-                self.anchor = Some((base.index, at));
+                (self.anchor, self.mooring) = (Some((base.index, at)), base);
                 replayed.anchored = Some((base.index, summary.state.clone()));
                 self.take_up(summary);
             }
@@ -264,5 +268,31 @@ impl Storage for Log {
 
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
         Ok(self.summary().into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_control::GroupId;
+
+    use super::*;
+    use crate::wal::Wal;
+
+    #[test]
+    fn the_remains_of_an_overwritten_tail_do_not_set_a_log_adrift() {
+        let base = Tip { term: 4, index: 189 };
+        let (lineage, roster, state) = Default::default();
+        let summary = Summary { applied: base, lineage, roster, state };
+        let entry = |term, index| {
+            Record::Entry(LogEntry { term, index, is_roster: false, payload: Bytes::new() })
+        };
+        let anchor = Record::Anchor(Anchor { base, starts_over: false, summary }.into());
+        let (mut log, mut wal) = (Log::default(), Wal::default());
+        for record in [anchor, entry(4, 194), entry(5, 190)] {
+            let at = wal.append(GroupId::Control, &record);
+            log.replay(record, at).unwrap();
+        }
+        assert!(!log.end_replay());
+        assert_eq!((log.tip_at(189), log.last()), (Some(base), 190));
     }
 }

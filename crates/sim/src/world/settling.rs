@@ -61,7 +61,7 @@ impl World {
             let is_stuck = |(_, placement): &(GroupId, &Placement)| {
                 placement.replicas.len() <= room && !placement.holders().all(|node| is_up(&node))
             };
-            let stuck = map.groups().find(is_stuck).filter(|_| map.control.replicas.len() >= 3);
+            let stuck = map.groups().find(is_stuck);
             require!(stuck.is_none(), "{stuck:?}");
             Ok(())
         })
