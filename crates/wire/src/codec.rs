@@ -32,9 +32,12 @@ pub struct Decoder<In>(PhantomData<In>);
 
 /// Decodes a message as the other end of a connection would.
 pub fn decode<M: Message + Default + 'static>(bytes: Bytes) -> Result<M, Status> {
-    let could_be_over = bytes.len() > 2 * ELEMENTS_MAX;
-    if could_be_over && Lists::of::<M>().count(&bytes) > ELEMENTS_MAX {
-        return Err(Status::out_of_range(format!("the request has over {ELEMENTS_MAX} parts")));
+    // A shorter one has no room for too many.
+    if bytes.len() > 2 * ELEMENTS_MAX {
+        let elements = Lists::of::<M>().count(&bytes);
+        if elements.ok_or_else(|| Status::internal("the message is malformed"))? > ELEMENTS_MAX {
+            return Err(Status::out_of_range(format!("the request has over {ELEMENTS_MAX} parts")));
+        }
     }
     M::decode(bytes).map_err(|error| Status::internal(error.to_string()))
 }
@@ -49,26 +52,20 @@ impl Lists {
         requests.into_iter().find(|(id, _)| *id == TypeId::of::<M>()).map_or(NONE, |(_, it)| it)
     }
 
-    /// Stops at malformed bytes, as decoding will.
-    fn count(&self, mut bytes: &[u8]) -> usize {
+    /// `None` if it is malformed. Decoding would find that out too, but perhaps only at the end.
+    fn count(&self, mut bytes: &[u8]) -> Option<usize> {
         let mut elements = 0;
-        while !bytes.is_empty()
-            && let Ok((number, kind)) = decode_key(&mut bytes)
-        {
+        while !bytes.is_empty() {
+            let (number, kind) = decode_key(&mut bytes).ok()?;
             match self.0.iter().find(|(known, _)| *known == number) {
                 Some((_, inner)) if kind == WireType::LengthDelimited => {
-                    let len = decode_varint(&mut bytes).ok();
-                    let Some(field) = len.and_then(|len| bytes.split_off(..len as usize)) else {
-                        break;
-                    };
-                    // Only an element that has lists of its own is looked into.
-                    elements += 1 + if inner.0.is_empty() { 0 } else { inner.count(field) };
+                    let len = decode_varint(&mut bytes).ok()?;
+                    elements += 1 + inner.count(bytes.split_off(..len as usize)?)?;
                 }
-                _ if skip_field(kind, number, &mut bytes, DecodeContext::default()).is_ok() => {}
-                _ => break,
+                _ => skip_field(kind, number, &mut bytes, DecodeContext::default()).ok()?,
             }
         }
-        elements
+        Some(elements)
     }
 }
 
@@ -135,5 +132,17 @@ mod tests {
             }
             assert_eq!(passes(pb::TailRequest { from: list(len), ..Default::default() }), is_fine);
         }
+    }
+
+    #[test]
+    fn a_list_cannot_hide_by_running_past_the_end_of_its_batch() {
+        let event =
+            pb::Event { headers: vec![Default::default(); ELEMENTS_MAX], ..Default::default() };
+        let events = vec![pb::Append { event: Some(event), ..Default::default() }];
+        let batch = pb::Batch { events, ..Default::default() }.encode_to_vec();
+        // The batch claims four bytes: its event's number and length, and none of the event.
+        let request = [&[1 << 3 | 2, 4], &batch[..]].concat();
+        let refusal = decode::<pb::BatchRequest>(request.into()).unwrap_err();
+        assert_eq!(refusal.message(), "the message is malformed");
     }
 }
