@@ -1,3 +1,3 @@
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| kore_fuzz::files::run(bytes));
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| kore_fuzzers::files::run(bytes));

@@ -1,3 +1,3 @@
 #![no_main]
 
-libfuzzer_sys::fuzz_target!(|bytes: &[u8]| kore_fuzz::text::run(bytes));
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| kore_fuzzers::text::run(bytes));

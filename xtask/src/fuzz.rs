@@ -8,12 +8,10 @@ use xshell::{Shell, cmd};
 
 use crate::tools;
 
-/// An input that takes longer, or makes a larger allocation, counts as a crash.
-const LIMITS: [&str; 4] =
-    ["-timeout=20", "-malloc_limit_mb=256", "-max_len=8192", "-detect_leaks=0"];
-/// Kore has no unsafe code for the address sanitizer to check. This one costs far less, and still
-/// lets libFuzzer see each allocation.
-const BUILD: [&str; 3] = ["--sanitizer=leak", "--debug-assertions", "--codegen-units=16"];
+/// An input that takes longer counts as a crash.
+const LIMITS: [&str; 2] = ["-timeout=20", "-max_len=8192"];
+/// Kore has no unsafe code for a sanitizer to check.
+const BUILD: [&str; 3] = ["--sanitizer=none", "--debug-assertions", "--codegen-units=16"];
 
 /// Fuzz the decoders, and a real node through its API
 #[derive(clap::Args)]

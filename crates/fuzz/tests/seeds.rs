@@ -21,6 +21,6 @@ fn every_target_passes_on_its_seeds() {
 fn every_target_has_its_hook() {
     for name in TARGETS.iter().map(|target| target.name) {
         let hook = std::fs::read_to_string(format!("../../fuzz/targets/{name}.rs")).unwrap();
-        assert!(hook.contains(&format!("kore_fuzz::{name}::run")));
+        assert!(hook.contains(&format!("kore_fuzzers::{name}::run")));
     }
 }
