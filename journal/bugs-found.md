@@ -36,7 +36,7 @@ leader is heard only through others, letters to it now go both ways (f7c6e3b). T
 switched between the two ways on a timer. It fell into step with the resends, and still failed 9
 seeds in 3,000.
 
-**One wrong clock expired keys and request IDs early.** Seed 8980 and four more in 20,000. With one
+**One wrong clock expired keys and request IDs early.** Seed 8980 and seven more in 30,000. With one
 replica of each partition and one control voter, that voter shared a group with nobody. It had no
 neighbours to wait for, and so believed its own clock. It now has two.
 
@@ -47,6 +47,12 @@ surveys, and said nothing of the group, so nothing corrected the belief. Its sil
 **A roster stayed joint for good.** Seed 2061. A leader was halfway through a step that dropped it
 when the map put it back among the replicas. It would not end the step, which needs another leader,
 and saw no reason to hand over. It now hands over whenever the step drops it.
+
+**A sound log was thrown away at a restart, and committed events were lost.** Seed 11027; 1 in
+12,000. A new leader overwrote a replica's uncommitted tail, and trimming then took the start of the
+old tail and left its end. Replay met that gap after the anchor, took it for damage, and gave up the
+whole log. When a second replica got an old disk, a majority had forgotten. Replay now goes back to
+the anchor when an entry follows on from it. A run also fails if a log is given up with no disk harmed.
 
 ## By a script
 

@@ -61,7 +61,7 @@ impl World {
             let is_stuck = |(_, placement): &(GroupId, &Placement)| {
                 placement.replicas.len() <= room && !placement.holders().all(|node| is_up(&node))
             };
-            let stuck = map.groups().find(is_stuck).filter(|_| map.control.replicas.len() >= 3);
+            let stuck = map.groups().find(is_stuck);
             require!(stuck.is_none(), "{stuck:?}");
             Ok(())
         })
@@ -90,6 +90,7 @@ impl World {
             host.clock_error_ms = host.clock_error_ms.clamp(-5, 5);
             host.disk.set_full(false);
             host.disk.resume();
+            cluster.set_short_of(id, None);
             cluster.resume(id);
             cluster.start(id);
         }
