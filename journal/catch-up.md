@@ -43,15 +43,16 @@ does, that partition starts again; those already fetched do not.
   64 leaders is left to the leader's care alone.
 - *"A peer that was seen with an empty disk stays gone."* A node that is still joining answers as
   empty under its new number, and was then never asked for a checkpoint.
+- *"A follower that has the tail can help to commit it."* Its checkpoint is a little newer than its
+  skip, so it never applies the first entries of its backlog, and has their events only once it has
+  fetched them. With the other follower down, acknowledged events were then on the leader's disk
+  alone. An independent review found this by reading. The leader now goes on sending to a follower
+  that is restoring, and does not count it. If the other follower is down, that partition's writes
+  wait for the transfer.
 
 ## What is left
 
-Both were found by reading, and neither has been run.
+This was found by reading, and has not been run.
 
-- The checkpoint that a follower gets is a little newer than its skip, so it never applies the first
-  entries of its backlog, and must fetch their events like any older ones. If the other follower was
-  down, it was this one's vote that committed them. Once its log has let them go, and until the
-  fetch reaches them, the leader's disk has the only copy. Withholding the vote until the state has
-  arrived would close this, and would stop writes for as long as the transfer takes.
 - A replica that is restoring keeps the log from its skip onwards. If no peer can ever serve it, and
   the node's other partitions go on writing, the node's log grows past its budget.

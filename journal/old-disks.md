@@ -48,6 +48,12 @@ one bit there, cut off the only other holder, and lost three acknowledged writes
 (`cargo xtask faults --only last-write-trap`). A witness now only excuses a replica from waiting
 for those that do not answer. It still takes its floor from those that do.
 
+That was not enough. The same check then let the witness lag, so that the damaged flush and the
+absent replica had the only copies, and lost a write again (`--only lagging-witness-trap`). Each
+flush now leaves a blank sector after it, so a log that ends in anything else is known to have lost
+one, and takes nobody's word. A killed process almost never tears a flush, and a power cut leaves no
+witness anyway.
+
 ## While replicas move
 
 "Hear from everyone" would have a dead node's replacement wait for the dead node. So a replica may

@@ -56,8 +56,8 @@ impl From<&Snapshot> for Summary {
 }
 
 impl Replica {
-    /// Whether our disk lacks the state before our log. Such a replica follows and votes, but
-    /// does not lead, and no other replica is let go on the strength of it.
+    /// Whether our disk lacks the state before our log. Such a replica follows, but
+    /// neither leads nor counts towards a commit, and no other replica is let go on the strength of it.
     pub fn is_restoring(&self) -> bool {
         self.saved < self.anchor_index()
     }
@@ -115,12 +115,10 @@ impl Replica {
         self.raft.store().tip_at(index).expect("the entry is still in the log")
     }
 
-    /// A peer that is restoring cannot lead. If its log is the longest, nobody can, and it is the
+    /// A peer that is restoring can neither lead nor help us to commit. So it may be the
     /// only one to tell us that we may apply as far as it needs.
     pub fn learn_committed(&mut self, tip: Tip) {
-        if !self.is_leader() {
-            self.raft.raft.raft_log.maybe_commit(tip.index, tip.term);
-        }
+        self.raft.raft.raft_log.maybe_commit(tip.index, tip.term);
     }
 
     /// Commits all that we hold of what `summary` stands for, and returns whether that is applied.

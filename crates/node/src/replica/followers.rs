@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use kore_model::NodeId;
 use kore_partition::rare;
+use raft::eraftpb::Message;
 use raft::{ProgressState, SnapshotStatus};
 
 use super::{Replica, node_id};
@@ -84,6 +85,31 @@ impl Replica {
     pub(super) fn mend_progress(&mut self, follower: NodeId) {
         if let Some(progress) = self.raft.raft.mut_prs().get_mut(follower.0.into()) {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        }
+    }
+
+    /// A follower that is restoring will pass over the entries that its checkpoint turns out to
+    /// cover, and never have their events from its log. So none may commit on the strength of it.
+    pub(super) fn is_uncounted(&self, follower: NodeId, term: u64) -> bool {
+        self.is_leader() && term == self.raft.raft.term && self.restoring_peers.contains(&follower)
+    }
+
+    /// Does with such a follower's answer all that Raft would, except note how far it matches.
+    pub(super) fn keep_sending(&mut self, answer: &Message) {
+        let last = self.raft.raft.raft_log.last_index();
+        let Some(progress) = self.raft.raft.mut_prs().get_mut(answer.from) else { return };
+        progress.recent_active = true;
+        if answer.reject {
+            progress.become_probe();
+            progress.next_idx = answer.index.min(answer.reject_hint + 1).max(1);
+        } else if progress.state == ProgressState::Replicate {
+            progress.ins.free_to(answer.index);
+        } else {
+            progress.become_replicate();
+            progress.next_idx = answer.index + 1;
+        }
+        if progress.next_idx <= last {
+            self.raft.raft.send_append(answer.from);
         }
     }
 

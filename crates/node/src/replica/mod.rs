@@ -265,6 +265,9 @@ impl Replica {
                 let shared = if tip.term == message.term { tip.index } else { 0 };
                 message.commit = message.commit.min(shared);
             }
+            MessageType::MsgAppendResponse if self.is_uncounted(from, message.term) => {
+                return self.keep_sending(&message);
+            }
             MessageType::MsgAppendResponse if message.reject => {
                 self.doubt_progress(from, message.reject_hint);
             }

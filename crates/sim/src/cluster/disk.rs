@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_node::{Input, Span, WorkerId};
+use kore_node::{DiskState, Input, Span, WorkerId};
 use kore_storage::{Error, Health, Wal, WalConfig};
 use tracing::info;
 
@@ -32,6 +32,12 @@ pub(super) struct Log {
 }
 
 impl Log {
+    /// `None` if nothing looks wrong.
+    pub fn state(&self) -> Option<DiskState> {
+        let torn = self.wal.was_torn().then_some(DiskState::Torn);
+        if self.health() == Health::Damaged { Some(DiskState::Damaged) } else { torn }
+    }
+
     pub fn health(&self) -> Health {
         self.wal.health()
     }

@@ -86,7 +86,9 @@ impl Cluster {
         let kept = shared.take_while(|(ours, theirs)| ours == theirs && Some(ours.0) <= last);
         let told = |&(_, synced): &(u64, u64)| host.beats >= synced + BEATS_TO_TELL;
         copy.of == host.disk_id
-            && (wal.health() == Health::Damaged || host.flushes.get(kept.count()).is_some_and(told))
+            && (wal.health() == Health::Damaged
+                || wal.was_torn()
+                || host.flushes.get(kept.count()).is_some_and(told))
     }
 
     /// Whether the host runs, on a log that is not marked as damaged.

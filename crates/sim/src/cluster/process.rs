@@ -150,7 +150,7 @@ impl Cluster {
         let config = Config {
             id: node,
             incarnation: Incarnation(self.chance.bits()),
-            disk: if log.health() == Health::Intact { if_intact } else { DiskState::Damaged },
+            disk: log.state().unwrap_or(if_intact),
             shards: self.chance.pick(&[1, 1, 2, 3]),
             seed: self.chance.bits(),
             log_cache_bytes: self.shape.log_cache_bytes,

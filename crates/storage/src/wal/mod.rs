@@ -3,6 +3,7 @@
 //! - When [`Wal::flush`] returns, its chunks survive any crash.
 //! - A crash keeps or loses a flush whole, and only the last can be lost.
 //! - A flush starts on a fresh sector, so it never puts synced data at risk.
+//! - A flush leaves a blank sector after it, so a log that ends in anything else lost a flush.
 //! - Whatever else happens to the files, what is replayed is a prefix of what was flushed and
 //!   not trimmed.
 
@@ -46,8 +47,8 @@ impl Default for WalConfig {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
-    /// Nothing shows that synced data was lost. Damage to the last flush alone would not show,
-    /// and nor would an old copy of the whole directory.
+    /// Nothing shows that synced data was lost. Damage to the last flush alone shows only in
+    /// [`Wal::was_torn`], and an old copy of the whole directory not at all.
     Intact,
     /// Synced data was lost, and the log holds what came before it. It works as usual, and stays
     /// so through every restart until [`Wal::forget_damage`].
@@ -62,6 +63,7 @@ pub struct Wal {
     segment: Option<Segment>,
     buffer: Aligned,
     grown: u64,
+    was_torn: bool,
 }
 
 impl Wal {
@@ -72,6 +74,7 @@ impl Wal {
     pub fn open(disk: Arc<dyn Disk>, config: WalConfig) -> Result<Self> {
         assert!((1..=1 << 30).contains(&config.segment_bytes), "{config:?} is out of range");
         let (manifest, openings, tail) = recovery::recover(&disk)?;
+        let was_torn = recovery::is_torn_at(&*disk, tail.next)?;
         let supply = Arc::new(Supply::new(
             disk,
             config.segment_bytes,
@@ -79,11 +82,17 @@ impl Wal {
             openings,
             tail.next.segment,
         ));
-        Ok(Self { supply, tail, segment: None, buffer: Aligned::default(), grown: 0 })
+        Ok(Self { supply, tail, segment: None, buffer: Aligned::default(), grown: 0, was_torn })
     }
 
     pub fn health(&self) -> Health {
         if self.supply.is_damaged() { Health::Damaged } else { Health::Intact }
+    }
+
+    /// Whether the log ended in the remains of a flush when it was opened. A crash leaves those,
+    /// but so does damage to a last flush that was synced, and the two cannot be told apart.
+    pub fn was_torn(&self) -> bool {
+        self.was_torn
     }
 
     /// Peers have made up for what was lost: deletes the remains, and calls the log intact.
@@ -136,14 +145,16 @@ impl Wal {
         };
         let stamp = flush::plan(start, digest, chunks, self.supply.disk.sector_bytes());
         let len = stamp.blocks as usize * BLOCK_BYTES;
+        let next = segment.next_after(start.plus(stamp.blocks));
+        let blank = if next.segment == start.segment { self.supply.disk.sector_bytes() } else { 0 };
         let mut outsized = Aligned::default();
         let blocks =
-            if len > BUFFER_BYTES_KEPT { &mut outsized } else { &mut self.buffer }.get(len);
-        let positions = flush::encode(start, stamp, chunks, blocks);
+            if len > BUFFER_BYTES_KEPT { &mut outsized } else { &mut self.buffer }.get(len + blank);
+        let positions = flush::encode(start, stamp, chunks, &mut blocks[..len]);
+        blocks[len..].fill(0);
 
         segment.file.write_at(start.offset(), blocks)?;
         segment.file.sync()?;
-        let next = segment.next_after(start.plus(stamp.blocks));
         self.tail = Cursor { next, digest: stamp.digest };
         self.grown += len as u64;
         if next.segment != start.segment {

@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use super::block::Address;
+use super::block::{Address, BLOCK_BYTES};
 use super::manifest::Manifest;
 use super::scan::{Blocks, Cursor, Scan};
 use super::segment::{self, DIRECTORY, PIECE_BYTES, Segment};
@@ -61,6 +61,11 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(Manifest, Openings, Cursor)> {
         unless_full(manifest.write(&**disk))?;
     }
     Ok((manifest, openings, scan.cursor))
+}
+
+pub fn is_torn_at(disk: &dyn Disk, tail: Address) -> Result<bool> {
+    let Some(segment) = Segment::open(disk, tail.segment)? else { return Ok(false) };
+    Ok(segment.file.read(tail.offset(), BLOCK_BYTES)?.iter().any(|&byte| byte != 0))
 }
 
 /// Deletes all that was set aside.

@@ -59,6 +59,8 @@ impl Preparer {
                 disk.rename(&segment::path(old), SPARE)?;
                 let file = disk.open(SPARE)?;
                 file.resize(supply.segment_bytes)?;
+                // So that it does not look torn before its first flush.
+                segment::write_zeroes(&*file, 0..2 * HEADER_BYTES as u64)?;
                 supply.install(&mut supply.manifest.lock(), SPARE, &*file)?;
                 return Ok(true);
             }
