@@ -56,6 +56,8 @@ pub enum Scenario {
     DamagedDiskTrap,
     /// The same, with a bit flipped in A's last write, and B away only once it has vouched for A
     LastWriteTrap,
+    /// Commit through A and B while C hears only A; flip A's last bit, kill B, start A
+    LaggingWitnessTrap,
     /// Fill the disk of one node, or of all
     FullDisk,
     /// Set one node's clock seconds to days off
@@ -80,9 +82,12 @@ impl Scenario {
 
     pub fn is_possible(self, lab: &Lab) -> bool {
         match self {
-            Self::Isolate | Self::OneWayCut | Self::PartialCut | Self::Loss | Self::FullDisk => {
-                lab.is_enclosed
-            }
+            Self::Isolate
+            | Self::OneWayCut
+            | Self::PartialCut
+            | Self::Loss
+            | Self::LaggingWitnessTrap
+            | Self::FullDisk => lab.is_enclosed,
             Self::WrongClock | Self::TwoClocks => lab.has_clocks(),
             _ => true,
         }
@@ -145,6 +150,7 @@ impl Scenario {
             Self::LastWriteTrap => {
                 return trap(lab, [a, b, c], Amnesia::LastWrite).await;
             }
+            Self::LaggingWitnessTrap => return lagging_witness(lab, [a, b, c]).await,
             Self::FullDisk => return fill_disks(lab, a).await,
             Self::WrongClock => {
                 wrong_clock(lab, a).await?;
@@ -271,6 +277,17 @@ async fn trap(lab: &mut Lab, [a, b, c]: [usize; 3], amnesia: Amnesia) -> Result<
     lab.revive(a)?;
     lab.revive(c)?;
     pause(lab, 4000, 6000).await
+}
+
+/// C can vouch for A's last heartbeat, but has none of what A then acknowledged to B.
+async fn lagging_witness(lab: &mut Lab, [a, b, c]: [usize; 3]) -> Result<()> {
+    lab.cut(b, c)?;
+    lab.cut(c, b)?;
+    pause(lab, 1000, 3000).await?;
+    lab.damage_last_write(a).await?;
+    lab.kill(b)?;
+    lab.revive(a)?;
+    pause(lab, 6000, 8000).await
 }
 
 /// The flood outgrows the room that the log has set aside.
