@@ -10,7 +10,7 @@ use kore_model::{NodeId, Resource};
 use kore_node::{
     Caller, Config, DiskState, Effect, Incarnation, Input, ReplicaStatus, Worker, WorkerId,
 };
-use kore_storage::{EventStore, Health};
+use kore_storage::EventStore;
 use kore_wire::{Description, Leadership};
 use tracing::{debug, info};
 
