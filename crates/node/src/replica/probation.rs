@@ -248,8 +248,9 @@ impl Replica {
         is_blank || (turn.node.config.disk == DiskState::Damaged && !self.is_proven())
     }
 
+    /// One that is on its way out helps to commit until the joint step is over.
     fn is_voter(&self, turn: &Turn) -> bool {
-        self.roster().voters.contains(&turn.id())
+        self.roster().has_voter(turn.id())
     }
 
     pub(super) fn tip(&self) -> Tip {
