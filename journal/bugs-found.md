@@ -54,6 +54,11 @@ old tail and left its end. Replay met that gap after the anchor, took it for dam
 whole log. When a second replica got an old disk, a majority had forgotten. Replay now goes back to
 the anchor when an entry follows on from it. A run also fails if a log is given up with no disk harmed.
 
+**A committed entry was lost in the middle of a move.** Seed 20073, once in 37,000. It came of the
+fix above for learners. A voter on its way out reported an empty log too, though it had helped to
+commit during the joint step. When the other holder's disk was damaged, the floor was too low, and a
+replica without the entry was elected. Outgoing voters now report their logs.
+
 ## By a script
 
 **A witness vouched for an old disk, and an acknowledged write was lost.** Suspected while modelling

@@ -9,7 +9,7 @@ use kore_model::{Offset, PartitionId, StreamId};
 use kore_node::Effect;
 use kore_storage::{EventStore, EventStoreConfig, MemoryDisk};
 
-use super::{Cluster, HostId};
+use super::{Cluster, HostId, Process};
 
 /// Small, so that a short run sweeps and closes segments.
 const CONFIG: EventStoreConfig =
@@ -41,7 +41,10 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
 impl Cluster {
     /// Fills the host's holes, as far as running hosts can.
     pub(crate) fn mend(&self, host: HostId) {
-        let Some(ours) = self.store(host) else { return };
+        let Some(Process { events: ours, map, .. }) = self[host].process() else { return };
+        // As the server does. A replica that skipped the drop of a stream is never told of it.
+        let is_named = |id| map.catalog.streams.values().any(|stream| stream.id == id);
+        ours.remove(|id, _| id.0 <= map.last_name_id && !is_named(id));
         for mut hole in ours.holes() {
             while !hole.offsets.is_empty() {
                 let read = |store| page(store, (hole.stream, hole.partition), hole.offsets.start);
