@@ -49,9 +49,9 @@ one bit there, cut off the only other holder, and lost three acknowledged writes
 for those that do not answer. It still takes its floor from those that do.
 
 That was not enough. The same check then let the witness lag, so that the damaged flush and the
-absent replica had the only copies, and lost a write again (`--only lagging-witness-trap`). Each
-flush now leaves a blank sector after it, so a log that ends in anything else is known to have lost
-one, and takes nobody's word. A killed process almost never tears a flush, and a power cut leaves no
+absent replica had the only copies, and lost a write again (`--only lagging-witness-trap`). A log
+that ends in anything but what its segment was made with is now known to have lost a flush, and
+takes nobody's word. A killed process almost never tears a flush, and a power cut leaves no
 witness anyway.
 
 ## While replicas move

@@ -39,9 +39,10 @@ fn a_sender_that_dies_halfway_is_replaced() -> Judgement {
     let (sender, _) = story.pieces.borrow()[0];
     assert_eq!(story.world.cluster.host_of(sender), story.c, "the leader is spared");
 
-    // Every write from here on needs B's vote, though it has no state yet.
+    // Writes wait from here on, as B does not count until it has its state.
     story.world.cluster.kill(story.c);
-    story.write_until(Story::b_is_whole)?;
+    story.run_until("B is whole", Story::b_is_whole)?;
+    story.write(ROWS)?;
 
     assert_eq!(story.passes(), 2);
     story.world.cluster.start(story.c);
@@ -63,10 +64,10 @@ fn a_receiver_that_dies_halfway_starts_again() -> Judgement {
     story.b_can_stand_in()
 }
 
-/// B skips a write that C holds, but has not heard is committed. The leader restarts, forgets that
-/// B is restoring, and lets C skip too. When its disk is lost, only C can have that write.
+/// B has skipped a write that C holds, but has not heard is committed. Were the leader to go on
+/// with B alone, C would fall behind the log and skip too, and the leader would have the only copy.
 #[test]
-fn a_skip_keeps_what_was_acknowledged_but_not_applied() -> Judgement {
+fn nothing_commits_on_the_strength_of_a_follower_that_is_restoring() -> Judgement {
     let mut story = Story::new()?;
     let Story { leader, b, c, .. } = story;
     story.keep_entries_from(b);
@@ -74,43 +75,16 @@ fn a_skip_keeps_what_was_acknowledged_but_not_applied() -> Judgement {
     story.keep_entries_from(c);
     let held = story.replica(c);
     assert!(held.applied_index < held.last_index);
-
     story.run_until("B has skipped", |story| story.replica(b).restoring)?;
-    story.write(ROWS)?;
-    story.world.run_for(A_MOMENT)?;
 
-    story.keep_entries_from(b);
-    story.restart(leader);
-    story.run_until("C has skipped", |story| story.replica(c).applied_index > held.last_index)?;
-    story.world.run_for(A_MOMENT)?;
+    let response = story.try_to_put(Key::new(TABLE, "late"))?;
+    assert!(!matches!(response, Response::Verdict(_)), "{response:?}");
+    assert!(story.replica(b).last_index > held.last_index, "B takes the tail all the same");
 
-    story.world.cluster.wipe_disk(leader);
-    story.world.cluster.network.heal();
-    story.read_all()?;
-    story.world.settle()
-}
-
-/// B is restoring, and with the leader commits writes that C misses. Then C is let skip them, and
-/// B falls behind in its turn. It must not skip them too.
-#[test]
-fn a_second_skip_keeps_the_entries_that_wait_for_the_first() -> Judgement {
-    let mut story = Story::new()?;
-    let Story { leader, b, c, .. } = story;
-    story.keep_entries_from(b);
-    story.write(ROWS)?;
-    story.world.run_for(A_MOMENT)?;
-    story.keep_entries_from(c);
-    story.write(ROWS)?;
-    assert!(story.replica(b).restoring);
-
-    story.keep_entries_from(b);
-    story.restart(leader);
-    story.write(ROWS)?;
-    assert!(story.replica(c).restoring);
-
-    story.keep_entries_from(c);
+    // A leader that has forgotten who is restoring is no different.
     story.restart(leader);
     story.world.run_for(10 * A_MOMENT)?;
+    assert!(story.replica(leader).applied_index <= held.last_index);
 
     story.world.cluster.wipe_disk(leader);
     story.world.cluster.network.heal();
@@ -168,12 +142,15 @@ impl Story {
         self.world.cluster.trust_disk(host);
     }
 
+    fn try_to_put(&mut self, key: Key) -> Judgement<Response> {
+        let name = self.world.history.next_id().label(0);
+        let batch = Batch::new().with_id(RequestId::Chosen { name, keep: FOR_EVER });
+        self.world.call(Request::Batch(batch.put(key, value(self.writes))), PATIENCE)
+    }
+
     fn write(&mut self, count: usize) -> Judgement {
         for _ in 0..count {
-            let name = self.world.history.next_id().label(0);
-            let batch = Batch::new().with_id(RequestId::Chosen { name, keep: FOR_EVER });
-            let request = Request::Batch(batch.put(key(self.writes), value(self.writes)));
-            let response = self.world.call(request, PATIENCE)?;
+            let response = self.try_to_put(key(self.writes))?;
             assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
             self.writes += 1;
         }
@@ -191,7 +168,7 @@ impl Story {
     }
 
     fn run_until(&mut self, what: &str, holds: impl Fn(&mut Self) -> bool) -> Judgement {
-        let deadline = self.world.now() + PATIENCE;
+        let deadline = self.world.now() + 6 * PATIENCE;
         while !holds(self) {
             assert!(self.world.now() < deadline, "it never happened that {what}");
             self.world.run_for(Duration::from_millis(10))?;

@@ -34,7 +34,7 @@ impl Drafts {
         // The caller has had its answer by the time of these.
         let can_wait = matches!(
             command,
-            Command::Resolve { decision: Decision::Commit(_), .. }
+            Command::Resolve { decision: Decision::Commit(None), .. }
                 | Command::Forget(_)
                 | Command::Expire
         );

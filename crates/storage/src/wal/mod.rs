@@ -3,7 +3,6 @@
 //! - When [`Wal::flush`] returns, its chunks survive any crash.
 //! - A crash keeps or loses a flush whole, and only the last can be lost.
 //! - A flush starts on a fresh sector, so it never puts synced data at risk.
-//! - A flush leaves a blank sector after it, so a log that ends in anything else lost a flush.
 //! - Whatever else happens to the files, what is replayed is a prefix of what was flushed and
 //!   not trimmed.
 
@@ -145,16 +144,14 @@ impl Wal {
         };
         let stamp = flush::plan(start, digest, chunks, self.supply.disk.sector_bytes());
         let len = stamp.blocks as usize * BLOCK_BYTES;
-        let next = segment.next_after(start.plus(stamp.blocks));
-        let blank = if next.segment == start.segment { self.supply.disk.sector_bytes() } else { 0 };
         let mut outsized = Aligned::default();
         let blocks =
-            if len > BUFFER_BYTES_KEPT { &mut outsized } else { &mut self.buffer }.get(len + blank);
-        let positions = flush::encode(start, stamp, chunks, &mut blocks[..len]);
-        blocks[len..].fill(0);
+            if len > BUFFER_BYTES_KEPT { &mut outsized } else { &mut self.buffer }.get(len);
+        let positions = flush::encode(start, stamp, chunks, blocks);
 
         segment.file.write_at(start.offset(), blocks)?;
         segment.file.sync()?;
+        let next = segment.next_after(start.plus(stamp.blocks));
         self.tail = Cursor { next, digest: stamp.digest };
         self.grown += len as u64;
         if next.segment != start.segment {
