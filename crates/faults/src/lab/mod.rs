@@ -9,7 +9,9 @@ mod health;
 mod network;
 
 use std::collections::BTreeSet;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
+use std::process::ExitStatus;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -17,6 +19,7 @@ use kore_check::record::{Record, Spell};
 use kore_local::{Cluster, Options};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rustix::process::Signal;
 use tokio::time::sleep;
 use xshell::Shell;
 
@@ -118,7 +121,10 @@ impl Lab {
         }
         say!(self, "  stop node{}", node + 1);
         let status = self.cluster.stop(node);
-        ensure!(status.is_some_and(|status| status.success()), "the stop ended with {status:?}");
+        // A node that has only just started leads nothing, and has yet to listen for the signal.
+        let is_orderly =
+            |end: ExitStatus| end.success() || end.signal() == Some(Signal::TERM.as_raw());
+        ensure!(status.is_some_and(is_orderly), "the stop ended with {status:?}");
         Ok(())
     }
 
