@@ -99,13 +99,18 @@ impl Neighbours {
         }
     }
 
-    /// `None` while we have neighbours and have heard from none.
+    /// `None` while we have neighbours and have heard from none. One that is known to be down and
+    /// holds nothing is not waited for: it may never be back, and nothing else needs it.
     pub fn clock(&self, turn: &Turn) -> Option<Clock> {
         let now = turn.now.instant;
         let theirs = self.peers.values().filter_map(|peer| peer.reading);
         let mut readings: Vec<_> =
             theirs.filter(|(taken, _)| now - *taken < SILENCE).map(|(_, it)| it).collect();
-        if readings.is_empty() && !self.placed.is_empty() {
+        let map = &turn.node.map;
+        let is_awaited = |node: &NodeId| {
+            map.members[node].silent_since.is_none() || map.holders().contains(node)
+        };
+        if readings.is_empty() && self.placed.iter().any(is_awaited) {
             return None;
         }
         readings.push(Clock::read(turn.now.wall, now, now));
