@@ -59,6 +59,10 @@ fix above for learners. A voter on its way out reported an empty log too, though
 commit during the joint step. When the other holder's disk was damaged, the floor was too low, and a
 replica without the entry was elected. Outgoing voters now report their logs.
 
+**A lone node stopped serving when a spare died.** Seed 19242. The spare held nothing, but it was the
+node's only neighbour, so after a restart the node waited for ever to compare clocks. A neighbour
+that the map knows to be down, and that holds nothing, is no longer waited for.
+
 ## By a script
 
 **A witness vouched for an old disk, and an acknowledged write was lost.** Suspected while modelling

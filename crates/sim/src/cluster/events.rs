@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use kore_model::{Offset, PartitionId, StreamId};
+use kore_model::{Offset, PartitionId, Retention, StreamId};
 use kore_node::Effect;
 use kore_storage::{EventStore, EventStoreConfig, MemoryDisk};
 
@@ -33,7 +33,7 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
         Effect::Unpublish { stream, partition } => {
             store.remove(|id, carrier| (id, carrier) == (stream, partition));
         }
-        Effect::Time(now) => store.tend(now, |_| None).expect(SOUND),
+        Effect::Time(now) => store.tend(now, |_| Some(Retention::default())).expect(SOUND),
         _ => {}
     }
 }

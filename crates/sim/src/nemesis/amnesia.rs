@@ -148,9 +148,13 @@ impl Loss {
         everybody.iter().flat_map(|replica| &replica.voters).all(|&voter| !map.is_retired(voter))
             && replicas.len() == map.groups().filter(|(_, it)| it.is_held_by(node)).count()
             && replicas.iter().all(|replica| {
-                replica.waiting_for.is_empty()
+                // The marks leave out whoever was down at the time.
+                let group = everybody.iter().filter(|other| other.group == replica.group);
+                let leader = replica.leader.map(|leader| cluster.host_of(leader));
+                leader.is_some_and(|leader| cluster.leaders(replica.group).first() == Some(&leader))
+                    && group.map(|other| other.last_index).max() == Some(replica.last_index)
+                    && replica.waiting_for.is_empty()
                     && !replica.restoring
-                    && replica.leader.is_some()
                     && replica.voters.contains(&node)
                     && self.marks.get(&replica.group).is_none_or(|&at| replica.applied_index >= at)
             })
