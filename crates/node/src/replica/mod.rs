@@ -219,15 +219,15 @@ impl Replica {
 
     /// All but what the group's entries mean.
     pub fn status(&self, turn: &Turn) -> ReplicaStatus {
-        let roster = self.roster();
+        let (voters, learners) = self.roster().outline();
         ReplicaStatus {
             group: self.group,
             leader: self.leader(),
             term: self.raft.raft.term,
             last_index: self.tip().index,
             applied_index: self.applied(),
-            voters: roster.electors().collect(),
-            learners: roster.learners.iter().copied().collect(),
+            voters,
+            learners,
             waiting_for: self.waiting_for(turn),
             restoring: self.is_restoring(),
             bytes: 0,

@@ -41,6 +41,14 @@ impl Roster {
         agrees(&self.voters) && (self.outgoing.is_empty() || agrees(&self.outgoing))
     }
 
+    /// The voters and the learners. A joint step shows as not yet taken, since until it ends the
+    /// group still needs its old majority.
+    pub fn outline(&self) -> (Vec<NodeId>, Vec<NodeId>) {
+        let voters = if self.outgoing.is_empty() { &self.voters } else { &self.outgoing };
+        let learners = self.voters.difference(voters).chain(&self.learners);
+        (voters.iter().copied().collect(), learners.copied().collect())
+    }
+
     /// The next roster on the way to `target`, if a step can be taken now.
     pub fn step(&self, target: &[NodeId], caught_up: impl Fn(NodeId) -> bool) -> Option<Self> {
         let target = Self::of(target).voters;

@@ -145,7 +145,10 @@ impl Loss {
         let everybody: Vec<_> = cluster.hosts().flat_map(|host| cluster.status(host)).collect();
         let (replicas, map) = (cluster.status(host), cluster.map());
         // An empty disk does not take its forerunner's place in a group that that was leaving.
-        everybody.iter().flat_map(|replica| &replica.voters).all(|&voter| !map.is_retired(voter))
+        everybody
+            .iter()
+            .flat_map(|it| it.voters.iter().chain(&it.learners))
+            .all(|&voter| !map.is_retired(voter))
             && replicas.len() == map.groups().filter(|(_, it)| it.is_held_by(node)).count()
             && replicas.iter().all(|replica| {
                 // The marks leave out whoever was down at the time.

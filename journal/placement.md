@@ -1,0 +1,75 @@
+# Where replicas go, and who moves them
+
+## The problem
+
+With 512 partitions of three replicas on 40 nodes, nearly any two nodes share a partition, so nearly
+any second failure stops one. And whatever layout avoids that has to survive joins and deaths without
+copying everything.
+
+## Layouts
+
+`cargo run -p kore-control --example copysets` counts the 780 pairs of nodes.
+
+| layout | two dead nodes cost some partition its majority |
+|---|---|
+| at random (mean of 100 layouts) | 86.1% |
+| runs of a ring, in 1, 3, 4 or 10 racks | 10.3% |
+| disjoint triples (arithmetic, not built) | 5% |
+
+A fatal pair on the ring stops more at once: 13 or 26 partitions, where at random it is about two.
+We did not take triples because a node would have only two peers to rebuild from, or to pass its
+leaders to, and because the cluster would grow only in threes.
+
+The ring is stored in the map. Deriving it from the members, rack by rack, would be tidier, but one
+death would then shift every later node of that rack, and with it about half of all partitions. That
+is argued, not measured.
+
+Keeping the sets few costs extra copying, since a partition sometimes moves whole from one set to
+another. From `cargo test -p kore-control --test planner -- --nocapture`, on 40 nodes:
+
+| event | racks | replicas copied | the node's own |
+|---|---|---|---|
+| a join | 1 | 56 | 35 |
+| a join | 4 | 59 | 32 |
+| a death | 1 | 64 | 39 |
+| a death | 4 | 63 | 39 |
+| a death | 3 | 127 | 39 |
+
+## A dead node stays a member
+
+The obvious way to replace a node is to retire it and name another. But it may hold the only other
+copy of the newest writes, and a replica with an old disk learns that by asking everyone who is not
+retired. So a dead node only becomes *leaving*, and is still asked. Once it holds nothing there is no
+reason to retire it either, and a node that returns needs no operator.
+
+That had a price: its replacement, on probation like any newcomer, would wait for it for ever.
+[old-disks.md](old-disks.md) has the rule that lets a newcomer go by the leader instead.
+
+## When the old copy may go
+
+We first meant to take the leader's word for the new roster. On paper that fails twice. A follower
+that still has the joint roster would need a majority of nodes that have deleted their logs. And a
+follower with an older map could be elected and move the group back onto them. So every replica must
+report the final roster, the current count of moves, and a whole copy.
+
+## Leaders
+
+At first every partition counted for 20 requests a second, so that idle ones were shared out too. A
+test with five partitions and a few hundred requests a second then had its leaders moved, for no gain,
+and a batch came back "unknown". Now a node's share of idle partitions counts for 5,000.
+
+With one partition at 75,000 requests a second, 511 at 340, and 30% noise, one amendment leaves the hot
+leader with nothing else to lead, and none follows in ten minutes. That is the planner alone, on
+made-up loads. What it gains on real nodes has not been measured.
+
+## On real processes
+
+One run of each, on a machine whose 32 cores were oversubscribed, so the loads are light.
+
+- Three nodes with 512 partitions grew to six in 23 s, and the first three were removed in 17 s,
+  under `kore bench orders --rate 300`. All 28,596 updates verified and none failed; p99 was 56 ms.
+  An earlier run failed in its final check: that client had been idle while every node that it knew
+  was removed. Clients now ask for news every half minute.
+- `kore bench orders --local 3 --partitions 64 --rate 500 --fault rolling-restart`: 25,032 updates
+  verified and none failed; the slowest took 142 ms. At 512 partitions and 3,000 a second, the busy
+  machine was failing updates before the first stop, so that run says nothing.
