@@ -66,12 +66,11 @@ that the map knows to be down, and that holds nothing, is no longer waited for.
 **Status called a group whole while it still needed its old majority.** Seed 27482. A group that grew
 from one voter listed all five during the joint step. It now lists the old voters until the step ends.
 
-**Not fixed: events can be on one disk only, after both followers have skipped.** Seed 28806, which
-later changes have moved on; 1 in 10,000. One follower skipped, acknowledged the live tail, and was
-restored from a checkpoint past that tail, so it never published those events. The other, back from
-a power cut, skipped them too. The leader's disk was wiped 65 ms later, before either had borrowed
-them. The table survived, and the stream kept a hole. The window is as long as the borrowing takes,
-and `kore cluster status` reports it as a fault.
+**Losing one disk during a catch-up lost committed events.** Seed 28806; 1 in 10,000. While the third
+replica was down, a follower skipped, acknowledged the live tail, and was then restored from a
+checkpoint. The leader's disk was wiped 65 ms later, and the stream kept a hole. As we read the trace,
+the checkpoint reached past that tail, so the follower never published its events. A restoring
+follower's acknowledgement no longer counts towards a commit (702ec74).
 
 ## By a script
 
