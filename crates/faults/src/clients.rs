@@ -65,7 +65,7 @@ pub struct Names {
 pub struct Clients {
     pub recorder: Recorder,
     pub names: Names,
-    /// As it was at the start. Members may change, but not the addresses that hold a partition.
+    /// As it was at the start. Its members and placement grow stale, but not its names.
     pub map: Arc<ClusterMap>,
     pub libraries: Vec<Client>,
     pub nodes: Vec<Node>,

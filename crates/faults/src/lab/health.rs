@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use futures::future::{join_all, try_join_all};
-use kore_control::GroupId;
+use kore_control::{ClusterMap, GroupId};
+use kore_local::Cluster;
 use kore_model::NodeId;
 use kore_wire::{NodeStatus, ReplicaStatus};
 use tokio::time::{sleep, timeout};
@@ -15,11 +16,32 @@ use super::{Lab, say};
 use crate::node::Node;
 use crate::patience;
 
+/// Longer than the planner takes between one round of moves and the next.
+const STILLNESS: Duration = Duration::from_secs(4);
+
 type Groups = BTreeMap<GroupId, BTreeMap<NodeId, ReplicaStatus>>;
 
 impl Lab {
-    /// Waits until every group has all its voters, and each has what any had at the start.
+    /// Waits until every replica has caught up and none is moving, and learns where they are.
     pub async fn expect_recovery(&mut self) -> Result<()> {
+        if self.may_have_moved {
+            let library = &self.load.clients.libraries[0];
+            let map = patience::until("no replica is moving", || async {
+                let before = library.describe().await?;
+                sleep(STILLNESS).await;
+                let map = library.describe().await?;
+                let is_done = map.partitions.iter().all(|placement| placement.leaving.is_empty());
+                ensure!(is_done && map.version == before.version, "the map is still changing");
+                Ok(map)
+            });
+            self.replicas = placement(&*map.await?, &self.cluster);
+            self.may_have_moved = false;
+        }
+        self.expect_catch_up().await
+    }
+
+    /// Waits until every group has all its voters, and each has what any had at the start.
+    async fn expect_catch_up(&mut self) -> Result<()> {
         let nodes = &self.load.clients.nodes;
         let recovery = async {
             let first = patience::until("every node answers", || groups(nodes)).await?;
@@ -77,6 +99,15 @@ impl Lab {
         }
         Ok(())
     }
+}
+
+/// The nodes that hold each partition.
+pub fn placement(map: &ClusterMap, cluster: &Cluster) -> Vec<Vec<usize>> {
+    let node_of = |member| cluster.node_at(&map.members[member].address);
+    map.partitions
+        .iter()
+        .map(|placed| placed.replicas.iter().filter_map(node_of).collect())
+        .collect()
 }
 
 async fn groups(nodes: &[Node]) -> Result<Groups> {

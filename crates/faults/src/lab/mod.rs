@@ -48,6 +48,8 @@ pub struct Lab {
     pub is_enclosed: bool,
     /// The nodes that hold each partition.
     pub replicas: Vec<Vec<usize>>,
+    /// Since a new member came, replicas may have moved, so no outage is certain.
+    may_have_moved: bool,
     cluster: Cluster,
     clocks: Option<Clocks>,
     sh: Shell,
@@ -80,15 +82,13 @@ impl Lab {
         let cluster = Cluster::start(Options { dir: Some(dir), ..options })?;
         let clients = Clients::connect(&cluster.addresses(), &Naming::default(), out).await?;
 
-        let node_of = |id| cluster.node_at(&clients.map.members[id].address);
-        let placements = clients.map.partitions.iter();
-        let replicas =
-            placements.map(|p| p.replicas.iter().filter_map(node_of).collect()).collect();
+        let replicas = health::placement(&clients.map, &cluster);
         Ok(Self {
             load: Load::start(clients, rate, seed),
             rng: StdRng::seed_from_u64(seed),
             is_enclosed,
             replicas,
+            may_have_moved: false,
             cluster,
             clocks,
             sh,
@@ -206,6 +206,7 @@ impl Lab {
     pub fn empty_disk(&mut self, node: usize) -> Result<()> {
         self.kill(node)?;
         say!(self, "  empty the disk of node{}", node + 1);
+        self.may_have_moved = self.nodes() > self.replicas[0].len();
         disk::empty(&self.sh, &self.cluster.data_dir(node))
     }
 
@@ -261,7 +262,7 @@ impl Lab {
         let from = recorder.now() + micros(ONSET);
         sleep(span).await;
         let partitions = self.partitions_where(|replicas| !self.has_majority(replicas));
-        if !partitions.is_empty() && span > ONSET {
+        if !partitions.is_empty() && span > ONSET && !self.may_have_moved {
             recorder.write(&Record::Outage(Spell { from, until: recorder.now(), partitions }));
         }
         Ok(self.cluster.check()?)
