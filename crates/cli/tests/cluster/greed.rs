@@ -1,17 +1,20 @@
 //! A client that sends little cannot make a node hold much.
 
 use futures::future::join_all;
-use futures::stream;
+use futures::{SinkExt, stream};
 use kore_client::{Fetch, Start};
 use kore_model::{
     Batch, Doubt, Expect, Found, Outcome, PartitionId, Rejection, Request, RequestId, Response,
     StreamPartition, limits,
 };
-use kore_wire::{Answer, Call, MESSAGE_BYTES_MAX, Options, pb};
+use kore_wire::{Answer, Call, MESSAGE_BYTES_MAX, Options, framed, pb};
+use socket2::SockRef;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpSocket;
 use tonic::Code;
 use tonic::transport::Endpoint;
 
-use crate::support::{Kore, PATIENCE, STREAM, committed, key, until};
+use crate::support::{Kore, PATIENCE, STREAM, committed, key, soon, until};
 
 const MIB: u64 = 1 << 20;
 
@@ -39,8 +42,10 @@ async fn flood(kore: &Kore, request: Request, copies: u64) {
     let mut node = kore.plain(0).await.max_decoding_message_size(MESSAGE_BYTES_MAX);
     let mut answers =
         node.pipeline(stream::iter((0..copies).map(call))).await.unwrap().into_inner();
+    let mut refused = 0;
     for _ in 0..copies {
-        let answer = Answer::try_from(answers.message().await.unwrap().unwrap()).unwrap();
+        let answer = Answer::try_from(soon(answers.message()).await.unwrap().unwrap()).unwrap();
+        refused += u64::from(matches!(answer.response, Response::Refused(_)));
         match answer.response {
             Response::Row(_) | Response::Verdict(Ok(_)) => {}
             // Which refusal it gets, and whether a slow disk deposes its leader, depends on speeds.
@@ -48,6 +53,7 @@ async fn flood(kore: &Kore, request: Request, copies: u64) {
             other => assert_eq!(other, Response::Unknown(Doubt::Interrupted)),
         }
     }
+    assert!(refused < copies, "a node that takes nothing holds nothing");
 }
 
 #[tokio::test]
@@ -147,6 +153,33 @@ async fn pages_that_nobody_reads_do_not_pile_up() {
     drop(unread);
     let fetch = Fetch::new(STREAM, StreamPartition(0), Start::OLDEST);
     until("pages are served again", async || kore.client.fetch(fetch.clone()).await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn framed_answers_that_nobody_reads_do_not_pile_up() {
+    let kore = start().await;
+    let large = kore.key_on(0, "large");
+    kore.client.put(large.clone(), vec![7; 1_000_000]).await.unwrap();
+    let reads = vec![large.clone(); 4].into_iter().fold(Batch::new(), Batch::read);
+    let options = Options { timeout: PATIENCE, direct: true };
+    let call = pb::Call::from(Call { number: 0, options, request: Request::Batch(reads) });
+    let mut unread = Vec::new();
+    for _ in 0..400 {
+        // Or the kernel would hold the answers in the node's place.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        SockRef::from(&socket).set_tcp_mss(1000).unwrap();
+        let mut socket = socket.connect(kore.nodes.address(0).parse().unwrap()).await.unwrap();
+        socket.write_all(&framed::MAGIC).await.unwrap();
+        let (mut answers, mut calls) = framed::split::<pb::Answer, _>(socket);
+        calls.send(call.clone()).await.unwrap();
+        // The answer has begun, or the node has hung up.
+        _ = soon(answers.get_mut().peek(&mut [0])).await;
+        unread.push((answers, calls));
+    }
+    assert_modest(&kore, 1000 * MIB).await;
+    drop(unread);
+    until("large answers come again", async || kore.client.get(large.clone()).await.is_ok()).await;
 }
 
 #[tokio::test]

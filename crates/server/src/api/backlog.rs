@@ -1,8 +1,8 @@
 //! Bounds the answers that have been encoded, and that their clients have yet to take.
 //!
 //! HTTP/2 holds one for each stream, and a client may open any number of streams and read none.
-//! While the node's backlog is full, a large answer ends its stream with an error. Small ones are
-//! not counted, so stalled consumers cost no writer its answers.
+//! So does each framed connection. While the node's backlog is full, a large answer ends its stream
+//! or its connection. Small ones are not counted, so stalled consumers cost no writer its answers.
 
 use std::pin::Pin;
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use tonic::body::Body;
 /// A thousand of a subscription's largest pushes.
 const BYTES_MAX: usize = 512 << 20;
 /// Twice what gRPC gathers of a pipeline's answers before it sends them.
-const SMALL_BYTES: usize = 64 << 10;
+pub const SMALL_BYTES: usize = 64 << 10;
 
 type Polled = Poll<Option<Result<Frame<Bytes>, Status>>>;
 
@@ -49,11 +49,16 @@ impl Backlog {
         Body::new(body)
     }
 
+    /// Counts so many bytes for as long as the permit is kept, unless the backlog is full.
+    pub fn hold(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        self.0.clone().try_acquire_many_owned(bytes as u32).ok()
+    }
+
     fn count(&self, bytes: Bytes) -> Option<Bytes> {
         if bytes.len() <= SMALL_BYTES {
             return Some(bytes);
         }
-        let _permit = self.0.clone().try_acquire_many_owned(bytes.len() as u32).ok()?;
+        let _permit = self.hold(bytes.len())?;
         Some(Bytes::from_owner(Counted { bytes, _permit }))
     }
 }

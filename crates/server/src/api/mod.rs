@@ -53,6 +53,7 @@ struct Api {
     node: Arc<Node>,
     room: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
+    backlog: Backlog,
     /// Made when first needed, and again for each new map.
     forwarder: Mutex<Option<(u64, Client)>>,
     silences: Silences,
@@ -87,7 +88,9 @@ pub fn start(node: Arc<Node>, mend_bytes_per_second: u64, runtime: &Handle) -> E
     let room = Arc::new(Semaphore::new(TASK_BYTES_MAX));
     let subscriptions = Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX));
     let (forwarder, silences) = Default::default();
-    let api = Arc::new(Api { node, room, subscriptions, forwarder, silences });
+    let backlog = Backlog::new();
+    let api =
+        Arc::new(Api { node, room, subscriptions, backlog: backlog.clone(), forwarder, silences });
     runtime.spawn(api.clone().mend(mend_bytes_per_second));
     let service =
         KoreServer::new(Service(api.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
@@ -95,7 +98,6 @@ pub fn start(node: Arc<Node>, mend_bytes_per_second: u64, runtime: &Handle) -> E
     let sockets =
         stream::poll_fn(move |cx| arrivals.poll_recv(cx).map(|s| s.map(TcpStream::from_std)));
     runtime.spawn(async move {
-        let backlog = Backlog::new();
         let meter = move |response: Response<_>| response.map(|body| backlog.meter(body));
         let server = Server::builder()
             .max_concurrent_streams(STREAMS_MAX)
