@@ -81,9 +81,11 @@ async fn a_tail_prints_what_commits_next_and_ends_quietly_when_its_reader_does()
     let first = BufReader::new(tail.stdout.take().unwrap()).lines().next().unwrap().unwrap();
     assert!(first.ends_with("\tm\tnew"), "{first}");
     // A process that another test is forking can hold the pipe open for a moment.
-    while tail.try_wait().unwrap().is_none() {
+    until("the tail has ended", async || {
         kore.run("stream append payments unheard --key m").text();
-    }
+        tail.try_wait().unwrap().is_some()
+    })
+    .await;
     assert!(tail.wait().unwrap().success());
     assert_eq!(notes.bytes().count(), 0);
 }

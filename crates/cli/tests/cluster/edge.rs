@@ -15,13 +15,13 @@ use kore_wire::{Answer, Call, Fetch, Position, Push, Start, Subscription, pb};
 use tonic::Streaming;
 use tonic::transport::Channel;
 
-use crate::support::{BINARY, Kore, PATIENCE, STREAM, key};
+use crate::support::{BINARY, Kore, PATIENCE, STREAM, key, soon};
 
 async fn call(node: &mut KoreClient<Channel>, request: Request) -> Answer {
     let options = kore_wire::Options { timeout: PATIENCE, direct: false };
     let call = pb::Call::from(Call { number: 1, options, request });
     let mut answers = node.pipeline(futures::stream::iter([call])).await.unwrap().into_inner();
-    answers.message().await.unwrap().unwrap().try_into().unwrap()
+    soon(answers.message()).await.unwrap().unwrap().try_into().unwrap()
 }
 
 async fn subscribe(node: &mut KoreClient<Channel>) -> Streaming<pb::Push> {
@@ -41,7 +41,7 @@ async fn subscribe(node: &mut KoreClient<Channel>) -> Streaming<pb::Push> {
 async fn read(pushes: &mut Streaming<pb::Push>, events: u64) {
     let mut next = BTreeMap::<_, u64>::new();
     while next.values().sum::<u64>() < events {
-        let push = Push::try_from(pushes.message().await.unwrap().unwrap()).unwrap();
+        let push = Push::try_from(soon(pushes.message()).await.unwrap().unwrap()).unwrap();
         assert_eq!(push.stops, []);
         for page in push.pages {
             let next = next.entry(page.partition).or_default();
@@ -103,7 +103,7 @@ async fn a_stalled_consumer_stops_no_writer_and_misses_nothing() {
 
     client.drop_stream(STREAM).await.unwrap();
     let mut stops = Vec::new();
-    while let Some(push) = pushes.message().await.unwrap() {
+    while let Some(push) = soon(pushes.message()).await.unwrap() {
         stops.extend(Push::try_from(push).unwrap().stops.into_iter().map(|stop| stop.why));
     }
     assert_eq!(
@@ -120,7 +120,9 @@ async fn bad_input_hurts_only_its_sender() {
         let mut socket = TcpStream::connect(kore.nodes.address(0)).unwrap();
         socket.write_all(&[opening, &[0xab; 100]].concat()).unwrap();
         // It ends, whether in good order or not.
-        _ = socket.read_to_end(&mut Vec::new());
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        let end = socket.read_to_end(&mut Vec::new()).map_err(|error| error.kind());
+        assert_ne!(end, Err(std::io::ErrorKind::WouldBlock), "{opening:?}");
     }
     let mut node = kore.plain(0).await;
     let huge = Batch::new().put(key("k"), vec![0; limits::VALUE_BYTES + 1]);

@@ -3,13 +3,14 @@
 //! Its home is partition 0, on nodes 0, 1 and 2. It also has a key and an event on partition 3,
 //! which is on nodes 3, 4 and 0 and so keeps a majority throughout.
 
+use std::future::ready;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
-use kore_client::Start;
+use kore_client::{Delivery, Start};
 use kore_local::Cluster;
-use kore_model::{Batch, Key, Offset, Outcome, PartitionId, RequestId};
-use kore_wire::pb;
+use kore_model::{Batch, Key, Offset, Outcome, PartitionId, RequestId, Response};
+use kore_wire::{Answer, pb};
 
 use crate::support::{Kore, PATIENCE, STREAM, committed, soon, until};
 
@@ -21,21 +22,28 @@ struct Stuck {
     away: Key,
     /// What its keys and events hold.
     value: String,
+    /// How many events of earlier rounds partition 3 has.
+    earlier: Offset,
 }
 
 impl Stuck {
     /// Freezes home's followers, and gives its leader the batch before it has missed them. A busy
     /// machine can lose that race, and then it starts over. Nobody stays to retry the batch.
+    ///
+    /// A lost round may commit, as a follower takes a moment to freeze.
     async fn new(kore: &mut Kore) -> Self {
         for round in 0..20 {
             kore.settle().await;
             kore.drain().await;
-            let (stuck, mut leader) = (Self::plan(kore, round), kore.plain(0).await);
+            let (stuck, mut leader) = (Self::plan(kore, round).await, kore.plain(0).await);
             let options = Some(kore_wire::Options { timeout: PATIENCE, direct: true }.into());
             let request = pb::BatchRequest { batch: Some(stuck.batch.clone().into()), options };
             set_followers(&mut kore.nodes, Cluster::freeze);
-            _ = tokio::time::timeout(BRIEFLY, leader.batch(request)).await;
-            if kore.replica(3, 3).await.intents == 1 {
+            let answer = tokio::time::timeout(BRIEFLY, leader.batch(request)).await;
+            let answer = answer.map(|it| Answer::try_from(it.unwrap().into_inner()).unwrap());
+            // An intent outlives its batch's verdict for a moment.
+            let is_decided = answer.is_ok_and(|it| matches!(it.response, Response::Verdict(_)));
+            if !is_decided && kore.replica(3, 3).await.intents == 1 {
                 return stuck;
             }
             set_followers(&mut kore.nodes, Cluster::thaw);
@@ -43,7 +51,7 @@ impl Stuck {
         panic!("no batch was caught between its two phases");
     }
 
-    fn plan(kore: &Kore, round: u32) -> Self {
+    async fn plan(kore: &Kore, round: u32) -> Self {
         let value = format!("stuck{round}");
         let (at_home, away) = (kore.key_on(0, &value), kore.key_on(3, &value));
         let batch = Batch::new()
@@ -52,7 +60,12 @@ impl Stuck {
             .put(away.clone(), value.clone())
             .append(STREAM, kore.event_on(0, &value))
             .append(STREAM, kore.event_on(3, &value));
-        Self { batch, at_home, away, value }
+        Self { batch, at_home, away, value, earlier: kore.end(3).await }
+    }
+
+    fn is_leftover(&self, delivery: &Delivery) -> bool {
+        let value = delivery.record.event.value.as_ref();
+        value.is_some_and(|value| value.starts_with(b"stuck") && *value != self.value)
     }
 
     /// How often each of its four parts shows.
@@ -84,7 +97,9 @@ async fn it_delays_no_other_event_and_is_settled_after_its_coordinator_dies() {
     let mut kore = Kore::start(5).await;
     let stuck = Stuck::new(&mut kore).await;
 
-    let mut tail = kore.client.tail(STREAM, Start::OLDEST).await.unwrap();
+    let tail = kore.client.tail(STREAM, Start::OLDEST).await.unwrap();
+    // Each round that committed left an event on two partitions.
+    let mut tail = tail.filter(|it| ready(!it.as_ref().is_ok_and(|it| stuck.is_leftover(it))));
     let began = Instant::now();
     let mut next = 0;
     while next < 20 || began.elapsed() < BRIEFLY {
@@ -94,10 +109,11 @@ async fn it_delays_no_other_event_and_is_settled_after_its_coordinator_dies() {
         // At home on the stuck batch's partition, and staged there behind its event, by turns.
         batch.home = Some(PartitionId(3 + next as u32 % 2));
         let receipt = committed(kore.client.commit(batch.append(STREAM, event.clone())).await);
-        assert_eq!(receipt.events[0].offset, Offset(next));
+        assert_eq!(receipt.events[0].offset, Offset(stuck.earlier.0 + next));
         assert_eq!(soon(tail.next()).await.unwrap().unwrap().record.event, event);
         next += 1;
     }
+    drop(tail);
     let hasty = kore.client.with_timeout(BRIEFLY);
     let (read, write) = tokio::join!(
         hasty.get(stuck.away.clone()),
