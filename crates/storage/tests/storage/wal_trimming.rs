@@ -141,3 +141,15 @@ fn a_disk_that_is_short_of_room_gets_back_what_was_kept_for_reuse() {
     assert_eq!(segments(), 1);
     assert_eq!(replay(&wal), flushed[40..]);
 }
+
+#[test]
+fn a_segment_that_is_used_again_does_not_look_torn() {
+    let (disk, mut kept) = filled(10);
+    for seed in 0..60 {
+        let mut wal = open(&disk).unwrap();
+        assert!(!wal.was_torn(), "after {seed} flushes");
+        flush(&mut wal, &[noise(seed, 100 + 300 * (seed as usize % 7))], &mut kept).unwrap();
+        wal.preparer().trim(kept.last().unwrap().0).unwrap();
+        wal.preparer().prepare().unwrap();
+    }
+}
