@@ -49,6 +49,12 @@ does, that partition starts again; those already fetched do not.
   alone. An independent review found this by reading. The leader now goes on sending to a follower
   that is restoring, and does not count it. If the other follower is down, that partition's writes
   wait for the transfer.
+- *"With that, a skip needs no other care."* A follower does now skip only to a point that whole
+  replicas committed, so the table is safe. But whole is not the same as having the events. B skips a
+  write that C acknowledged, gets its state, and counts again while it has yet to fetch its history.
+  If C then skipped without applying and saving that write, its events would be on the leader alone.
+  So the care above stays (`a_skip_keeps_what_was_acknowledged_but_not_applied`). That a follower
+  finishes one restore before it skips again may be needless now, and has no story of its own.
 
 ## What is left
 

@@ -92,6 +92,33 @@ fn nothing_commits_on_the_strength_of_a_follower_that_is_restoring() -> Judgemen
     story.world.settle()
 }
 
+/// C helped to commit a write that B skipped, and never heard that it was committed. B may be long
+/// in fetching its events, so C must apply and save it before it skips in its turn.
+#[test]
+fn a_skip_keeps_what_was_acknowledged_but_not_applied() -> Judgement {
+    let mut story = Story::new()?;
+    let Story { leader, b, c, .. } = story;
+    story.keep_entries_from(b);
+    story.write(ROWS)?;
+    let node = story.world.cluster[c].node();
+    story.world.cluster.network.intercept(move |Parcel { to, envelope, .. }| {
+        if envelope.group() == GROUP && Some(*to) == node { Fate::Drop } else { Fate::Pass }
+    });
+    story.run_until("B is whole", Story::b_is_whole)?;
+    story.write(ROWS)?;
+    assert_eq!(story.replica(c).keys as usize, ROWS - 1);
+
+    // In a new term, no heartbeat tells C what is committed.
+    story.keep_entries_from(b);
+    story.restart(leader);
+    story.run_until("C has skipped", |story| story.replica(c).restoring)?;
+
+    story.world.cluster.cut_power(c);
+    story.world.cluster.start(c);
+    assert_eq!(story.replica(c).keys as usize, ROWS);
+    story.world.settle()
+}
+
 struct Story {
     world: World,
     leader: HostId,

@@ -13,7 +13,7 @@ pub enum Judge {
     Story(String),
     /// A scenario of the commit protocol's model.
     Model(String),
-    /// A test in `crates/sim/tests/old_disk.rs`.
+    /// A test in `old_disk.rs` or `catch_up.rs`, in `crates/sim/tests`.
     Trap(String),
     /// The simulator, on this many seeds from the first.
     Seeds(u64),
@@ -47,7 +47,7 @@ impl Judge {
         match self {
             Self::Story(name) => protocol(format!("stories::{name}")),
             Self::Model(name) => protocol(format!("model::scenarios::{name}")),
-            Self::Trap(name) => test("--release -p kore-sim --test old_disk", name),
+            Self::Trap(name) => test("--release -p kore-sim --test old_disk --test catch_up", name),
             Self::Seeds(seeds) => {
                 let target = "--release -p kore-sim";
                 (format!("build {target}"), format!("run {target} -- --seeds {seeds} --failures 1"))
