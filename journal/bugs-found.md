@@ -72,6 +72,31 @@ checkpoint. The leader's disk was wiped 65 ms later, and the stream kept a hole.
 the checkpoint reached past that tail, so the follower never published its events. A restoring
 follower's acknowledgement no longer counts towards a commit (702ec74).
 
+**Four bugs in the first minutes of checkpoints,** with logs as small as 16 KiB. Replay could pass
+over an anchor's roster, and come back with the founders' (seed 1415). A checkpoint was appended in
+the sector of the last seal, and a power cut tore both. Entries that were written again, with their
+first copy half trimmed, made replay drop a sound log. And a follower that had skipped never counted
+as caught up in an idle group. See [checkpoints](checkpoints.md).
+
+**A group whose longest log was a restoring replica's elected nobody.** Within 2,000 seeds. That
+replica could not lead, and the one that held what it needed did not know that it was committed. A
+request for a checkpoint now names a committed entry. See [catch-up](catch-up.md).
+
+## By the fault suite
+
+On real processes; see [the fault suite](fault-suite.md) and [old disks](old-disks.md).
+
+**One flipped bit in the last flush lost three acknowledged writes.** `last-write-trap`, on its sixth
+play. The damage read as a torn write and came after the last heartbeat, so a witness vouched for the
+disk, and the replica skipped probation. It now takes a floor from those that answer (304e463).
+
+**The same, with a witness that lagged.** `lagging-witness-trap`, on its fifth play. The witness never
+had that flush, so its log set too low a floor. A log that ends in the remains of a flush now takes no
+witness's word (702ec74, 14271e4).
+
+**A node with a wrong clock minted IDs that the cluster refused** (920a2b8). The suite also met the
+lagging follower above, 28 minutes into a run.
+
 ## By a script
 
 **A witness vouched for an old disk, and an acknowledged write was lost.** Suspected while modelling
@@ -106,9 +131,14 @@ Each was then shown by the test that is named.
 **Two skips and one lost disk lost an acknowledged write.** B skips a write that C has acknowledged
 but not applied. The leader restarts, forgets that B is restoring, and lets C skip too, so C drops
 the write. The leader's disk is then lost, and the partition never comes back
-(`a_skip_keeps_what_was_acknowledged_but_not_applied`). A follower that skipped twice lost its
-backlog in the same way (`a_second_skip_keeps_the_entries_that_wait_for_the_first`). Now no
-committed entry is dropped until the follower's own checkpoint has it: see [catch-up](catch-up.md).
+(`a_skip_keeps_what_was_acknowledged_but_not_applied`, as it was at 6b66648). A follower that skipped
+twice lost its backlog in the same way, which a second story there showed. Now no committed entry is
+dropped until the follower's own checkpoint has it: see [catch-up](catch-up.md).
+
+**Events that committed through a restoring follower had one copy.** Its checkpoint is a little newer
+than its skip, so it acknowledged entries that it never applied. With the other follower down, their
+events were on the leader's disk alone. Such a follower now counts towards no commit (702ec74,
+`nothing_commits_on_the_strength_of_a_follower_that_is_restoring`). Seed 28806, above, met it too.
 
 **A damaged checkpoint might never be replaced.** The scrub reported the same file on each of its
 rounds, about once a second on a node with one large partition, and each report started the new
@@ -123,6 +153,11 @@ now counts the padding (`a_record_is_as_old_after_a_restart_as_before`).
 **Trimmed segments could use up the reserve of a full disk.** Eight were kept for reuse, which is as
 much as the whole reserve, but nothing is reused while the disk is low. They are now deleted then
 (`a_disk_that_is_short_of_room_gets_back_what_was_kept_for_reuse` tests the deleting alone).
+
+## Found along the way
+
+**A node that was still joining was never asked for a checkpoint.** It answers as empty under its new
+number, and a peer that had been seen empty was taken to stay gone. How this was found was not recorded.
 
 ## By a greedy client
 
@@ -147,6 +182,10 @@ the home's 32 MiB, and a lock that repeats is taken once.
 
 **A request ID kept up to 4 MiB for a request of a hundred bytes**, for as long as a century, and
 status did not count it. It now keeps at most 64 KiB more than its batch brought.
+
+**400 framed connections that each left one answer unread: 1,757 MiB, and now under 1,000.** The
+pipeline without gRPC was written beside the bound on unread answers, and went round it. Found by
+comparing the two paths. It now counts against the same 512 MiB, and gives back a large buffer.
 
 Three more were found by reading alone. Any client could ask for a join at a member's address, which
 retired that member. An amendment of 16 MiB went into the control group's log before it was judged.
