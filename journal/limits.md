@@ -21,10 +21,20 @@ A plea is repeated four times a second and lapses after two, so a dead node stop
 advice, and no promise rests on it: a node that is cut off can overshoot when it catches up. It costs
 the pleading node a connection to every other, which has not been tried in a large cluster.
 
-A follower does not die of a full disk, so for disk the rule is stricter than survival needs. But one
-that is filled to the last byte can write no checkpoint, so it can never trim its log, and stays out
-until an operator comes. So the node's *own* growth stops writes. A disk that *something else* fills
-is still that node's trouble alone: it hands over what it leads, and the majority goes on.
+## A wrong guess: that disk is like memory
+
+At first one plea of either kind stopped a partition's writes. The argument was that a follower
+filled to the last byte can write no checkpoint, and stays out until an operator comes. The fault
+suite's `full-disk` (seed 1, at 0e287f4) showed the price: 90 s of `near_limit` with two sound
+replicas. On three nodes, one full disk stopped every write, where a dead node stops none.
+
+So the two now differ. Running out of memory kills, and one plea is still enough. Running out of
+disk only leaves a follower behind, so the node hands over what it leads, and a batch is refused only
+when the pleas leave no majority. Replicas that grow alike still reach that point together.
+
+The price is that a lone node passes its disk limit, and may fill its file system. Having it stop
+taking entries was argued and not built, for the reason in the table: it could never apply the
+deletes that would free it, and with one other node down the partition could not even commit them.
 
 ## How much is kept back
 
@@ -40,7 +50,7 @@ to 216 MiB within four seconds of dropping the table, with no traffic (32 partit
 had started at 34 MiB). Scattered deletes should do as well, because shelves close their holes. The
 test in `crates/cli/tests/cluster/limits.rs` deletes every key, and sees writes resume.
 
-## A wrong guess
+## A wrong guess: how long to rest
 
 The gauges first rested for a hundred times as long as a reading had taken by the clock. The first
 drawing of a soak showed lines that went dead flat after the machine stalled: the gauges were asleep.
@@ -48,7 +58,10 @@ They now go by the CPU time that a reading took.
 
 ## Not done
 
-- The simulator tells a node that it is near a limit, at random. It does not model what it uses.
+- The simulator tells a node that it is near its memory limit, at random, and fills disks. It does not
+  model what a node uses.
+- A replica that is down counts as having room, so with one down and one near its disk limit, writes
+  go on until that disk is full.
 - The planner does not look at limits when it places replicas.
 - A retry of a batch that did commit is refused like any other, so its caller cannot learn the
   outcome until there is room.

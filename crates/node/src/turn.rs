@@ -118,10 +118,13 @@ impl Turn<'_> {
     /// Why this node may not begin the batch.
     pub fn lack_of_room(&self, plan: &Plan) -> Option<Refusal> {
         plan.adds_to().next()?;
-        let lands_on = |node| plan.adds_to().any(|id| self.holders(id.into()).any(|it| it == node));
-        let cramped = self.node.cramped.iter().find(|&(&node, _)| lands_on(node));
-        let near = cramped.map(|(&node, &resource)| Refusal::NearLimit { node, resource });
+        let near = plan.adds_to().find_map(|partition| self.shortage(partition.into()));
+        let near = near.map(|(node, resource)| Refusal::NearLimit { node, resource });
         near.or(self.node.disk_full.then_some(Refusal::DiskFull))
+    }
+
+    pub fn is_short_of(&self, node: NodeId, resource: Resource) -> bool {
+        self.node.cramped.get(&node) == Some(&resource)
     }
 
     /// How much of the log's budget the node has written since the record.
@@ -149,6 +152,18 @@ impl Turn<'_> {
 
     pub fn refuse(&mut self, caller: Caller, refusal: Refusal) {
         self.reply(caller, Response::Refused(refusal));
+    }
+
+    /// A node for whose sake the group may not grow. One that runs out of memory is killed, so any
+    /// holder counts. One that runs out of disk only falls behind, so a majority with room will do.
+    fn shortage(&self, group: GroupId) -> Option<(NodeId, Resource)> {
+        if let Some(node) = self.holders(group).find(|&it| self.is_short_of(it, Resource::Memory)) {
+            return Some((node, Resource::Memory));
+        }
+        let replicas = self.replicas(group);
+        let can_spare = replicas.len().saturating_sub(1) / 2;
+        let mut short = replicas.iter().filter(|&&it| self.is_short_of(it, Resource::Disk));
+        short.nth(can_spare).map(|&node| (node, Resource::Disk))
     }
 
     fn holders(&self, group: GroupId) -> impl Iterator<Item = NodeId> {

@@ -204,7 +204,10 @@ impl Display for Problem {
                 write!(f, "Node {node} is unreachable: {why}.\n  {fate}")
             }
             Cause::NearLimit { node, resource } => {
-                write!(f, "Node {node} is near its {resource} limit, so new data is refused.\n  ")?;
+                write!(
+                    f,
+                    "Node {node} is near its {resource} limit, so new data may be refused.\n  "
+                )?;
                 write!(f, "Delete or drop data, add nodes, or raise its --{resource}-limit.")
             }
             Cause::Undecided => {

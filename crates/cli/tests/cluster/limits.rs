@@ -69,19 +69,37 @@ async fn dropping_a_stream_gives_disk_back() {
 }
 
 #[tokio::test]
-async fn a_follower_near_its_limit_is_sent_no_more_for_as_long_as_it_lives() {
+async fn disks_stop_writes_only_while_a_majority_are_near_their_limits() {
     let mut kore = start("--disk-limit=64MiB").await;
     kore.settle().await;
-    std::fs::write(kore.nodes.data_dir(2).join("ballast"), vec![1; 60 << 20]).unwrap();
+    let put = |partition| Batch::new().put(kore.key_on(partition, "more"), "data");
+    let crowd = |node| {
+        std::fs::write(kore.nodes.data_dir(node).join("ballast"), vec![1; 60 << 20]).unwrap();
+    };
+
+    crowd(2);
+    until("the crowded node leads nothing", async || {
+        let members = kore.client.status().await.members;
+        let mut statuses = members.into_iter().filter_map(|member| member.status.ok());
+        statuses.any(|it| {
+            it.disk.is_near && it.replicas.iter().all(|replica| replica.leader != Some(it.node))
+        })
+    })
+    .await;
+    for partition in 0..Kore::PARTITIONS {
+        committed(kore.client.commit(put(partition)).await);
+    }
+
+    crowd(1);
     let hasty = kore.client.with_timeout(Duration::from_millis(500));
     for partition in 0..Kore::PARTITIONS {
-        let put = || Batch::new().put(kore.key_on(partition, "more"), "data");
         until("the partition refuses new data", async || {
-            matches!(hasty.commit(put()).await, Outcome::Refused(Refusal::NearLimit { .. }))
+            let outcome = hasty.commit(put(partition)).await;
+            matches!(outcome, Outcome::Refused(Refusal::NearLimit { .. }))
         })
         .await;
     }
 
     kore.nodes.kill(2);
-    committed(kore.client.commit(Batch::new().put(key("again"), "two have room")).await);
+    committed(kore.client.commit(Batch::new().put(key("again"), "its plea has lapsed")).await);
 }

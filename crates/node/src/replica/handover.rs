@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kore_model::NodeId;
+use kore_model::{NodeId, Resource};
 use kore_partition::rare;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ pub(super) enum Fitness {
     Restoring,
     /// It is on probation, its disk hangs, or its node is stopping.
     Unfit,
-    /// Its disk is full, so it would serve only reads.
+    /// Its disk is full or near its limit, so it may soon serve only reads.
     Cramped,
     Fit,
 }
@@ -51,7 +51,7 @@ impl Replica {
             Fitness::Restoring
         } else if !self.is_proven() || turn.is_stalled() || turn.node.stopping {
             Fitness::Unfit
-        } else if turn.node.disk_full {
+        } else if turn.node.disk_full || turn.is_short_of(turn.id(), Resource::Disk) {
             Fitness::Cramped
         } else {
             Fitness::Fit

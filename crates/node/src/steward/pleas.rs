@@ -1,4 +1,4 @@
-//! Which nodes are near a limit, and so must be sent no more data.
+//! Which nodes are near a limit, so that a home can tell whether there is room for a batch.
 //!
 //! A replica cannot decline what its group has committed, and any node may be home to a batch that
 //! lands on it. So a node that is near a limit pleads with every other, and keeps on pleading. A

@@ -68,7 +68,7 @@ fn record(node: &Node, resource: Resource, used: u64, limit: u64) {
     let is_near = used > limit / 100 * if was_near { CLEAR } else { NEAR };
     *gauge = Gauge { used, limit, is_near };
     match (was_near, is_near) {
-        (false, true) => warn!(used, limit, "near the {resource} limit, so new data is refused"),
+        (false, true) => warn!(used, limit, "near the {resource} limit"),
         (true, false) => info!(used, limit, "clear of the {resource} limit again"),
         _ => return,
     }
