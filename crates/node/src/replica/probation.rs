@@ -52,6 +52,8 @@ pub(crate) struct Report {
     round: Round,
     run: Incarnation,
     term: u64,
+    /// It is past the first stage, so it has voted in no term that it has forgotten.
+    knows_its_term: bool,
     tip: Tip,
     /// A newer map may name replicas that we do not know to ask.
     map_version: u64,
@@ -113,10 +115,14 @@ impl Probation {
     fn has_found_latest_leader(&self, us: NodeId) -> bool {
         self.reports.values().filter(|report| report.presides).any(|leader| {
             let voters = &leader.roster.1.voters;
-            let agrees =
-                |node: &&NodeId| self.reports.get(node).is_some_and(|it| it.term == leader.term);
-            let needed = if voters.contains(&us) { voters.len() - 1 } else { voters.len() / 2 + 1 };
-            voters.iter().filter(agrees).count() >= needed
+            let reports = voters.iter().filter_map(|node| self.reports.get(node));
+            let agreeing = reports.filter(|report| report.term == leader.term);
+            if voters.contains(&us) {
+                agreeing.count() == voters.len() - 1
+            } else {
+                // Two majorities may share only one voter, so it must not have forgotten.
+                agreeing.filter(|report| report.knows_its_term).count() > voters.len() / 2
+            }
         })
     }
 }
@@ -124,6 +130,11 @@ impl Probation {
 impl Replica {
     pub fn is_proven(&self) -> bool {
         self.probation.is_none()
+    }
+
+    /// Whether it has learned which terms it may have forgotten.
+    pub(super) fn knows_its_term(&self) -> bool {
+        self.probation.as_ref().is_none_or(|it| it.floor.is_some())
     }
 
     /// The replicas whose reports are needed before this one can take part.
@@ -157,6 +168,7 @@ impl Replica {
             round: poll.round,
             run: turn.node.config.incarnation,
             term: self.raft.raft.term,
+            knows_its_term: self.knows_its_term(),
             // A learner helps to commit nothing, and cannot stand: a floor that only it reaches
             // would leave nobody to elect.
             tip: if self.is_voter(turn) { self.tip() } else { Tip::default() },
@@ -256,5 +268,36 @@ impl Replica {
     pub(super) fn tip(&self) -> Tip {
         let log = &self.raft.raft.raft_log;
         Tip { term: log.last_term(), index: log.last_index() }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether node 6 believes that node 1 leads nodes 1 to 5, on the word of nodes 1 to 3.
+    fn is_believed(third_knows_its_term: bool) -> bool {
+        let round = Round { incarnation: Incarnation(1), began: Instant::default() };
+        let report = |node| Report {
+            round,
+            run: round.incarnation,
+            term: 7,
+            knows_its_term: node != 3 || third_knows_its_term,
+            tip: Tip::default(),
+            map_version: 0,
+            incomplete: false,
+            roster: (0, Roster::of(&[1, 2, 3, 4, 5].map(NodeId)).into()),
+            presides: node == 1,
+        };
+        let reports = (1..=3).map(|node| (NodeId(node), report(node))).collect();
+        let (runs, floor, polls) = Default::default();
+        let probation = Probation { round, reports, runs, floor, polls, is_newcomer: true };
+        probation.has_found_latest_leader(NodeId(6))
+    }
+
+    #[test]
+    fn a_voter_that_may_have_forgotten_a_later_term_does_not_confirm_a_leader() {
+        assert!(is_believed(true));
+        assert!(!is_believed(false));
     }
 }

@@ -71,8 +71,7 @@ impl Replica {
 
     /// A replica that has yet to learn which terms it may have forgotten says nothing.
     pub fn answer_roll_call(&self, leader: NodeId, call: Call, turn: &mut Turn) {
-        let knows_its_term = self.probation.as_ref().is_none_or(|it| it.floor.is_some());
-        if knows_its_term && self.raft.raft.term <= call.term {
+        if self.knows_its_term() && self.raft.raft.term <= call.term {
             self.send(leader, Message::Present(call), turn);
         }
     }
