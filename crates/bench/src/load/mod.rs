@@ -124,6 +124,7 @@ impl Load {
         try_join_all(offering.0).await?;
         audit::remainder(&self.shared, client).await;
         let ends = audit::end_offsets(client).await.map_err(Error::cannot("read the stream"))?;
+        verifier.ends_at(&ends);
         let deadline = clock.now() + CONSUMERS_CATCH_UP_WITHIN;
         while !verifier.has_read_to(&ends) && !verifier.has_straggler() {
             if clock.now() > deadline {

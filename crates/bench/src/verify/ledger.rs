@@ -75,16 +75,21 @@ impl Ledger {
     }
 
     /// Gives up on the offsets whose time has come.
-    pub fn judge(&mut self, is_due: impl Fn(Instant) -> bool) -> impl Iterator<Item = Violation> {
+    pub fn judge(
+        &mut self,
+        is_due: impl Fn(Offset, Instant) -> bool,
+    ) -> impl Iterator<Item = Violation> {
         let (partition, groups, excused) = (self.partition, self.next.len(), &mut self.excused);
-        self.open.extract_if(move |_, line| is_due(line.since)).filter_map(move |(offset, line)| {
-            if line.acknowledged {
-                let missed_by = groups.saturating_sub(line.deliveries);
-                return Some(Violation::LostEvent { partition, offset, missed_by });
-            }
-            let stray = Violation::StrayEvent { partition, offset };
-            (!excused.remove(&line.fingerprint)).then_some(stray)
-        })
+        self.open.extract_if(move |&offset, line| is_due(offset, line.since)).filter_map(
+            move |(offset, line)| {
+                if line.acknowledged {
+                    let missed_by = groups.saturating_sub(line.deliveries);
+                    return Some(Violation::LostEvent { partition, offset, missed_by });
+                }
+                let stray = Violation::StrayEvent { partition, offset };
+                (!excused.remove(&line.fingerprint)).then_some(stray)
+            },
+        )
     }
 
     fn enter(

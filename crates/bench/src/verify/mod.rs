@@ -179,6 +179,13 @@ impl Verifier {
         noted.unwrap_or_else(|violation| self.flag(violation));
     }
 
+    /// Call it once every update is settled. An event past the end is lost, whoever straggles.
+    pub fn ends_at(&self, ends: &[Offset]) {
+        for (ledger, &end) in self.ledgers.iter().zip(ends) {
+            ledger.lock().judge(|offset, _| offset >= end).for_each(|it| self.flag(it));
+        }
+    }
+
     /// Whether every group has been given every event below these offsets.
     pub fn has_read_to(&self, ends: &[Offset]) -> bool {
         self.ledgers.iter().zip(ends).all(|(ledger, &end)| ledger.lock().read_to() >= end)
@@ -238,7 +245,7 @@ impl Verifier {
 
     fn judge(&self, is_due: impl Fn(Instant) -> bool) {
         for ledger in &self.ledgers {
-            ledger.lock().judge(&is_due).for_each(|violation| match violation {
+            ledger.lock().judge(|_, since| is_due(since)).for_each(|violation| match violation {
                 Violation::LostEvent { .. } if self.has_straggler() => self.unchecked(),
                 violation => self.flag(violation),
             });

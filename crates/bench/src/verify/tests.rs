@@ -94,6 +94,18 @@ fn an_event_that_one_group_never_gets_is_lost() {
 }
 
 #[test]
+fn a_straggler_excuses_only_events_that_are_within_the_stream() {
+    for (end, verdict) in [(1, Verdict::Incomplete), (0, Verdict::Violated)] {
+        let mut story = Story::new();
+        story.commit(0);
+        story.verifier.leave_behind();
+        story.verifier.ends_at(&[Offset(end)]);
+        story.verifier.close();
+        assert_eq!(story.verifier.findings().verdict(), verdict);
+    }
+}
+
+#[test]
 fn a_second_copy_of_an_event_is_caught() {
     let mut story = Story::new();
     let update = story.commit(0);
