@@ -179,6 +179,11 @@ impl Cluster {
         Ok(())
     }
 
+    /// Whether the node's present run has seen a leader for every partition that it holds.
+    pub fn is_ready(&self, node: usize) -> bool {
+        self.processes[node].as_ref().is_some_and(Process::is_ready)
+    }
+
     /// Waits until each node that has not been killed has, in its present run, seen a leader for
     /// every partition that it holds.
     pub fn wait_ready(&mut self) -> Result<(), Error> {

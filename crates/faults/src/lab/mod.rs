@@ -120,10 +120,12 @@ impl Lab {
             return self.kill(node);
         }
         say!(self, "  stop node{}", node + 1);
-        let status = self.cluster.stop(node);
         // A node that has only just started leads nothing, and has yet to listen for the signal.
-        let is_orderly =
-            |end: ExitStatus| end.success() || end.signal() == Some(Signal::TERM.as_raw());
+        let is_starting = !self.cluster.is_ready(node);
+        let status = self.cluster.stop(node);
+        let is_orderly = |end: ExitStatus| {
+            end.success() || (is_starting && end.signal() == Some(Signal::TERM.as_raw()))
+        };
         ensure!(status.is_some_and(is_orderly), "the stop ended with {status:?}");
         Ok(())
     }
