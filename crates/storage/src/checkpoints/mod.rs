@@ -21,8 +21,6 @@ use crate::seal::{seal, unseal};
 use crate::{Disk, Error, File, Result};
 
 const DIRECTORY: &str = "checkpoints";
-/// A long save is synced as it goes, so that the log's flushes never queue behind all of it.
-const UNSYNCED_BYTES_MAX: u64 = 2 << 20;
 
 /// One thread at a time may load, save or remove a given partition. Any may read.
 #[derive(Debug)]
@@ -112,7 +110,7 @@ impl Checkpoints {
             let seal = (sealed && count == blocks.len()).then(|| self.disk.sector_bytes());
             end = frame::write(&*file, end, block, seal)?;
         }
-        if sealed || end.offset / UNSYNCED_BYTES_MAX > start.offset / UNSYNCED_BYTES_MAX {
+        if sealed {
             file.sync()?;
         }
         // Held across the rename, so that a reader knows which file it has opened.

@@ -8,6 +8,7 @@
 mod aligned;
 mod memory;
 mod real;
+mod trickle;
 
 use std::fmt::Debug;
 

@@ -4,7 +4,9 @@ use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use super::trickle::Trickle;
 use super::{Disk, File};
 use crate::{Error, Result};
 
@@ -16,6 +18,7 @@ const PAGE_BYTES: usize = 4096;
 pub struct RealDisk {
     root: PathBuf,
     direct: Option<Direct>,
+    trickle: Arc<Trickle>,
     /// The system releases it however the process ends.
     _lock: fs::File,
 }
@@ -32,6 +35,8 @@ struct RealFile {
     path: String,
     cached: fs::File,
     direct: Option<(fs::File, Direct)>,
+    /// For all files but the log's.
+    trickle: Option<Arc<Trickle>>,
 }
 
 impl RealDisk {
@@ -42,7 +47,9 @@ impl RealDisk {
         create_durably(&std::path::absolute(&root).map_err(failed)?).map_err(failed)?;
         let lock = read_write().create(true).open(root.join(LOCK)).map_err(failed)?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self { direct: Direct::of(&lock), root, _lock: lock }),
+            Ok(()) => {
+                Ok(Self { direct: Direct::of(&lock), trickle: Arc::default(), root, _lock: lock })
+            }
             Err(TryLockError::WouldBlock) => Err(Error::InUse(root)),
             Err(TryLockError::Error(cause)) => Err(failed(cause)),
         }
@@ -54,7 +61,12 @@ impl RealDisk {
 
     fn file(&self, path: &str, options: &OpenOptions) -> Result<RealFile> {
         let cached = self.at(path, |full| options.open(full))?;
-        Ok(RealFile { path: path.into(), cached, direct: None })
+        Ok(RealFile {
+            path: path.into(),
+            cached,
+            direct: None,
+            trickle: Some(self.trickle.clone()),
+        })
     }
 }
 
@@ -72,7 +84,7 @@ impl Disk for RealDisk {
     }
 
     fn open_direct(&self, path: &str) -> Result<Box<dyn File>> {
-        let mut file = self.file(path, &read_write())?;
+        let mut file = RealFile { trickle: None, ..self.file(path, &read_write())? };
         if let Some(direct) = self.direct {
             let opened = self.at(path, |full| read_write().custom_flags(direct.flag).open(full))?;
             file.direct = Some((opened, direct));
@@ -136,6 +148,9 @@ impl File for RealFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        if let Some(trickle) = &self.trickle {
+            return trickle.write(&self.cached, &self.path, offset, bytes);
+        }
         let file = match &self.direct {
             Some((file, direct)) if direct.allows(offset, bytes) => file,
             _ => &self.cached,
