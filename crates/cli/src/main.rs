@@ -13,6 +13,7 @@ mod failure;
 mod input;
 mod names;
 mod output;
+mod scheduling;
 mod serve;
 mod stream;
 mod table;
@@ -91,6 +92,7 @@ struct Noun<Verb: Subcommand> {
 }
 
 fn main() -> ExitCode {
+    scheduling::take_short_turns();
     let Cli { command, output } = Cli::parse();
     command.run(output).map_or_else(|failure| failure.report(output), |()| ExitCode::SUCCESS)
 }

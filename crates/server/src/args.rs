@@ -44,7 +44,7 @@ pub struct ServeArgs {
     /// Where this node keeps its data [default: kore-data]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
-    /// Threads that run partitions; nearly as many again serve sockets [default: half the cores]
+    /// Threads that run partitions; a few more serve sockets [default: two thirds of the cores]
     #[arg(long, value_name = "N")]
     pub shards: Option<NonZero<usize>>,
     /// The size to which the write-ahead log is kept. More means fewer checkpoints and a slower
@@ -119,7 +119,7 @@ impl ServeArgs {
             replace_after: self.replace_after.or(file.replace_after).unwrap_or(usual.replace_after),
         };
         settings.check().map_err(Error::Settings)?;
-        let half_the_cores = available_parallelism().map_or(1, |cores| cores.get().div_ceil(2));
+        let most_cores = available_parallelism().map_or(1, |cores| (2 * cores.get() / 3).max(1));
         let catch_up_rate = self.catch_up_rate.or(file.catch_up_rate).unwrap_or(CATCH_UP_RATE);
         let data_dir = self.data_dir.or(file.data_dir).unwrap_or_else(|| DATA_DIR.into());
         let limit = |given: Option<ByteSize>, most: Option<u64>| {
@@ -135,7 +135,7 @@ impl ServeArgs {
             seeds,
             rack: self.rack.or(file.rack).unwrap_or_default(),
             data_dir,
-            shards: self.shards.or(file.shards).map_or(half_the_cores, NonZero::get),
+            shards: self.shards.or(file.shards).map_or(most_cores, NonZero::get),
             log_bytes: self.log_size.or(file.log_size).unwrap_or(log_size).max(SIZE_MIN).as_u64(),
             memory_limit,
             disk_limit,

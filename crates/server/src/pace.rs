@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 /// An update passes through a dozen rounds, one after another.
 const PERIOD_MAX: Duration = Duration::from_micros(400);
 /// The inputs a second at which a worker's rounds are that far apart. Below it they are closer.
-const BUSY_RATE: f64 = 120_000.0;
+const BUSY_RATE: f64 = 80_000.0;
 /// A shorter nap costs as much as the wake-up that it saves.
 const NAP_MIN: Duration = Duration::from_micros(40);
 /// The rate is that of the last window, which is short so that a burst's end is soon felt.
@@ -51,10 +51,25 @@ impl Pace {
     }
 }
 
-/// For a thread that serves clients and has run out of work. By the time that it looks at its
-/// sockets again several are ready, and nobody has had to wake it.
-pub fn before_waiting_for_clients() {
-    nap(Duration::from_micros(SHARDS_PERIOD.load(Relaxed)) / 4);
+/// The threads around the shards, which nap whenever they run out of work. By the time that they
+/// look again several things are ready, and nobody has had to wake them.
+#[derive(Clone, Copy, Debug)]
+pub enum Servant {
+    Clients,
+    Flusher,
+    Peers,
+}
+
+impl Servant {
+    /// The more often an update passes through a thread, the less it may nap.
+    pub fn nap(self) {
+        let tenths = match self {
+            Self::Clients => 4,
+            Self::Flusher => 3,
+            Self::Peers => 2,
+        };
+        nap(Duration::from_micros(SHARDS_PERIOD.load(Relaxed)) * tenths / 10);
+    }
 }
 
 fn nap(length: Duration) {

@@ -10,7 +10,7 @@ use kore_storage::{
     Checkpoints, Disk, EventStore, EventStoreConfig, Health, RealDisk, Wal, WalConfig,
 };
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
-use tokio::runtime::Builder;
+use tokio::runtime::{Builder, Runtime};
 use tracing::{info, warn};
 
 use crate::args::Options;
@@ -18,8 +18,9 @@ use crate::door::Door;
 use crate::error::halt_on_panic;
 use crate::identity::{Identity, Membership};
 use crate::node::Node;
+use crate::pace::Servant;
 use crate::threads::{self, Runtimes};
-use crate::{Error, ServeArgs, api, joining, pace, planning, stopping};
+use crate::{Error, ServeArgs, api, joining, planning, stopping};
 
 /// For all shards together: a second or so at full load. Less under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
@@ -39,11 +40,9 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     let options = args.resolve()?;
     halt_on_panic();
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
-    // Under the main job, shards, clients and peers take CPU about as 10 to 4 to 2.
-    let mut clients = runtime("kore-clients", (3 * options.shards).div_ceil(5));
-    let clients =
-        clients.on_thread_park(pace::before_waiting_for_clients).build().map_err(Error::Thread)?;
-    let peers = runtime("kore-peers", options.shards.div_ceil(5)).build().map_err(Error::Thread)?;
+    // Under the main job, shards, clients and peers take CPU about as 7 to 2 to 1.
+    let clients = runtime("kore-clients", ((options.shards + 1) / 3).max(1), Servant::Clients)?;
+    let peers = runtime("kore-peers", options.shards.div_ceil(7), Servant::Peers)?;
     let listening = peers.block_on(listen(&options.listen));
     let cannot_listen = |cause| Error::Listen { address: options.listen.clone(), cause };
     let listener = listening.map_err(cannot_listen)?;
@@ -115,14 +114,10 @@ async fn announce_when_ready(node: Arc<Node>, address: String) {
     _ = writeln!(std::io::stdout(), "ready: node {} is serving on {address}", node.id);
 }
 
-fn runtime(name: &str, threads: usize) -> Builder {
+fn runtime(name: &str, threads: usize, servant: Servant) -> Result<Runtime, Error> {
     let mut builder = Builder::new_multi_thread();
-    builder
-        .thread_name(name)
-        .worker_threads(threads)
-        .max_blocking_threads(READERS_MAX)
-        .enable_all();
-    builder
+    builder.thread_name(name).worker_threads(threads).max_blocking_threads(READERS_MAX);
+    builder.on_thread_park(move || servant.nap()).enable_all().build().map_err(Error::Thread)
 }
 
 async fn listen(address: &str) -> std::io::Result<TcpListener> {

@@ -16,6 +16,7 @@ use super::upkeep::met_full_disk;
 use crate::args::Options;
 use crate::halt;
 use crate::node::Node;
+use crate::pace::Servant;
 
 /// Most of a second at full load. Beyond it the disk has hung, and workers wait for it.
 const QUEUED_BYTES_MAX: usize = 128 << 20;
@@ -74,6 +75,7 @@ impl Flusher {
                     inbox.post(written.drain(..));
                 }
             }
+            Servant::Flusher.nap();
             while repaired && met_full_disk(wal.forget_damage()) {
                 sleep(PAUSE_WHEN_FULL);
             }
