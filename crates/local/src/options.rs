@@ -57,7 +57,7 @@ impl Options {
 
     /// The flags that all of `nodes` nodes have in common.
     pub(crate) fn common_flags(&self, nodes: usize) -> Vec<String> {
-        // Half of the cores are left for sockets, and for whatever sends the load.
+        // A third of the cores are left for sockets, and for whatever sends the load.
         let cores = available_parallelism().map_or(1, usize::from);
         let shards = self.shards.unwrap_or((2 * cores / 3 / nodes).max(1));
         let mut flags =

@@ -10,7 +10,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 /// An update passes through a dozen rounds, one after another.
-const PERIOD_MAX: Duration = Duration::from_micros(400);
+const PERIOD_MAX: Duration = Duration::from_micros(300);
 /// The inputs a second at which a worker's rounds are that far apart. Below it they are closer.
 const BUSY_RATE: f64 = 80_000.0;
 /// A shorter nap costs as much as the wake-up that it saves.
