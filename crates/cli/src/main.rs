@@ -11,9 +11,9 @@ mod dev;
 mod discovery;
 mod failure;
 mod input;
+mod kernel;
 mod names;
 mod output;
-mod scheduling;
 mod serve;
 mod stream;
 mod table;
@@ -92,7 +92,8 @@ struct Noun<Verb: Subcommand> {
 }
 
 fn main() -> ExitCode {
-    scheduling::take_short_turns();
+    kernel::use_small_pages();
+    kernel::take_short_turns();
     let Cli { command, output } = Cli::parse();
     command.run(output).map_or_else(|failure| failure.report(output), |()| ExitCode::SUCCESS)
 }
