@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::job::DELIVERED_WITHIN;
+use crate::job::{ACKNOWLEDGED_WITHIN, DELIVERED_WITHIN};
 use crate::plan::{GiveUp, Plan};
 use crate::progress::note;
 use crate::report::Limit;
@@ -58,11 +58,12 @@ fn plan_of(trial: Trial, full: &Plan) -> Plan {
 }
 
 /// One stall that a full run would absorb is enough to spoil a probe's 99th percentile. So a probe
-/// is judged by most of its seconds, and only steers.
+/// is judged by most of its seconds or by a median with room to spare, and only steers.
 fn is_promising(probe: &Report) -> bool {
     let good = probe.seconds.iter().filter(|second| second.is_good()).count();
+    let has_room = probe.p50_ms.is_some_and(|p50| p50.is_within(ACKNOWLEDGED_WITHIN / 2));
     probe.verified
         && probe.cut_short.is_none()
-        && 2 * good > probe.seconds.len()
+        && (has_room || 2 * good > probe.seconds.len())
         && probe.consumer_p50_ms.is_some_and(|p50| p50.is_within(DELIVERED_WITHIN))
 }
