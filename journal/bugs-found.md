@@ -70,7 +70,7 @@ from one voter listed all five during the joint step. It now lists the old voter
 replica was down, a follower skipped, acknowledged the live tail, and was then restored from a
 checkpoint. The leader's disk was wiped 65 ms later, and the stream kept a hole. As we read the trace,
 the checkpoint reached past that tail, so the follower never published its events. A restoring
-follower's acknowledgement no longer counts towards a commit (702ec74).
+follower's acknowledgement no longer counts towards a commit (54f4349).
 
 **Four bugs in the first minutes of checkpoints,** with logs as small as 16 KiB. Replay could pass
 over an anchor's roster, and come back with the founders' (seed 1415). A checkpoint was appended in
@@ -92,9 +92,9 @@ disk, and the replica skipped probation. It now takes a floor from those that an
 
 **The same, with a witness that lagged.** `lagging-witness-trap`, on its fifth play. The witness never
 had that flush, so its log set too low a floor. A log that ends in the remains of a flush now takes no
-witness's word (702ec74, 14271e4).
+witness's word (54f4349, 184d2c3).
 
-**A node with a wrong clock minted IDs that the cluster refused** (920a2b8). The suite also met the
+**A node with a wrong clock minted IDs that the cluster refused** (e56dcaf). The suite also met the
 lagging follower above, 28 minutes into a run.
 
 ## By a script
@@ -112,7 +112,7 @@ carried a heartbeat can end in order (33b1a35).
 replica on probation were kept until the last came in. A and B forget; A hears B; B catches up from
 the leader; the leader forgets; A hears it. No report has the write, though some replica always did.
 Shown on the real code by `reports_that_were_never_true_together_set_no_floor`, and by the model of
-probation. With more than three replicas, a floor now needs two rounds from the same runs (6191487).
+probation. With more than three replicas, a floor now needs two rounds from the same runs (34eca49).
 
 **One batch could crash every replica of a partition.** Locks go by a hash that is easy to invert, so
 a client could choose a key that collided with its own request ID. A vote against that batch kept the
@@ -121,7 +121,7 @@ for an intent that was gone. The test has such a key, and showed the lock left b
 
 **A partition without a majority could stop sound ones.** Batches that waited for its vote stayed at
 their home until their deadlines. At 5,000 a second they filled its 8,192 places in under two seconds,
-and it then refused every batch. They now get half the room (e1ea549). Batches that wait for one locked
+and it then refused every batch. They now get half the room (a588d6c). Batches that wait for one locked
 key can still fill it, at about 1,600 a second with a five-second deadline; that is argued, not run.
 
 ## By reading
@@ -131,13 +131,13 @@ Each was then shown by the test that is named.
 **Two skips and one lost disk lost an acknowledged write.** B skips a write that C has acknowledged
 but not applied. The leader restarts, forgets that B is restoring, and lets C skip too, so C drops
 the write. The leader's disk is then lost, and the partition never comes back
-(`a_skip_keeps_what_was_acknowledged_but_not_applied`, as it was at 6b66648). A follower that skipped
+(`a_skip_keeps_what_was_acknowledged_but_not_applied`, as it was at db2aa3d). A follower that skipped
 twice lost its backlog in the same way, which a second story there showed. Now no committed entry is
 dropped until the follower's own checkpoint has it: see [catch-up](catch-up.md).
 
 **Events that committed through a restoring follower had one copy.** Its checkpoint is a little newer
 than its skip, so it acknowledged entries that it never applied. With the other follower down, their
-events were on the leader's disk alone. Such a follower now counts towards no commit (702ec74,
+events were on the leader's disk alone. Such a follower now counts towards no commit (54f4349,
 `nothing_commits_on_the_strength_of_a_follower_that_is_restoring`). Seed 28806, above, met it too.
 
 **A damaged checkpoint might never be replaced.** The scrub reported the same file on each of its

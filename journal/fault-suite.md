@@ -64,10 +64,10 @@ scenario to break that, did.
 - **The same, where the witness never had that flush.** The first fix made the node go by its
   witness's log, and a partial cut leaves that log short. `lagging-witness-trap` failed on its fifth
   play with one seed and its sixth with another. With a millisecond added to each sync it passed
-  eleven, perhaps because the last flush is then seldom acknowledged yet. At `d7eea37` it also made all
+  eleven, perhaps because the last flush is then seldom acknowledged yet. At `eaf783a` it also made all
   three nodes panic. The mend is to take no witness's word for a log whose last flush did not read back whole.
 - **A newcomer that was killed while catching up never finished,** 28 minutes into a run at
   `2ff664f`. Two lost appends stayed in flight for ever. `4a14d6d` had mended that meanwhile.
-- **A node with a wrong clock minted IDs that the cluster refused** (`920a2b8`).
+- **A node with a wrong clock minted IDs that the cluster refused** (`e56dcaf`).
 
-Half an hour with seed 5 then passed at `e1ea549`: 173 scenarios and 3.2 million calls, checked in 34 s.
+Half an hour with seed 5 then passed at `a588d6c`: 173 scenarios and 3.2 million calls, checked in 34 s.

@@ -42,7 +42,7 @@ it has been replaced.
 
 ## Measured
 
-At 905b6dc, with `cargo run --release -p kore-storage --example event_costs`, 2 million events of
+At fd06e6d, with `cargo run --release -p kore-storage --example event_costs`, 2 million events of
 300 bytes. The 32 cores had a load average of 130 and a sync took about 4 ms, so these are upper
 bounds. The page cache was warm.
 

@@ -25,7 +25,7 @@ the pleading node a connection to every other, which has not been tried in a lar
 
 At first one plea of either kind stopped a partition's writes. The argument was that a follower
 filled to the last byte can write no checkpoint, and stays out until an operator comes. The fault
-suite's `full-disk` (seed 1, at 0e287f4) showed the price: 90 s of `near_limit` with two sound
+suite's `full-disk` (seed 1, at b46ab97) showed the price: 90 s of `near_limit` with two sound
 replicas. On three nodes, one full disk stopped every write, where a dead node stops none.
 
 So the two now differ. Running out of memory kills, and one plea is still enough. Running out of

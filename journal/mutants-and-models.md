@@ -13,12 +13,12 @@ five different bugs planted in the code, and nobody could have told from its out
 3. **Exact edits to a scratch copy.** Chosen, without trying the others. A test fails as soon as an
    edit no longer fits the source. It cannot tell that an edit has stopped compiling; the run does.
 
-`cargo xtask mutants` took six and a half minutes for 82 mutants at 4523823, three at a time on a
+`cargo xtask mutants` took six and a half minutes for 82 mutants at 126f8c2, three at a time on a
 busy machine.
 
 ## What the simulator missed
 
-Failing seeds, before and after 5e30e1f. The search stopped at the fourth failure.
+Failing seeds, before and after 35e4455. The search stopped at the fourth failure.
 
 | bug | before | after | what it took |
 |---|---|---|---|
@@ -44,7 +44,7 @@ were made together, and took one claim at two homes from 884,819 states to 327,3
 - A timer that does nothing is no step.
 
 One more fault still costs from 25 to 14,000 times the states, so CI allows from none to three. At
-4523823 its ten scenarios had 1,902,531 states, and took 43 seconds of one core. It found no bug. It
+126f8c2 its ten scenarios had 1,902,531 states, and took 43 seconds of one core. It found no bug. It
 missed one of thirteen mutants, which needs four faults, so an eleventh scenario starts after the first.
 
 We had expected to check progress with the checker's `eventually`. Timers make the space endless, so

@@ -63,7 +63,7 @@ and is in neither model.
 
 ## What the models say
 
-**Probation** is modelled apart from the code, in `crates/node/tests/probation_model.rs`. At bfd83fb:
+**Probation** is modelled apart from the code, in `crates/node/tests/probation_model.rs`. At 587abd8:
 
 | replicas | elections | restarts | states | loss |
 |---|---|---|---|---|
