@@ -34,6 +34,6 @@ library's source.
 - **It scans all unapplied entries before an election.** We apply at once and keep those entries
   in memory, so the scan is short.
 - **It drops a read's quorum check until the leader has committed in its term.** A leader takes no
-  work until then.
+  work until then. Reads have since got a check of our own, the roll call of [rounds.md](rounds.md).
 - **It asserts that a new leader's log is all on disk.** A replica with a write in flight does not
   stand.

@@ -10,6 +10,7 @@ one rule: **hand over once a round, never once a request.**
 
 Most of what follows is argued and not measured. The 32-core machine had a load average of 70 to 130
 from other work throughout, so no figure here says anything about capacity.
+[rounds.md](rounds.md) has the measurements that followed, and what they changed.
 
 ## What was chosen
 
