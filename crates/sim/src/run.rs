@@ -20,8 +20,6 @@ const STORM: Duration = Duration::from_secs(20);
 const AFTERSHOCK: Duration = Duration::from_millis(500);
 
 const CHURN_PERCENT: u32 = 35;
-/// A control group that has just grown looks at rest while it still needs its old majority.
-const JOINT_STEP: Duration = Duration::from_millis(500);
 
 /// What a run, or the sum of many, went through.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -93,9 +91,6 @@ fn simulate(seed: u64) -> Judgement<Report> {
     if shape.replicas() >= 3 && chance.percent(50) {
         world.recover()?;
         let can_replace = shape.churns && world.cluster.map().control.replicas.len() >= 3;
-        if can_replace {
-            world.run_for(JOINT_STEP)?;
-        }
         traffic.surge(&mut world);
         traffic.run_for(chance.micros(100..10_000), &mut world)?;
         nemesis.cripple_one(&mut world.cluster);

@@ -150,7 +150,8 @@ impl Loss {
             .flat_map(|it| it.voters.iter().chain(&it.learners))
             .all(|&voter| !map.is_retired(voter))
             // Or its roster may be out of sight, on hosts that are down.
-            && map.groups().all(|(group, _)| !cluster.leaders(group).is_empty())
+            && (map.members.values().all(|it| !it.is_retired())
+                || map.groups().all(|(group, _)| !cluster.leaders(group).is_empty()))
             && replicas.len() == map.groups().filter(|(_, it)| it.is_held_by(node)).count()
             && replicas.iter().all(|replica| {
                 // The marks leave out whoever was down at the time.
