@@ -191,6 +191,6 @@ Three more were found by reading alone. Any client could ask for a join at a mem
 retired that member. An amendment of 16 MiB went into the control group's log before it was judged.
 And a subscription to an unknown stream had the name, however long, repeated for each partition.
 
-What is still open: nothing limits a node's tables or request IDs, so a client can fill its memory
-by writing. A request that is half sent is held whole, on any number of streams. And a client that
+Tables and request IDs have since been bounded by [a limit on memory](limits.md). What is still
+open: a request that is half sent is held whole, on any number of streams. And a client that
 keeps the 512 MiB full denies large answers to all others.

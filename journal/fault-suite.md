@@ -71,3 +71,12 @@ scenario to break that, did.
 - **A node with a wrong clock minted IDs that the cluster refused** (`e56dcaf`).
 
 Half an hour with seed 5 then passed at `a588d6c`: 173 scenarios and 3.2 million calls, checked in 34 s.
+
+## On separate machines
+
+`kill -9` leaves the page cache, so no local run can show a missing sync. `kore-faults record` was
+therefore run from a fourth VM against three two-core VMs, for 270 s at `ed2de28`, with 24 partitions
+and a 64 MiB log, so that checkpoints and trimming went on throughout. Power cuts dropped unsynced
+writes: three times on one node, once on two, and four times on all three. There were also two full
+cuts of the network, a one-way cut and a freeze. The history of 585,000 calls and 760,000 deliveries
+had no violation. One run of a few minutes is little evidence against a narrow race.

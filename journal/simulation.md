@@ -33,6 +33,11 @@ A search that gives up counts as a failure.
 - It wanted an ID refused from the very millisecond that its window ends. Doubt about the time may
   keep one alive, with its record, for a second more.
 
+Twice it was eased too far, as an independent review found. A pause of 500 ms before the last fault
+was kept after the bug that it hid, a joint step shown as finished, had been mended. And any group
+with no leader stopped a second disk from being lost, though only a retired voter gave cause. The
+pause is gone, and the second rule now applies only when a node has been retired.
+
 ## Cost
 
 A seed takes about 110 ms of CPU, measured over 4,000 on a busy machine. The profile is flat: copying
