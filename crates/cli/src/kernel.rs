@@ -1,7 +1,14 @@
-//! What we ask of the kernel, for the sake of the slowest requests. Both hold for all the threads
+//! What we ask of the kernel, for the sake of the slowest requests. It holds for all the threads
 //! that start afterwards. If the kernel declines, Kore is only slower.
 
+use std::fs;
+use std::path::Path;
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
 const TURN_NANOSECONDS: u64 = 100_000;
+/// With no more cores than this, we cannot spare one.
+const CORES_KEPT: u32 = 15;
 
 /// The first touch of a huge page can stop a thread for 10 to 20 ms in a virtual machine.
 pub fn use_small_pages() {
@@ -24,4 +31,33 @@ pub fn take_short_turns() {
             libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
         }
     }
+}
+
+/// A disk with one queue interrupts one core, which thousands of flushes a second can fill. The
+/// scheduler still wakes threads there, and they wait for tens of milliseconds.
+pub fn avoid_disk_interrupts() {
+    let (Ok(mut cores), Ok(disks)) = (sched_getaffinity(None), fs::read_dir("/sys/block")) else {
+        return;
+    };
+    for core in disks.flatten().filter_map(|disk| interrupted_core(&disk.path())) {
+        if cores.count() > CORES_KEPT && core < CpuSet::MAX_CPU {
+            cores.unset(core);
+            _ = sched_setaffinity(None, &cores);
+        }
+    }
+}
+
+/// The core that has taken most of a disk's interrupts, if the disk has but one queue.
+fn interrupted_core(disk: &Path) -> Option<usize> {
+    if fs::read_dir(disk.join("mq")).ok()?.count() != 1 {
+        return None;
+    }
+    let mut busiest = None;
+    for line in fs::read_dir(disk.join("device/../msi_irqs")).ok()?.flatten() {
+        let counts = Path::new("/sys/kernel/irq").join(line.file_name()).join("per_cpu_count");
+        for (core, count) in fs::read_to_string(counts).ok()?.trim().split(',').enumerate() {
+            busiest = busiest.max(Some((count.parse::<u64>().ok()?, core)));
+        }
+    }
+    busiest.filter(|&(count, _)| count > 0).map(|(_, core)| core)
 }

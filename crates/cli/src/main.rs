@@ -94,6 +94,7 @@ struct Noun<Verb: Subcommand> {
 fn main() -> ExitCode {
     kernel::use_small_pages();
     kernel::take_short_turns();
+    kernel::avoid_disk_interrupts();
     let Cli { command, output } = Cli::parse();
     command.run(output).map_or_else(|failure| failure.report(output), |()| ExitCode::SUCCESS)
 }

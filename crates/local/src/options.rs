@@ -59,7 +59,7 @@ impl Options {
     pub(crate) fn common_flags(&self, nodes: usize) -> Vec<String> {
         // A third of the cores are left for sockets, and for whatever sends the load.
         let cores = available_parallelism().map_or(1, usize::from);
-        let shards = self.shards.unwrap_or((2 * cores / 3 / nodes).max(1));
+        let shards = self.shards.unwrap_or(((2 * cores + 1) / 3 / nodes).max(1));
         let mut flags =
             vec![format!("--partitions={}", self.partitions), format!("--shards={shards}")];
         for (name, span) in [("fsync-delay", self.fsync_delay), ("id-window", self.id_window)] {
