@@ -11,7 +11,7 @@ const LOWEST_RATE: f64 = 100.0;
 /// Probing ends when a rate that passed is this close to one that failed.
 const CLOSE_ENOUGH: f64 = 0.9;
 /// The shares of the best probe's rate at which full runs are tried.
-const CONFIRMATIONS: [f64; 6] = [0.95, 0.85, 0.72, 0.6, 0.45, 0.3];
+const CONFIRMATIONS: [f64; 7] = [0.95, 0.9, 0.85, 0.72, 0.6, 0.45, 0.3];
 
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq)]
 pub enum Trial {
