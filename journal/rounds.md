@@ -60,12 +60,28 @@ These are single runs on a development VM. They say where the time went, and no 
 Pinning threads to cores did not help. Nor did making the allocator slower to return memory. The
 roll call and lingering were expected to be the large gain, and took 307 µs down to only 283.
 
+Whole-program optimisation in one unit took 4% off the CPU for an update in each of three pairs of
+runs, with no clear effect on latency. It was left out, since the simulator and every mutant are
+built with the same profile.
+
+## A worse tail at a lower rate
+
+At 10,000 a second the median was 4 ms but the 99th percentile 110 to 240, on a machine half idle,
+while 32,000 gave 7 and 13. It once sent the search for capacity down to 5,000, so a probe now also
+passes on its median. The full run that decides is unchanged.
+
+Huge pages, a cold start and noisy neighbours were all blamed in turn. Longer naps made it worse.
+Then the load of each core showed one at 99% and the rest at 50%. The VM's disk has one queue, and
+all its 13,000 interrupts a second went to that core. Any thread that was woken there starved. With
+the data in memory the tail was 3.5 ms.
+
+Kore now keeps off that core when it has more than 15 (`cli/src/kernel.rs`). At 10,000 a second, in
+alternate runs of 8 s, the 99th percentile went from 16, 383 and 69 ms to 6.8, 9.9 and 7.7. One pair
+of runs at 46,000 showed no gain (37 before, 64 after). Fewer flushes would treat the cause, and
+would help a small machine too. That was not tried.
+
 ## What is left
 
-- A local cluster at a *lower* rate has a worse tail. In short runs from a cold start, 16,000 a second
-  gave a median of 4 ms but a 99th percentile of 25 to 380, with the generator itself 30 to 95 ms
-  late, while 32,000 gave 7 and 13. The cause was not found. It once sent the search for capacity
-  down to 5,000, so a probe now also passes on its median. The full run that decides is unchanged.
 - The profile is still flat, and bound by cache misses. The generator takes another 100 µs for each
   update from the same cores. Three times the rate needs fewer hand-overs and entries for an update,
   and tuning will not get there.
