@@ -32,3 +32,16 @@ that ran nothing else but shared its host. Every run was verified. Times are in 
 Both keep up with 40,000 a second, and **neither met the 20 ms limit on that VM at either rate.** The
 baseline's capacity was not searched for. The tail at 10,000 was traced afterwards, in
 [rounds.md](rounds.md).
+
+## Capacity since
+
+On a 32-core development VM, with the same defaults and every run verified:
+
+| commit | `--find-capacity` reported | full runs that failed, with their 99th percentile |
+|---|--:|---|
+| `ed2de28` | 38,365 | 42,900 (23.6 ms) |
+| `595c166` | 35,369 | 46,700 (32.4), 44,200 (43.6), 41,800 (21.1) |
+
+One further run of `595c166`, at a fixed 40,500, passed with a 99th percentile of 14.3 ms. So the
+limit there is about 41,000, and the search steps over it. It should close in between its last
+failure and its first pass. The first target, 40,000 as reported by the search, is not yet met.
