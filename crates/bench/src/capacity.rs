@@ -13,13 +13,13 @@ use crate::{Error, Report};
 const PROBE_WARM_UP: Duration = Duration::from_secs(2);
 const PROBE_DURATION: Duration = Duration::from_secs(5);
 
-/// Returns the report of the full run that passed, or of any trial that saw a wrong answer.
+/// Returns the report of the fastest full run that passed, or of any trial that saw a wrong answer.
 pub async fn find(full: Plan) -> Result<Report, Error> {
     let mut search = Search::default();
-    let mut ran_out_of_disk = false;
+    let (mut best, mut limit) = (None, Limit::Latency);
     while let Some(trial) = search.next() {
         note(format_args!("== {trial}"));
-        let mut report = run(&plan_of(trial, &full)).await?;
+        let report = run(&plan_of(trial, &full)).await?;
         if report.findings.violations > 0 {
             return Ok(report);
         }
@@ -30,16 +30,12 @@ pub async fn find(full: Plan) -> Result<Report, Error> {
         note(format_args!("   {}: {}", if passed { "passed" } else { "failed" }, report.gist()));
         search.record(trial, passed);
         match trial {
-            Trial::Confirm(_) if passed => {
-                report.limited_by =
-                    Some(if ran_out_of_disk { Limit::Disk } else { Limit::Latency });
-                return Ok(report);
-            }
-            Trial::Confirm(_) => ran_out_of_disk = report.cut_short == Some(Limit::Disk),
+            Trial::Confirm(_) if passed => best = Some(report),
+            Trial::Confirm(_) => limit = report.cut_short.unwrap_or(Limit::Latency),
             Trial::Probe(_) => {}
         }
     }
-    Err(Error::NoCapacity)
+    Ok(Report { limited_by: Some(limit), ..best.ok_or(Error::NoCapacity)? })
 }
 
 fn plan_of(trial: Trial, full: &Plan) -> Plan {

@@ -1,17 +1,23 @@
 //! Which rate to try next, in search of the highest that passes. Pure.
 //!
-//! Short probes double the rate until one fails, then close in. They flatter the cluster, having
-//! no preload and no expiry, so only a full-length run gives the answer. One that fails is
-//! followed by another at a lower rate, never at the same.
+//! Short probes double the rate until one fails, then close in. They only steer, having no preload
+//! and no expiry. Full-length runs start near the best probe, step up or down until one has passed
+//! and one has failed, and close in between those. No rate is tried twice.
 
 use derive_more::Display;
 
 const FIRST_RATE: f64 = 16_000.0;
 const LOWEST_RATE: f64 = 100.0;
 /// Probing ends when a rate that passed is this close to one that failed.
-const CLOSE_ENOUGH: f64 = 0.9;
-/// The shares of the best probe's rate at which full runs are tried.
-const CONFIRMATIONS: [f64; 7] = [0.95, 0.9, 0.85, 0.72, 0.6, 0.45, 0.3];
+const PROBES_CLOSE: f64 = 0.9;
+/// The first full run's share of the best probe's rate.
+const FIRST_SHARE: f64 = 0.95;
+/// Two halvings of this step come within [`RUNS_CLOSE`].
+const STEP: f64 = 0.85;
+const RUNS_CLOSE: f64 = 0.955;
+/// With the probes, about ten minutes. There are more only for as long as none has passed.
+const RUNS_MAX: u32 = 5;
+const FAILED_RUNS_MAX: u32 = 8;
 
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq)]
 pub enum Trial {
@@ -23,52 +29,61 @@ pub enum Trial {
 
 #[derive(Debug, Default)]
 pub struct Search {
-    /// The highest rate of a probe that passed.
-    passed: Option<u64>,
-    /// The lowest rate of a probe that failed.
-    failed: Option<u64>,
-    failed_confirmations: usize,
-    confirmed: Option<u64>,
+    probes: Bracket,
+    runs: Bracket,
+}
+
+/// What trials of one kind have shown. Each is between the two rates, so they only draw together.
+#[derive(Debug, Default)]
+struct Bracket {
+    passed: Option<f64>,
+    failed: Option<f64>,
+    trials: u32,
 }
 
 impl Search {
-    /// `None` once a rate is confirmed, or none can be.
+    /// `None` once the last full run to pass is the answer, or none can pass.
     pub fn next(&self) -> Option<Trial> {
-        if self.confirmed.is_some() {
-            return None;
-        }
         let probe = |rate: f64| (rate >= LOWEST_RATE).then(|| Trial::Probe(round(rate)));
-        let (passed, failed) = (self.passed.map(|r| r as f64), self.failed.map(|r| r as f64));
-        match (passed, failed) {
+        match (self.probes.passed, self.probes.failed) {
             (None, None) => probe(FIRST_RATE),
             (None, Some(failed)) => probe(failed / 2.0),
             (Some(passed), None) => probe(passed * 2.0),
-            (Some(passed), Some(failed)) if passed < failed * CLOSE_ENOUGH => {
+            (Some(passed), Some(failed)) if passed < failed * PROBES_CLOSE => {
                 probe((passed * failed).sqrt())
             }
-            (Some(passed), Some(_)) => self.confirmation(passed),
+            (Some(passed), Some(_)) => self.next_run(passed).map(round).map(Trial::Confirm),
         }
     }
 
     pub fn record(&mut self, trial: Trial, passed: bool) {
-        match (trial, passed) {
-            (Trial::Probe(rate), true) => self.passed = Some(rate),
-            (Trial::Probe(rate), false) => self.failed = Some(rate),
-            (Trial::Confirm(rate), true) => self.confirmed = Some(rate),
-            (Trial::Confirm(_), false) => self.failed_confirmations += 1,
-        }
+        let (bracket, rate) = match trial {
+            Trial::Probe(rate) => (&mut self.probes, rate),
+            Trial::Confirm(rate) => (&mut self.runs, rate),
+        };
+        *if passed { &mut bracket.passed } else { &mut bracket.failed } = Some(rate as f64);
+        bracket.trials += 1;
     }
 
-    fn confirmation(&self, passed: f64) -> Option<Trial> {
-        let rate = round(passed * CONFIRMATIONS.get(self.failed_confirmations)?);
-        (rate > 0).then_some(Trial::Confirm(rate))
+    fn next_run(&self, best_probe: f64) -> Option<f64> {
+        let Bracket { passed, failed, trials } = self.runs;
+        match (passed, failed) {
+            (None, None) => Some(best_probe * FIRST_SHARE),
+            (None, Some(failed)) if trials < 3 => Some(failed * STEP),
+            (None, Some(failed)) => (trials < FAILED_RUNS_MAX).then_some(failed * STEP * STEP),
+            (Some(_), _) if trials >= RUNS_MAX => None,
+            (Some(passed), None) => Some(passed / STEP),
+            (Some(passed), Some(failed)) => {
+                (passed < failed * RUNS_CLOSE).then(|| (passed * failed).sqrt())
+            }
+        }
     }
 }
 
 /// To three figures.
 fn round(rate: f64) -> u64 {
     let unit = 10_u64.pow((rate as u64).max(100).ilog10() - 2);
-    rate as u64 / unit * unit
+    (rate / unit as f64).round() as u64 * unit
 }
 
 #[cfg(test)]
@@ -76,32 +91,34 @@ mod tests {
     use super::*;
 
     /// Against a cluster that keeps up with `brief` for a probe, and `lasting` for a full run.
-    fn search(brief: u64, lasting: u64) -> (Search, usize) {
-        let (mut search, mut trials) = (Search::default(), 0);
+    fn search(brief: u64, lasting: u64) -> Search {
+        let mut search = Search::default();
         while let Some(trial) = search.next() {
             let passed = match trial {
                 Trial::Probe(rate) => rate <= brief,
                 Trial::Confirm(rate) => rate <= lasting,
             };
             search.record(trial, passed);
-            trials += 1;
         }
-        (search, trials)
+        search
     }
 
     #[test]
-    fn it_comes_close_in_few_trials() {
-        for capacity in [300, 9_000, 40_000, 250_000, 1_000_000] {
-            let (search, trials) = search(capacity, capacity);
-            assert!((capacity * 85 / 100..=capacity).contains(&search.confirmed.unwrap()));
-            assert!(trials <= 11, "{trials} trials for {capacity}");
+    fn it_comes_close_in_few_trials_though_probes_mislead() {
+        for capacity in (1_000..=300_000).step_by(997) {
+            for percent in [90, 100, 115, 140] {
+                let Search { probes, runs } = search(capacity * percent / 100, capacity);
+                let share = runs.passed.unwrap() / capacity as f64;
+                assert!((RUNS_CLOSE..=1.0).contains(&share), "{share} of {capacity}");
+                assert!(probes.trials <= 9 && runs.trials <= RUNS_MAX);
+            }
         }
     }
 
     #[test]
     fn a_rate_that_only_probes_reach_is_not_the_answer() {
-        assert!(search(100_000, 60_000).0.confirmed.unwrap() <= 60_000);
-        assert_eq!(search(100_000, 0).0.confirmed, None);
-        assert_eq!(search(0, 0).0.confirmed, None);
+        assert!(search(100_000, 20_000).runs.passed.unwrap() <= 20_000.0);
+        assert_eq!(search(100_000, 0).runs.passed, None);
+        assert_eq!(search(0, 0).runs.passed, None);
     }
 }
