@@ -20,6 +20,10 @@ pub enum Error {
     TooLittleDisk { free_mb: u64, needed_mb: u64 },
     #[error("a fault needs a local cluster of at least three nodes")]
     TooFewNodes,
+    #[error(
+        "cutting a node off needs `unshare`, `ip` and `nft`, and permission to make namespaces"
+    )]
+    NoNamespaces,
     #[error("no node says that it leads the hot partition")]
     NoHotLeader,
     #[error("no rate passed a full-length run")]

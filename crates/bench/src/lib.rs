@@ -18,6 +18,7 @@ mod progress;
 mod report;
 mod run;
 mod search;
+mod transfers;
 mod verify;
 
 pub use demo::{Demo, Story};
@@ -26,4 +27,5 @@ pub use footprint::{Costs, Footprint};
 pub use orders::Orders;
 pub use progress::Progress;
 pub use report::Report;
+pub use transfers::{Summary, Transfers};
 pub use verify::Verdict;

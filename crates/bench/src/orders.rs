@@ -2,12 +2,14 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use clap::builder::RangedU64ValueParser;
 use clap::{ArgGroup, value_parser};
 use humantime::parse_duration;
+use kore_local::network;
 
 use crate::job::Label;
 use crate::load::Plant;
@@ -98,6 +100,11 @@ pub struct Orders {
 impl Orders {
     /// Progress goes to stderr. A local cluster is made of copies of the running program.
     pub async fn run(self) -> Result<Report, Error> {
+        // Only this fault needs a network that can be cut, and only it pays for one.
+        if self.fault == Some(Fault::IsolateHotLeader) && !network::is_enclosed() {
+            let mut again = network::enclosure().ok_or(Error::NoNamespaces)?;
+            return Err(again.args(std::env::args_os().skip(1)).exec().into());
+        }
         // Now, so that a long run is not lost to a mistyped path.
         let picture = self.timeline.as_ref().map(File::create).transpose()?;
         let find_capacity = self.find_capacity;

@@ -1,6 +1,6 @@
 //! `kore bench` and `kore demo`.
 
-use kore_bench::{Demo, Footprint, Orders, Verdict};
+use kore_bench::{Demo, Footprint, Orders, Transfers, Verdict};
 
 use crate::failure::{Failure, Kind};
 use crate::output::Output;
@@ -8,6 +8,7 @@ use crate::output::Output;
 #[derive(clap::Subcommand)]
 pub enum Job {
     Orders(Box<Orders>),
+    Transfers(Box<Transfers>),
     Footprint(Box<Footprint>),
 }
 
@@ -18,6 +19,11 @@ impl Job {
                 let report = orders.run().await?;
                 output.print(&report)?;
                 require_verified(report.verdict)
+            }
+            Self::Transfers(transfers) => {
+                let summary = transfers.run().await?;
+                output.print(&summary)?;
+                require_verified(summary.verdict)
             }
             Self::Footprint(footprint) => {
                 let costs = footprint.run().await?;

@@ -4,14 +4,14 @@
 //! of its own. The checking is done outside them, where Go can reach its modules.
 
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::{Duration, Instant};
 use std::{env, fs};
 
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use kore_check::record::{Fault, Record};
-use kore_local::Options;
+use kore_local::{Options, network};
 use rand::seq::SliceRandom;
 
 use crate::lab::{Lab, say};
@@ -22,7 +22,6 @@ use crate::{audit, verdict};
 const ID_WINDOW: Duration = Duration::from_secs(15);
 const CALM: Duration = Duration::from_secs(1);
 const INNER_SEED: &str = "KORE_FAULTS_INNER_SEED";
-const ENCLOSED: &str = "KORE_FAULTS_ENCLOSED";
 
 /// Start a local cluster, harm it under load, and check what its clients saw
 #[derive(clap::Args)]
@@ -92,7 +91,7 @@ impl Args {
             flags: vec![format!("--log-size={}", self.log_size)],
             ..Options::new(kore)
         };
-        let is_enclosed = env::var_os(ENCLOSED).is_some();
+        let is_enclosed = network::is_enclosed();
         let mut lab = Lab::start(options, &self.out(seed)?, is_enclosed, self.rate, seed).await?;
 
         // Even after a failure, the audit can tell a cluster that is stuck from one that lies.
@@ -165,20 +164,8 @@ fn clear(out: &Path) -> Result<()> {
 
 /// A command that runs this program in new namespaces, if the machine allows that.
 fn enclosure() -> Result<Command> {
-    const TRIAL: &str =
-        "mount -t tmpfs none /run && ip link add hub type bridge && nft add table t";
-    for user in [&[][..], &["--map-root-user"]] {
-        let unshare = || {
-            let mut command = Command::new("unshare");
-            command.args(user).args(["--net", "--mount"]).env(ENCLOSED, "yes");
-            command
-        };
-        let trial = unshare().args(["sh", "-c", TRIAL]).stderr(Stdio::null()).status();
-        if trial.is_ok_and(|status| status.success()) {
-            let mut command = unshare();
-            command.arg(env::current_exe()?);
-            return Ok(command);
-        }
+    if let Some(command) = network::enclosure() {
+        return Ok(command);
     }
     eprintln!("WARNING: NO NETWORK CUTS, FULL DISKS OR WRONG CLOCKS IN THIS RUN.");
     eprintln!("They need `unshare`, `ip` and `nft`, and permission to make namespaces.");

@@ -6,6 +6,7 @@
 //! Every call blocks. It knows a node only by its command line and its output.
 
 mod cluster;
+pub mod network;
 mod options;
 mod ports;
 mod process;
@@ -23,6 +24,8 @@ pub use options::{Host, Options};
 pub enum Error {
     #[error("cannot {action} {}: {cause}", path.display())]
     Io { action: &'static str, path: PathBuf, cause: io::Error },
+    #[error("cannot change the nodes' network: {0}")]
+    Network(io::Error),
     #[error("found no free port on the loopback interface")]
     NoPort,
     #[error("the node at {address} stopped ({status}). Its log ends:\n{log}")]

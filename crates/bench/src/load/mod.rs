@@ -24,9 +24,11 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 
+pub use self::clock::Clock;
 use self::consumer::Consumer;
 use self::gateway::Gateway;
-use self::lane::{Lane, Work};
+pub use self::lane::Lane;
+use self::lane::Work;
 pub use self::plant::Plant;
 pub use self::shared::Shared;
 use crate::Error;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kore_client::{ClusterStatus, ReplicaStatus};
 use kore_control::GroupId;
+use kore_local::network;
 use kore_model::Instant;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
@@ -28,6 +29,8 @@ pub enum Fault {
     KillHotLeader,
     /// SIGSTOP that node for good, so that its connections stay open and silent
     FreezeHotLeader,
+    /// Drop all packets between that node and the others for good, while clients still reach it
+    IsolateHotLeader,
     /// kill -9 that node, delete its data, and start it again; once it is whole, kill another
     RejoinEmpty,
     /// The same, and halfway through, kill -9 and start a node that sends to it
@@ -124,6 +127,7 @@ impl Run<'_> {
         let (done, ()) = match fault {
             Fault::KillHotLeader => ("Killed", cluster.lock().kill(node)),
             Fault::FreezeHotLeader => ("Froze", cluster.lock().freeze(node)),
+            Fault::IsolateHotLeader => ("Cut off", network::isolate(node, cluster.lock().nodes())?),
             Fault::RejoinEmpty | Fault::RejoinKillSender | Fault::RejoinKillReceiver => {
                 ("Wiped", cluster.lock().wipe(node)?)
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_client::Client;
+use kore_control::GroupId;
 use rustix::time::{ClockId, clock_gettime};
 
 #[derive(Debug)]
@@ -12,6 +13,8 @@ pub struct Meter {
     client: Client,
     /// By address: the CPU time that each running node last gave.
     nodes: BTreeMap<String, Duration>,
+    /// The highest that any node has given.
+    terms: BTreeMap<GroupId, u64>,
     /// `None` once a node has failed to answer, as the sum would be too low.
     used: Option<Usage>,
 }
@@ -22,22 +25,29 @@ pub struct Usage {
     pub cpu: Duration,
     /// Of the largest node.
     pub peak_rss_bytes: u64,
+    /// In all groups together, since they began. Each raised a term, as a handover does too.
+    pub elections: u64,
 }
 
 impl Meter {
     pub fn new(client: Client) -> Self {
         let map = client.map();
         let nodes = map.nodes().map(|(_, node)| (node.address.clone(), Duration::ZERO)).collect();
-        Self { client, nodes, used: Some(Usage::default()) }
+        Self { client, nodes, terms: BTreeMap::new(), used: Some(Usage::default()) }
     }
 
     pub async fn read(&mut self) -> Option<Usage> {
         let asked = self.nodes.keys().map(|address| self.client.node_status(address));
         let statuses = join_all(asked).await;
+        for replica in statuses.iter().flatten().flat_map(|status| &status.replicas) {
+            let term = self.terms.entry(replica.group).or_default();
+            *term = replica.term.max(*term);
+        }
         for (last, status) in self.nodes.values_mut().zip(statuses) {
             self.used = self.used.zip(status.ok()).map(|(used, status)| Usage {
                 cpu: used.cpu + status.cpu.saturating_sub(std::mem::replace(last, status.cpu)),
                 peak_rss_bytes: used.peak_rss_bytes.max(status.peak_rss_bytes),
+                elections: self.terms.values().sum(),
             });
         }
         self.used

@@ -16,7 +16,8 @@ use kore_model::Instant;
 use self::diary::Diary;
 pub use self::fault::Fault;
 use self::fault::Strike;
-use self::meter::{Meter, own_cpu};
+use self::meter::own_cpu;
+pub use self::meter::{Meter, Usage};
 pub use self::rejoin::Rejoin;
 pub use self::testbed::Testbed;
 use crate::Error;
@@ -45,6 +46,7 @@ struct Readings {
     generator_cpu: Option<Duration>,
     peak_rss_bytes: Option<u64>,
     disk_bytes: Option<u64>,
+    elections: Option<u64>,
     attempts_per_commit: Option<f64>,
     strike: Option<Strike>,
 }
@@ -124,6 +126,7 @@ impl Run<'_> {
             generator_cpu,
             peak_rss_bytes: last.map(|last| last.peak_rss_bytes),
             disk_bytes: disk.zip(disk_used()).map(|(first, last)| last.saturating_sub(first)),
+            elections: first.zip(last).map(|(first, last)| last.elections - first.elections),
             attempts_per_commit,
             strike,
         })

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_local::{Cluster, Options};
+use kore_local::{Cluster, Options, network};
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::time::sleep;
@@ -54,8 +54,9 @@ impl Testbed {
         let (data, _) = (Some(dir.path().into()), kore_local::raise_open_files_limit());
         let log_size = format!("--log-size={}", local.log_size.as_u64());
         let flags = local.flags.iter().cloned().chain([log_size]).collect();
+        let hosts = if network::is_enclosed() { network::build(nodes)? } else { Vec::new() };
         let options =
-            Options { nodes, partitions, fsync_delay, shards, flags, dir: data, ..options };
+            Options { nodes, partitions, fsync_delay, shards, flags, hosts, dir: data, ..options };
         Ok(Self { cluster: Mutex::new(Cluster::start(options)?), sync_time, dir })
     }
 

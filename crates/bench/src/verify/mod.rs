@@ -64,6 +64,13 @@ pub struct Delivery {
 }
 
 impl Findings {
+    pub fn flag(&mut self, violation: Violation) {
+        self.violations += 1;
+        if self.examples.len() < EXAMPLES_KEPT {
+            self.examples.push(violation);
+        }
+    }
+
     pub fn verdict(&self) -> Verdict {
         match (self.violations, self.unchecked) {
             (0, 0) => Verdict::Verified,
@@ -228,11 +235,7 @@ impl Verifier {
     }
 
     pub fn flag(&self, violation: Violation) {
-        let mut findings = self.findings.lock();
-        findings.violations += 1;
-        if findings.examples.len() < EXAMPLES_KEPT {
-            findings.examples.push(violation);
-        }
+        self.findings.lock().flag(violation);
     }
 
     pub fn unchecked(&self) {

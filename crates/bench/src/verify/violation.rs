@@ -31,6 +31,10 @@ pub enum Violation {
     VersionFell { order: u64, earlier: Version, later: Version },
     #[error("merchant {merchant} was paid {expected}, and its balance is {found}")]
     WrongBalance { merchant: u32, expected: i64, found: String },
+    #[error("{of} should come to {expected}, and came to {found}")]
+    WrongSum { of: String, expected: i64, found: i64 },
+    #[error("the stream does not hold exactly the events that were acknowledged")]
+    WrongEvents,
     #[error("a receipt does not fit its batch: {receipt}")]
     WrongReceipt { receipt: String },
     #[error("a batch that should have been {expected} was answered {answer}")]

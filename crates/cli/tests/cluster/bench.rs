@@ -28,7 +28,8 @@ fn a_run_is_verified_and_gives_every_figure_that_it_measured() {
     let (code, report) = bench("--local 3 --preload 1000 --hot-balance");
     assert_eq!((code, &report["verified"]), (0, &Value::Bool(true)), "{report}");
     let measured = "updates_per_s p50_ms p99_ms p999_ms max_ms consumer_p99_ms lateness_p99_ms \
-                    server_cpu_us_per_update peak_rss_mb attempts_per_commit fsync_ms cores";
+                    server_cpu_us_per_update peak_rss_mb attempts_per_commit elections \
+                    fsync_ms cores";
     for figure in measured.split(' ') {
         assert!(report[figure].as_f64().is_some_and(|number| number >= 0.0), "{figure}: {report}");
     }
@@ -40,7 +41,8 @@ fn a_run_is_verified_and_gives_every_figure_that_it_measured() {
 /// The demo has the kill.
 #[test]
 fn a_run_is_verified_through_each_fault() {
-    for fault in ["freeze-hot-leader", "rejoin-empty", "rolling-restart"] {
+    let cut = kore_local::network::enclosure().map(|_| "isolate-hot-leader");
+    for fault in ["freeze-hot-leader", "rejoin-empty", "rolling-restart"].into_iter().chain(cut) {
         let (code, report) = bench(&format!("--local 3 --preload 0 --fault {fault}"));
         assert_eq!((code, &report["verified"]), (0, &Value::Bool(true)), "{fault}: {report}");
         assert!(report["write_pause_ms"].is_number(), "{fault}: {report}");
@@ -53,6 +55,16 @@ fn a_footprint_is_measured_and_survives_its_restarts() {
     let costs: Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
     assert_eq!((code, costs["verdict"].as_str()), (0, Some("verified")), "{costs}");
     assert!(costs["bytes_per_key"].is_number() && costs["restarts"][1].is_object(), "{costs}");
+}
+
+#[test]
+fn racing_transfers_conserve_their_total() {
+    let brief = "--local 3 --warm-up 0s --duration 2s --clients 8 --accounts 4 --partitions 8";
+    for mix in ["--legs 3", "--swap --value-bytes 1000 --read-percent 50"] {
+        let (code, stdout) = kore(&format!("bench transfers --json {brief} {mix}"));
+        let summary: Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+        assert_eq!((code, &summary["verified"]), (0, &Value::Bool(true)), "{summary}");
+    }
 }
 
 #[test]

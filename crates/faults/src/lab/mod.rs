@@ -6,7 +6,6 @@
 mod clock;
 pub mod disk;
 mod health;
-mod network;
 
 use std::collections::BTreeSet;
 use std::os::unix::process::ExitStatusExt;
@@ -16,12 +15,12 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use kore_check::record::{Record, Spell};
-use kore_local::{Cluster, Options};
+use kore_local::{Cluster, Options, network};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rustix::process::Signal;
 use tokio::time::sleep;
-use xshell::Shell;
+use xshell::{Shell, cmd};
 
 use self::clock::Clocks;
 use self::disk::{Damage, LogEnd};
@@ -69,7 +68,8 @@ impl Lab {
         sh.create_dir(&dir)?;
         let clocks = Clocks::find(&dir).filter(|_| is_enclosed);
         if is_enclosed {
-            options.hosts = network::build(&sh, options.nodes)?;
+            options.hosts = network::build(options.nodes)?;
+            cmd!(sh, "mount -t tmpfs none /dev/shm").quiet().run()?;
             disk::mount(&sh, &dir.join("copy"))?;
         }
         for (node, host) in options.hosts.iter_mut().enumerate() {
@@ -160,7 +160,7 @@ impl Lab {
     pub fn cut(&mut self, from: usize, to: usize) -> Result<()> {
         say!(self, "  cut node{} -> node{}", from + 1, to + 1);
         self.cuts.insert((from, to));
-        network::cut(&self.sh, from, to)
+        Ok(network::cut(from, to)?)
     }
 
     pub fn isolate(&mut self, node: usize) -> Result<()> {
@@ -173,7 +173,7 @@ impl Lab {
 
     pub fn lose_packets(&mut self, node: usize, percent: u32) -> Result<()> {
         say!(self, "  lose {percent}% of packets to node{}", node + 1);
-        network::lose(&self.sh, node, percent)
+        Ok(network::lose(node, percent)?)
     }
 
     pub fn mend_network(&mut self) -> Result<()> {
@@ -181,7 +181,7 @@ impl Lab {
             say!(self, "  mend the network");
         }
         let mut nodes = (0..self.nodes()).filter(|_| self.is_enclosed);
-        nodes.try_for_each(|node| network::mend(&self.sh, node))
+        Ok(nodes.try_for_each(network::mend)?)
     }
 
     pub fn set_clock(&mut self, node: usize, seconds_ahead: i64) -> Result<()> {

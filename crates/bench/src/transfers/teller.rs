@@ -1,0 +1,143 @@
+//! One client, in a closed loop. A transfer that loses a race is not tried again: the next is.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kore_client::{Client, Error};
+use kore_model::{Add, Batch, Event, Expect, Instant, Outcome, Rejection, Version};
+use rand::rngs::SmallRng;
+use rand::seq::index::sample;
+use rand::{Rng, RngCore, SeedableRng};
+
+use super::books::{Books, Leg};
+use super::{Mix, Score};
+use crate::job::STREAM;
+use crate::load::{Clock, audit};
+use crate::verify::Violation;
+
+const EVENT_BYTES: usize = 300;
+const AMOUNTS: Range<i64> = 1..100;
+/// Within the minute for which a request ID is remembered.
+const SETTLED_WITHIN: Duration = Duration::from_secs(45);
+
+pub struct Teller {
+    mix: Mix,
+    books: Arc<Books>,
+    clock: Clock,
+    measured: Range<Instant>,
+    rng: SmallRng,
+}
+
+/// How a turn ended.
+enum Turn {
+    Read,
+    Transferred,
+    /// Another transfer came first, or the payer had too little.
+    Lost,
+    Failed,
+}
+
+impl Teller {
+    pub fn new(mix: Mix, books: Arc<Books>, clock: Clock, measured: Range<Instant>) -> Self {
+        Self { mix, books, clock, measured, rng: SmallRng::from_rng(&mut rand::rng()) }
+    }
+
+    pub async fn work(mut self, seeds: Vec<String>) -> Result<Score, Error> {
+        let client = audit::patiently(|| Client::connect(&seeds)).await?;
+        let mut score = Score::default();
+        while let began = self.clock.now()
+            && began < self.measured.end
+        {
+            let turn = if self.rng.random_ratio(self.mix.read_percent, 100) {
+                let account = self.rng.random_range(self.books.accounts());
+                self.get(&client, account).await.map_or(Turn::Failed, |_| Turn::Read)
+            } else {
+                self.transfer(&client).await
+            };
+            let took = Some(self.clock.now() - began);
+            match turn {
+                _ if began < self.measured.start => {}
+                Turn::Read => score.reads.record(took),
+                Turn::Transferred => score.transfers.record(took),
+                Turn::Lost => score.lost += 1,
+                Turn::Failed => score.failed += 1,
+            }
+        }
+        Ok(score)
+    }
+
+    async fn get(&self, client: &Client, account: usize) -> Option<(Version, i64)> {
+        let newest = self.books.newest(account);
+        let row = client.get(Books::key(account)).await.ok()?;
+        let balance = self.books.read(account, newest, row.as_ref())?;
+        Some((row?.version, balance))
+    }
+
+    async fn transfer(&mut self, client: &Client) -> Turn {
+        let (legs, event) = self.draw();
+        let batch = match self.mix.swap {
+            true => self.swaps(client, &legs).await,
+            false => Ok(adds(&legs)),
+        };
+        let batch = match batch {
+            Ok(batch) => batch.append(STREAM, event.clone()),
+            Err(turn) => return turn,
+        };
+        let (id, sent) = (client.mint_id(&batch), self.clock.now());
+        let batch = batch.with_id(id);
+        let mut outcome = client.commit(batch.clone()).await;
+        let is_in_doubt = matches!(outcome, Outcome::Unknown(_));
+        while is_in_doubt && matches!(outcome, Outcome::Unknown(_) | Outcome::Refused(_)) {
+            if self.clock.now() > sent + SETTLED_WITHIN {
+                self.books.unsettled();
+                break;
+            }
+            outcome = audit::retry(|| client.commit(batch.clone())).await;
+        }
+        match outcome {
+            Outcome::Committed(receipt) => {
+                self.books.committed(&legs, &event, &receipt);
+                if is_in_doubt { Turn::Failed } else { Turn::Transferred }
+            }
+            Outcome::Rejected(
+                Rejection::ConditionFailed { .. } | Rejection::OutOfBounds { .. },
+            ) => Turn::Lost,
+            Outcome::Rejected(why) => {
+                let (expected, answer) = ("run".into(), why.to_string());
+                self.books.flag(Violation::WrongAnswer { expected, answer });
+                Turn::Failed
+            }
+            Outcome::Refused(_) | Outcome::Unknown(_) => Turn::Failed,
+        }
+    }
+
+    /// The payer's leg comes first, and the event is keyed as the payer's account is.
+    fn draw(&mut self) -> (Vec<Leg>, Event) {
+        let accounts = sample(&mut self.rng, self.mix.accounts, self.mix.legs).into_iter();
+        let mut legs: Vec<Leg> = accounts.map(|it| (it, self.rng.random_range(AMOUNTS))).collect();
+        legs[0].1 = -legs[1..].iter().map(|(_, amount)| amount).sum::<i64>();
+        let mut value = vec![0; EVENT_BYTES];
+        self.rng.fill_bytes(&mut value);
+        let event = Event::new(Books::key(legs[0].0).bytes, value);
+        (legs, event)
+    }
+
+    async fn swaps(&self, client: &Client, legs: &[Leg]) -> Result<Batch, Turn> {
+        let found = join_all(legs.iter().map(|&(account, _)| self.get(client, account))).await;
+        legs.iter().zip(found).try_fold(Batch::new(), |batch, (&(account, delta), found)| {
+            let ((version, balance), key) = (found.ok_or(Turn::Failed)?, Books::key(account));
+            let balance = Some(balance + delta).filter(|&left| left >= 0).ok_or(Turn::Lost)?;
+            let value = self.books.value(account, balance);
+            Ok(batch.expect(key.clone(), Expect::Version(version)).put(key, value))
+        })
+    }
+}
+
+fn adds(legs: &[Leg]) -> Batch {
+    legs.iter().fold(Batch::new(), |batch, &(account, delta)| {
+        let floor = (delta < 0).then_some(0);
+        batch.add(Books::key(account), Add { delta, floor, ceiling: None })
+    })
+}

@@ -1,0 +1,108 @@
+//! A network namespace for each node, all on one bridge, and cuts that drop real packets.
+//!
+//! It is built inside an [`enclosure`], so it touches nothing of the machine's and goes with the
+//! process. Clients sit on the bridge and reach every node: a leader that is cut off from its peers
+//! is still asked.
+
+use std::process::{Command, Stdio};
+use std::{env, io};
+
+use crate::{Error, Host};
+
+const PORT: u16 = 7420;
+const ENCLOSED: &str = "KORE_ENCLOSED";
+
+/// A command that runs this program in network and mount namespaces of its own. It needs
+/// `unshare`, `ip` and `nft`, and permission to make namespaces.
+pub fn enclosure() -> Option<Command> {
+    const TRIAL: &str =
+        "mount -t tmpfs none /run && ip link add hub type bridge && nft add table t";
+    [&[][..], &["--map-root-user"]].into_iter().find_map(|user| {
+        let unshare = || {
+            let mut command = Command::new("unshare");
+            command.args(user).args(["--net", "--mount"]).env(ENCLOSED, "yes");
+            command
+        };
+        let trial = unshare().args(["sh", "-c", TRIAL]).stderr(Stdio::null()).status().ok()?;
+        let mut command = unshare();
+        command.arg(env::current_exe().ok()?);
+        trial.success().then_some(command)
+    })
+}
+
+pub fn is_enclosed() -> bool {
+    env::var_os(ENCLOSED).is_some()
+}
+
+pub fn build(nodes: usize) -> Result<Vec<Host>, Error> {
+    assert!(is_enclosed(), "the machine's own network is not ours to change");
+    let mut script = "mount -t tmpfs none /run
+        ip link set lo up
+        ip link add hub type bridge
+        ip address add 10.74.20.254/24 dev hub
+        ip link set hub up\n"
+        .to_owned();
+    let mut hosts = Vec::new();
+    for node in 0..nodes {
+        let (name, ip) = (namespace(node), ip(node));
+        script += &format!(
+            "ip netns add {name}
+            ip link add name to-{name} type veth peer name eth0 netns {name}
+            ip link set to-{name} master hub up
+            ip -n {name} address add {ip}/24 dev eth0
+            ip -n {name} link set eth0 up
+            ip -n {name} link set lo up
+            nsenter --net=/run/netns/{name} nft 'add table cuts; \
+                add chain cuts in {{ type filter hook input priority 0; }}'\n"
+        );
+        let prefix = vec!["nsenter".into(), format!("--net=/run/netns/{name}")];
+        hosts.push(Host { address: format!("{ip}:{PORT}"), prefix });
+    }
+    run(&script).map(|()| hosts)
+}
+
+/// From now on, `to` gets nothing from `from`.
+pub fn cut(from: usize, to: usize) -> Result<(), Error> {
+    nft(to, &format!("add rule cuts in ip saddr {} drop", ip(from)))
+}
+
+/// Cuts the node off from all the others of `nodes`, both ways and at one instant.
+pub fn isolate(node: usize, nodes: usize) -> Result<(), Error> {
+    let others: Vec<String> = (0..nodes).filter(|&other| other != node).map(ip).collect();
+    let others = others.join(", ");
+    nft(
+        node,
+        &format!(
+            "add rule cuts in ip saddr {{ {others} }} drop; \
+             add chain cuts out {{ type filter hook output priority 0; }}; \
+             add rule cuts out ip daddr {{ {others} }} drop"
+        ),
+    )
+}
+
+/// Drops this share of all that the node is sent, by clients too.
+pub fn lose(node: usize, percent: u32) -> Result<(), Error> {
+    nft(node, &format!("add rule cuts in numgen random mod 100 < {percent} drop"))
+}
+
+pub fn mend(node: usize) -> Result<(), Error> {
+    nft(node, "flush table cuts")
+}
+
+fn namespace(node: usize) -> String {
+    format!("node{}", node + 1)
+}
+
+fn ip(node: usize) -> String {
+    format!("10.74.20.{}", node + 1)
+}
+
+fn nft(node: usize, command: &str) -> Result<(), Error> {
+    run(&format!("nsenter --net=/run/netns/{} nft '{command}'", namespace(node)))
+}
+
+fn run(script: &str) -> Result<(), Error> {
+    let output = Command::new("sh").args(["-ec", script]).output().map_err(Error::Network)?;
+    let complaint = String::from_utf8_lossy(&output.stderr);
+    output.status.success().then_some(()).ok_or_else(|| Error::Network(io::Error::other(complaint)))
+}
