@@ -11,7 +11,6 @@ use kore_model::{
 };
 
 use crate::driver::{self, Driver};
-use crate::policy::Task;
 use crate::{Builder, Counts, Error};
 
 /// A handle to a cluster. Clones share their connections and all that they have learned.
@@ -134,7 +133,7 @@ impl Client {
 
     /// What all the calls above are made of.
     pub async fn call(&self, request: Request, timeout: Duration) -> Response {
-        self.driver.run(Task::Request(request), timeout).await
+        self.driver.run(request.into(), timeout).await
     }
 
     /// The newest map that this client has seen. [`Self::describe`] gets a fresh one.

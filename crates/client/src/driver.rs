@@ -3,6 +3,7 @@
 //! There is no task in the middle. A caller or a link takes the lock, steps the dispatcher and
 //! carries out its effects, none of which blocks.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
@@ -22,6 +23,11 @@ const KEEP_IN_TOUCH: Duration = Duration::from_secs(30);
 
 type Waiter = oneshot::Sender<Response>;
 
+thread_local! {
+    /// Empty between steps, and kept for its capacity.
+    static EFFECTS: Cell<Vec<Effect<Waiter>>> = const { Cell::new(Vec::new()) };
+}
+
 #[derive(Debug)]
 pub struct Driver {
     state: Mutex<State>,
@@ -36,8 +42,6 @@ struct State {
     last_link: LinkId,
     /// What the alarm is set for, and the way to tell the task that rings it.
     alarm: (Option<Instant>, watch::Sender<Option<Instant>>),
-    /// Empty between steps, and kept for its capacity.
-    effects: Vec<Effect<Waiter>>,
 }
 
 /// Tells a node's link from an earlier one, whose last reports may still be on their way.
@@ -52,7 +56,6 @@ impl Driver {
             links: BTreeMap::new(),
             last_link: LinkId(0),
             alarm: (None, alarm),
-            effects: Vec::new(),
         };
         let origin = tokio::time::Instant::now();
         Arc::new_cyclic(|myself| Self { state: Mutex::new(state), origin, myself: myself.clone() })
@@ -81,27 +84,32 @@ impl Driver {
 
     fn step(&self, state: &mut State, input: Input<Waiter>) {
         let now = Instant(0) + self.origin.elapsed();
-        let mut effects = std::mem::take(&mut state.effects);
+        let mut effects = EFFECTS.take();
         let mut bounced = VecDeque::new();
         let mut next = Some(input);
         while let Some(input) = next {
             state.dispatcher.step(now, input, &mut effects);
-            bounced.extend(effects.drain(..).filter_map(|effect| self.perform(state, effect)));
+            bounced.extend(effects.drain(..).filter_map(|effect| self.perform(state, now, effect)));
             next = bounced.pop_front().map(|(node, report)| state.input(node, report));
         }
-        state.effects = effects;
+        EFFECTS.set(effects);
         state.set_alarm();
     }
 
     /// Returns what a link reported at once.
-    fn perform(&self, state: &mut State, effect: Effect<Waiter>) -> Option<(NodeId, Report)> {
+    fn perform(
+        &self,
+        state: &mut State,
+        now: Instant,
+        effect: Effect<Waiter>,
+    ) -> Option<(NodeId, Report)> {
         let (node, report) = match effect {
-            Effect::Call { node, call } => (node, self.link(state, node).call(call)),
+            Effect::Call { node, call } => (node, self.link(state, node).call(now, call)),
             Effect::Amend { node, number, amend } => {
                 (node, self.link(state, node).amend(number, amend))
             }
             Effect::Survey { node, known_version } => {
-                (node, self.link(state, node).survey(known_version))
+                (node, self.link(state, node).survey(now, known_version))
             }
             Effect::Hangup(node) => {
                 state.links.remove(&node);

@@ -19,11 +19,12 @@ pub struct Options {
     pub direct: bool,
 }
 
+/// A client shares the request with its call, so as to keep it for a retry.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Call {
+pub struct Call<R = Request> {
     pub number: u64,
     pub options: Options,
-    pub request: Request,
+    pub request: R,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -4,16 +4,18 @@
 //! four big-endian bytes. Whatever is waiting to be sent leaves in one write, and nothing waits
 //! for company.
 
+use std::borrow::Borrow;
 use std::io;
 use std::marker::PhantomData;
 
 use bytes::{Buf, BufMut, BytesMut};
+use kore_model::Request;
 use prost::Message;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio_util::codec::{Decoder, Encoder, FramedRead, FramedWrite};
 
-use crate::MESSAGE_BYTES_MAX;
+use crate::{Call, MESSAGE_BYTES_MAX, emit, pb};
 
 /// Its first byte tells it from HTTP/2 and from a peer.
 pub const MAGIC: [u8; 6] = *b"\0kore1";
@@ -31,20 +33,40 @@ pub fn split<In: Message + Default, Out: Message>(socket: TcpStream) -> (Reader<
     (FramedRead::new(read, Codec(PhantomData)), FramedWrite::new(write, Codec(PhantomData)))
 }
 
+pub fn put_call(call: &Call<impl Borrow<Request>>, out: &mut Vec<u8>) {
+    put(out, |out| emit::call(call.number, call.options, call.request.borrow(), out));
+}
+
+pub fn put_describe(known_version: u64, out: &mut Vec<u8>) {
+    let request = Some(pb::call::Request::Describe(pb::DescribeRequest { known_version }));
+    put(out, |out| out.extend(pb::Call { request, ..Default::default() }.encode_to_vec()));
+}
+
+fn put(out: &mut Vec<u8>, message: impl FnOnce(&mut Vec<u8>)) {
+    out.extend([0; LENGTH_BYTES]);
+    let start = out.len();
+    message(out);
+    let length = u32::try_from(out.len() - start).expect("its limits were checked");
+    out[start - LENGTH_BYTES..start].copy_from_slice(&length.to_be_bytes());
+}
+
+/// Takes the first message off `bytes`, if all of it is there.
+pub fn take<'a>(bytes: &mut &'a [u8]) -> io::Result<Option<&'a [u8]>> {
+    let Some((&length, mut rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_be_bytes(length) as usize;
+    if length > MESSAGE_BYTES_MAX {
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "a message is over the limit"));
+    }
+    Ok(rest.split_off(..length).inspect(|_| *bytes = rest))
+}
+
 impl<M: Message + Default + 'static> Decoder for Codec<M> {
     type Item = M;
     type Error = io::Error;
 
     /// Makes no room for a message before it arrives, so a length that lies allocates nothing.
     fn decode(&mut self, buffer: &mut BytesMut) -> io::Result<Option<M>> {
-        let Some(&length) = buffer.first_chunk::<LENGTH_BYTES>() else { return Ok(None) };
-        let length = u32::from_be_bytes(length) as usize;
-        if length > MESSAGE_BYTES_MAX {
-            return Err(io::Error::new(io::ErrorKind::InvalidData, "a message is over the limit"));
-        }
-        if buffer.len() < LENGTH_BYTES + length {
-            return Ok(None);
-        }
+        let Some(length) = take(&mut &buffer[..])?.map(<[u8]>::len) else { return Ok(None) };
         buffer.advance(LENGTH_BYTES);
         crate::codec::decode(buffer.split_to(length).freeze()).map(Some).map_err(io::Error::other)
     }
@@ -64,7 +86,6 @@ impl<M: Message> Encoder<M> for Codec<M> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::pb;
 
     #[test]
     fn messages_come_out_whole_however_the_bytes_arrive() {

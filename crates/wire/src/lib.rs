@@ -8,6 +8,7 @@ mod batch;
 mod call;
 mod cluster;
 pub mod codec;
+mod emit;
 mod field;
 pub mod framed;
 mod map;

@@ -178,6 +178,25 @@ fn every_kind_of_message_survives_the_wire() {
     survives::<pb::FetchRequest, _>(starts.map(|start| Fetch::new("s", StreamPartition(1), start)));
 }
 
+#[test]
+fn a_call_written_straight_from_the_model_is_read_by_the_generated_code() {
+    // Across the sizes at which each enclosing length takes one more byte.
+    let large = (0..150).chain(16_300..16_400).map(|size| {
+        let mut batch = Batch::new()
+            .append("payments", Event::new("m", vec![1; size]))
+            .add(Key::new("t", "k"), Add { delta: 1, floor: None, ceiling: Some(-1) });
+        batch.events[0].partition = Some(StreamPartition(0));
+        batch.events[0].event.headers.push(Header { name: "h".into(), value: Some("v".into()) });
+        Call { number: u64::MAX, options: OPTIONS, request: Request::Batch(batch) }
+    });
+    for call in calls().into_iter().chain(large) {
+        let mut bytes = Vec::new();
+        framed::put_call(&call, &mut bytes);
+        let message = framed::take(&mut &bytes[..]).unwrap().unwrap();
+        assert_eq!(decode::<pb::Call, _>(message), Some(call));
+    }
+}
+
 /// A join at a member's address retires that member.
 #[test]
 fn no_client_can_ask_for_a_join_or_fill_the_control_log() {

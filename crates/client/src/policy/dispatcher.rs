@@ -39,7 +39,7 @@ const INTERRUPTED: Response = Response::Unknown(Doubt::Interrupted);
 #[derive(Debug)]
 pub struct Dispatcher<W> {
     /// By the number of the latest copy, so an answer to an abandoned copy finds nothing.
-    calls: BTreeMap<u64, Pending<W>>,
+    calls: BTreeMap<u64, Box<Pending<W>>>,
     last_number: u64,
     router: Router,
     surveys: Surveys,
@@ -76,7 +76,7 @@ impl<W> Dispatcher<W> {
         match input {
             Input::Submit { waiter, mut task, timeout, wall } => {
                 let refusal = self.admit(&mut task, wall).err();
-                let call = Pending { waiter, errand: Errand::new(now, task, timeout) };
+                let call = Box::new(Pending { waiter, errand: Errand::new(now, task, timeout) });
                 self.proceed(now, call, refusal.map(Response::Refused), effects);
             }
             Input::Answered { node, number, response } => {
@@ -164,7 +164,7 @@ impl<W> Dispatcher<W> {
         self.budget.earn();
         if let Task::Request(request) = task {
             check(request)?;
-            if let Request::Batch(batch @ Batch { id: None, .. }) = request
+            if let Request::Batch(batch @ Batch { id: None, .. }) = Arc::make_mut(request)
                 && !batch.is_read_only()
             {
                 batch.id = Some(self.mint_id(batch, wall));
@@ -249,7 +249,7 @@ impl<W> Dispatcher<W> {
         }
     }
 
-    fn take_calls(&mut self, is_wanted: impl Fn(Stage) -> bool) -> Vec<Pending<W>> {
+    fn take_calls(&mut self, is_wanted: impl Fn(Stage) -> bool) -> Vec<Box<Pending<W>>> {
         let wanted = self.calls.iter().filter(|(_, call)| is_wanted(call.errand.stage));
         let numbers: Vec<u64> = wanted.map(|(&number, _)| number).collect();
         numbers.iter().filter_map(|number| self.calls.remove(number)).collect()
@@ -290,7 +290,7 @@ impl<W> Dispatcher<W> {
     fn settle(
         &mut self,
         now: Instant,
-        mut call: Pending<W>,
+        mut call: Box<Pending<W>>,
         answer: Response,
         effects: &mut Vec<Effect<W>>,
     ) {
@@ -302,14 +302,14 @@ impl<W> Dispatcher<W> {
     fn proceed(
         &mut self,
         now: Instant,
-        mut call: Pending<W>,
+        mut call: Box<Pending<W>>,
         response: Option<Response>,
         effects: &mut Vec<Effect<W>>,
     ) {
         let expired =
             || (now >= call.errand.deadline).then(|| call.errand.expire(&self.map().catalog));
         if let Some(response) = response.or_else(expired) {
-            let Pending { waiter, errand: Errand { task, attempts, .. } } = call;
+            let Pending { waiter, errand: Errand { task, attempts, .. } } = *call;
             self.counts.record(&task, attempts);
             return effects.push(Effect::Finish { waiter, response, attempts });
         }
@@ -355,7 +355,7 @@ impl<W> Dispatcher<W> {
         self.surveys.next_round()
     }
 
-    fn keep(&mut self, now: Instant, number: u64, call: Pending<W>, wake: Instant) {
+    fn keep(&mut self, now: Instant, number: u64, call: Box<Pending<W>>, wake: Instant) {
         self.review_by(wake.max(now + REVIEW_GAP).min(call.errand.deadline));
         self.calls.insert(number, call);
     }

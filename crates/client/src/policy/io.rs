@@ -3,6 +3,7 @@
 //! A driver keeps one connection to each node. It loses nothing on it without saying so, and
 //! passes on nothing more from a connection once that has failed or been hung up.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::Proposal;
@@ -11,11 +12,17 @@ use kore_wire::{Amend, Call, Description};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Task {
-    Request(Request),
+    Request(Arc<Request>),
     Amend(Proposal),
     /// Brings the map up to date, from the control group's leader if there is one. It is answered
     /// by [`Response::Changed`].
     Refresh,
+}
+
+impl From<Request> for Task {
+    fn from(request: Request) -> Self {
+        Self::Request(Arc::new(request))
+    }
 }
 
 /// `W` is the driver's own name for somebody who waits.
@@ -39,7 +46,7 @@ pub enum Input<W> {
 pub enum Effect<W> {
     Call {
         node: NodeId,
-        call: Call,
+        call: Call<Arc<Request>>,
     },
     Amend {
         node: NodeId,
@@ -77,7 +84,9 @@ pub struct Counts {
 impl Counts {
     pub(super) fn record(&mut self, task: &Task, attempts: u32) {
         let (calls, copies) = match task {
-            Task::Request(Request::Batch(_)) => (&mut self.batches, &mut self.batch_attempts),
+            Task::Request(request) if matches!(**request, Request::Batch(_)) => {
+                (&mut self.batches, &mut self.batch_attempts)
+            }
             Task::Request(_) | Task::Amend(_) => (&mut self.others, &mut self.other_attempts),
             Task::Refresh => return,
         };

@@ -12,7 +12,7 @@ use kore_wire::{
 use tonic::Status;
 use tonic::transport::{Channel, Endpoint};
 
-use super::CONNECT_TIMEOUT;
+use super::{CONNECT_TIMEOUT, maps};
 use crate::Error;
 
 #[derive(Clone, Debug)]
@@ -53,7 +53,7 @@ impl Connection {
 
     pub async fn describe(mut self, known_version: u64) -> Result<Description, Error> {
         let description = self.grpc.describe(pb::DescribeRequest { known_version }).await;
-        self.translate(Ok(self.received(description)?))
+        self.translate(Ok(self.received(description)?)).map(maps::share)
     }
 
     pub async fn node_status(mut self) -> Result<NodeStatus, Error> {

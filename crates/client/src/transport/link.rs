@@ -1,25 +1,25 @@
 //! The dispatcher's connection to one node: a framed pipeline, which carries calls and surveys.
 //! Anything else is rare, and goes by gRPC on a second connection that is opened when needed.
 //!
-//! A link is never reconnected. It reports its end once, and the next thing to send makes another.
+//! A link is never reconnected. Once it has reported its end it must be dropped, and heeded no more.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared};
-use futures::stream::{self, FuturesUnordered};
+use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kore_model::{Invalid, Refusal, Response};
-use kore_wire::framed::{self, MAGIC, Reader};
-use kore_wire::{Amend, Answer, Call, Description, pb};
+use kore_model::{Instant, Refusal, Request, Response};
+use kore_wire::framed::MAGIC;
+use kore_wire::{Amend, Call, Description};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 
-use super::{CONNECT_TIMEOUT, Child, Connection};
+use super::outbox::{Message, Outbox};
+use super::{CONNECT_TIMEOUT, Child, Connection, answers};
 
-/// Far more than a node that reads its socket leaves waiting. Beyond it, a call is refused as busy.
-const QUEUED_CALLS_MAX: usize = 1 << 14;
 const QUEUED_AMENDMENTS_MAX: usize = 1 << 10;
 
 #[derive(Debug)]
@@ -38,7 +38,7 @@ pub enum Report {
 #[derive(Debug)]
 pub struct Link {
     grpc: Grpc,
-    calls: mpsc::Sender<pb::Call>,
+    outbox: Arc<Outbox>,
     amendments: mpsc::Sender<(u64, Amend)>,
     _task: Child,
 }
@@ -47,25 +47,25 @@ pub struct Link {
 type Grpc = Shared<BoxFuture<'static, Option<Connection>>>;
 
 impl Link {
-    pub fn open(address: String, report: impl Fn(Report) + Send + Sync + 'static) -> Self {
-        let (calls, mut queued_calls) = mpsc::channel(QUEUED_CALLS_MAX);
+    pub fn open(address: String, report: impl Fn(Report) + Clone + Send + Sync + 'static) -> Self {
         let (amendments, queued_amendments) = mpsc::channel(QUEUED_AMENDMENTS_MAX);
         let dial = connect(address.clone());
         let grpc = async move { Connection::open(&address).await.ok() }.boxed().shared();
-        let for_amendments = grpc.clone();
+        let outbox = Arc::new(Outbox::default());
+        let (for_amendments, for_backlog) = (grpc.clone(), outbox.clone());
         let task = Child::spawn(async move {
             let Ok(socket) = dial.await else { return report(Report::Unreachable) };
-            let (reader, writer) = framed::split(socket);
-            let calls = stream::poll_fn(|context| queued_calls.poll_recv(context));
+            let (reader, writer) = socket.into_split();
+            // A task of its own, so that an answer wakes nothing else.
+            let _reading = Child::spawn(answers::read(reader, report.clone()));
             tokio::select! {
                 biased;
-                _ = calls.map(Ok).forward(writer) => {}
-                _ = read_answers(reader, &report) => {}
+                _ = for_backlog.drain(writer) => {}
                 _ = make_amendments(for_amendments, queued_amendments, &report) => {}
             }
             report(Report::Broken);
         });
-        Self { grpc, calls, amendments, _task: task }
+        Self { grpc, outbox, amendments, _task: task }
     }
 
     /// For questions that the dispatcher has no part in.
@@ -74,21 +74,17 @@ impl Link {
     }
 
     /// Like the two below, returns a report at once if the queue is full.
-    pub fn call(&self, call: Call) -> Option<Report> {
+    pub fn call(&self, now: Instant, call: Call<Arc<Request>>) -> Option<Report> {
         let number = call.number;
-        self.calls.try_send(call.into()).err().map(|_| busy(number))
+        self.outbox.post(now, Message::Call(call)).err().map(|_| busy(number))
     }
 
     pub fn amend(&self, number: u64, amend: Amend) -> Option<Report> {
         self.amendments.try_send((number, amend)).err().map(|_| busy(number))
     }
 
-    pub fn survey(&self, known_version: u64) -> Option<Report> {
-        let request = Some(pb::call::Request::Describe(pb::DescribeRequest { known_version }));
-        self.calls
-            .try_send(pb::Call { request, ..Default::default() })
-            .err()
-            .map(|_| Report::Broken)
+    pub fn survey(&self, now: Instant, known_version: u64) -> Option<Report> {
+        self.outbox.post(now, Message::Survey { known_version }).err().map(|_| Report::Broken)
     }
 }
 
@@ -102,22 +98,6 @@ async fn connect(address: String) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     socket.write_all(&MAGIC).await?;
     Ok(socket)
-}
-
-/// Ends when the connection does, or an answer makes no sense.
-async fn read_answers(
-    mut answers: Reader<pb::Answer>,
-    report: &impl Fn(Report),
-) -> Result<(), Invalid> {
-    while let Some(Ok(answer)) = answers.next().await {
-        if let Some(pb::answer::Response::Description(description)) = answer.response {
-            report(Report::Described((*description).try_into()?));
-        } else {
-            let Answer { number, response, .. } = answer.try_into()?;
-            report(Report::Answered { number, response });
-        }
-    }
-    Ok(())
 }
 
 /// Ends when one gets no answer.

@@ -1,7 +1,10 @@
 //! How messages reach a node. Nothing outside this module knows of gRPC or frames.
 
+mod answers;
 mod connection;
 mod link;
+mod maps;
+mod outbox;
 
 pub use connection::Connection;
 pub use link::{Link, Report};

@@ -202,7 +202,7 @@ impl World {
             Effect::Call { node, call } => {
                 let calls = self.clients.calls.values().filter(|open| open.client == client);
                 let mut sent = calls.filter_map(|open| open.operation);
-                let operation = sent.find(|&id| self.history[id] == call.request);
+                let operation = sent.find(|&id| self.history[id] == *call.request);
                 let operation = operation.expect("a client sends only what it was given");
                 let (number, timeout) = (call.number, call.options.timeout);
                 self.send(client, node, Question::Call { number, operation, timeout });

@@ -199,7 +199,7 @@ impl World {
         self.history.called(operation);
         let request = self.history[operation].clone();
         debug!("client {client} sends {operation}: {request:?}");
-        self.submit(client, Task::Request(request), Some(operation), timeout)
+        self.submit(client, Task::from(request), Some(operation), timeout)
     }
 
     /// Whether a node has a copy of the operation that it has yet to answer.

@@ -85,7 +85,7 @@ impl Chaos {
     }
 
     fn copies_of(&self, key: &Key) -> Vec<usize> {
-        let is_copy = |&copy: &usize| match &self.story.sent[copy].1.request {
+        let is_copy = |&copy: &usize| match &*self.story.sent[copy].1.request {
             Request::Batch(batch) => batch.writes[0].key == *key,
             _ => false,
         };

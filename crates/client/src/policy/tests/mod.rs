@@ -35,7 +35,7 @@ struct Story {
     /// How each node answers a survey: who leads every group, and in which term. A node that is
     /// missing says nothing.
     beliefs: BTreeMap<NodeId, (Option<NodeId>, u64)>,
-    sent: Vec<(NodeId, Call)>,
+    sent: Vec<(NodeId, Call<Arc<Request>>)>,
     hangups: Vec<NodeId>,
     finished: BTreeMap<u32, (Instant, Response)>,
     submitted: u32,
@@ -101,7 +101,7 @@ impl Story {
     }
 
     fn commit(&mut self, batch: Batch) -> u32 {
-        self.submit(Task::Request(Request::Batch(batch)))
+        self.submit(Request::Batch(batch).into())
     }
 
     /// A write whose home is partition 0.
@@ -151,7 +151,7 @@ impl Story {
     }
 
     fn id(&self, copy: usize) -> Option<RequestId> {
-        match &self.sent[copy].1.request {
+        match &*self.sent[copy].1.request {
             Request::Batch(batch) => batch.id.clone(),
             _ => None,
         }

@@ -1,0 +1,112 @@
+//! The receiving half of a link.
+//!
+//! Answers are read into a buffer that belongs to the thread, and so is in the cache. A connection
+//! keeps only the start of a message whose end has yet to come.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io;
+use std::pin::Pin;
+use std::task::{Context, Poll, ready};
+
+use kore_wire::{Answer, framed, pb};
+use prost::Message;
+use tokio::io::{AsyncRead, ReadBuf};
+use tokio::net::tcp::OwnedReadHalf;
+
+use super::{Report, maps};
+
+const READ_BYTES: usize = 64 << 10;
+
+thread_local! {
+    static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
+}
+
+struct Answers<R> {
+    socket: OwnedReadHalf,
+    unfinished: Vec<u8>,
+    report: R,
+}
+
+/// Reports each answer, until the connection ends or one makes no sense. Then it reports that.
+pub async fn read(socket: OwnedReadHalf, report: impl Fn(Report)) {
+    let mut answers = Answers { socket, unfinished: Vec::new(), report };
+    let mut poll = |context: &mut Context<'_>| {
+        BUFFER.with_borrow_mut(|buffer| answers.poll_read(context, buffer))
+    };
+    while poll_fn(&mut poll).await.is_ok() {}
+    (answers.report)(Report::Broken);
+}
+
+impl<R: Fn(Report)> Answers<R> {
+    /// After a read that did not fill the buffer, Tokio makes no other until there is more.
+    fn poll_read(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<()>> {
+        let mut buffer = ReadBuf::new(buffer);
+        ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+        match buffer.filled() {
+            [] => return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into())),
+            read if self.unfinished.is_empty() => self.unfinished = self.take(read)?.to_vec(),
+            read => {
+                self.unfinished.extend_from_slice(read);
+                let rest = self.take(&self.unfinished)?;
+                if rest.len() < self.unfinished.len() {
+                    self.unfinished = rest.to_vec();
+                }
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Reports the answers that are whole, and returns the rest.
+    fn take<'a>(&self, mut bytes: &'a [u8]) -> io::Result<&'a [u8]> {
+        while let Some(message) = framed::take(&mut bytes)? {
+            (self.report)(translate(pb::Answer::decode(message)?).map_err(io::Error::other)?);
+        }
+        Ok(bytes)
+    }
+}
+
+fn translate(answer: pb::Answer) -> Result<Report, kore_model::Invalid> {
+    if let Some(pb::answer::Response::Description(description)) = answer.response {
+        return Ok(Report::Described(maps::share((*description).try_into()?)));
+    }
+    let Answer { number, response, .. } = answer.try_into()?;
+    Ok(Report::Answered { number, response })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use futures::SinkExt;
+    use kore_model::{Response, Row, Version};
+    use tokio::net::{TcpListener, TcpStream};
+
+    use super::*;
+
+    fn response(number: u64) -> Response {
+        let value = vec![number as u8; number.pow(3) as usize].into();
+        Response::Row(Some(Row { value, version: Version(number), expires: None }))
+    }
+
+    #[tokio::test]
+    async fn answers_of_any_size_come_out_whole_and_then_the_end() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (_, mut far) = framed::split::<pb::Call, _>(listener.accept().await.unwrap().0);
+        let ((reading, _writing), (report, reports)) = (near.into_split(), mpsc::channel());
+        let answering = async move {
+            for number in 0..70 {
+                let answer = Answer { number, minted: None, response: response(number) };
+                far.send(pb::Answer::from(answer)).await.unwrap();
+            }
+        };
+        tokio::join!(answering, read(reading, move |it| report.send(it).unwrap()));
+
+        for due in 0..70 {
+            let Ok(Report::Answered { number, response: found }) = reports.recv() else { panic!() };
+            assert!(number == due && found == response(due));
+        }
+        assert!(matches!(reports.recv(), Ok(Report::Broken)));
+    }
+}

@@ -1,0 +1,26 @@
+//! One copy of each map, however many clients a process has.
+//!
+//! Every call consults the map, and two maps of one cluster and version are equal.
+
+use std::sync::{Arc, Weak};
+
+use kore_control::ClusterMap;
+use kore_wire::Description;
+use parking_lot::Mutex;
+
+static IN_USE: Mutex<Vec<Weak<ClusterMap>>> = Mutex::new(Vec::new());
+
+/// Swaps the description's map for an equal one, if some client has that already.
+pub fn share(mut description: Description) -> Description {
+    if let Some(map) = &mut description.map {
+        let mut in_use = IN_USE.lock();
+        in_use.retain(|known| known.strong_count() > 0);
+        let is_equal =
+            |it: &Arc<ClusterMap>| (it.cluster, it.version) == (map.cluster, map.version);
+        match in_use.iter().filter_map(Weak::upgrade).find(is_equal) {
+            Some(known) => *map = known,
+            None => in_use.push(Arc::downgrade(map)),
+        }
+    }
+    description
+}

@@ -1,0 +1,157 @@
+//! Writes a call as Protobuf straight from the model, with no generated message in between.
+//!
+//! Making one would take the request apart or copy it, and a client keeps its request to retry.
+//! The numbers here are those of `proto/`. A test reads every kind of call back with the generated
+//! code.
+
+use kore_model::{
+    Append, Batch, Change, Condition, Event, Expect, Key, MintedId, Request, RequestId, Write,
+};
+use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
+
+use crate::field::millis;
+use crate::{Options, pb};
+
+/// Appends the fields of one message to a buffer.
+struct Fields<'a>(&'a mut Vec<u8>);
+
+/// Appends a [`pb::Call`].
+pub fn call(number: u64, options: Options, request: &Request, out: &mut Vec<u8>) {
+    let (mut call, pb::Options { timeout_ms, direct }) = (Fields(out), options.into());
+    call.varint(1, number).message(2, |it| it.varint(1, timeout_ms).varint(2, direct));
+    match request {
+        Request::Batch(batch) => call.message(3, |it| it.batch(batch)),
+        Request::Get(key) => call.key(4, key),
+        Request::EndOffset { stream, partition } => {
+            call.message(5, |it| it.bytes(1, stream.as_bytes()).varint(2, partition.0))
+        }
+    };
+}
+
+impl Fields<'_> {
+    fn batch(
+        &mut self,
+        Batch { id, home, conditions, reads, writes, events }: &Batch,
+    ) -> &mut Self {
+        self.each(id, |it, id| it.message(1, |it| it.id(id)))
+            .each(home, |it, home| it.varint(2, home.0))
+            .each(conditions, |it, condition| it.message(3, |it| it.condition(condition)))
+            .each(reads, |it, key| it.key(4, key))
+            .each(writes, |it, write| it.message(5, |it| it.write(write)))
+            .each(events, |it, append| it.message(6, |it| it.append(append)))
+    }
+
+    fn id(&mut self, id: &RequestId) -> &mut Self {
+        match id {
+            RequestId::Minted(MintedId(id)) => {
+                self.message(1, |it| it.fixed(1, (id >> 64) as u64).fixed(2, *id as u64))
+            }
+            RequestId::Chosen { name, keep } => {
+                self.message(2, |it| it.bytes(1, name).varint(2, millis(*keep)))
+            }
+        }
+    }
+
+    fn key(&mut self, number: u32, Key { table, bytes }: &Key) -> &mut Self {
+        self.message(number, |it| it.bytes(1, table.as_bytes()).bytes(2, bytes))
+    }
+
+    fn condition(&mut self, condition: &Condition) -> &mut Self {
+        match condition {
+            Condition::Key { key, expect } => self.message(1, |it| match expect {
+                Expect::Absent => it.key(1, key).unit(2),
+                Expect::Present => it.key(1, key).unit(3),
+                Expect::Version(version) => it.key(1, key).varint(4, version.0),
+                Expect::Value(value) => it.key(1, key).bytes(5, value),
+            }),
+            Condition::NextOffset { stream, partition, offset } => self.message(2, |it| {
+                it.bytes(1, stream.as_bytes()).varint(2, partition.0).varint(3, offset.0)
+            }),
+        }
+    }
+
+    fn write(&mut self, Write { key, change }: &Write) -> &mut Self {
+        self.key(1, key);
+        match change {
+            Change::Put { value, ttl } => self.message(2, |it| {
+                it.bytes(1, value).each(*ttl, |it, ttl| it.varint(2, millis(ttl)))
+            }),
+            Change::Delete => self.unit(3),
+            Change::Add(add) => self.message(4, |it| {
+                it.signed(1, add.delta)
+                    .each(add.floor, |it, floor| it.signed(2, floor))
+                    .each(add.ceiling, |it, ceiling| it.signed(3, ceiling))
+            }),
+        }
+    }
+
+    fn append(&mut self, Append { stream, partition, event }: &Append) -> &mut Self {
+        self.bytes(1, stream.as_bytes())
+            .each(partition, |it, partition| it.varint(2, partition.0))
+            .message(3, |it| it.event(event))
+    }
+
+    fn event(&mut self, Event { key, value, headers }: &Event) -> &mut Self {
+        self.each(key, |it, key| it.bytes(1, key)).each(value, |it, value| it.bytes(2, value));
+        self.each(headers, |it, header| {
+            it.message(3, |it| {
+                it.bytes(1, header.name.as_bytes())
+                    .each(&header.value, |it, value| it.bytes(2, value))
+            })
+        })
+    }
+}
+
+/// Protobuf's own forms.
+impl Fields<'_> {
+    fn varint(&mut self, number: u32, value: impl Into<u64>) -> &mut Self {
+        encode_key(number, WireType::Varint, self.0);
+        encode_varint(value.into(), self.0);
+        self
+    }
+
+    fn signed(&mut self, number: u32, value: i64) -> &mut Self {
+        prost::encoding::sint64::encode(number, &value, self.0);
+        self
+    }
+
+    fn fixed(&mut self, number: u32, value: u64) -> &mut Self {
+        prost::encoding::fixed64::encode(number, &value, self.0);
+        self
+    }
+
+    fn bytes(&mut self, number: u32, bytes: &[u8]) -> &mut Self {
+        encode_key(number, WireType::LengthDelimited, self.0);
+        encode_varint(bytes.len() as u64, self.0);
+        self.0.extend_from_slice(bytes);
+        self
+    }
+
+    fn unit(&mut self, number: u32) -> &mut Self {
+        self.bytes(number, &[])
+    }
+
+    /// Its length goes first and is known last. One byte is left for that, and a message that
+    /// needs more is moved along, while it is still in the cache.
+    fn message(&mut self, number: u32, fill: impl FnOnce(&mut Self) -> &mut Self) -> &mut Self {
+        let start = self.unit(number).0.len();
+        let end = fill(self).0.len();
+        let length = (end - start) as u64;
+        let shift = encoded_len_varint(length) - 1;
+        if shift > 0 {
+            self.0.resize(end + shift, 0);
+            self.0.copy_within(start..end, start + shift);
+        }
+        encode_varint(length, &mut &mut self.0[start - 1..]);
+        self
+    }
+
+    /// For a field that is repeated, or optional.
+    fn each<T>(
+        &mut self,
+        items: impl IntoIterator<Item = T>,
+        put: impl FnMut(&mut Self, T) -> &mut Self,
+    ) -> &mut Self {
+        items.into_iter().fold(self, put)
+    }
+}
