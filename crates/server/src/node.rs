@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::api::ReplyTo;
 use crate::bells::Bells;
-use crate::threads::{Charge, Gauges, Inbox};
+use crate::threads::{Charge, Gauges, Inbox, Offer};
 use crate::view::View;
 
 pub struct Node {
@@ -62,10 +62,9 @@ impl Node {
     /// Runs the job on this node alone.
     pub async fn run(&self, job: Job, charge: Charge, deadline: Instant) -> Response {
         let (sender, response) = oneshot::channel();
-        match self.inbox_of(&job).offer(job, charge, deadline, ReplyTo::Task(sender)) {
-            Ok(()) => response.await.expect("every job gets a reply"),
-            Err(refusal) => Response::Refused(refusal),
-        }
+        let reply_to = ReplyTo::Task(sender);
+        self.inbox_of(&job).offer([Offer { job, charge, deadline, reply_to }]);
+        response.await.expect("every job gets a reply")
     }
 
     pub fn has_replica(&self, map: &ClusterMap, group: GroupId) -> bool {

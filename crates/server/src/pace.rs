@@ -11,8 +11,6 @@ use std::time::{Duration, Instant};
 
 /// An update passes through a dozen rounds, one after another.
 const PERIOD_MAX: Duration = Duration::from_micros(300);
-/// The inputs a second at which a worker's rounds are that far apart. Below it they are closer.
-const BUSY_RATE: f64 = 80_000.0;
 /// A shorter nap costs as much as the wake-up that it saves.
 const NAP_MIN: Duration = Duration::from_micros(40);
 /// The rate is that of the last window, which is short so that a burst's end is soon felt.
@@ -21,8 +19,25 @@ const WINDOW: Duration = Duration::from_millis(10);
 /// In microseconds, of whichever shard last reckoned its own.
 static SHARDS_PERIOD: AtomicU64 = AtomicU64::new(0);
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pacer {
+    Shard,
+    Front,
+}
+
+impl Pacer {
+    /// The inputs a second at which its rounds are furthest apart. Below it they are closer.
+    fn busy_rate(self) -> f64 {
+        match self {
+            Self::Shard => 80_000.0,
+            Self::Front => 20_000.0,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub struct Pace {
+    pacer: Pacer,
     period: Duration,
     round_began: Instant,
     window_began: Instant,
@@ -30,12 +45,12 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn start() -> Self {
+    pub fn start(pacer: Pacer) -> Self {
         let now = Instant::now();
-        Self { period: Duration::ZERO, round_began: now, window_began: now, inputs: 0 }
+        Self { pacer, period: Duration::ZERO, round_began: now, window_began: now, inputs: 0 }
     }
 
-    /// Ends a shard's round of so many inputs, and returns when the next may begin.
+    /// Ends a round of so many inputs, and returns when the next may begin.
     pub fn end_round(&mut self, inputs: usize) {
         let now = Instant::now();
         self.inputs += inputs;
@@ -43,8 +58,10 @@ impl Pace {
         if window >= WINDOW {
             let rate = std::mem::take(&mut self.inputs) as f64 / window.as_secs_f64();
             (self.period, self.window_began) =
-                (PERIOD_MAX.mul_f64((rate / BUSY_RATE).min(1.0)), now);
-            SHARDS_PERIOD.store(self.period.as_micros() as u64, Relaxed);
+                (PERIOD_MAX.mul_f64((rate / self.pacer.busy_rate()).min(1.0)), now);
+            if self.pacer == Pacer::Shard {
+                SHARDS_PERIOD.store(self.period.as_micros() as u64, Relaxed);
+            }
         }
         nap(self.period.saturating_sub(now - self.round_began));
         self.round_began = Instant::now();

@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::sync::Arc;
+use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
 use kore_control::DiskId;
@@ -29,6 +30,8 @@ const SLICE_BYTES: usize = 256 << 10;
 const ACCEPT_BACKLOG: u32 = 4096;
 /// For each runtime's reads of the disk. Further reads wait their turn.
 const READERS_MAX: usize = 16;
+/// And as many threads again for gRPC. Fewer have fuller rounds, and so cost less.
+const CORES_PER_FRONT: usize = 8;
 const READY_POLL: Duration = Duration::from_millis(10);
 
 /// Runs a node until it is sent SIGTERM, or returns why it cannot start. The caller must then end
@@ -40,8 +43,8 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     let options = args.resolve()?;
     halt_on_panic();
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
-    // Under the main job, shards, clients and peers take CPU about as 7 to 2 to 1.
-    let clients = runtime("kore-clients", ((options.shards + 1) / 3).max(1), Servant::Clients)?;
+    let fronts = available_parallelism().map_or(1, |cores| cores.get().div_ceil(CORES_PER_FRONT));
+    let clients = runtime("kore-clients", fronts, Servant::Clients)?;
     let peers = runtime("kore-peers", options.shards.div_ceil(7), Servant::Peers)?;
     let listening = peers.block_on(listen(&options.listen));
     let cannot_listen = |cause| Error::Listen { address: options.listen.clone(), cause };
@@ -94,9 +97,11 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     threads::start(&node, Worker::all(&config, map), wal, &runtimes, &options)?;
     info!(took = ?began.elapsed(), "replayed the log");
     // History is the less urgent part of catching up.
-    let api = api::start(node.clone(), options.catch_up_bytes_per_second / 2, &runtimes.clients);
-    door.open(node.clone(), api);
+    let api =
+        api::start(node.clone(), fronts, options.catch_up_bytes_per_second / 2, &runtimes.clients);
+    door.open(node.clone(), api.map_err(Error::Thread)?);
 
+    runtimes.clients.spawn(node.bells.clone().ring());
     runtimes.clients.spawn(planning::run(node.clone()));
     runtimes.peers.spawn(announce_when_ready(node.clone(), address));
 

@@ -39,7 +39,11 @@ pub fn put_call(call: &Call<impl Borrow<Request>>, out: &mut Vec<u8>) {
 
 pub fn put_describe(known_version: u64, out: &mut Vec<u8>) {
     let request = Some(pb::call::Request::Describe(pb::DescribeRequest { known_version }));
-    put(out, |out| out.extend(pb::Call { request, ..Default::default() }.encode_to_vec()));
+    put_message(&pb::Call { request, ..Default::default() }, out);
+}
+
+pub fn put_message(message: &impl Message, out: &mut Vec<u8>) {
+    put(out, |out| message.encode_raw(out));
 }
 
 fn put(out: &mut Vec<u8>, message: impl FnOnce(&mut Vec<u8>)) {

@@ -11,6 +11,7 @@ mod commands;
 mod crashes;
 mod dev;
 mod edge;
+mod framed;
 mod greed;
 mod history;
 mod joining;

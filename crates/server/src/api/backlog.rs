@@ -49,16 +49,12 @@ impl Backlog {
         Body::new(body)
     }
 
-    /// Counts so many bytes for as long as the permit is kept, unless the backlog is full.
-    pub fn hold(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        self.0.clone().try_acquire_many_owned(bytes as u32).ok()
-    }
-
-    fn count(&self, bytes: Bytes) -> Option<Bytes> {
+    /// Counts the bytes for as long as they are kept. `None` if the backlog is full.
+    pub fn count(&self, bytes: Bytes) -> Option<Bytes> {
         if bytes.len() <= SMALL_BYTES {
             return Some(bytes);
         }
-        let _permit = self.hold(bytes.len())?;
+        let _permit = self.0.clone().try_acquire_many_owned(bytes.len() as u32).ok()?;
         Some(Bytes::from_owner(Counted { bytes, _permit }))
     }
 }

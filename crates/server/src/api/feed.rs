@@ -6,7 +6,6 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Name, Refusal, StreamId};
@@ -18,9 +17,6 @@ use super::Api;
 use super::pages::Cursor;
 use crate::bells::Bell;
 
-/// A consumer that has caught up gets a push at most this often, so that each carries many
-/// partitions' events. An event after a lull does not wait.
-const GATHER: Duration = Duration::from_millis(2);
 const PUSH_BYTES: usize = 512 << 10;
 /// Each may hold a push's worth of bytes. Further partitions wait their turn.
 const LOANS_MAX: usize = 4;
@@ -39,7 +35,6 @@ pub struct Feed {
     /// Those that have come to a hole, and the pages that are on their way for them.
     lacking: VecDeque<usize>,
     loans: JoinSet<Loan>,
-    next_push: Instant,
     next_review: Instant,
 }
 
@@ -71,7 +66,6 @@ impl Feed {
             due: VecDeque::new(),
             lacking: VecDeque::new(),
             loans: JoinSet::new(),
-            next_push: Instant::now(),
             next_review: Instant::now(),
         }
     }
@@ -103,9 +97,6 @@ impl Feed {
             () = sleep_until(self.next_review) => {}
             Some(loan) = self.loans.join_next() => return Some(loan),
         }
-        if Instant::now() < self.next_push {
-            sleep_until(self.next_push).await;
-        }
         self.due.extend((0..self.followed.len()).filter(|&nth| self.bell.take_mark(nth)));
         None
     }
@@ -133,7 +124,6 @@ impl Feed {
 
     async fn read(&mut self, push: &mut Push) {
         let mut room = PUSH_BYTES;
-        self.next_push = Instant::now() + GATHER;
         while room > 0
             && let Some(nth) = self.due.pop_front()
         {
@@ -170,7 +160,6 @@ impl Feed {
                 // A lender's end says nothing of ours.
                 if std::mem::take(&mut followed.is_lacking) || page.next < page.end {
                     self.bell.ring(nth);
-                    self.next_push = Instant::now();
                 }
                 if !std::mem::replace(&mut followed.has_begun, true) || !page.is_empty() {
                     push.pages.push(page);

@@ -6,17 +6,20 @@ mod borrow;
 mod calls;
 mod feed;
 mod fetch;
-mod framed;
+mod front;
 mod mender;
 mod pages;
 mod pipeline;
+mod replies;
 mod service;
+mod stream;
 mod tail;
 
+use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use futures::stream;
 use kore_client::Client;
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Refusal};
@@ -33,7 +36,8 @@ use tower::util::MapResponseLayer;
 
 use self::backlog::Backlog;
 use self::borrow::Silences;
-pub use self::pipeline::ReplyTo;
+use self::front::{Front, Mailbox};
+pub use self::replies::{Replies, ReplyTo};
 use self::service::Service;
 use crate::node::Node;
 use crate::threads::{BUSY, Charge};
@@ -51,6 +55,7 @@ const NEW_NAME_PATIENCE: Duration = Duration::from_millis(500);
 
 struct Api {
     node: Arc<Node>,
+    runtime: Handle,
     room: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
     backlog: Backlog,
@@ -67,15 +72,15 @@ struct Room {
 
 /// Takes clients' connections from the door.
 pub struct Entrance {
-    api: Arc<Api>,
-    runtime: Handle,
+    fronts: Vec<&'static Mailbox>,
+    admitted: AtomicUsize,
     grpc: mpsc::Sender<std::net::TcpStream>,
 }
 
 impl Entrance {
     pub async fn admit(&self, socket: std::net::TcpStream, first_byte: u8) {
         if first_byte == kore_wire::framed::MAGIC[0] {
-            self.runtime.spawn(framed::serve(self.api.clone(), socket));
+            self.fronts[self.admitted.fetch_add(1, Relaxed) % self.fronts.len()].admit(socket);
         } else {
             _ = self.grpc.send(socket).await;
         }
@@ -84,19 +89,32 @@ impl Entrance {
 
 /// Serves every connection that comes to the entrance, and fills holes in the
 /// node's events at up to `mend_bytes_per_second`.
-pub fn start(node: Arc<Node>, mend_bytes_per_second: u64, runtime: &Handle) -> Entrance {
+pub fn start(
+    node: Arc<Node>,
+    fronts: usize,
+    mend_bytes_per_second: u64,
+    runtime: &Handle,
+) -> io::Result<Entrance> {
     let room = Arc::new(Semaphore::new(TASK_BYTES_MAX));
     let subscriptions = Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX));
     let (forwarder, silences) = Default::default();
     let backlog = Backlog::new();
-    let api =
-        Arc::new(Api { node, room, subscriptions, backlog: backlog.clone(), forwarder, silences });
+    let api = Arc::new(Api {
+        node,
+        runtime: runtime.clone(),
+        room,
+        subscriptions,
+        backlog: backlog.clone(),
+        forwarder,
+        silences,
+    });
     runtime.spawn(api.clone().mend(mend_bytes_per_second));
     let service =
         KoreServer::new(Service(api.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
     let (grpc, mut arrivals) = mpsc::channel(ARRIVALS_MAX);
-    let sockets =
-        stream::poll_fn(move |cx| arrivals.poll_recv(cx).map(|s| s.map(TcpStream::from_std)));
+    let sockets = futures::stream::poll_fn(move |cx| {
+        arrivals.poll_recv(cx).map(|s| s.map(TcpStream::from_std))
+    });
     runtime.spawn(async move {
         let meter = move |response: Response<_>| response.map(|body| backlog.meter(body));
         let server = Server::builder()
@@ -107,7 +125,8 @@ pub fn start(node: Arc<Node>, mend_bytes_per_second: u64, runtime: &Handle) -> E
             .await
             .expect("the service has no settings to fail");
     });
-    Entrance { api, runtime: runtime.clone(), grpc }
+    let fronts = (0..fronts).map(|number| Front::start(number, api.clone()));
+    Ok(Entrance { fronts: fronts.collect::<io::Result<_>>()?, admitted: 0.into(), grpc })
 }
 
 impl Api {

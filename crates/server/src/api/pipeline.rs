@@ -1,129 +1,66 @@
-//! The hot path: calls stream in, and answers stream out.
+//! The hot path, whether framed or on gRPC: calls come in, and answers go out in any order.
 //!
-//! One poll does both, so a `direct` call costs no task, timer or channel of its own. A client that
-//! stops reading answers is no longer polled, and so its calls are no longer read.
+//! Each call gets exactly one answer. A `direct` one costs no task, timer or channel of its own.
 
-use std::collections::VecDeque;
-use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll};
 
-use futures::task::AtomicWaker;
-use futures::{Stream, StreamExt};
-use kore_model::{Refusal, Response};
+use kore_model::{Instant, Refusal, Response};
 use kore_node::Job;
-use kore_wire::{Answer, Call, pb};
-use parking_lot::Mutex;
-use prost::Message;
-use tokio::sync::oneshot;
+use kore_wire::{Call, pb};
 
-use super::{Api, admin, may_be_new_name};
-use crate::clock;
-use crate::threads::{BUSY, Charge};
+use super::replies::{Due, Outlet, ReplyTo};
+use super::{Api, Room, may_be_new_name};
+use crate::threads::{BUSY, Charge, Offer};
 
 /// More are refused. Not reading them would let one stuck partition hold up calls to the rest.
 const UNANSWERED_MAX: usize = 1 << 16;
-/// So that a flood of calls does not keep answers waiting.
-const CALLS_PER_POLL: usize = 256;
 
-/// Who waits for a job's response.
-pub enum ReplyTo {
-    Pipeline { answers: Arc<Answers>, number: u64 },
-    Task(oneshot::Sender<Response>),
+enum Route {
+    Worker { job: Job, deadline: Instant },
+    Task(Call, Room),
 }
 
-#[derive(Default)]
-pub struct Answers {
-    queue: Mutex<VecDeque<Answer>>,
-    waker: AtomicWaker,
-}
-
-pub struct Pipeline<Calls> {
-    api: Arc<Api>,
-    /// `None` once the client has sent its last.
-    calls: Option<Calls>,
-    answers: Arc<Answers>,
-    unanswered: usize,
-}
-
-impl ReplyTo {
-    pub fn deliver(self, response: Response) {
-        match self {
-            Self::Pipeline { answers, number } => {
-                answers.push(Answer { number, minted: None, response });
+impl Api {
+    /// Sees to it that the call is answered, or returns the job to offer to its worker.
+    pub(super) fn begin(
+        self: &Arc<Self>,
+        call: pb::Call,
+        charge: Charge,
+        unanswered: usize,
+        now: Instant,
+        outlet: Outlet,
+    ) -> Option<Offer> {
+        let number = call.number;
+        if let Some(pb::call::Request::Describe(asked)) = call.request {
+            outlet.deliver(Due::Description { number, known_version: asked.known_version });
+            return None;
+        }
+        let route =
+            if unanswered < UNANSWERED_MAX { self.route(call, charge, now) } else { Err(BUSY) };
+        match route {
+            Ok(Route::Worker { job, deadline }) => {
+                let reply_to = ReplyTo::Pipeline { outlet, number };
+                return Some(Offer { job, charge, deadline, reply_to });
             }
-            Self::Task(sender) => _ = sender.send(response),
+            Ok(Route::Task(call, room)) => {
+                let api = self.clone();
+                let answer = async move { outlet.deliver(Due::Answer(api.call(call, room).await)) };
+                self.runtime.spawn(answer);
+            }
+            Err(refusal) => outlet.deliver(Due::of(number, Response::Refused(refusal))),
         }
-    }
-}
-
-impl Answers {
-    fn push(&self, answer: Answer) {
-        self.queue.lock().push_back(answer);
-        self.waker.wake();
-    }
-}
-
-impl<Calls> Pipeline<Calls> {
-    pub fn new(api: Arc<Api>, calls: Calls) -> Self {
-        Self { api, calls: Some(calls), answers: Arc::default(), unanswered: 0 }
+        None
     }
 
-    fn start(&self, call: pb::Call) -> Result<(), Refusal> {
-        if self.unanswered == UNANSWERED_MAX {
-            return Err(BUSY);
-        }
-        let charge = Charge::of(call.encoded_len());
+    fn route(&self, call: pb::Call, charge: Charge, now: Instant) -> Result<Route, Refusal> {
         let call = Call::try_from(call)?;
-        let (node, answers) = (&self.api.node, self.answers.clone());
         if call.options.direct {
-            match Job::new(&node.view.glance(), &call.request) {
-                Ok(job) => {
-                    let deadline = clock::instant() + call.options.timeout;
-                    let reply_to = ReplyTo::Pipeline { answers, number: call.number };
-                    return node.inbox_of(&job).offer(job, charge, deadline, reply_to);
-                }
+            match Job::new(&self.node.view.glance(), &call.request) {
+                Ok(job) => return Ok(Route::Worker { job, deadline: now + call.options.timeout }),
                 Err(invalid) if may_be_new_name(&invalid) => {}
                 Err(invalid) => return Err(invalid.into()),
             }
         }
-        let (api, room) = (self.api.clone(), self.api.make_room(charge)?);
-        tokio::spawn(async move { answers.push(api.call(call, room).await) });
-        Ok(())
-    }
-}
-
-impl<E, Calls: Stream<Item = Result<pb::Call, E>> + Unpin> Stream for Pipeline<Calls> {
-    type Item = Result<pb::Answer, E>;
-
-    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        self.answers.waker.register(cx.waker());
-        let next = self.answers.queue.lock().pop_front();
-        if let Some(answer) = next {
-            self.unanswered -= 1;
-            return Poll::Ready(Some(Ok(answer.into())));
-        }
-        for _ in 0..CALLS_PER_POLL {
-            let Some(calls) = &mut self.calls else {
-                return if self.unanswered == 0 { Poll::Ready(None) } else { Poll::Pending };
-            };
-            let Some(call) = std::task::ready!(calls.poll_next_unpin(cx)?) else {
-                self.calls = None;
-                continue;
-            };
-            let number = call.number;
-            if let Some(pb::call::Request::Describe(asked)) = call.request {
-                let description = admin::describe(&self.api.node, asked.known_version).into();
-                let response = Some(pb::answer::Response::Description(Box::new(description)));
-                return Poll::Ready(Some(Ok(pb::Answer { number, minted: None, response })));
-            }
-            if let Err(refusal) = self.start(call) {
-                let answer = Answer { number, minted: None, response: Response::Refused(refusal) };
-                return Poll::Ready(Some(Ok(answer.into())));
-            }
-            self.unanswered += 1;
-        }
-        cx.waker().wake_by_ref();
-        Poll::Pending
+        Ok(Route::Task(call, self.make_room(charge)?))
     }
 }

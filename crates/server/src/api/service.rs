@@ -12,7 +12,7 @@ use prost::Message;
 use tonic::{Request, Status, Streaming};
 use tracing::warn;
 
-use super::pipeline::Pipeline;
+use super::stream::PipelineStream;
 use super::{Api, Room, admin};
 use crate::threads::Charge;
 
@@ -39,7 +39,7 @@ impl Service {
 
 #[tonic::async_trait]
 impl Kore for Service {
-    type PipelineStream = Pipeline<Streaming<pb::Call>>;
+    type PipelineStream = PipelineStream;
     type TailStream = BoxStream<'static, Result<pb::Push, Status>>;
 
     async fn batch(&self, request: Request<pb::BatchRequest>) -> Reply<pb::Answer> {
@@ -55,7 +55,7 @@ impl Kore for Service {
     }
 
     async fn pipeline(&self, calls: Request<Streaming<pb::Call>>) -> Reply<Self::PipelineStream> {
-        reply(Pipeline::new(self.0.clone(), calls.into_inner()))
+        reply(PipelineStream::new(self.0.clone(), calls.into_inner()))
     }
 
     async fn fetch(&self, request: Request<pb::FetchRequest>) -> Reply<pb::FetchResponse> {

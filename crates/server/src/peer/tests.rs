@@ -111,7 +111,10 @@ async fn dial_as_steward(address: &str) -> TcpStream {
 async fn only_an_orderly_end_between_frames_makes_a_witness() {
     let (door, address) = door(DiskId(2)).await;
     let witness = node(2, &address);
-    door.open(witness.clone(), api::start(witness.clone(), 1 << 20, &Handle::current()));
+    door.open(
+        witness.clone(),
+        api::start(witness.clone(), 1, 1 << 20, &Handle::current()).unwrap(),
+    );
     let mut whole = Vec::new();
     frame::put(&mut whole, |out| heartbeat().encode(out));
     let mut garbage = Vec::new();

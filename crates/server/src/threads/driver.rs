@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kore_control::GroupId;
-use kore_model::{PartitionId, Response, StreamId};
+use kore_model::{PartitionId, StreamId};
 use kore_node::{Caller, Effect, Input, Now, Span, Status, Worker, WorkerId};
 use kore_storage::{Replay, WalReader};
 use kore_wire::Leadership;
@@ -19,10 +19,10 @@ use super::checkpointer::{Checkpointer, Task};
 use super::flusher::Flusher;
 use super::inbox::Mail;
 use super::upkeep::{Needs, met_full_disk};
-use crate::api::ReplyTo;
+use crate::api::{Replies, ReplyTo};
 use crate::founding::Misfit;
 use crate::node::Node;
-use crate::pace::Pace;
+use crate::pace::{Pace, Pacer};
 use crate::peer::Outbox;
 use crate::{Error, clock, halt};
 
@@ -48,7 +48,7 @@ pub struct Driver {
     // What this round has gathered.
     outbox: Outbox,
     passes: Vec<Vec<Input>>,
-    replies: Vec<(ReplyTo, Response)>,
+    replies: Replies,
     published: Vec<(StreamId, PartitionId)>,
 }
 
@@ -71,7 +71,7 @@ impl Driver {
             statuses: Slab::new(),
             outbox: Outbox::new(node.clone(), id, runtimes.peers.clone()),
             passes: node.inboxes.iter().map(|_| Vec::new()).collect(),
-            replies: Vec::new(),
+            replies: Replies::default(),
             published: Vec::new(),
         }
     }
@@ -104,7 +104,7 @@ impl Driver {
     pub fn run(mut self) {
         let mut mail = vec![Mail::Input(Input::Start)];
         let mut next_tick = clock::next_tick();
-        let mut pace = Pace::start();
+        let mut pace = Pace::start(Pacer::Shard);
         loop {
             let (now, inputs) = (clock::now(), mail.len());
             mail.drain(..).for_each(|mail| self.open(now, mail));
@@ -145,7 +145,7 @@ impl Driver {
         let node = &self.node;
         match effect {
             Effect::Reply { caller, response } => {
-                self.replies.push((self.jobs.remove(caller.0 as usize), response));
+                self.replies.put(self.jobs.remove(caller.0 as usize), response);
             }
             Effect::Status { caller, status } => {
                 _ = self.statuses.remove(caller.0 as usize).send(status);
@@ -205,15 +205,9 @@ impl Driver {
             }
         }
         self.outbox.send();
-        if self.replies.is_empty() && self.published.is_empty() {
-            return;
-        }
-        // One task wakes all the clients' tasks, which is far cheaper from inside their runtime.
-        let replies = std::mem::take(&mut self.replies);
-        let (published, bells) = (std::mem::take(&mut self.published), self.node.bells.clone());
-        self.runtimes.clients.spawn(async move {
-            replies.into_iter().for_each(|(reply_to, response)| reply_to.deliver(response));
-            published.into_iter().for_each(|(stream, partition)| bells.ring(stream, partition));
-        });
+        self.replies.send(&self.runtimes.clients);
+        self.published
+            .drain(..)
+            .for_each(|(stream, carrier)| self.node.bells.pull(stream, carrier));
     }
 }

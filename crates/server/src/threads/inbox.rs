@@ -5,7 +5,7 @@
 
 use std::time::{self, Duration};
 
-use kore_model::{Instant, Refusal};
+use kore_model::{Instant, Refusal, Response};
 use kore_node::{Input, Job, Status};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::{Notify, oneshot};
@@ -25,6 +25,14 @@ impl Charge {
     pub fn of(request_bytes: usize) -> Self {
         Self(request_bytes + 768)
     }
+}
+
+/// A client's job, on its way to a worker.
+pub struct Offer {
+    pub job: Job,
+    pub charge: Charge,
+    pub deadline: Instant,
+    pub reply_to: ReplyTo,
 }
 
 pub enum Mail {
@@ -67,22 +75,18 @@ impl Inbox {
         }
     }
 
-    pub fn offer(
-        &self,
-        job: Job,
-        charge: Charge,
-        deadline: Instant,
-        reply_to: ReplyTo,
-    ) -> Result<(), Refusal> {
-        let mut waiting = self.waiting.lock();
-        if waiting.job_bytes > JOB_BYTES_MAX {
-            return Err(BUSY);
+    /// Those for which there is no room are refused at once.
+    pub fn offer(&self, offers: impl IntoIterator<Item = Offer>) {
+        let (mut offers, mut waiting) = (offers.into_iter(), self.waiting.lock());
+        while waiting.job_bytes <= JOB_BYTES_MAX
+            && let Some(Offer { job, charge, deadline, reply_to }) = offers.next()
+        {
+            waiting.job_bytes += charge.0;
+            waiting.mail.push(Mail::Job { job, deadline, reply_to });
         }
-        waiting.job_bytes += charge.0;
-        waiting.mail.push(Mail::Job { job, deadline, reply_to });
         drop(waiting);
         self.arrived.notify_one();
-        Ok(())
+        offers.for_each(|offer| offer.reply_to.deliver(Response::Refused(BUSY)));
     }
 
     pub async fn status(&self) -> Status {

@@ -23,7 +23,7 @@ use self::flusher::Flusher;
 pub use self::gauges::Gauges;
 #[cfg(test)]
 pub use self::inbox::Mail;
-pub use self::inbox::{BUSY, Charge, Inbox};
+pub use self::inbox::{BUSY, Charge, Inbox, Offer};
 use self::space::Space;
 use self::upkeep::Needs;
 pub use self::upkeep::met_full_disk;

@@ -1,0 +1,191 @@
+//! One client's framed pipeline.
+//!
+//! - Calls are read only while no answer waits to be sent. So a client that stops reading answers
+//!   soon has none of its calls read.
+//! - An answer is encoded only when the socket has taken all before it. What the socket does not
+//!   take counts against the node's backlog, and if that is full the connection ends.
+//! - Room is made only for bytes that have come, so a length that lies allocates nothing.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, Read, Write};
+
+use bytes::{Buf, Bytes};
+use kore_wire::framed::{self, MAGIC};
+use kore_wire::{codec, pb};
+use mio::event::Event;
+use mio::net::TcpStream;
+
+use crate::api::Api;
+use crate::api::backlog::SMALL_BYTES;
+use crate::api::replies::Due;
+use crate::threads::Charge;
+
+pub struct Connection {
+    socket: TcpStream,
+    phase: Phase,
+    is_readable: bool,
+    /// The socket says only once that its end is coming, however much lies before that.
+    is_closing: bool,
+    is_writable: bool,
+    unanswered: usize,
+    /// The start of a message.
+    partial: Vec<u8>,
+    unsent: Bytes,
+    dues: VecDeque<Due>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Greeting,
+    Calling,
+    /// The client has sent its last call, and may still want the answers.
+    Draining,
+}
+
+pub enum State {
+    /// For its socket, or for an answer.
+    Waiting,
+    Ready,
+    Over,
+}
+
+impl Connection {
+    pub fn new(socket: TcpStream) -> Self {
+        Self {
+            socket,
+            phase: Phase::Greeting,
+            is_readable: false,
+            is_closing: false,
+            is_writable: true,
+            unanswered: 0,
+            partial: Vec::new(),
+            unsent: Bytes::new(),
+            dues: VecDeque::new(),
+        }
+    }
+
+    pub fn socket(&mut self) -> &mut TcpStream {
+        &mut self.socket
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        self.is_closing |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.is_closing;
+        self.is_writable |= event.is_writable() || event.is_write_closed() || event.is_error();
+    }
+
+    pub fn state(&self) -> State {
+        match self.phase {
+            _ if self.is_behind() && self.is_writable => State::Ready,
+            _ if self.is_behind() => State::Waiting,
+            Phase::Draining if self.unanswered == 0 => State::Over,
+            _ if self.is_readable && self.phase != Phase::Draining => State::Ready,
+            _ => State::Waiting,
+        }
+    }
+
+    /// Reads once. `begin` gets each whole call, and how many before it are unanswered.
+    pub fn read(
+        &mut self,
+        buffer: &mut [u8],
+        begin: impl FnMut(pb::Call, Charge, usize),
+    ) -> io::Result<()> {
+        if !self.is_readable || self.is_behind() || self.phase == Phase::Draining {
+            return Ok(());
+        }
+        match unless_blocked(self.socket.read(buffer))? {
+            None => self.is_readable = false,
+            Some(0) => self.phase = Phase::Draining,
+            Some(len) => {
+                // A short read has emptied the socket, and asking again would only prove it.
+                self.is_readable = len == buffer.len() || self.is_closing;
+                self.partial = if self.partial.is_empty() {
+                    self.take_calls(&buffer[..len], begin)?.to_vec()
+                } else {
+                    let mut joined = std::mem::take(&mut self.partial);
+                    joined.extend_from_slice(&buffer[..len]);
+                    let rest = self.take_calls(&joined, begin)?;
+                    if rest.len() < joined.len() { rest.to_vec() } else { joined }
+                };
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends a write's worth of what is due, which now includes `fresh`.
+    pub fn write(
+        &mut self,
+        mut fresh: impl Iterator<Item = Due>,
+        api: &Api,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        if !self.unsent.is_empty() {
+            let mut unsent = std::mem::take(&mut self.unsent);
+            unsent.advance(self.send(&unsent)?);
+            if !unsent.is_empty() {
+                self.unsent = unsent;
+            }
+        }
+        buffer.clear();
+        while self.is_writable
+            && buffer.len() < SMALL_BYTES
+            && let Some(due) = self.dues.pop_front().or_else(|| fresh.next())
+        {
+            framed::put_message(&due.into_answer(&api.node), buffer);
+            self.unanswered -= 1;
+        }
+        if let rest @ [_, ..] = &buffer[self.send(buffer)?..] {
+            let counted = api.backlog.count(Bytes::copy_from_slice(rest));
+            self.unsent = counted.ok_or(ErrorKind::QuotaExceeded)?;
+        }
+        self.dues.extend(fresh);
+        if self.dues.is_empty() {
+            self.dues.shrink_to_fit();
+        }
+        Ok(())
+    }
+
+    fn is_behind(&self) -> bool {
+        !self.unsent.is_empty() || !self.dues.is_empty()
+    }
+
+    /// Returns what follows the last whole one.
+    fn take_calls<'a>(
+        &mut self,
+        mut bytes: &'a [u8],
+        mut begin: impl FnMut(pb::Call, Charge, usize),
+    ) -> io::Result<&'a [u8]> {
+        if self.phase == Phase::Greeting {
+            match bytes.split_off(..MAGIC.len()) {
+                None => return Ok(bytes),
+                Some(magic) if magic == MAGIC => self.phase = Phase::Calling,
+                Some(_) => return Err(ErrorKind::InvalidData.into()),
+            }
+        }
+        while let Some(message) = framed::take(&mut bytes)? {
+            let call = codec::decode(Bytes::copy_from_slice(message)).map_err(io::Error::other)?;
+            begin(call, Charge::of(message.len()), self.unanswered);
+            self.unanswered += 1;
+        }
+        Ok(bytes)
+    }
+
+    /// Returns how much the socket took: all, unless it is no longer writable.
+    fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut sent = 0;
+        while self.is_writable && sent < bytes.len() {
+            match unless_blocked(self.socket.write(&bytes[sent..]))? {
+                Some(len) => sent += len,
+                None => self.is_writable = false,
+            }
+        }
+        Ok(sent)
+    }
+}
+
+fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
+}

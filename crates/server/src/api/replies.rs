@@ -1,0 +1,100 @@
+//! The way back from a worker to whoever waits for its response.
+
+use std::sync::Arc;
+
+use kore_model::Response;
+use kore_wire::{Answer, pb};
+use tokio::sync::oneshot;
+
+use super::admin;
+use super::front::{ConnectionId, Mailbox};
+use super::stream::Dues;
+use crate::node::Node;
+
+pub enum ReplyTo {
+    Pipeline { outlet: Outlet, number: u64 },
+    Task(oneshot::Sender<Response>),
+}
+
+/// Where a pipeline's answers go.
+pub enum Outlet {
+    Front(&'static Mailbox, ConnectionId),
+    Stream(Arc<Dues>),
+}
+
+/// An answer that has yet to be encoded. Until then it is small, or shares its values.
+pub enum Due {
+    Answer(Answer),
+    Description { number: u64, known_version: u64 },
+}
+
+/// The replies of one worker's round.
+#[derive(Default)]
+pub struct Replies {
+    /// By the front's number.
+    for_fronts: Vec<Option<ForFront>>,
+    for_tasks: Vec<(ReplyTo, Response)>,
+}
+
+type ForFront = (&'static Mailbox, Vec<(ConnectionId, Due)>);
+
+impl ReplyTo {
+    pub fn deliver(self, response: Response) {
+        match self {
+            Self::Pipeline { outlet, number } => outlet.deliver(Due::of(number, response)),
+            Self::Task(sender) => _ = sender.send(response),
+        }
+    }
+}
+
+impl Outlet {
+    pub(super) fn deliver(&self, due: Due) {
+        match self {
+            Self::Front(mailbox, connection) => mailbox.deliver([(*connection, due)]),
+            Self::Stream(dues) => dues.push(due),
+        }
+    }
+}
+
+impl Due {
+    pub(super) fn of(number: u64, response: Response) -> Self {
+        Self::Answer(Answer { number, minted: None, response })
+    }
+
+    pub(super) fn into_answer(self, node: &Node) -> pb::Answer {
+        match self {
+            Self::Answer(answer) => answer.into(),
+            Self::Description { number, known_version } => {
+                let description = Box::new(admin::describe(node, known_version).into());
+                let response = Some(pb::answer::Response::Description(description));
+                pb::Answer { number, minted: None, response }
+            }
+        }
+    }
+}
+
+impl Replies {
+    pub fn put(&mut self, to: ReplyTo, response: Response) {
+        let ReplyTo::Pipeline { outlet: Outlet::Front(mailbox, connection), number } = to else {
+            return self.for_tasks.push((to, response));
+        };
+        if self.for_fronts.len() <= mailbox.number {
+            self.for_fronts.resize_with(mailbox.number + 1, || None);
+        }
+        let (_, dues) = self.for_fronts[mailbox.number].get_or_insert((mailbox, Vec::new()));
+        dues.push((connection, Due::of(number, response)));
+    }
+
+    pub fn send(&mut self, clients: &tokio::runtime::Handle) {
+        for (mailbox, dues) in self.for_fronts.iter_mut().flatten() {
+            if !dues.is_empty() {
+                mailbox.deliver(dues.drain(..));
+            }
+        }
+        if !self.for_tasks.is_empty() {
+            // One task wakes all the others, which is far cheaper from inside their runtime.
+            let replies = std::mem::take(&mut self.for_tasks).into_iter();
+            clients.spawn(async { replies.for_each(|(to, response)| to.deliver(response)) });
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! A pipeline as a gRPC stream.
+//!
+//! One poll both reads calls and yields answers. A client that stops reading answers is no longer
+//! polled, and so its calls are no longer read.
+
+use std::collections::VecDeque;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use futures::task::AtomicWaker;
+use futures::{Stream, StreamExt};
+use kore_wire::pb;
+use parking_lot::Mutex;
+use prost::Message;
+use tonic::{Status, Streaming};
+
+use super::Api;
+use super::replies::{Due, Outlet};
+use crate::clock;
+use crate::threads::Charge;
+
+/// So that a flood of calls does not keep answers waiting.
+const CALLS_PER_POLL: usize = 256;
+
+#[derive(Default)]
+pub struct Dues {
+    queue: Mutex<VecDeque<Due>>,
+    waker: AtomicWaker,
+}
+
+pub struct PipelineStream {
+    api: Arc<Api>,
+    /// `None` once the client has sent its last.
+    calls: Option<Streaming<pb::Call>>,
+    dues: Arc<Dues>,
+    unanswered: usize,
+}
+
+impl Dues {
+    pub fn push(&self, due: Due) {
+        self.queue.lock().push_back(due);
+        self.waker.wake();
+    }
+}
+
+impl PipelineStream {
+    pub(super) fn new(api: Arc<Api>, calls: Streaming<pb::Call>) -> Self {
+        Self { api, calls: Some(calls), dues: Arc::default(), unanswered: 0 }
+    }
+
+    fn begin(&mut self, call: pb::Call) {
+        let (charge, outlet) = (Charge::of(call.encoded_len()), Outlet::Stream(self.dues.clone()));
+        let offer = self.api.begin(call, charge, self.unanswered, clock::instant(), outlet);
+        if let Some(offer) = offer {
+            self.api.node.inbox_of(&offer.job).offer([offer]);
+        }
+        self.unanswered += 1;
+    }
+}
+
+impl Stream for PipelineStream {
+    type Item = Result<pb::Answer, Status>;
+
+    fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.dues.waker.register(cx.waker());
+        let next = self.dues.queue.lock().pop_front();
+        if let Some(due) = next {
+            self.unanswered -= 1;
+            return Poll::Ready(Some(Ok(due.into_answer(&self.api.node))));
+        }
+        for _ in 0..CALLS_PER_POLL {
+            let Some(calls) = &mut self.calls else {
+                return if self.unanswered == 0 { Poll::Ready(None) } else { Poll::Pending };
+            };
+            match ready!(calls.poll_next_unpin(cx)?) {
+                Some(call) => self.begin(call),
+                None => self.calls = None,
+            }
+        }
+        cx.waker().wake_by_ref();
+        Poll::Pending
+    }
+}
