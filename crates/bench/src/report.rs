@@ -55,6 +55,7 @@ pub struct Report {
     #[serde(flatten)]
     pub(crate) setting: Setting,
     pub(crate) seconds: Vec<Moment>,
+    pub(crate) around_fault: Option<Vec<Moment>>,
     pub(crate) timeline: Vec<Sample>,
 }
 
@@ -86,7 +87,7 @@ pub enum Limit {
 }
 
 /// May be infinite.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Millis(pub f64);
 
 impl Millis {

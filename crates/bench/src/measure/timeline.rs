@@ -8,6 +8,7 @@ use kore_model::Instant;
 use serde::Serialize;
 
 use crate::job::ACKNOWLEDGED_WITHIN;
+use crate::report::Millis;
 
 const STEP: Duration = Duration::from_millis(100);
 const SECOND: Duration = Duration::from_secs(1);
@@ -18,10 +19,11 @@ const GOOD_SECONDS: u32 = 3;
 pub struct Timeline(Vec<Moment>);
 
 /// The updates that were meant to start in some span, and have ended.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Moment {
     pub updates: u64,
     pub late: u64,
+    pub slowest_ms: Millis,
 }
 
 impl Moment {
@@ -32,7 +34,11 @@ impl Moment {
 
 impl Sum for Moment {
     fn sum<I: Iterator<Item = Self>>(moments: I) -> Self {
-        let add = |a: Self, b: Self| Self { updates: a.updates + b.updates, late: a.late + b.late };
+        let add = |a: Self, b: Self| Self {
+            updates: a.updates + b.updates,
+            late: a.late + b.late,
+            slowest_ms: Millis(a.slowest_ms.0.max(b.slowest_ms.0)),
+        };
         moments.fold(Self::default(), add)
     }
 }
@@ -42,6 +48,8 @@ impl Timeline {
         let moment = self.at(step(intended));
         moment.updates += 1;
         moment.late += u64::from(latency.is_none_or(|latency| latency > ACKNOWLEDGED_WITHIN));
+        let ms = latency.map_or(f64::INFINITY, |latency| Millis::from(latency).0);
+        moment.slowest_ms.0 = moment.slowest_ms.0.max(ms);
     }
 
     pub fn absorb(&mut self, other: &Self) {
@@ -58,6 +66,12 @@ impl Timeline {
     pub fn by_second(&self, span: Range<Instant>) -> Vec<Moment> {
         let starts = (0..).map(|n| span.start + SECOND * n).take_while(|&from| from < span.end);
         starts.map(|from| self.during(from..from + SECOND)).collect()
+    }
+
+    /// Each tenth, from one second before `fault` until seven after it.
+    pub fn around(&self, fault: Instant) -> Vec<Moment> {
+        let tenths = (step(fault)..).take(80).map(|step| self.0.get(step.checked_sub(10)?));
+        tenths.map(|moment| moment.copied().unwrap_or_default()).collect()
     }
 
     /// How long after `fault` the 99th percentile was back within its limit, if it ever was.

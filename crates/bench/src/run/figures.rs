@@ -70,6 +70,7 @@ impl Run<'_> {
             setting: self.setting(),
             timeline: self.diary.samples(),
             seconds: tally.timeline.by_second(measured.start..measured.end.min(ended)),
+            around_fault: strike.map(|strike| tally.timeline.around(strike.at)),
         }
     }
 
