@@ -4,9 +4,11 @@
 //! Kore's crates, so that this one builds in seconds, and even when they do not.
 
 mod faults;
+mod figures;
 mod fuzz;
 mod mutants;
 mod sim;
+mod targets;
 mod test;
 mod tidy;
 mod tools;
@@ -25,6 +27,7 @@ enum Chore {
     Fuzz(fuzz::Args),
     Mutants(mutants::Args),
     Sim(sim::Args),
+    Targets(targets::Args),
     Test(test::Args),
     Tidy(tidy::Args),
 }
@@ -44,6 +47,7 @@ fn run() -> Result<()> {
         Chore::Fuzz(args) => args.run(&sh),
         Chore::Mutants(args) => args.run(&sh),
         Chore::Sim(args) => args.run(&sh),
+        Chore::Targets(args) => args.run(&sh),
         Chore::Test(args) => args.run(&sh),
         Chore::Tidy(args) => args.run(&sh),
     }

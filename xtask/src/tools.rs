@@ -1,7 +1,16 @@
-//! Installs the programs that the checks need beyond Rust.
+//! Gets the programs that the chores run.
+
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
+
+/// Builds the binary that is measured, and says where it is.
+pub fn kore(sh: &Shell) -> Result<PathBuf> {
+    cmd!(sh, "cargo build --locked --release -p kore-cli").run()?;
+    let target = sh.var_os("CARGO_TARGET_DIR").unwrap_or("target".into());
+    Ok(sh.current_dir().join(target).join("release/kore"))
+}
 
 /// For Porcupine, which the history checker runs.
 pub fn go(sh: &Shell) -> Result<()> {
