@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use derive_more::From;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Collection, NodeId, PartitionId, Resource};
 use serde::{Deserialize, Serialize};
@@ -16,9 +17,10 @@ pub struct Envelope {
     pub(crate) body: Body,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, From, Serialize, Deserialize)]
 pub(crate) enum Body {
     /// Between the replicas of a group.
+    #[from]
     Replica(replica::Message),
     /// Between the leaders of two partitions.
     Commit(Letter),

@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use kore_model::NodeId;
 use kore_partition::rare;
-use raft::eraftpb::{Entry, HardState, Snapshot};
+use raft::eraftpb::{HardState, Snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::lineage::Lineage;
@@ -118,7 +118,7 @@ impl Replica {
     /// A peer that is restoring can neither lead nor help us to commit. So it may be the
     /// only one to tell us that we may apply as far as it needs.
     pub fn learn_committed(&mut self, tip: Tip) {
-        self.raft.raft.raft_log.maybe_commit(tip.index, tip.term);
+        self.raft.raft_log.maybe_commit(tip.index, tip.term);
     }
 
     /// Commits all that we hold of what `summary` stands for, and returns whether that is applied.
@@ -129,7 +129,7 @@ impl Replica {
                 self.learn_committed(Tip { term: committed.term, index: ours.index });
             }
         }
-        self.raft.raft.raft_log.committed == self.applied()
+        self.raft.raft_log.committed == self.applied()
     }
 
     /// A replica that has skipped cannot lead, so a majority of the voters must be left that can.
@@ -164,7 +164,7 @@ impl Replica {
         if next_is_stale && anchored == self.applied() {
             rare!("entries that cannot commit were written again");
             self.drop_anchor(anchored, true, turn);
-            let tail: Vec<Entry> = self.raft.store().unapplied().cloned().collect();
+            let tail: Vec<_> = self.raft.store().unapplied().cloned().collect();
             tail.into_iter().for_each(|entry| _ = self.write_entry(entry, turn));
         } else if (next_is_stale && covered > anchored) || turn.age(anchor) > STALE {
             self.drop_anchor(anchored.max(covered), false, turn);
@@ -182,7 +182,7 @@ impl Replica {
 
     /// Whether the log that we store is Raft's whole log, and nothing committed is unapplied.
     fn is_settled(&self) -> bool {
-        !self.raft.has_ready() && self.raft.raft.raft_log.committed == self.applied()
+        self.is_calm() && self.raft.raft_log.committed == self.applied()
     }
 
     fn drop_anchor(&mut self, index: u64, starts_over: bool, turn: &mut Turn) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kore_model::NodeId;
 use kore_partition::rare;
+use raft::eraftpb::MessageType;
 use raft::{INVALID_ID, StateRole};
 use rand::Rng;
 
@@ -50,7 +51,7 @@ impl Replica {
         let led = self.leader() == Some(peer);
         if led {
             rare!("a follower saw its leader's process end");
-            let term = self.raft.raft.term;
+            let term = self.raft.term;
             self.election.hurry = Some(Hurry { term, lost: Some(peer), ticks: 0 });
             self.hurry(turn);
         }
@@ -66,14 +67,14 @@ impl Replica {
             if self.election.ticks.is_multiple_of(CHECK_TICKS) && self.is_leader() {
                 self.check_preferred(turn);
                 self.follow_map(turn);
-                self.election.benchmark = self.raft.raft.raft_log.committed;
+                self.election.benchmark = self.raft.raft_log.committed;
             }
             return;
         }
-        self.election.benchmark = self.raft.raft.raft_log.committed;
+        self.election.benchmark = self.raft.raft_log.committed;
         self.hurry(turn);
         let may_stand = self.may_stand(turn);
-        let raft = &mut self.raft.raft;
+        let raft = &mut self.raft;
         if raft.election_elapsed == 0 || self.election.timeout == 0 {
             self.election.timeout = turn.node.rng.random_range(ELECTION_TICKS);
         }
@@ -88,26 +89,26 @@ impl Replica {
 
     /// Raft expects a new leader's log to be on its disk.
     pub(super) fn may_stand(&self, turn: &Turn) -> bool {
-        let log = &self.raft.raft.raft_log;
+        let log = &self.raft.raft_log;
         let is_synced = self.unsynced.is_empty() && log.persisted == log.last_index();
-        self.fitness(turn) >= Fitness::Cramped && is_synced && self.raft.raft.promotable()
+        self.fitness(turn) >= Fitness::Cramped && is_synced && self.raft.promotable()
     }
 
     /// The survivors stand in turn, a tick apart, until the term moves on.
     fn hurry(&mut self, turn: &Turn) {
         let Some(hurry) = self.election.hurry.take() else { return };
         let leads_still = self.leader().is_some_and(|leader| Some(leader) != hurry.lost);
-        if hurry.term != self.raft.raft.term || hurry.ticks > ELECTION_TICKS.start || leads_still {
+        if hurry.term != self.raft.term || hurry.ticks > ELECTION_TICKS.start || leads_still {
             return;
         }
         self.election.hurry = Some(Hurry { ticks: hurry.ticks + 1, ..hurry });
-        self.raft.raft.leader_id = INVALID_ID;
+        self.raft.leader_id = INVALID_ID;
         let mut survivors = turn.replicas(self.group).to_vec();
         survivors.retain(|node| Some(*node) != hurry.lost);
         survivors.truncate(if hurry.lost.is_some() { usize::MAX } else { 1 });
         let is_our_turn = survivors.iter().cycle().nth(hurry.ticks) == Some(&turn.id());
-        if is_our_turn && self.may_stand(turn) && self.raft.raft.state != StateRole::Candidate {
-            self.raft.campaign().expect("a campaign is a local message");
+        if is_our_turn && self.may_stand(turn) && self.raft.state != StateRole::Candidate {
+            self.prompt(MessageType::MsgHup, INVALID_ID);
         }
     }
 }

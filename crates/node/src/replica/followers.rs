@@ -3,8 +3,8 @@
 use bytes::Bytes;
 use kore_model::NodeId;
 use kore_partition::rare;
-use raft::eraftpb::Message;
-use raft::{ProgressState, SnapshotStatus};
+use raft::ProgressState;
+use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
 use super::{Replica, node_id};
 use crate::Effect;
@@ -20,13 +20,13 @@ impl Replica {
     /// Asks the disk for entries that a follower needs and that have left memory.
     pub(super) fn read_for_laggards(&mut self, turn: &mut Turn) {
         let log = self.raft.store();
-        for (&follower, progress) in self.raft.raft.prs().iter() {
+        for (&follower, progress) in self.raft.prs().iter() {
             let has_room = !progress.is_paused() && progress.ins.count() < READS_IN_FLIGHT;
             let on_disk = progress.next_idx..log.first_in_memory();
             if on_disk.is_empty()
                 || on_disk.start < log.first()
                 || !has_room
-                || follower == self.raft.raft.id
+                || follower == self.raft.id
                 || self.reading_for.contains_key(&follower)
             {
                 continue;
@@ -60,8 +60,8 @@ impl Replica {
             other => panic!("the write-ahead log is damaged: {:?}", other.map(|(group, _)| group)),
         });
         self.raft.mut_store().borrowed = Some(entries.collect());
-        if self.is_leader() && self.raft.raft.prs().get(follower).is_some() {
-            self.raft.raft.send_append(follower);
+        if self.is_leader() && self.raft.prs().get(follower).is_some() {
+            self.raft.send_append(follower);
         }
         self.raft.mut_store().borrowed = None;
     }
@@ -69,9 +69,9 @@ impl Replica {
     /// The follower's log may match ours no further than `index`. Raft trusts an acknowledgement
     /// for ever, and would never send again what an old disk has lost.
     pub(super) fn doubt_progress(&mut self, follower: NodeId, index: u64) {
-        let last = self.raft.raft.raft_log.last_index();
+        let last = self.raft.raft_log.last_index();
         if self.is_leader()
-            && let Some(progress) = self.raft.raft.mut_prs().get_mut(follower.0.into())
+            && let Some(progress) = self.raft.mut_prs().get_mut(follower.0.into())
             && progress.matched > index
         {
             rare!("a follower lacked what it had acknowledged");
@@ -83,7 +83,7 @@ impl Replica {
 
     /// A late rejection can leave Raft probing below what has matched (fixed upstream after 0.7).
     pub(super) fn mend_progress(&mut self, follower: NodeId) {
-        if let Some(progress) = self.raft.raft.mut_prs().get_mut(follower.0.into()) {
+        if let Some(progress) = self.raft.mut_prs().get_mut(follower.0.into()) {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
         }
     }
@@ -91,13 +91,13 @@ impl Replica {
     /// A follower that is restoring will pass over the entries that its checkpoint turns out to
     /// cover, and never have their events from its log. So none may commit on the strength of it.
     pub(super) fn is_uncounted(&self, follower: NodeId, term: u64) -> bool {
-        self.is_leader() && term == self.raft.raft.term && self.restoring_peers.contains(&follower)
+        self.is_leader() && term == self.raft.term && self.restoring_peers.contains(&follower)
     }
 
     /// Does with such a follower's answer all that Raft would, except note how far it matches.
     pub(super) fn keep_sending(&mut self, answer: &Message) {
-        let last = self.raft.raft.raft_log.last_index();
-        let Some(progress) = self.raft.raft.mut_prs().get_mut(answer.from) else { return };
+        let last = self.raft.raft_log.last_index();
+        let Some(progress) = self.raft.mut_prs().get_mut(answer.from) else { return };
         progress.recent_active = true;
         if answer.reject {
             progress.become_probe();
@@ -109,28 +109,27 @@ impl Replica {
             progress.next_idx = answer.index + 1;
         }
         if progress.next_idx <= last {
-            self.raft.raft.send_append(answer.from);
+            self.raft.send_append(answer.from);
         }
     }
 
     /// A follower skips only when it has room for a transfer, and Raft would wait for ever.
     pub(super) fn retry_skips(&mut self) {
-        let waiting =
-            self.raft.raft.prs().iter().filter(|(_, it)| it.state == ProgressState::Snapshot);
+        let waiting = self.raft.prs().iter().filter(|(_, it)| it.state == ProgressState::Snapshot);
         for follower in waiting.map(|(&follower, _)| follower).collect::<Vec<_>>() {
-            self.raft.report_snapshot(follower, SnapshotStatus::Failure);
+            self.prompt(MessageType::MsgSnapStatus, follower);
         }
     }
 
     pub(super) fn is_caught_up(&self, follower: NodeId) -> bool {
-        let progress = self.raft.raft.prs().get(follower.0.into());
+        let progress = self.raft.prs().get(follower.0.into());
         progress.is_some_and(|progress| progress.matched >= self.election.benchmark.max(1))
             && !self.restoring_peers.contains(&follower)
     }
 
     /// The last index that no live follower still needs.
     pub(super) fn replicated(&self, turn: &Turn) -> u64 {
-        let followers = self.raft.raft.prs().iter().filter(|_| self.is_leader());
+        let followers = self.raft.prs().iter().filter(|_| self.is_leader());
         let live = followers.filter(|(id, _)| !turn.node.map.is_retired(node_id(**id)));
         live.map(|(_, progress)| progress.matched).min().unwrap_or(u64::MAX)
     }
@@ -142,16 +141,17 @@ impl Replica {
         let mut members = roster.voters.iter().chain(&roster.learners);
         let is_current = members.all(|node| turn.node.map.members.contains_key(node));
         if is_current
-            && !self.raft.raft.has_pending_conf()
+            && self.can_propose()
+            && !self.raft.has_pending_conf()
             && let Some(next) = roster.step(turn.replicas(self.group), |it| self.is_caught_up(it))
             // A leader hands over first, and its heir takes the step that drops it.
             && next.has_voter(turn.id())
         {
             rare!("a group changed its roster");
-            let change = roster.change_to(&next);
-            let payload = postcard::to_stdvec(&next).expect("memory has no limit");
-            // Refused only during a handover, and then the next leader does it.
-            self.raft.propose_conf_change(payload, change).ok();
+            let context = postcard::to_stdvec(&next).expect("memory has no limit").into();
+            self.raft.pending_conf_index = self.tip().index + 1;
+            let entry_type = EntryType::EntryConfChangeV2;
+            self.append(Entry { entry_type, context, ..Entry::default() });
         }
     }
 }

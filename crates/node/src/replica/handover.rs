@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use kore_model::{NodeId, Resource};
 use kore_partition::rare;
+use raft::eraftpb::MessageType;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +75,7 @@ impl Replica {
         let best = offers.rev().max_by_key(|&(_, fitness)| fitness);
         if let Some((heir, _)) = best.filter(|&(_, theirs)| is_leaving || theirs > ours) {
             rare!("a leader made way");
-            self.raft.transfer_leader(heir.0.into());
+            self.prompt(MessageType::MsgTransferLeader, heir.0.into());
         }
     }
 
@@ -87,7 +88,7 @@ impl Replica {
             && self.handover.good_checks >= turn.node.rng.random_range(CHECKS_TO_HAND_OVER)
         {
             self.handover.good_checks = 0;
-            self.raft.transfer_leader(preferred.0.into());
+            self.prompt(MessageType::MsgTransferLeader, preferred.0.into());
         }
     }
 

@@ -22,7 +22,7 @@ pub(crate) struct Log {
     /// The first index of each later term.
     terms: Vec<(u64, u64)>,
     locations: VecDeque<Location>,
-    tail: VecDeque<Entry>,
+    tail: VecDeque<LogEntry>,
     tail_bytes: usize,
     /// Old entries that were read back, lent for one message. Lending none lets an empty one go.
     pub(super) borrowed: Option<Vec<Entry>>,
@@ -68,6 +68,10 @@ impl Log {
         self.last() + 1 - self.tail.len() as u64
     }
 
+    pub fn in_memory(&self, index: u64) -> &LogEntry {
+        &self.tail[(index - self.first_in_memory()) as usize]
+    }
+
     pub fn bytes_in_memory(&self) -> usize {
         self.tail_bytes
     }
@@ -92,7 +96,7 @@ impl Log {
         self.tip_at(later.map_or(self.last(), |&(first, _)| first - 1).min(limit.index))
     }
 
-    pub(super) fn unapplied(&self) -> impl Iterator<Item = &Entry> {
+    pub(super) fn unapplied(&self) -> impl Iterator<Item = &LogEntry> {
         self.tail.iter().filter(|entry| entry.index > self.applied)
     }
 
@@ -105,11 +109,11 @@ impl Log {
         }
     }
 
-    pub fn append(&mut self, entry: Entry, location: Location) {
+    pub fn append(&mut self, entry: LogEntry, location: Location) {
         assert!((self.first_in_memory()..=self.last() + 1).contains(&entry.index));
         while self.last() >= entry.index {
             self.locations.pop_back();
-            self.tail_bytes -= self.tail.pop_back().map_or(0, |old| old.data.len());
+            self.tail_bytes -= self.tail.pop_back().map_or(0, |old| old.payload.len());
         }
         self.terms.truncate(self.terms.partition_point(|&(first, _)| first < entry.index));
         if self.terms.last().is_none_or(|&(_, term)| term != entry.term) {
@@ -117,7 +121,7 @@ impl Log {
         }
         self.anchor.get_or_insert((0, location));
         self.locations.push_back(location);
-        self.tail_bytes += entry.data.len();
+        self.tail_bytes += entry.payload.len();
         self.tail.push_back(entry);
     }
 
@@ -126,15 +130,15 @@ impl Log {
         self.ballot = ballot;
     }
 
-    pub(super) fn note_applied(&mut self, &LogEntry { term, index, .. }: &LogEntry) {
-        self.applied = index;
-        self.lineage.note(Tip { term, index });
+    pub(super) fn note_applied(&mut self, tip: Tip) {
+        self.applied = tip.index;
+        self.lineage.note(tip);
     }
 
     /// Takes the oldest entry out of memory, unless it is past `index`.
-    pub fn evict(&mut self, index: u64) -> Option<Entry> {
+    pub fn evict(&mut self, index: u64) -> Option<LogEntry> {
         self.tail.front().filter(|entry| entry.index <= index)?;
-        self.tail.pop_front().inspect(|entry| self.tail_bytes -= entry.data.len())
+        self.tail.pop_front().inspect(|entry| self.tail_bytes -= entry.payload.len())
     }
 
     /// Drops the entries up to `base`, which are applied.
@@ -175,7 +179,7 @@ impl Log {
                     self.restart(if self.is_adrift { before } else { self.mooring });
                 }
                 if entry.index > 0 {
-                    self.append(entry.into(), at);
+                    self.append(entry, at);
                 }
             }
             Record::Ballot { term, vote, commit } => {
@@ -215,12 +219,12 @@ impl Log {
     }
 
     fn commit(&mut self, index: u64, committed: &mut Vec<LogEntry>) -> postcard::Result<()> {
-        while let Some(entry) = self.evict(index).as_ref().map(LogEntry::from) {
+        while let Some(entry) = self.evict(index) {
             if entry.is_roster {
                 self.roster = Some(postcard::from_bytes(&entry.payload)?);
                 self.roster_index = entry.index;
             }
-            self.note_applied(&entry);
+            self.note_applied(Tip { term: entry.term, index: entry.index });
             committed.push(entry);
         }
         Ok(())
@@ -247,11 +251,11 @@ impl Storage for Log {
         }
         let (max, mut size) = (max_size.into().unwrap_or(u64::MAX), 0);
         let entries = self.tail.range((low - first) as usize..(high - first) as usize);
-        let fits = |entry: &&Entry| {
-            size += entry.data.len() as u64;
+        let fits = |entry: &&LogEntry| {
+            size += entry.payload.len() as u64;
             entry.index == low || size <= max
         };
-        Ok(entries.take_while(fits).cloned().collect())
+        Ok(entries.take_while(fits).cloned().map(Entry::from).collect())
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {

@@ -7,13 +7,16 @@ use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::anchor::Summary;
+use super::flow::{Accepted, Next};
 use super::handover::Fitness;
 use super::probation::{Poll, Report};
 use super::roll_call::Call;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Raft(RaftMessage),
+    Next(Next),
+    Accepted(Accepted),
+    Raft(Box<RaftMessage>),
     Poll(Poll),
     Report(Report),
     RollCall(Call),
@@ -75,9 +78,22 @@ const KINDS: [(Kind, MessageType); 10] = [
     (Kind::Skip, MessageType::MsgSnapshot),
 ];
 
+pub(super) fn is_answer(kind: MessageType) -> bool {
+    matches!(
+        kind,
+        MessageType::MsgAppendResponse
+            | MessageType::MsgHeartbeatResponse
+            | MessageType::MsgRequestPreVoteResponse
+            | MessageType::MsgRequestVoteResponse
+    )
+}
+
 impl Message {
     pub fn is_append(&self) -> bool {
-        matches!(self, Self::Raft(message) if message.kind == Kind::Append)
+        match self {
+            Self::Raft(message) => message.kind == Kind::Append,
+            other => matches!(other, Self::Next(_)),
+        }
     }
 
     /// Where it would have us skip to, if it would.
@@ -90,12 +106,6 @@ impl LogEntry {
     /// What the entry has for the group's state.
     pub fn business(&self) -> Option<&[u8]> {
         (!self.is_roster && !self.payload.is_empty()).then_some(&self.payload)
-    }
-}
-
-impl From<&Entry> for LogEntry {
-    fn from(entry: &Entry) -> Self {
-        entry.clone().into()
     }
 }
 

@@ -1,11 +1,11 @@
 //! One node's replica of one Raft group. It turns proposals into committed entries, and does not
 //! know what they mean.
 //!
-//! - No vote and no acknowledgement leaves before what it promises is synced.
-//! - Only a leader proposes, and only into its own log.
+//! Only a leader proposes, and only into its own log.
 
 mod anchor;
 mod election;
+mod flow;
 mod followers;
 mod handover;
 mod lineage;
@@ -14,15 +14,17 @@ mod message;
 mod probation;
 mod roll_call;
 mod roster;
+mod writing;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::NodeId;
 use kore_partition::rare;
 use raft::eraftpb::{self, MessageType};
-use raft::{INVALID_ID, RawNode, Ready, StateRole};
+use raft::{INVALID_ID, Raft, StateRole};
 
 pub(crate) use self::anchor::{Anchor, Summary};
 pub(crate) use self::election::RAFT_TICK;
@@ -35,19 +37,19 @@ use self::probation::Probation;
 pub(crate) use self::probation::Tip;
 use self::roll_call::RollCall;
 use self::roster::Roster;
-use crate::envelope::Body;
-use crate::turn::Turn;
-use crate::wal::{Chunk, Record};
+use self::writing::Unsynced;
+use crate::turn::{Metronome, Turn};
 use crate::{Effect, ReplicaStatus};
 
 pub(crate) struct Replica {
     group: GroupId,
-    raft: RawNode<Log>,
+    raft: Raft<Log>,
     probation: Option<Probation>,
     election: Election,
     handover: Handover,
     roll_call: RollCall,
     unsynced: VecDeque<Unsynced>,
+    commits: Metronome,
     /// The followers for which old entries are being read, and `needs_from` when that began.
     reading_for: BTreeMap<u64, u64>,
     restoring_peers: BTreeSet<NodeId>,
@@ -58,19 +60,12 @@ pub(crate) struct Replica {
     announced: (Option<NodeId>, u64),
 }
 
-/// What waits for a chunk of the write-ahead log.
-struct Unsynced {
-    chunk: Chunk,
-    ready: u64,
-    messages: Vec<eraftpb::Message>,
-}
-
 /// What has come out of the group. The entries must be applied before anything else is asked.
-#[derive(Default)]
 pub(crate) struct Harvest {
     /// The log has skipped to this index, and the group's state there, if it is small, is this.
     pub skipped: Option<(u64, Bytes)>,
-    pub committed: Vec<LogEntry>,
+    /// For [`Replica::entry`].
+    pub committed: Range<u64>,
 }
 
 fn node_id(raft_id: u64) -> NodeId {
@@ -100,12 +95,13 @@ impl Replica {
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         Self {
             group,
-            raft: RawNode::new(&config, log, &logger).expect("the settings are valid"),
+            raft: Raft::new(&config, log, &logger).expect("the settings are valid"),
             probation: Some(Probation::new(is_newcomer, turn)),
             election: Election::default(),
             handover: Handover::default(),
             roll_call: RollCall::default(),
             unsynced: VecDeque::new(),
+            commits: Metronome::default(),
             reading_for: BTreeMap::new(),
             restoring_peers: BTreeSet::new(),
             saved,
@@ -116,16 +112,16 @@ impl Replica {
     }
 
     pub fn leader(&self) -> Option<NodeId> {
-        Some(self.raft.raft.leader_id).filter(|&id| id != INVALID_ID).map(node_id)
+        Some(self.raft.leader_id).filter(|&id| id != INVALID_ID).map(node_id)
     }
 
     pub fn is_leader(&self) -> bool {
-        self.raft.raft.state == StateRole::Leader
+        self.raft.state == StateRole::Leader
     }
 
     /// Our term, if we lead and have applied an entry of it, and so all of earlier terms.
     pub fn established_term(&self) -> Option<u64> {
-        (self.is_leader() && self.raft.raft.apply_to_current_term()).then_some(self.raft.raft.term)
+        (self.is_leader() && self.raft.apply_to_current_term()).then_some(self.raft.term)
     }
 
     pub fn applied(&self) -> u64 {
@@ -138,22 +134,20 @@ impl Replica {
 
     /// Not while leadership is being handed over.
     pub fn can_propose(&self) -> bool {
-        self.is_leader() && self.raft.raft.lead_transferee.is_none()
+        self.is_leader() && self.raft.lead_transferee.is_none()
     }
 
-    pub fn propose(&mut self, payload: Vec<u8>) {
-        assert!(self.can_propose());
-        self.raft.propose(Vec::new(), payload).expect("a leader takes proposals");
+    /// One that has just been harvested.
+    pub fn entry(&self, index: u64) -> &LogEntry {
+        self.raft.store().in_memory(index)
     }
 
     pub fn receive(&mut self, from: NodeId, message: Message, turn: &mut Turn) {
         match message {
+            Message::Next(next) => self.accept(from, next, turn),
+            Message::Accepted(accepted) => self.count(from, accepted, turn),
             Message::Raft(message) => {
-                match message.fitness {
-                    Fitness::Restoring => self.restoring_peers.insert(from),
-                    _ => self.restoring_peers.remove(&from),
-                };
-                self.handover.hear(from, message.fitness);
+                self.hear(from, message.fitness);
                 self.step(message.into_raft(from, turn.id()), turn);
             }
             Message::Poll(poll) => self.answer_poll(from, poll, turn),
@@ -167,8 +161,8 @@ impl Replica {
     pub fn tick(&mut self, crowded: bool, turn: &mut Turn) {
         if turn.is_stalled() && self.is_leader() {
             rare!("a leader stood down for its hung disk");
-            let term = self.raft.raft.term;
-            self.raft.raft.become_follower(term, INVALID_ID);
+            let term = self.raft.term;
+            self.raft.become_follower(term, INVALID_ID);
         }
         self.release_log(turn);
         self.poll(turn);
@@ -179,42 +173,30 @@ impl Replica {
         while self.raft.mut_store().evict(unwanted).is_some() {}
     }
 
-    pub fn synced(&mut self, chunk: Chunk, turn: &mut Turn) {
-        while self.unsynced.front().is_some_and(|waiting| waiting.chunk <= chunk) {
-            let Unsynced { ready, messages, .. } = self.unsynced.pop_front().expect("it is there");
-            self.raft.on_persist_ready(ready);
-            self.send_raft(messages, turn);
-        }
-        self.report_applied();
-    }
-
     /// Writes and sends what Raft has ready. Call it until it returns `None`.
     pub fn advance(&mut self, turn: &mut Turn) -> Option<Harvest> {
         self.weigh_evidence(turn);
-        if !self.raft.has_ready() {
+        let skip = if self.is_calm() { None } else { self.write_and_send(turn) };
+        let log = &self.raft.raft_log;
+        let committed = self.applied() + 1..log.committed.min(log.persisted) + 1;
+        if skip.is_none() && committed.is_empty() {
             if self.is_leader() {
                 self.read_for_laggards(turn);
             }
             self.announce(turn);
             return None;
         }
-        let mut ready = self.raft.ready();
-        self.send_raft(ready.take_messages(), turn);
-        let committed = ready.take_committed_entries();
-        let skip = Some(ready.snapshot()).filter(|it| !it.is_empty()).map(Summary::from);
-        let skipped = skip.as_ref().map(|summary| (summary.applied.index, summary.state.clone()));
-        self.persist(ready, skip, turn);
-        let committed: Vec<_> = committed.into_iter().map(LogEntry::from).collect();
-        for entry in &committed {
-            if entry.is_roster {
-                self.adopt(postcard::from_bytes(&entry.payload).expect("a leader wrote it"));
+        for index in committed.clone() {
+            let &LogEntry { term, is_roster, ref payload, .. } = self.entry(index);
+            if is_roster {
+                self.adopt(postcard::from_bytes(payload).expect("a leader wrote it"));
                 // Or a restart would bring back the old roster, whose majority may be gone by then.
-                self.write_ballot(self.raft.raft.hard_state(), turn);
+                self.write_ballot(self.raft.hard_state(), turn);
             }
-            self.raft.mut_store().note_applied(entry);
+            self.raft.mut_store().note_applied(Tip { term, index });
         }
         self.report_applied();
-        Some(Harvest { skipped, committed })
+        Some(Harvest { skipped: skip.map(|it| (it.applied.index, it.state)), committed })
     }
 
     /// All but what the group's entries mean.
@@ -223,7 +205,7 @@ impl Replica {
         ReplicaStatus {
             group: self.group,
             leader: self.leader(),
-            term: self.raft.raft.term,
+            term: self.raft.term,
             last_index: self.tip().index,
             applied_index: self.applied(),
             voters,
@@ -276,58 +258,29 @@ impl Replica {
             MessageType::MsgHeartbeatResponse => self.raft.mut_store().borrowed = Some(Vec::new()),
             _ => {}
         }
-        // It fails only for a sender that is not in the group.
-        self.raft.step(message).ok();
+        // A newcomer learns of the group from its leader, but a stranger's answer means nothing.
+        if !message::is_answer(message.msg_type) || self.raft.prs().get(message.from).is_some() {
+            self.raft.step(message).expect("only a proposal can fail");
+        }
         self.raft.mut_store().borrowed = None;
         self.mend_progress(from);
     }
 
-    fn persist(&mut self, mut ready: Ready, skip: Option<Summary>, turn: &mut Turn) {
-        let mut chunk = self.unsynced.back().map(|waiting| waiting.chunk);
-        if let Some(summary) = skip {
-            chunk = Some(self.skip(summary, turn));
-        }
-        for entry in ready.take_entries() {
-            chunk = Some(self.write_entry(entry, turn));
-        }
-        let ballot = self.raft.raft.hard_state();
-        if ready.must_sync() && ballot != self.raft.store().ballot {
-            chunk = Some(self.write_ballot(ballot, turn));
-        }
-        // The answer to a heartbeat promises nothing about the disk.
-        let is_prompt = |it: &eraftpb::Message| it.msg_type == MessageType::MsgHeartbeatResponse;
-        let mut messages = ready.take_persisted_messages();
-        self.send_raft(messages.extract_if(.., |it| chunk.is_none() || is_prompt(it)), turn);
-        let number = ready.number();
-        self.raft.advance_append_async(ready);
-        match chunk {
-            Some(chunk) => self.unsynced.push_back(Unsynced { chunk, ready: number, messages }),
-            None => self.raft.on_persist_ready(number),
-        }
+    /// Gives Raft one of the messages that it takes from its own node.
+    fn prompt(&mut self, kind: MessageType, about: u64) {
+        // Of them all only the report of a skip reads this, and we report only failures.
+        let reject = true;
+        let message =
+            eraftpb::Message { msg_type: kind, from: about, reject, ..Default::default() };
+        self.raft.step(message).expect("only a proposal can fail");
     }
 
-    fn write_entry(&mut self, entry: eraftpb::Entry, turn: &mut Turn) -> Chunk {
-        let location = turn.node.wal.append(self.group, &Record::Entry((&entry).into()));
-        self.raft.mut_store().append(entry, location);
-        location.chunk
-    }
-
-    fn write_ballot(&mut self, ballot: eraftpb::HardState, turn: &mut Turn) -> Chunk {
-        let eraftpb::HardState { term, vote, commit, .. } = ballot;
-        let location = turn.node.wal.append(self.group, &Record::Ballot { term, vote, commit });
-        self.raft.mut_store().set_ballot(ballot, location);
-        location.chunk
-    }
-
-    /// Whether a skip has yet to reach the disk.
-    fn is_skipping(&self) -> bool {
-        self.raft.snap().is_some() || self.applied() > self.raft.raft.raft_log.persisted
-    }
-
-    fn report_applied(&mut self) {
-        if !self.is_skipping() {
-            self.raft.advance_apply_to(self.applied());
-        }
+    fn hear(&mut self, peer: NodeId, fitness: Fitness) {
+        match fitness {
+            Fitness::Restoring => self.restoring_peers.insert(peer),
+            _ => self.restoring_peers.remove(&peer),
+        };
+        self.handover.hear(peer, fitness);
     }
 
     fn roster(&self) -> &Roster {
@@ -339,7 +292,7 @@ impl Replica {
         self.raft.apply_conf_change(&change).expect("each roster follows from the last");
         self.raft.mut_store().roster = Some(roster);
         // Raft would go on leading a group that it has left.
-        let raft = &mut self.raft.raft;
+        let raft = &mut self.raft;
         if raft.state != StateRole::Follower && !raft.promotable() {
             raft.become_follower(raft.term, INVALID_ID);
         }
@@ -349,7 +302,7 @@ impl Replica {
         // Clients take the control leader's map for the latest, so it must first have caught up.
         let is_early =
             self.group == GroupId::Control && self.is_leader() && self.established_term().is_none();
-        let (leader, term) = (self.leader().filter(|_| !is_early), self.raft.raft.term);
+        let (leader, term) = (self.leader().filter(|_| !is_early), self.raft.term);
         if std::mem::replace(&mut self.announced, (leader, term)) != (leader, term) {
             turn.effects.push(Effect::Leader { group: self.group, leader, term });
         }
@@ -364,13 +317,13 @@ impl Replica {
             }
             self.send(
                 node_id(message.to),
-                Message::Raft(RaftMessage::new(message, self.fitness(turn))),
+                Message::Raft(RaftMessage::new(message, self.fitness(turn)).into()),
                 turn,
             );
         }
     }
 
     fn send(&self, to: NodeId, message: Message, turn: &mut Turn) {
-        turn.send(to, self.group, Body::Replica(message));
+        turn.send(to, self.group, message.into());
     }
 }

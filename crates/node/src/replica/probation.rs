@@ -162,12 +162,12 @@ impl Replica {
     pub(super) fn answer_poll(&mut self, from: NodeId, poll: Poll, turn: &mut Turn) {
         let incarnation = poll.round.incarnation;
         turn.tell(WorkerId::STEWARD, News::Met { peer: from, incarnation });
-        let shared = self.raft.raft.raft_log.match_term(poll.tip.index, poll.tip.term);
+        let shared = self.raft.raft_log.match_term(poll.tip.index, poll.tip.term);
         self.doubt_progress(from, if shared { poll.tip.index } else { 0 });
         let report = Report {
             round: poll.round,
             run: turn.node.config.incarnation,
-            term: self.raft.raft.term,
+            term: self.raft.term,
             knows_its_term: self.knows_its_term(),
             // A learner helps to commit nothing, and cannot stand: a floor that only it reaches
             // would leave nobody to elect.
@@ -176,7 +176,7 @@ impl Replica {
             incomplete: self.is_incomplete(turn),
             roster: (self.applied(), self.roster().clone().into()),
             presides: self.established_term().is_some()
-                && !self.raft.raft.has_pending_conf()
+                && !self.raft.has_pending_conf()
                 && self.roster().outgoing.is_empty(),
         };
         self.send(from, Message::Report(report), turn);
@@ -216,7 +216,7 @@ impl Replica {
         }
         let is_trusted = turn.node.trust == Trust::Whole && !probation.is_newcomer;
         if is_trusted || probation.floor.is_some_and(|floor| self.tip() >= floor) {
-            self.election.hurry_if_preferred(self.raft.raft.term);
+            self.election.hurry_if_preferred(self.raft.term);
         } else {
             self.probation = Some(probation);
         }
@@ -224,7 +224,7 @@ impl Replica {
 
     /// We may have voted in any term up to `term`, and forgotten for whom.
     fn spend_votes(&mut self, term: u64) {
-        let raft = &mut self.raft.raft;
+        let raft = &mut self.raft;
         if term > raft.term {
             rare!("a replica on probation learned of a later term");
             raft.become_follower(term, INVALID_ID);
@@ -266,7 +266,7 @@ impl Replica {
     }
 
     pub(super) fn tip(&self) -> Tip {
-        let log = &self.raft.raft.raft_log;
+        let log = &self.raft.raft_log;
         Tip { term: log.last_term(), index: log.last_index() }
     }
 }

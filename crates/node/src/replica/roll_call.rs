@@ -46,14 +46,14 @@ impl Replica {
         let call = Call { term, round: self.roll_call.call.round + 1 };
         self.ask(call, asked.drain(..), turn);
         asked.push(turn.id());
-        let (index, repeat_at) = (self.raft.raft.raft_log.committed, turn.now.instant + PATIENCE);
+        let (index, repeat_at) = (self.raft.raft_log.committed, turn.now.instant + PATIENCE);
         self.roll_call = RollCall { call, index: Some(index), present: asked, repeat_at };
     }
 
     /// Once a majority has answered, the index up to which the log must be applied for the reads.
     pub fn take_confirmation(&mut self) -> Option<u64> {
         let RollCall { call, index, present, .. } = &self.roll_call;
-        index.filter(|_| call.term == self.raft.raft.term && self.roster().has_quorum(present))?;
+        index.filter(|_| call.term == self.raft.term && self.roster().has_quorum(present))?;
         self.roll_call.index.take()
     }
 
@@ -71,7 +71,7 @@ impl Replica {
 
     /// A replica that has yet to learn which terms it may have forgotten says nothing.
     pub fn answer_roll_call(&self, leader: NodeId, call: Call, turn: &mut Turn) {
-        if self.knows_its_term() && self.raft.raft.term <= call.term {
+        if self.knows_its_term() && self.raft.term <= call.term {
             self.send(leader, Message::Present(call), turn);
         }
     }

@@ -121,7 +121,7 @@ impl Host {
                 while self.replica.can_propose()
                     && let Some(entry) = tenure.next_entry(partition, turn)
                 {
-                    self.replica.propose(entry);
+                    self.replica.propose(entry, turn);
                 }
             }
             let Some(harvest) = self.replica.advance(turn) else { return };
@@ -129,7 +129,7 @@ impl Host {
             if let Some((index, _)) = harvest.skipped {
                 self.ledger.pass_over(index);
             }
-            for entry in harvest.committed {
+            for entry in harvest.committed.map(|index| self.replica.entry(index)) {
                 let observe = |output, partition: &Partition| {
                     if let Some(tenure) = &mut self.tenure {
                         tenure.observe(output, partition, now);

@@ -42,7 +42,7 @@ impl Ledger {
 
     pub fn feed(
         &mut self,
-        entry: LogEntry,
+        entry: &LogEntry,
         effects: &mut Vec<Effect>,
         observe: impl FnMut(Output, &Partition),
     ) -> Result<(), Corrupt> {
@@ -50,10 +50,10 @@ impl Ledger {
             self.pass_over(u64::MAX);
         }
         if entry.index == self.partition.index() + 1 {
-            entry::apply(&entry, &mut self.partition, effects, observe)?;
+            entry::apply(entry, &mut self.partition, effects, observe)?;
         } else if entry.index > self.partition.index() {
             self.backlog_bytes += entry.payload.len();
-            self.backlog.push_back(entry);
+            self.backlog.push_back(entry.clone());
         }
         Ok(())
     }
@@ -70,7 +70,7 @@ impl Ledger {
         let next_offsets = partition.next_offsets().clone();
         effects.push(Effect::Resume { partition: partition.id(), next_offsets });
         for entry in std::mem::replace(self, Self::new(partition)).backlog {
-            self.feed(entry, effects, |_, _| {}).expect("a leader wrote it");
+            self.feed(&entry, effects, |_, _| {}).expect("a leader wrote it");
         }
     }
 }

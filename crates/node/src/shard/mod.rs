@@ -100,7 +100,7 @@ impl Shard {
         }
         let news = replayed.log.replay(record, location)?;
         for entry in news.committed {
-            replayed.ledger.feed(entry, effects, |_, _| {})?;
+            replayed.ledger.feed(&entry, effects, |_, _| {})?;
         }
         news.anchored.into_iter().for_each(|(index, _)| replayed.ledger.pass_over(index));
         Ok(())

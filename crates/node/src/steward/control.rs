@@ -92,7 +92,7 @@ impl Control {
     ) {
         match &mut self.replica {
             Some(replica) if replica.can_propose() && self.waiting.len() < WAITING_MAX => {
-                propose(replica, &proposal);
+                propose(replica, &proposal, turn);
                 self.waiting.push_back(Waiting { token: proposal.token, caller, deadline });
             }
             Some(replica) if replica.is_leader() => turn.refuse(caller, BUSY),
@@ -114,7 +114,7 @@ impl Control {
             if logged.len() == self.map.partitions.len() && replica.can_propose() {
                 logged.clear();
                 let (token, amendment) = (turn.node.rng.random(), Amendment::FreeName { of });
-                propose(replica, &Proposal { token, amendment });
+                propose(replica, &Proposal { token, amendment }, turn);
             }
         }
     }
@@ -126,8 +126,9 @@ impl Control {
             if let Some((_, state)) = &harvest.skipped {
                 self.take_up(state).expect("a leader wrote it");
             }
-            for entry in &harvest.committed {
-                let Some((token, result)) = self.apply(entry).expect("a leader wrote it") else {
+            for index in harvest.committed {
+                let entry = self.replica.as_ref().expect("it has advanced").entry(index).clone();
+                let Some((token, result)) = self.apply(&entry).expect("a leader wrote it") else {
                     continue;
                 };
                 let response = match result {
@@ -136,9 +137,7 @@ impl Control {
                 };
                 self.answer(|waiting| waiting.token == token, &response, &mut replies);
             }
-            if harvest.skipped.is_some() || !harvest.committed.is_empty() {
-                self.share_state();
-            }
+            self.share_state();
         }
         let (now, leads) =
             (turn.now.instant, self.replica.as_ref().is_some_and(Replica::is_leader));
@@ -183,8 +182,8 @@ impl Control {
     }
 }
 
-fn propose(replica: &mut Replica, proposal: &Proposal) {
-    replica.propose(postcard::to_stdvec(proposal).expect("memory has no limit"));
+fn propose(replica: &mut Replica, proposal: &Proposal, turn: &mut Turn) {
+    replica.propose(postcard::to_stdvec(proposal).expect("memory has no limit"), turn);
 }
 
 /// A proposal's token, and what came of it.

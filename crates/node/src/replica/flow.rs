@@ -1,0 +1,140 @@
+//! An entry's usual journey: to the end of a follower's log, which is just behind it, and back as
+//! an acknowledgement.
+//!
+//! Nearly every entry goes so, and the library's messages, which can say anything, would cost more
+//! than applying it. These two are abbreviations of an append and its answer. They do to Raft's
+//! state just what those would, and in any case but the usual one they are spelt out and given to
+//! the library. What has committed is always for the library to say.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_model::NodeId;
+use kore_partition::rare;
+use raft::eraftpb::{self, Entry, MessageType};
+use raft::{ProgressState, StateRole};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::{Fitness, LogEntry, Message, Replica, Tip, node_id};
+use crate::turn::Turn;
+
+/// How often a follower heeds its leader's commit index, and any replica writes it down. Nobody
+/// waits for a follower to apply, and it is far cheaper to do that for many entries together.
+const COMMIT_PERIOD: Duration = Duration::from_millis(10);
+
+/// An append of one entry, which has the leader's term, as does the entry before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Next {
+    tip: Tip,
+    commit: u64,
+    payload: Bytes,
+}
+
+/// The follower has synced the log as far as this entry, which is of its leader's term.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Accepted {
+    tip: Tip,
+    fitness: Fitness,
+}
+
+impl Next {
+    fn into_entry(self) -> LogEntry {
+        let Tip { term, index } = self.tip;
+        LogEntry { term, index, is_roster: false, payload: self.payload }
+    }
+}
+
+impl Replica {
+    pub fn propose(&mut self, payload: Vec<u8>, turn: &mut Turn) {
+        assert!(self.can_propose());
+        let (id, last, payload) = (self.raft.id, self.tip(), Bytes::from(payload));
+        if !self.is_calm() {
+            return self.append(Entry { data: payload, ..Entry::default() });
+        }
+        assert_eq!(last.term, self.raft.term, "a leader opens its term with an entry");
+        let tip = Tip { index: last.index + 1, ..last };
+        let next = Next { tip, commit: self.raft.raft_log.committed, payload };
+        let mut behind = SmallVec::<[u64; 4]>::new();
+        for (&follower, progress) in self.raft.mut_prs().iter_mut().filter(|it| *it.0 != id) {
+            let is_abreast = progress.state == ProgressState::Replicate
+                && progress.next_idx == tip.index
+                && !progress.is_paused();
+            if is_abreast {
+                progress.update_state(tip.index);
+                turn.send(node_id(follower), self.group, Message::Next(next.clone()).into());
+            } else {
+                behind.push(follower);
+            }
+        }
+        self.extend(next.into_entry(), turn);
+        behind.into_iter().for_each(|follower| self.raft.send_append(follower));
+        if self.commits.is_due(turn.now.instant, COMMIT_PERIOD) {
+            self.update_ballot(turn);
+        }
+    }
+
+    /// Proposes by way of the library.
+    pub(super) fn append(&mut self, entry: Entry) {
+        assert!(self.raft.append_entry(&mut [entry]), "the uncommitted log has no limit");
+        self.raft.bcast_append();
+    }
+
+    pub(super) fn accept(&mut self, leader: NodeId, next: Next, turn: &mut Turn) {
+        let Next { tip, commit, .. } = next;
+        let before = Tip { index: tip.index.saturating_sub(1), ..tip };
+        let is_usual = self.raft.state == StateRole::Follower
+            && (self.leader(), self.raft.term) == (Some(leader), tip.term)
+            && self.is_proven()
+            && !turn.is_stalled()
+            && self.is_calm()
+            && self.tip() == before;
+        if !is_usual {
+            rare!("an entry arrived out of the usual course");
+            let mut message = self.spell(MessageType::MsgAppend, leader, before);
+            (message.log_term, message.commit) = (before.term, commit);
+            message.entries.push(next.into_entry().into());
+            return self.step(message, turn);
+        }
+        self.raft.election_elapsed = 0;
+        self.extend(next.into_entry(), turn).accepted = Some((leader, tip));
+        if self.commits.is_due(turn.now.instant, COMMIT_PERIOD) {
+            self.raft.raft_log.commit_to(commit.min(tip.index));
+            self.update_ballot(turn);
+        }
+    }
+
+    pub(super) fn acknowledge(&self, leader: NodeId, tip: Tip, turn: &mut Turn) {
+        self.send(leader, Message::Accepted(Accepted { tip, fitness: self.fitness(turn) }), turn);
+    }
+
+    pub(super) fn count(&mut self, follower: NodeId, accepted: Accepted, turn: &Turn) {
+        let (Accepted { tip, fitness }, last) = (accepted, self.raft.raft_log.last_index());
+        let is_usual = self.can_propose()
+            && self.raft.term == tip.term
+            && fitness == Fitness::Fit
+            && self.restoring_peers.is_empty()
+            && !self.raft.has_pending_conf()
+            && self.is_proven()
+            && !turn.is_stalled();
+        let progress = self.raft.mut_prs().get_mut(follower.0.into()).filter(|it| {
+            it.state == ProgressState::Replicate && it.next_idx > last && !it.is_paused()
+        });
+        let Some(progress) = progress.filter(|_| is_usual) else {
+            self.hear(follower, fitness);
+            return self.step(self.spell(MessageType::MsgAppendResponse, follower, tip), turn);
+        };
+        progress.recent_active = true;
+        if progress.maybe_update(tip.index) {
+            progress.ins.free_to(tip.index);
+            if tip.index > self.raft.raft_log.committed {
+                self.raft.maybe_commit();
+            }
+        }
+    }
+
+    fn spell(&self, kind: MessageType, from: NodeId, Tip { term, index }: Tip) -> eraftpb::Message {
+        let (from, to) = (from.0.into(), self.raft.id);
+        eraftpb::Message { msg_type: kind, from, to, term, index, ..Default::default() }
+    }
+}

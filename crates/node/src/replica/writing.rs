@@ -1,0 +1,139 @@
+//! Takes to the disk what Raft has decided, and holds back what must wait for it.
+//!
+//! - No vote and no acknowledgement leaves before what it promises is synced.
+//! - Raft hears that an entry is stable when it is written, and persisted when it is synced. Only
+//!   then does it count towards a commit here, or get applied.
+
+use std::mem::take;
+
+use kore_model::NodeId;
+use raft::eraftpb::{HardState, Message, MessageType};
+
+use super::{LogEntry, Replica, Summary, Tip};
+use crate::turn::Turn;
+use crate::wal::{Chunk, Record};
+
+/// What waits for a chunk of the write-ahead log.
+pub(super) struct Unsynced {
+    chunk: Chunk,
+    /// The index that the chunk skips to.
+    skip: Option<u64>,
+    /// The last entry in it, after any skip.
+    tip: Option<Tip>,
+    /// A leader, and the last of its entries that we have [accepted](super::flow).
+    pub accepted: Option<(NodeId, Tip)>,
+    messages: Vec<Message>,
+}
+
+impl Replica {
+    pub fn synced(&mut self, chunk: Chunk, turn: &mut Turn) {
+        while self.unsynced.front().is_some_and(|waiting| waiting.chunk <= chunk) {
+            let Unsynced { skip, tip, accepted, messages, .. } =
+                self.unsynced.pop_front().expect("it is there");
+            if let Some(index) = skip {
+                self.raft.on_persist_snap(index);
+                self.report_applied();
+            }
+            if let Some(Tip { term, index }) = tip {
+                self.raft.on_persist_entries(index, term);
+            }
+            self.send_raft(messages, turn);
+            if let Some((leader, tip)) = accepted {
+                self.acknowledge(leader, tip, turn);
+            }
+        }
+    }
+
+    /// Whether Raft has nothing to write or to send, so that the log that we store is its whole log.
+    pub(super) fn is_calm(&self) -> bool {
+        let unstable = &self.raft.raft_log.unstable;
+        self.raft.msgs.is_empty()
+            && unstable.entries.is_empty()
+            && unstable.snapshot.is_none()
+            && !self.has_new_ballot()
+    }
+
+    /// Makes Raft calm. Returns what the log has skipped to, if it has.
+    pub(super) fn write_and_send(&mut self, turn: &mut Turn) -> Option<Summary> {
+        let skip = self.raft.snap().map(Summary::from);
+        if let Some(summary) = skip.clone() {
+            let index = summary.applied.index;
+            let chunk = self.skip(summary, turn);
+            let waiting = self.wait_for(chunk);
+            (waiting.skip, waiting.tip) = (Some(index), None);
+            self.raft.raft_log.stable_snap(index);
+        }
+        let entries = take(&mut self.raft.raft_log.unstable.entries);
+        let has_written = skip.is_some() || !entries.is_empty();
+        entries.into_iter().for_each(|entry| _ = self.extend(entry.into(), turn));
+        if has_written || self.has_new_ballot() {
+            self.update_ballot(turn);
+        }
+        // A leader's messages promise nothing about its disk, nor does the answer to a heartbeat.
+        let (mut messages, is_leader) = (take(&mut self.raft.msgs), self.is_leader());
+        if let Some(waiting) = self.unsynced.back_mut().filter(|_| !is_leader) {
+            let is_promise = |it: &mut Message| it.msg_type != MessageType::MsgHeartbeatResponse;
+            waiting.messages.extend(messages.extract_if(.., is_promise));
+        }
+        self.send_raft(messages, turn);
+        skip
+    }
+
+    /// Makes the entry the last of the log, both ours and Raft's.
+    pub(super) fn extend(&mut self, entry: LogEntry, turn: &mut Turn) -> &mut Unsynced {
+        let tip = Tip { term: entry.term, index: entry.index };
+        let chunk = self.write_entry(entry, turn);
+        let unstable = &mut self.raft.raft_log.unstable;
+        (unstable.offset, unstable.entries_size) = (tip.index + 1, 0);
+        let waiting = self.wait_for(chunk);
+        waiting.tip = Some(tip);
+        waiting
+    }
+
+    pub(super) fn update_ballot(&mut self, turn: &mut Turn) {
+        let ballot = self.raft.hard_state();
+        if ballot != self.raft.store().ballot {
+            let chunk = self.write_ballot(ballot, turn);
+            self.wait_for(chunk);
+        }
+    }
+
+    pub(super) fn write_entry(&mut self, entry: LogEntry, turn: &mut Turn) -> Chunk {
+        let record = Record::Entry(entry);
+        let location = turn.node.wal.append(self.group, &record);
+        let Record::Entry(entry) = record else { unreachable!("it was made just above") };
+        self.raft.mut_store().append(entry, location);
+        location.chunk
+    }
+
+    pub(super) fn write_ballot(&mut self, ballot: HardState, turn: &mut Turn) -> Chunk {
+        let HardState { term, vote, commit, .. } = ballot;
+        let location = turn.node.wal.append(self.group, &Record::Ballot { term, vote, commit });
+        self.raft.mut_store().set_ballot(ballot, location);
+        location.chunk
+    }
+
+    /// Whether a skip has yet to reach the disk.
+    pub(super) fn is_skipping(&self) -> bool {
+        self.raft.snap().is_some() || self.applied() > self.raft.raft_log.persisted
+    }
+
+    pub(super) fn report_applied(&mut self) {
+        if !self.is_skipping() {
+            self.raft.commit_apply(self.applied());
+        }
+    }
+
+    fn has_new_ballot(&self) -> bool {
+        let written = &self.raft.store().ballot;
+        (self.raft.term, self.raft.vote) != (written.term, written.vote)
+    }
+
+    fn wait_for(&mut self, chunk: Chunk) -> &mut Unsynced {
+        if self.unsynced.back().is_none_or(|waiting| waiting.chunk != chunk) {
+            let (skip, tip, accepted, messages) = Default::default();
+            self.unsynced.push_back(Unsynced { chunk, skip, tip, accepted, messages });
+        }
+        self.unsynced.back_mut().expect("there is one now")
+    }
+}
