@@ -35,7 +35,7 @@ async fn read_frames(mut bytes: &[u8]) -> io::Result<()> {
     let mut frames = Frames::new(Envelope::BYTES_MAX);
     while frames.fill(&mut bytes).await? {
         while let Some(body) = frames.take()? {
-            read_body(&body);
+            read_body(body);
         }
     }
     Ok(())

@@ -199,7 +199,7 @@ impl Rig {
                 let input = Input::Peer { from: id, envelope };
                 self.mail.push_back((to.0 as usize - 1, worker, input));
             }
-            Effect::Pass { to, input } => self.mail.push_back((index, to, *input)),
+            Effect::Tell { to, notice } => self.mail.push_back((index, to, Input::Notice(notice))),
             Effect::Write(chunk) => {
                 let (position, bytes) = (node.end(), chunk.len() as u64);
                 node.log.insert(position, chunk);

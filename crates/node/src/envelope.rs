@@ -78,7 +78,19 @@ impl Envelope {
         postcard::to_io(self, out).expect("memory has no limit");
     }
 
-    pub fn decode(bytes: &[u8]) -> Result<Self, Corrupt> {
+    pub fn decode(mut bytes: &[u8]) -> Result<Self, Corrupt> {
+        Self::take(&mut bytes)
+    }
+
+    /// Decodes the first of several that lie back to back, and moves past it.
+    pub fn take(bytes: &mut &[u8]) -> Result<Self, Corrupt> {
+        let envelope;
+        (envelope, *bytes) = postcard::take_from_bytes(bytes)?;
+        Ok(envelope)
+    }
+
+    /// The group of one that is still encoded.
+    pub fn peek_group(bytes: &[u8]) -> Result<GroupId, Corrupt> {
         Ok(postcard::from_bytes(bytes)?)
     }
 }

@@ -132,15 +132,15 @@ pub enum Effect {
         status: Status,
     },
     /// May be lost, delayed, reordered or repeated. What the steward sends has a connection of
-    /// its own, so that heartbeats do not queue behind data. Never addressed to this node.
+    /// its own, so that heartbeats do not queue behind data. It may be for this very node.
     Send {
         to: NodeId,
         envelope: Envelope,
     },
-    /// For a worker of this node. Never lost, and in order.
-    Pass {
+    /// For a worker of this node, as [`Input::Notice`]. Never lost, and in order.
+    Tell {
         to: WorkerId,
-        input: Box<Input>,
+        notice: Notice,
     },
     /// Append this chunk to the node's write-ahead log, and sync it. A crash keeps or loses a
     /// chunk whole, and keeps none that follows a lost one. A node that cannot sync must stop.

@@ -15,7 +15,7 @@ use crate::envelope::Body;
 use crate::notice::News;
 use crate::steward::{Clock, Trust};
 use crate::wal::{Location, Wal};
-use crate::{Caller, Config, DiskState, Effect, Envelope, Input, Intake, Notice, Now, WorkerId};
+use crate::{Caller, Config, DiskState, Effect, Envelope, Intake, Notice, Now, WorkerId};
 
 /// What a worker knows of its node and of the cluster. The steward keeps the shards' up to date.
 #[derive(Debug)]
@@ -133,17 +133,13 @@ impl Turn<'_> {
     }
 
     pub fn send(&mut self, to: NodeId, group: GroupId, body: Body) {
-        let envelope = Envelope { group, body };
-        if to == self.id() {
-            let worker = WorkerId::of(group, self.node.config.shards);
-            self.pass(worker, Input::Peer { from: to, envelope });
-        } else if !self.node.map.is_retired(to) {
-            self.effects.push(Effect::Send { to, envelope });
+        if !self.node.map.is_retired(to) {
+            self.effects.push(Effect::Send { to, envelope: Envelope { group, body } });
         }
     }
 
     pub fn tell(&mut self, worker: WorkerId, news: News) {
-        self.pass(worker, Input::Notice(Notice(news)));
+        self.effects.push(Effect::Tell { to: worker, notice: Notice(news) });
     }
 
     pub fn reply(&mut self, caller: Caller, response: Response) {
@@ -168,10 +164,6 @@ impl Turn<'_> {
 
     fn holders(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
         self.node.map.placement(group).into_iter().flat_map(Placement::holders)
-    }
-
-    fn pass(&mut self, to: WorkerId, input: Input) {
-        self.effects.push(Effect::Pass { to, input: Box::new(input) });
     }
 }
 

@@ -23,16 +23,19 @@ pub fn put(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
 /// Bytes that have been read, and not yet taken as frames.
 pub struct Frames {
     buffer: BytesMut,
+    /// The size of the frame that was last taken, until it is dropped from the buffer.
+    lent: usize,
     limit: usize,
 }
 
 impl Frames {
     pub fn new(limit: usize) -> Self {
-        Self { buffer: BytesMut::new(), limit }
+        Self { buffer: BytesMut::new(), lent: 0, limit }
     }
 
     /// Reads more. `false` at an orderly end, which is one between frames.
     pub async fn fill(&mut self, source: &mut (impl AsyncRead + Unpin)) -> io::Result<bool> {
+        self.buffer.advance(std::mem::take(&mut self.lent));
         self.buffer.reserve(READ_BYTES);
         match source.read_buf(&mut self.buffer).await? {
             0 if self.buffer.is_empty() => Ok(false),
@@ -42,7 +45,8 @@ impl Frames {
     }
 
     /// The body of the next frame, if all of it is here.
-    pub fn take(&mut self) -> io::Result<Option<BytesMut>> {
+    pub fn take(&mut self) -> io::Result<Option<&[u8]>> {
+        self.buffer.advance(std::mem::take(&mut self.lent));
         let Some(mut header) = self.buffer.get(..HEADER_BYTES) else { return Ok(None) };
         let (len, checksum) = (header.get_u32_le() as usize, header.get_u32_le());
         if len > self.limit {
@@ -51,9 +55,9 @@ impl Frames {
         if self.buffer.len() < HEADER_BYTES + len {
             return Ok(None);
         }
-        self.buffer.advance(HEADER_BYTES);
-        let body = self.buffer.split_to(len);
-        if crc32c::crc32c(&body) != checksum {
+        self.lent = HEADER_BYTES + len;
+        let body = &self.buffer[HEADER_BYTES..self.lent];
+        if crc32c::crc32c(body) != checksum {
             return Err(malformed("a frame does not match its checksum"));
         }
         Ok(Some(body))
@@ -68,11 +72,11 @@ pub fn malformed(why: impl ToString) -> io::Error {
 mod tests {
     use super::*;
 
-    async fn read_all(mut bytes: &[u8]) -> Result<Vec<BytesMut>, io::ErrorKind> {
+    async fn read_all(mut bytes: &[u8]) -> Result<Vec<Vec<u8>>, io::ErrorKind> {
         let (mut frames, mut bodies) = (Frames::new(100), Vec::new());
         while frames.fill(&mut bytes).await.map_err(|error| error.kind())? {
             while let Some(body) = frames.take().map_err(|error| error.kind())? {
-                bodies.push(body);
+                bodies.push(body.to_vec());
             }
         }
         Ok(bodies)

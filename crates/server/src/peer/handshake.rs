@@ -115,7 +115,7 @@ async fn receive<T: DeserializeOwned>(socket: &mut TcpStream, limit: usize) -> i
     let mut frames = Frames::new(limit);
     while frames.fill(socket).await? {
         if let Some(body) = frames.take()? {
-            return postcard::from_bytes(&body).map_err(malformed);
+            return postcard::from_bytes(body).map_err(malformed);
         }
     }
     Err(io::ErrorKind::UnexpectedEof.into())

@@ -70,22 +70,22 @@ async fn listen(mut socket: TcpStream, sender: Sender, node: &Node) -> io::Resul
 async fn deliver(socket: &mut TcpStream, from: NodeId, node: &Node) -> io::Result<bool> {
     let mut had_heartbeat = false;
     let mut frames = Frames::new(Envelope::BYTES_MAX);
-    let mut sorted: Vec<(Vec<Input>, usize)> = node.inboxes.iter().map(|_| (vec![], 0)).collect();
+    let mut sorted = vec![Vec::new(); node.inboxes.len()];
     while frames.fill(socket).await? {
         // It is sent no more maps, so it must dial again to be told.
         if node.view.glance().is_retired(from) {
             return Ok(false);
         }
         while let Some(body) = frames.take()? {
-            let envelope = Envelope::decode(&body).map_err(malformed)?;
-            had_heartbeat |= envelope.is_heartbeat();
-            let (inputs, bytes) = &mut sorted[node.worker_of(envelope.group()).0];
-            inputs.push(Input::Peer { from, envelope });
-            *bytes += body.len();
+            let worker = node.worker_of(Envelope::peek_group(body).map_err(malformed)?);
+            if worker == WorkerId::STEWARD {
+                had_heartbeat |= Envelope::decode(body).map_err(malformed)?.is_heartbeat();
+            }
+            sorted[worker.0].extend_from_slice(body);
         }
-        for (inbox, (inputs, bytes)) in node.inboxes.iter().zip(&mut sorted) {
-            if !inputs.is_empty() {
-                inbox.post_from_peer(inputs.drain(..), std::mem::take(bytes)).await;
+        for (inbox, envelopes) in node.inboxes.iter().zip(&mut sorted) {
+            if !envelopes.is_empty() {
+                inbox.post_envelopes(from, envelopes).await;
             }
         }
     }

@@ -16,7 +16,7 @@ use super::handshake::{self, Answer, Hello, Sender};
 use super::{Outbox, frame, reset_on_close};
 use crate::door::Door;
 use crate::node::Node;
-use crate::threads::Mail;
+use crate::threads::{Bag, Mail};
 use crate::{api, clock};
 
 const INCARNATION: Incarnation = Incarnation(7);
@@ -86,13 +86,16 @@ fn send_heartbeat(from: &Arc<Node>) -> Outbox {
 /// The next link event, and how many envelopes came before it.
 fn next_link(node: &Node) -> (usize, Link) {
     let (give_up, mut envelopes) = (Instant::now() + Duration::from_secs(60), 0);
+    let mut heartbeat_bytes = Vec::new();
+    heartbeat().encode(&mut heartbeat_bytes);
     while Instant::now() < give_up {
-        let mut mail = Vec::new();
-        block_in_place(|| node.inbox(WorkerId::STEWARD).take(&mut mail, give_up));
-        for mail in mail {
+        let mut bag = Bag::default();
+        block_in_place(|| node.inbox(WorkerId::STEWARD).take(&mut bag, give_up));
+        for mail in bag.mail {
             match mail {
                 Mail::Input(Input::Link { link, .. }) => return (envelopes, link),
-                _ => envelopes += 1,
+                Mail::Envelopes { len, .. } => envelopes += len / heartbeat_bytes.len(),
+                _ => {}
             }
         }
     }

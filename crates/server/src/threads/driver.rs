@@ -7,17 +7,18 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kore_control::GroupId;
-use kore_model::{PartitionId, StreamId};
-use kore_node::{Caller, Effect, Input, Now, Span, Status, Worker, WorkerId};
+use kore_model::{NodeId, PartitionId, StreamId};
+use kore_node::{Caller, Effect, Envelope, Input, Now, Span, Status, Worker, WorkerId};
 use kore_storage::{Replay, WalReader};
 use kore_wire::Leadership;
 use slab::Slab;
 use tokio::sync::oneshot;
+use tracing::warn;
 
 use super::Runtimes;
 use super::checkpointer::{Checkpointer, Task};
 use super::flusher::Flusher;
-use super::inbox::Mail;
+use super::inbox::{Bag, Mail};
 use super::upkeep::{Needs, met_full_disk};
 use crate::api::{Replies, ReplyTo};
 use crate::founding::Misfit;
@@ -47,7 +48,8 @@ pub struct Driver {
     statuses: Slab<oneshot::Sender<Status>>,
     // What this round has gathered.
     outbox: Outbox,
-    passes: Vec<Vec<Input>>,
+    /// Envelopes for this node, by worker.
+    local: Vec<Vec<u8>>,
     replies: Replies,
     published: Vec<(StreamId, PartitionId)>,
 }
@@ -70,7 +72,7 @@ impl Driver {
             jobs: Slab::new(),
             statuses: Slab::new(),
             outbox: Outbox::new(node.clone(), id, runtimes.peers.clone()),
-            passes: node.inboxes.iter().map(|_| Vec::new()).collect(),
+            local: node.inboxes.iter().map(|_| Vec::new()).collect(),
             replies: Replies::default(),
             published: Vec::new(),
         }
@@ -102,12 +104,12 @@ impl Driver {
     }
 
     pub fn run(mut self) {
-        let mut mail = vec![Mail::Input(Input::Start)];
+        let mut bag = Bag { mail: vec![Mail::Input(Input::Start)], envelopes: Vec::new() };
         let mut next_tick = clock::next_tick();
         let mut pace = Pace::start(Pacer::Shard);
         loop {
-            let (now, inputs) = (clock::now(), mail.len());
-            mail.drain(..).for_each(|mail| self.open(now, mail));
+            let (now, mut envelopes) = (clock::now(), &bag.envelopes[..]);
+            let inputs = bag.mail.drain(..).map(|mail| self.open(now, mail, &mut envelopes)).sum();
             // After the mail, so that a thread that was held up hears its peers before it
             // judges their silence.
             if Instant::now() >= next_tick {
@@ -120,12 +122,17 @@ impl Driver {
             if self.id != WorkerId::STEWARD {
                 pace.end_round(inputs);
             }
-            self.node.inbox(self.id).take(&mut mail, next_tick);
+            self.node.inbox(self.id).take(&mut bag, next_tick);
         }
     }
 
-    fn open(&mut self, now: Now, mail: Mail) {
+    /// Returns how many inputs there were in it.
+    fn open(&mut self, now: Now, mail: Mail, envelopes: &mut &[u8]) -> usize {
         let input = match mail {
+            Mail::Envelopes { from, len } => {
+                let theirs = envelopes.split_off(..len).expect("they were posted together");
+                return self.open_envelopes(now, from, theirs);
+            }
             Mail::Input(input) => input,
             Mail::Job { job, deadline, reply_to } => {
                 Input::Job { caller: Caller(self.jobs.insert(reply_to) as u64), job, deadline }
@@ -133,6 +140,24 @@ impl Driver {
             Mail::Status(to) => Input::Status { caller: Caller(self.statuses.insert(to) as u64) },
         };
         self.worker.step(now, input, &mut self.effects);
+        1
+    }
+
+    fn open_envelopes(&mut self, now: Now, from: NodeId, mut bytes: &[u8]) -> usize {
+        let mut count = 0;
+        while !bytes.is_empty() {
+            match Envelope::take(&mut bytes) {
+                Ok(envelope) if self.node.worker_of(envelope.group()) == self.id => {
+                    self.worker.step(now, Input::Peer { from, envelope }, &mut self.effects);
+                }
+                _ => {
+                    warn!(%from, "dropped envelopes that make no sense");
+                    break;
+                }
+            }
+            count += 1;
+        }
+        count
     }
 
     fn carry_out_effects(&mut self) {
@@ -150,8 +175,11 @@ impl Driver {
             Effect::Status { caller, status } => {
                 _ = self.statuses.remove(caller.0 as usize).send(status);
             }
+            Effect::Send { to, envelope } if to == node.id => {
+                envelope.encode(&mut self.local[node.worker_of(envelope.group()).0]);
+            }
             Effect::Send { to, envelope } => self.outbox.put(to, &envelope),
-            Effect::Pass { to, input } => self.passes[to.0].push(*input),
+            Effect::Tell { to, notice } => node.inbox(to).post([Input::Notice(notice)]),
             Effect::Write(chunk) => self.disks.flusher.write(self.id, chunk),
             Effect::Read { group, ticket, spans } => self.read(group, ticket, spans),
             Effect::Trim { before } => self.disks.needs.set(self.id, before),
@@ -199,9 +227,9 @@ impl Driver {
     }
 
     fn hand_over(&mut self) {
-        for (inbox, inputs) in self.node.inboxes.iter().zip(&mut self.passes) {
-            if !inputs.is_empty() {
-                inbox.post(inputs.drain(..));
+        for (inbox, envelopes) in self.node.inboxes.iter().zip(&mut self.local) {
+            if !envelopes.is_empty() {
+                drop(inbox.post_envelopes(self.node.id, envelopes));
             }
         }
         self.outbox.send();

@@ -5,9 +5,11 @@
 
 use std::time::{self, Duration};
 
-use kore_model::{Instant, Refusal, Response};
+use futures::future::OptionFuture;
+use kore_model::{Instant, NodeId, Refusal, Response};
 use kore_node::{Input, Job, Status};
 use parking_lot::{Condvar, Mutex};
+use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, oneshot};
 
 use crate::api::ReplyTo;
@@ -15,6 +17,8 @@ use crate::api::ReplyTo;
 /// About 4,000 small jobs, which is tens of milliseconds of a worker's time.
 const JOB_BYTES_MAX: usize = 4 << 20;
 const PEER_BYTES_MAX: usize = 8 << 20;
+/// A buffer that has grown beyond this for one burst is given back.
+const BUFFER_BYTES_KEPT: usize = 256 << 10;
 pub const BUSY: Refusal = Refusal::Busy { retry_after: Duration::from_millis(20) };
 
 /// What a request counts for against a bound: its size, and what it takes to keep track of it.
@@ -37,8 +41,24 @@ pub struct Offer {
 
 pub enum Mail {
     Input(Input),
-    Job { job: Job, deadline: Instant, reply_to: ReplyTo },
+    Job {
+        job: Job,
+        deadline: Instant,
+        reply_to: ReplyTo,
+    },
     Status(oneshot::Sender<Status>),
+    /// The next `len` bytes of [`Bag::envelopes`].
+    Envelopes {
+        from: NodeId,
+        len: usize,
+    },
+}
+
+#[derive(Default)]
+pub struct Bag {
+    pub mail: Vec<Mail>,
+    /// Still encoded: memory that one thread allocates and another frees is dear to both.
+    pub envelopes: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -50,29 +70,31 @@ pub struct Inbox {
 
 #[derive(Default)]
 struct Waiting {
-    mail: Vec<Mail>,
+    bag: Bag,
     job_bytes: usize,
-    peer_bytes: usize,
 }
 
 impl Inbox {
     pub fn post(&self, inputs: impl IntoIterator<Item = Input>) {
-        self.waiting.lock().mail.extend(inputs.into_iter().map(Mail::Input));
+        self.waiting.lock().bag.mail.extend(inputs.into_iter().map(Mail::Input));
         self.arrived.notify_one();
     }
 
-    /// Returns once there is room for more.
-    pub async fn post_from_peer(&self, inputs: impl IntoIterator<Item = Input>, bytes: usize) {
-        let emptied = {
-            let mut waiting = self.waiting.lock();
-            waiting.mail.extend(inputs.into_iter().map(Mail::Input));
-            waiting.peer_bytes += bytes;
-            (waiting.peer_bytes > PEER_BYTES_MAX).then(|| self.emptied.notified())
-        };
+    /// Empties `envelopes` at once. Whoever can wait for room should then await the result.
+    pub fn post_envelopes(
+        &self,
+        from: NodeId,
+        envelopes: &mut Vec<u8>,
+    ) -> OptionFuture<Notified<'_>> {
+        let mut waiting = self.waiting.lock();
+        waiting.bag.mail.push(Mail::Envelopes { from, len: envelopes.len() });
+        waiting.bag.envelopes.append(envelopes);
+        let is_full = waiting.bag.envelopes.len() > PEER_BYTES_MAX;
+        let emptied = is_full.then(|| self.emptied.notified());
+        drop(waiting);
         self.arrived.notify_one();
-        if let Some(emptied) = emptied {
-            emptied.await;
-        }
+        envelopes.shrink_to(BUFFER_BYTES_KEPT);
+        emptied.into()
     }
 
     /// Those for which there is no room are refused at once.
@@ -82,7 +104,7 @@ impl Inbox {
             && let Some(Offer { job, charge, deadline, reply_to }) = offers.next()
         {
             waiting.job_bytes += charge.0;
-            waiting.mail.push(Mail::Job { job, deadline, reply_to });
+            waiting.bag.mail.push(Mail::Job { job, deadline, reply_to });
         }
         drop(waiting);
         self.arrived.notify_one();
@@ -91,18 +113,20 @@ impl Inbox {
 
     pub async fn status(&self) -> Status {
         let (sender, status) = oneshot::channel();
-        self.waiting.lock().mail.push(Mail::Status(sender));
+        self.waiting.lock().bag.mail.push(Mail::Status(sender));
         self.arrived.notify_one();
         status.await.expect("a worker answers")
     }
 
     /// Swaps all the mail into `empty`, waiting until `until` if there is none.
-    pub fn take(&self, empty: &mut Vec<Mail>, until: time::Instant) {
+    pub fn take(&self, empty: &mut Bag, until: time::Instant) {
+        empty.envelopes.clear();
+        empty.envelopes.shrink_to(4 * BUFFER_BYTES_KEPT);
         let mut waiting = self.waiting.lock();
-        self.arrived.wait_while_until(&mut waiting, |waiting| waiting.mail.is_empty(), until);
-        std::mem::swap(&mut waiting.mail, empty);
+        self.arrived.wait_while_until(&mut waiting, |waiting| waiting.bag.mail.is_empty(), until);
+        std::mem::swap(&mut waiting.bag, empty);
         waiting.job_bytes = 0;
-        if std::mem::take(&mut waiting.peer_bytes) > PEER_BYTES_MAX {
+        if empty.envelopes.len() > PEER_BYTES_MAX {
             self.emptied.notify_waiters();
         }
     }

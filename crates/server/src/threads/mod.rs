@@ -21,9 +21,9 @@ use self::checkpointer::Checkpointer;
 use self::driver::{Disks, Driver};
 use self::flusher::Flusher;
 pub use self::gauges::Gauges;
-#[cfg(test)]
-pub use self::inbox::Mail;
 pub use self::inbox::{BUSY, Charge, Inbox, Offer};
+#[cfg(test)]
+pub use self::inbox::{Bag, Mail};
 use self::space::Space;
 use self::upkeep::Needs;
 pub use self::upkeep::met_full_disk;

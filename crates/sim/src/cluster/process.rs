@@ -259,8 +259,12 @@ impl Cluster {
                     }
                 }
                 Effect::Status { .. } => panic!("{host} gave its status unasked"),
+                Effect::Send { to, envelope } if to == process.node => {
+                    let worker = process.worker_of(envelope.group());
+                    self.post(host, worker, Input::Peer { from: to, envelope });
+                }
                 Effect::Send { to, envelope } => self.send(host, worker, to, envelope),
-                Effect::Pass { to, input } => self.post(host, to, *input),
+                Effect::Tell { to, notice } => self.post(host, to, Input::Notice(notice)),
                 Effect::Write(chunk) => self.write(host, worker, chunk),
                 Effect::Read { group, ticket, spans } => self.read(host, group, ticket, &spans),
                 Effect::Trim { before } => process.log.needs[worker.0] = before,
