@@ -1,0 +1,181 @@
+//! Leaders and followers in lockstep. What one round proposes or sends, the next one applies or
+//! receives.
+
+use std::hint::black_box;
+use std::mem::take;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_commit::{Action, Context, Leader, Message, Plan};
+use kore_model::{Batch, Instant, PartitionId, Response, Timestamp};
+use kore_partition::{Command, Output, Partition, Stamp};
+
+use crate::orders::{CATALOG, hot_partition};
+use crate::{Account, Accounts, LIFETIME, PARTITIONS, ROUND};
+
+const TERM: u64 = 1;
+const TIMEOUT: Duration = Duration::from_secs(5);
+const ROUNDS_PER_TICK: usize = 25;
+const ROUNDS_PER_SWEEP: usize = 250;
+/// A row lives through about two checkpoints, as it does in a real node.
+const ROUNDS_PER_CHECKPOINT: usize = 4096;
+
+pub struct Cluster {
+    rounds: usize,
+    seats: Vec<Seat>,
+    followers: [Vec<Partition>; 2],
+    actions: Vec<Action<()>>,
+    /// For the hot partition, and for the others.
+    mail: [Vec<u8>; 2],
+    hot: PartitionId,
+}
+
+struct Seat {
+    partition: Partition,
+    leader: Leader<()>,
+    draft: Vec<u8>,
+}
+
+/// One round's work for some of the leaders.
+#[derive(Default)]
+struct Work {
+    plans: Vec<Plan>,
+    letters: Vec<u8>,
+    entries: Vec<(PartitionId, Bytes)>,
+    ticks: Vec<PartitionId>,
+}
+
+impl Cluster {
+    pub fn new() -> Self {
+        let partitions = || (0..PARTITIONS).map(|id| open(PartitionId(id)));
+        let (now, mut actions) = (Instant::default(), Vec::new());
+        let seat = |partition| {
+            let cx = &mut Context { now, partition: &partition, actions: &mut actions };
+            Seat { leader: Leader::new(TERM, cx), partition, draft: Vec::new() }
+        };
+        let seats = partitions().map(seat).collect();
+        let followers = [partitions().collect(), partitions().collect()];
+        let (mail, hot) = (Default::default(), hot_partition());
+        Self { rounds: 0, seats, followers, actions, mail, hot }
+    }
+
+    pub fn time(&self) -> Timestamp {
+        Timestamp(1_800_000_000_000) + ROUND * self.rounds as u32
+    }
+
+    pub fn round(&mut self, batches: Vec<Batch>, accounts: &mut Accounts) {
+        self.rounds += 1;
+        let mut work = take(&mut self.mail).map(|letters| Work { letters, ..Work::default() });
+        self.mail = work.each_ref().map(|work| Vec::with_capacity(2 * work.letters.len()));
+        let hot = self.hot;
+        let side = |id| usize::from(id != hot);
+        accounts.charge(Account::Planning, || {
+            for plan in batches.iter().map(|it| Plan::new(&CATALOG, it).expect("it is sound")) {
+                work[side(plan.home())].plans.push(plan);
+            }
+        });
+        let stamp = Stamp { earliest: self.time(), latest: self.time() };
+        for (id, seat) in (0..).map(PartitionId).zip(&mut self.seats) {
+            if !seat.draft.is_empty() {
+                let mut entry = postcard::to_stdvec(&stamp).unwrap();
+                entry.extend_from_slice(&take(&mut seat.draft));
+                work[side(id)].entries.push((id, entry.into()));
+            }
+            let ticks = (self.rounds + id.0 as usize).is_multiple_of(ROUNDS_PER_TICK);
+            work[side(id)].ticks.extend(ticks.then_some(id));
+        }
+        for replicas in &mut self.followers {
+            accounts.charge(Account::Followers, || {
+                for (id, entry) in work.iter().flat_map(|work| &work.entries) {
+                    apply(&mut replicas[id.0 as usize], entry, |it, _| drop(black_box(it)));
+                }
+            });
+        }
+        for (account, work) in [Account::HotLeader, Account::OtherLeaders].into_iter().zip(work) {
+            accounts.charge(account, || self.lead(work));
+        }
+        let due = self.rounds % ROUNDS_PER_CHECKPOINT;
+        let followers = self.followers.iter_mut().filter_map(|replicas| replicas.get_mut(due));
+        let replicas = followers.chain(self.seats.get_mut(due).map(|seat| &mut seat.partition));
+        for partition in replicas {
+            accounts.charge(Account::Checkpoints, || while !partition.save(256 << 10).is_sealed {});
+        }
+    }
+
+    fn lead(&mut self, Work { plans, letters, entries, ticks }: Work) {
+        let (time, now) = (self.time(), self.now());
+        for plan in plans {
+            self.act(plan.home(), |leader, cx| leader.submit((), plan, time, now + TIMEOUT, cx));
+        }
+        let mut unread = &letters[..];
+        while !unread.is_empty() {
+            let (from, to, message): (PartitionId, PartitionId, Message);
+            ((from, to, message), unread) = postcard::take_from_bytes(unread).expect("we wrote it");
+            self.act(to, |leader, cx| leader.receive(from, message, cx));
+        }
+        for (id, entry) in entries {
+            let (Seat { partition, leader, .. }, actions) =
+                (&mut self.seats[id.0 as usize], &mut self.actions);
+            apply(partition, &entry, |output, partition| {
+                leader.observe(output, &mut Context { now, partition, actions });
+            });
+            self.carry_out(id);
+        }
+        for id in ticks {
+            let sweeps = (self.rounds + id.0 as usize).is_multiple_of(ROUNDS_PER_SWEEP);
+            self.act(id, |leader, cx| {
+                leader.tick(cx);
+                if sweeps && cx.partition.has_expired(time) {
+                    cx.actions.push(Action::Propose(Command::Expire));
+                }
+            });
+        }
+    }
+
+    fn act(&mut self, id: PartitionId, deed: impl FnOnce(&mut Leader<()>, &mut Context<()>)) {
+        let (now, Seat { partition, leader, .. }) = (self.now(), &mut self.seats[id.0 as usize]);
+        deed(leader, &mut Context { now, partition, actions: &mut self.actions });
+        self.carry_out(id);
+    }
+
+    fn carry_out(&mut self, from: PartitionId) {
+        for action in self.actions.drain(..) {
+            match action {
+                Action::Propose(command) => {
+                    let draft = &mut self.seats[from.0 as usize].draft;
+                    draft.reserve(1024);
+                    postcard::to_io(&command, draft).unwrap();
+                }
+                Action::Send { to, message, .. } => {
+                    let mail = &mut self.mail[usize::from(to != self.hot)];
+                    postcard::to_io(&(from, to, &message), mail).expect("memory has no limit");
+                }
+                Action::Reply { response, .. } => {
+                    assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
+                }
+            }
+        }
+    }
+
+    fn now(&self) -> Instant {
+        Instant::default() + ROUND * self.rounds as u32
+    }
+}
+
+fn open(id: PartitionId) -> Partition {
+    let mut partition = Partition::new(id, LIFETIME);
+    partition.begin_entry(TERM, None);
+    partition
+}
+
+fn apply(partition: &mut Partition, entry: &Bytes, mut observe: impl FnMut(Output, &Partition)) {
+    let (stamp, mut rest) = postcard::take_from_bytes(entry).unwrap();
+    partition.begin_entry(TERM, Some(stamp));
+    let mut outputs = Vec::new();
+    while !rest.is_empty() {
+        let command;
+        (command, rest) = postcard::take_from_bytes(rest).unwrap();
+        partition.apply(command, &mut outputs);
+        outputs.drain(..).for_each(|output| observe(output, partition));
+    }
+}

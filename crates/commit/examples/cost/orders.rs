@@ -1,0 +1,69 @@
+//! Batches in the shape of the order update: a claim, a status and an event.
+
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use kore_model::{
+    Batch, Catalog, Event, Expect, Key, MintedId, PartitionId, RequestId, Retention, Stream,
+    StreamId, TableId, Timestamp,
+};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use rand_distr::Zipf;
+
+use crate::{LIFETIME, PARTITIONS};
+
+/// The first merchant's part of all updates.
+pub const HOT: f64 = 0.3;
+/// An order's four states are this many updates apart: a second.
+const OPEN_ORDERS: u64 = 150_000;
+
+pub static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
+    let (first, retention) = (PartitionId(0), Retention::default());
+    let stream = Stream { id: StreamId(2), first, partitions: PARTITIONS, retention };
+    let (tables, streams) = ([("orders".into(), TableId(1))], [("payments".into(), stream)]);
+    Catalog { partitions: PARTITIONS, tables: tables.into(), streams: streams.into() }
+});
+
+pub struct Orders {
+    updates: u64,
+    rng: SmallRng,
+    merchants: Zipf<f64>,
+}
+
+impl Orders {
+    pub fn new() -> Self {
+        let merchants = Zipf::new(100_000.0, 0.99).expect("both are positive");
+        Self { updates: 0, rng: SmallRng::seed_from_u64(0), merchants }
+    }
+
+    pub fn next(&mut self, now: Timestamp) -> Batch {
+        let (seat, visits) = (self.updates % OPEN_ORDERS, self.updates / OPEN_ORDERS);
+        let (order, state) = ((visits + seat) / 4, (visits + seat) % 4);
+        self.updates += 1;
+        let claim = Key::new("orders", format!("claim/{:034}", self.updates));
+        let status = Key::new("orders", format!("order/{seat:010}/{order:07}"));
+        let expect = if state == 0 || visits == 0 { Expect::Absent } else { Expect::Present };
+        let is_hot = self.rng.random_bool(HOT);
+        let rank = if is_hot { 0 } else { self.rng.sample(self.merchants) as u32 };
+        let home = CATALOG.partition_of_key(&merchant(rank));
+        let batch = Batch::new()
+            .with_id(RequestId::Minted(MintedId::new(now, home, self.rng.random())))
+            .expect(claim.clone(), Expect::Absent)
+            .put_with_ttl(claim, vec![0; 60], LIFETIME)
+            .expect(status.clone(), expect)
+            .append("payments", Event::new(merchant(rank), vec![0; 300]));
+        match state {
+            3 => batch.put_with_ttl(status, vec![0; 200], LIFETIME),
+            _ => batch.put(status, vec![0; 200]),
+        }
+    }
+}
+
+pub fn hot_partition() -> PartitionId {
+    CATALOG.partition_of_key(&merchant(0))
+}
+
+fn merchant(rank: u32) -> Bytes {
+    format!("merchant/{rank}").into()
+}
