@@ -57,7 +57,7 @@ impl<C> Coordinator<C> {
         deadline: Instant,
         cx: &mut Context<C>,
     ) {
-        if let Some(repeat) = plan.own.id.and_then(|id| cx.partition.repeat(&id)) {
+        if let Some(repeat) = plan.id_at_home().and_then(|id| cx.partition.repeat(&id)) {
             return cx.reply(caller, answer_to(repeat));
         }
         let in_flight = plan.id.and_then(|id| self.sequences.get(&body(&id)));
@@ -73,9 +73,9 @@ impl<C> Coordinator<C> {
         }
         // Half the room is kept for batches that can finish, or an outage would spread to here.
         if (self.runs.len() >= RUNS_MAX / 2 || self.bytes >= BYTES_MAX / 2)
-            && let Some(&(silent, _)) = plan.away.iter().find(|(to, _)| self.silent.contains(to))
+            && let Some(silent) = plan.away.iter().find(|it| self.silent.contains(&it.partition))
         {
-            let refusal = Refusal::Unavailable { partition: Some(silent) };
+            let refusal = Refusal::Unavailable { partition: Some(silent.partition) };
             return cx.reply(caller, Response::Refused(refusal));
         }
         self.bytes += plan.bytes;
@@ -131,7 +131,7 @@ impl<C> Coordinator<C> {
                 Response::Unknown(Doubt::Interrupted)
             } else {
                 run.give_up(cx);
-                Response::Refused(Refusal::NotLeader { partition: Some(run.plan.home), leader })
+                Response::Refused(Refusal::NotLeader { partition: Some(run.plan.home()), leader })
             };
             reply_to_all(*run, response, cx);
         }

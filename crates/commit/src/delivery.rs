@@ -3,12 +3,12 @@
 //! A record with events away from home takes two rounds: one to place them, and, once home has
 //! logged their offsets, one to open the batch's keys.
 
-use std::collections::BTreeMap;
 use std::mem::take;
 use std::time::Duration;
 
+use hashbrown::HashMap;
 use kore_model::{Instant, PartitionId};
-use kore_partition::{Ack, Attempt, Command, Record, Results, rare};
+use kore_partition::{Ack, Attempt, Command, Record, Results, Unordered, rare};
 use smallvec::SmallVec;
 
 use crate::message::Reminder;
@@ -19,7 +19,7 @@ const FORGET_PERIOD: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Deliveries {
-    rounds: BTreeMap<Attempt, Round>,
+    rounds: Unordered<HashMap<Attempt, Round>>,
     finished: Vec<Attempt>,
     next_forget: Instant,
 }
@@ -28,19 +28,19 @@ pub(crate) struct Deliveries {
 struct Round {
     unheard: SmallVec<[PartitionId; 4]>,
     /// The offsets so far, in a round that places events.
-    placed: Option<Results>,
+    placed: Option<Box<Results>>,
     reminder: Reminder,
 }
 
 impl Deliveries {
     /// Starts the round that the attempt's record calls for, if it has a record.
     pub fn start<C>(&mut self, attempt: Attempt, cx: &mut Context<C>) {
-        let Some(record) = cx.partition.records().get(&attempt) else { return };
+        let Some(record) = cx.partition.record(attempt) else { return };
         let placing = record.is_placing();
         let concerned = record.participants.iter().filter(|p| p.has_events || !placing);
         let round = Round {
             unheard: concerned.map(|participant| participant.partition).collect(),
-            placed: placing.then(Results::default),
+            placed: placing.then(Box::default),
             reminder: Reminder::new(cx.now),
         };
         round.send(attempt, record, false, cx);
@@ -59,24 +59,27 @@ impl Deliveries {
             return;
         };
         match (&mut round.placed, ack) {
-            (Some(placed), Ack::Placed(offsets)) => placed.merge(offsets),
+            (Some(placed), Ack::Placed(offsets)) => placed.merge(&offsets),
             (None, Ack::Settled) => {}
             _ => return rare!("an acknowledgement came from another round"),
         }
         round.unheard.swap_remove(place);
         if round.unheard.is_empty() {
             match self.rounds.remove(&attempt).and_then(|round| round.placed) {
-                Some(placed) => cx.propose(Command::Complete { attempt, placed }),
+                Some(placed) => cx.propose(Command::Complete { attempt, placed: *placed }),
                 None => self.finished.push(attempt),
             }
         }
     }
 
     pub fn tick<C>(&mut self, cx: &mut Context<C>) {
-        for (&attempt, round) in &mut self.rounds {
-            if round.reminder.is_due(cx.now) {
-                round.send(attempt, &cx.partition.records()[&attempt], true, cx);
-            }
+        let rounds = self.rounds.iter_mut();
+        let mut due: Vec<_> =
+            rounds.filter_map(|(&by, round)| round.reminder.is_due(cx.now).then_some(by)).collect();
+        due.sort_unstable();
+        for attempt in due {
+            let record = cx.partition.record(attempt).expect("a record outlasts its rounds");
+            self.rounds[&attempt].send(attempt, record, true, cx);
         }
         if cx.now >= self.next_forget && !self.finished.is_empty() {
             self.next_forget = cx.now + FORGET_PERIOD;

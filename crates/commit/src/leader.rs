@@ -22,7 +22,7 @@ impl<C> Leader<C> {
     /// record that an earlier leader could have made, and takes over their delivery.
     pub fn new(term: u64, cx: &mut Context<C>) -> Self {
         let mut deliveries = Deliveries::default();
-        for &attempt in cx.partition.records().keys() {
+        for attempt in cx.partition.recorded() {
             rare!("a new leader took over a record");
             deliveries.start(attempt, cx);
         }
@@ -95,7 +95,7 @@ impl<C> Leader<C> {
         position: Position,
         cx: &Context<C>,
     ) -> Option<Decision> {
-        if let Some(record) = cx.partition.records().get(&attempt) {
+        if let Some(record) = cx.partition.record(attempt) {
             return record.decision(partition, position);
         }
         let term_is_over = cx.partition.term() > attempt.term;

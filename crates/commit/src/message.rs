@@ -1,6 +1,5 @@
 //! What leaders say to each other, and what they ask of their node.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{Instant, PartitionId, Response};
@@ -13,7 +12,7 @@ pub enum Message {
     Prepare {
         attempt: Attempt,
         priority: Priority,
-        share: Arc<Share>,
+        share: Share,
     },
     Vote {
         attempt: Attempt,

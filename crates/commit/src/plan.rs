@@ -1,26 +1,47 @@
 //! A batch, checked and split into shares.
+//!
+//! The thread that plans a batch encodes all its shares into one buffer, and notes the little
+//! that a coordinator must know of each. A coordinator never looks inside one.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::ops::Range;
 
-use kore_model::{Batch, Catalog, Change, Condition, Invalid, Key, PartitionId, RequestId, limits};
-use kore_partition::{Check, IdLifetime, IdShare, RowKey, Share, StagedEvent};
+use bytes::Bytes;
+use kore_model::{Batch, Catalog, Condition, Invalid, Key, PartitionId, RequestId, limits};
+use kore_partition::{Head, IdLifetime, IdShare, KeyRef, Part, RowKey, Share};
+use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 /// What even an empty part or header counts for. A part is dear because its lock takes longer to
 /// get and to free for each other batch that shares it, so few wide batches may run at once.
 const PART_BYTES: usize = 256;
 const HEADER_BYTES: usize = 64;
+/// Enough to encode a common part or head, less its keys and values.
+const FRAMING_BYTES: usize = 32;
 
 #[derive(Clone, Debug, Hash)]
 pub struct Plan {
-    pub(crate) home: PartitionId,
-    pub(crate) own: Arc<Share>,
-    pub(crate) away: Vec<(PartitionId, Arc<Share>)>,
+    shares: Bytes,
+    pub(crate) own: Portion,
+    /// In order of their partitions.
+    pub(crate) away: SmallVec<[Portion; 2]>,
     pub(crate) id: Option<IdShare>,
+    pub(crate) read_bytes_max: usize,
     /// What it counts for against the bound on batches in flight.
     pub(crate) bytes: usize,
 }
+
+/// Where one partition's share is in a plan, and what it has.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Portion {
+    pub partition: PartitionId,
+    at: Range<u32>,
+    pub has_id: bool,
+    pub has_events: bool,
+    adds: bool,
+}
+
+/// A batch's parts, each with its partition and its number.
+type Parts<'a> = SmallVec<[(PartitionId, (u32, Part<'a>)); 8]>;
 
 impl Plan {
     pub fn new(catalog: &Catalog, batch: &Batch) -> Result<Self, Invalid> {
@@ -29,88 +50,127 @@ impl Plan {
         if batch.id.is_none() && !batch.is_read_only() {
             return Err(Invalid::Malformed("a batch that writes needs a request ID".into()));
         }
-        let home = catalog.home(batch)?;
-        let locate = |key: &Key| -> Result<_, Invalid> {
-            let row = RowKey { table: catalog.table(&key.table)?, bytes: key.bytes.clone() };
-            Ok((catalog.partition_of_key(&key.bytes), row))
-        };
-        let mut shares = BTreeMap::<PartitionId, Share>::new();
-        for (number, condition) in (0..).zip(&batch.conditions) {
-            let (partition, check) = match condition {
-                Condition::Key { key, expect } => {
-                    let (partition, row) = locate(key)?;
-                    (partition, Check::Row(row, expect.clone()))
-                }
-                Condition::NextOffset { stream, partition, offset } => {
-                    let stream = catalog.stream(stream)?;
-                    (catalog.locate(stream, *partition)?, Check::NextOffset(stream.id, *offset))
-                }
-            };
-            shares.entry(partition).or_default().conditions.push((number, check));
-        }
-        for (number, key) in (0..).zip(&batch.reads) {
-            let (partition, row) = locate(key)?;
-            shares.entry(partition).or_default().reads.push((number, row));
-        }
-        for (number, write) in (0..).zip(&batch.writes) {
-            let (partition, row) = locate(&write.key)?;
-            shares.entry(partition).or_default().writes.push((number, row, write.change.clone()));
-        }
-        for (number, append) in (0..).zip(&batch.events) {
-            let stream = catalog.stream(&append.stream)?;
-            let partition = stream.partition_of(append);
-            let staged = StagedEvent { stream: stream.id, partition, event: append.event.clone() };
-            let share = shares.entry(catalog.locate(stream, partition)?).or_default();
-            share.events.push((number, staged));
-        }
-        let id = batch.id.as_ref().map(|id| id_share(id, batch));
-        if let Some(request_id) = &batch.id {
-            shares.entry(catalog.partition_of_id(request_id)?).or_default().id = id;
-        }
-        if id.is_some() && !batch.reads.is_empty() {
-            shares.entry(home).or_default();
-            let limit = limits::READ_BYTES.min(size + limits::KEPT_BYTES) as u32;
-            shares.values_mut().for_each(|share| share.read_limit = Some(limit));
-        }
-        let own = Arc::new(shares.remove(&home).unwrap_or_default());
-        let away = shares.into_iter().map(|(partition, share)| (partition, Arc::new(share)));
-        Ok(Self { home, own, away: away.collect(), id, bytes })
+        let (home, mut parts) = (catalog.home(batch)?, Parts::new());
+        locate_parts(catalog, batch, &mut parts)?;
+        let id_at = batch.id.as_ref().map(|id| catalog.partition_of_id(id)).transpose()?;
+        let mut shares = Vec::with_capacity(size + (batch.parts() + 1) * FRAMING_BYTES);
+        let id = batch.id.as_ref().map(|id| id_share(id, batch, &mut shares));
+        let keeps_reads = id.is_some() && !batch.reads.is_empty();
+        let read_limit = limits::READ_BYTES.min(size + limits::KEPT_BYTES) as u32;
+        let head = Head { id, read_limit: keeps_reads.then_some(read_limit) };
+
+        let mut partitions = SmallVec::<[_; 8]>::from_iter(parts.iter().map(|(at, _)| *at));
+        partitions.extend(id_at.into_iter().chain([home]));
+        partitions.sort_unstable();
+        partitions.dedup();
+        // Stable, for a share's parts keep the batch's order.
+        parts.sort_by_key(|(at, _)| *at);
+        let mut rest = &parts[..];
+        let portions = partitions.iter().map(|&partition| {
+            let own;
+            (own, rest) = rest.split_at(rest.partition_point(|(at, _)| *at == partition));
+            let head = Head { id: id.filter(|_| id_at == Some(partition)), ..head };
+            Portion::encode(partition, head, own.iter().map(|(_, part)| part), &mut shares)
+        });
+        let (mut own, mut away) = (None, SmallVec::new());
+        portions.for_each(|it| if it.partition == home { own = Some(it) } else { away.push(it) });
+        let (own, read_bytes_max) = (own.expect("home has a share"), head.read_bytes_max());
+        Ok(Self { shares: shares.into(), own, away, id, read_bytes_max, bytes })
     }
 
     /// A get that has to lock its key.
     pub fn read(home: PartitionId, key: RowKey) -> Self {
-        let bytes = key.bytes.len();
-        let own = Arc::new(Share { reads: vec![(0, key)], ..Share::default() });
-        Self { home, own, away: Vec::new(), id: None, bytes }
+        let (head, mut shares) = (Head::default(), Vec::new());
+        let own = Portion::encode(home, head, [&(0, Part::Read((&key).into()))], &mut shares);
+        let (read_bytes_max, bytes) = (head.read_bytes_max(), key.bytes.len());
+        Self { shares: shares.into(), own, away: SmallVec::new(), id: None, read_bytes_max, bytes }
     }
 
     pub fn home(&self) -> PartitionId {
-        self.home
+        self.own.partition
     }
 
     /// The partitions to which the batch would add a row or an event.
     pub fn adds_to(&self) -> impl Iterator<Item = PartitionId> {
-        let away = self.away.iter().map(|(partition, share)| (*partition, share));
-        let adds = |share: &Share| {
-            !share.events.is_empty() || share.writes.iter().any(|write| write.2 != Change::Delete)
-        };
-        let shares = away.chain([(self.home, &self.own)]);
-        shares.filter_map(move |(partition, share)| adds(share).then_some(partition))
+        self.away.iter().chain([&self.own]).filter(|it| it.adds).map(|it| it.partition)
     }
 
     pub fn id(&self) -> Option<&IdShare> {
         self.id.as_ref()
     }
+
+    pub(crate) fn id_at_home(&self) -> Option<IdShare> {
+        self.id.filter(|_| self.own.has_id)
+    }
+
+    pub(crate) fn share(&self, portion: &Portion) -> Share {
+        Share::encoded(&self.shares, portion.at.start as usize..portion.at.end as usize)
+    }
 }
 
-fn id_share(id: &RequestId, batch: &Batch) -> IdShare {
+impl Portion {
+    fn encode<'a>(
+        partition: PartitionId,
+        head: Head,
+        parts: impl IntoIterator<Item = &'a (u32, Part<'a>)> + Clone,
+        shares: &mut Vec<u8>,
+    ) -> Self {
+        let has = |what: fn(&Part<'a>) -> bool| parts.clone().into_iter().any(|it| what(&it.1));
+        let (has_id, has_events, adds) = (head.id.is_some(), has(Part::is_event), has(Part::adds));
+        let at = head.encode(parts, shares);
+        Self { partition, at: at.start as u32..at.end as u32, has_id, has_events, adds }
+    }
+}
+
+fn locate_parts<'a>(
+    catalog: &Catalog,
+    batch: &'a Batch,
+    parts: &mut Parts<'a>,
+) -> Result<(), Invalid> {
+    let locate = |key: &'a Key| -> Result<_, Invalid> {
+        let row = KeyRef { table: catalog.table(&key.table)?, bytes: &key.bytes };
+        Ok((catalog.partition_of_key(&key.bytes), row))
+    };
+    for (number, condition) in (0..).zip(&batch.conditions) {
+        let (partition, part) = match condition {
+            Condition::Key { key, expect } => {
+                let (partition, row) = locate(key)?;
+                (partition, Part::Expect(row, expect.into()))
+            }
+            Condition::NextOffset { stream, partition, offset } => {
+                let stream = catalog.stream(stream)?;
+                (catalog.locate(stream, *partition)?, Part::NextOffset(stream.id, *offset))
+            }
+        };
+        parts.push((partition, (number, part)));
+    }
+    for (number, key) in (0..).zip(&batch.reads) {
+        let (partition, row) = locate(key)?;
+        parts.push((partition, (number, Part::Read(row))));
+    }
+    for (number, write) in (0..).zip(&batch.writes) {
+        let (partition, row) = locate(&write.key)?;
+        parts.push((partition, (number, Part::Write(row, (&write.change).into()))));
+    }
+    for (number, append) in (0..).zip(&batch.events) {
+        let stream = catalog.stream(&append.stream)?;
+        let partition = stream.partition_of(append);
+        let event = Part::Event(stream.id, partition, (&append.event).into());
+        parts.push((catalog.locate(stream, partition)?, (number, event)));
+    }
+    Ok(())
+}
+
+/// Leaves `scratch` empty.
+fn id_share(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> IdShare {
     // Without the ID or the home, which do not change what the batch does.
     let body = (&batch.conditions, &batch.reads, &batch.writes, &batch.events);
-    let body = postcard::to_extend(&body, Vec::with_capacity(1024)).expect("memory has no limit");
+    let body = postcard::to_io(&body, scratch).expect("memory has no limit");
     let lifetime = match *id {
         RequestId::Minted(id) => IdLifetime::Minted { created: id.created() },
         RequestId::Chosen { keep, .. } => IdLifetime::Chosen { keep },
     };
-    let (digest, fingerprint) = (id.digest().to_be_bytes(), xxh3_64(&body).to_le_bytes());
+    let (digest, fingerprint) = (id.digest().to_be_bytes(), xxh3_64(body).to_le_bytes());
+    body.clear();
     IdShare { digest, fingerprint, lifetime }
 }

@@ -3,17 +3,18 @@
 //! An attempt may be given up at any time except while its Decide is in the log, or has
 //! committed. Until then nothing of the batch has shown, and nothing ever will.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{Doubt, Instant, Invalid, PartitionId, Refusal, Rejection, Response};
 use kore_partition::{
-    Attempt, Command, Decide, Decision, Participant, Priority, Repeat, Results, Ruling, Vote, rare,
+    Attempt, Command, Decide, Decision, Participant, Participants, Priority, Repeat, Results,
+    Ruling, Share, Vote, rare,
 };
 use smallvec::SmallVec;
 
 use crate::coordinator::BUSY;
 use crate::message::Reminder;
+use crate::plan::Portion;
 use crate::{Action, Context, Message, Plan};
 
 /// How long an attempt may hold keys on some partitions while it waits for another. It grows
@@ -33,6 +34,8 @@ pub(crate) struct Run<C> {
     pub read_bytes: usize,
     priority: Priority,
     stage: Stage,
+    /// Of this attempt: one for each share away from home.
+    votes: SmallVec<[Option<Vote>; 2]>,
     conflicts: u32,
     timeouts: u32,
     /// It failed to vote last time. It is asked alone, so that an outage there locks nothing
@@ -45,17 +48,14 @@ enum Stage {
     Resting {
         until: Instant,
     },
-    /// One vote for each share away from home.
     Voting {
-        votes: Vec<Option<Vote>>,
         reminder: Reminder,
         until: Instant,
     },
     /// The Decide is in the log.
-    Deciding(Decide),
+    Deciding,
     /// The Decide did nothing but queue for home's locks.
     Queued {
-        decide: Decide,
         until: Instant,
     },
     /// Committed, and waiting for the offsets of events away from home.
@@ -80,6 +80,7 @@ impl<C> Run<C> {
             read_bytes: 0,
             priority,
             stage: Stage::Resting { until: Instant::default() },
+            votes: SmallVec::new(),
             conflicts: 0,
             timeouts: 0,
             suspect: None,
@@ -88,7 +89,7 @@ impl<C> Run<C> {
 
     /// Whether its Decide has committed, or may.
     pub fn is_irrevocable(&self) -> bool {
-        matches!(self.stage, Stage::Deciding(_) | Stage::Placing)
+        matches!(self.stage, Stage::Deciding | Stage::Placing)
     }
 
     pub fn is_resting(&self) -> bool {
@@ -98,11 +99,12 @@ impl<C> Run<C> {
     pub fn begin(&mut self, attempt: Attempt, cx: &mut Context<C>) {
         self.attempt = attempt;
         if self.plan.away.is_empty() {
-            return self.decide(Vec::new(), cx);
+            return self.decide(cx);
         }
-        let votes = vec![None; self.plan.away.len()];
+        self.votes.clear();
+        self.votes.resize_with(self.plan.away.len(), || None);
         let (reminder, until) = (Reminder::new(cx.now), cx.now + self.patience());
-        self.stage = Stage::Voting { votes, reminder, until };
+        self.stage = Stage::Voting { reminder, until };
         self.ask(false, cx);
     }
 
@@ -115,15 +117,15 @@ impl<C> Run<C> {
         cx: &mut Context<C>,
     ) -> Next {
         let patience = self.patience();
-        let Stage::Voting { votes, until, .. } = &mut self.stage else { return Next::Continue };
-        let voter = self.plan.away.binary_search_by_key(&from, |(partition, _)| *partition);
-        let Some(voter) = voter.ok().filter(|&at| votes[at].is_none()) else {
+        let Stage::Voting { until, .. } = &mut self.stage else { return Next::Continue };
+        let voter = self.plan.away.binary_search_by_key(&from, |away| away.partition);
+        let Some(voter) = voter.ok().filter(|&at| self.votes[at].is_none()) else {
             return Next::Continue;
         };
         if let Vote::Yes { position, ref results } = vote {
-            let (read, (_, share)) = (results.read_bytes(), &self.plan.away[voter]);
-            if self.read_bytes + read > share.read_bytes_max() {
-                let position = share.id.map(|_| position);
+            let read = results.read_bytes();
+            if self.read_bytes + read > self.plan.read_bytes_max {
+                let position = self.plan.away[voter].has_id.then_some(position);
                 vote = Vote::No { position, rejection: Rejection::ReadsTooLarge };
             } else if read > room {
                 self.give_up(cx);
@@ -132,17 +134,16 @@ impl<C> Run<C> {
                 self.read_bytes += read;
             }
         }
-        let slot = &mut votes[voter];
+        let slot = &mut self.votes[voter];
         match vote {
             Vote::Conflict => return self.conflict(cx),
             Vote::Repeat(repeat) => return self.repeated(repeat, cx),
             Vote::Yes { .. } | Vote::No { .. } => *slot = Some(vote),
         }
         // Even a No waits for the rest: the request ID's vote may yet outrank it.
-        if votes.iter().all(Option::is_some) {
-            let votes = votes.drain(..).flatten().collect();
+        if self.votes.iter().all(Option::is_some) {
             self.suspect = None;
-            self.decide(votes, cx);
+            self.decide(cx);
         } else if self.suspect.take().is_some() {
             *until = cx.now + patience;
             self.ask(false, cx);
@@ -161,10 +162,10 @@ impl<C> Run<C> {
             (_, Ruling::Repeat(repeat)) => return self.repeated(repeat, cx),
             (_, Ruling::Conflict) => return self.conflict(cx),
             (_, Ruling::Placing) => {}
-            (Stage::Deciding(decide), Ruling::Queued) => {
-                self.stage = Stage::Queued { decide, until: cx.now + self.patience() };
+            (Stage::Deciding, Ruling::Queued) => {
+                self.stage = Stage::Queued { until: cx.now + self.patience() };
             }
-            (Stage::Queued { decide, .. }, Ruling::Reserved) => self.propose(decide, cx),
+            (Stage::Queued { .. }, Ruling::Reserved) => self.decide(cx),
             (stage, Ruling::Queued | Ruling::Reserved) => self.stage = stage,
         }
         Next::Continue
@@ -213,7 +214,7 @@ impl<C> Run<C> {
     /// Frees what the attempt holds. Should a message be lost, the intent's inquiry does it.
     pub fn give_up(&self, cx: &mut Context<C>) {
         if matches!(self.stage, Stage::Queued { .. }) {
-            cx.send(self.plan.home, self.abort());
+            cx.send(self.plan.home(), self.abort());
         }
         if !self.is_resting() {
             self.abort_away(|_| true, cx);
@@ -221,51 +222,44 @@ impl<C> Run<C> {
     }
 
     fn ask(&self, again: bool, cx: &mut Context<C>) {
-        let Stage::Voting { votes, .. } = &self.stage else { return };
-        for ((to, share), vote) in self.plan.away.iter().zip(votes) {
-            if vote.is_none() && self.suspect.is_none_or(|suspect| suspect == *to) {
-                let (attempt, priority, share) = (self.attempt, self.priority, Arc::clone(share));
-                let message = Message::Prepare { attempt, priority, share };
-                cx.actions.push(Action::Send { to: *to, message, again });
+        for (away, vote) in self.plan.away.iter().zip(&self.votes) {
+            if vote.is_none() && self.suspect.is_none_or(|suspect| suspect == away.partition) {
+                let (attempt, priority) = (self.attempt, self.priority);
+                let message = Message::Prepare { attempt, priority, share: self.plan.share(away) };
+                cx.actions.push(Action::Send { to: away.partition, message, again });
             }
         }
     }
 
-    fn decide(&mut self, votes: Vec<Vote>, cx: &mut Context<C>) {
-        let mut participants = Vec::with_capacity(votes.len());
-        let mut results = Results::default();
+    /// Proposes what the votes come to.
+    fn decide(&mut self, cx: &mut Context<C>) {
+        let (mut participants, mut results) = (Participants::new(), Results::default());
         let mut refusal = None;
-        for (&(partition, ref share), vote) in self.plan.away.iter().zip(votes) {
+        for (&Portion { partition, has_id, has_events, .. }, vote) in
+            self.plan.away.iter().zip(self.votes.iter().flatten())
+        {
             let position = match vote {
                 Vote::Yes { position, results: theirs } => {
                     results.merge(theirs);
-                    Some(position)
+                    Some(*position)
                 }
                 Vote::No { position, rejection } => {
                     refusal.get_or_insert(rejection);
-                    position
+                    *position
                 }
                 Vote::Repeat(_) | Vote::Conflict => unreachable!("these end the voting"),
             };
-            let (has_id, has_events) = (share.id.is_some(), !share.events.is_empty());
-            participants.extend(position.map(|position| Participant {
-                partition,
-                position,
-                has_id,
-                has_events,
-            }));
+            if let Some(position) = position {
+                participants.push(Participant { partition, position, has_id, has_events });
+            }
         }
         let (tally, share) = match refusal {
-            None => (Ok(results), Arc::clone(&self.plan.own)),
-            Some(rejection) => (Err(rejection), Arc::new(self.plan.own.id_alone())),
+            None => (Ok(results), self.plan.share(&self.plan.own)),
+            Some(rejection) => (Err(rejection.clone()), Share::id_alone(self.plan.id_at_home())),
         };
         let (attempt, priority) = (self.attempt, self.priority);
-        self.propose(Decide { attempt, priority, share, tally, participants }, cx);
-    }
-
-    fn propose(&mut self, decide: Decide, cx: &mut Context<C>) {
-        cx.propose(Command::Decide(decide.clone()));
-        self.stage = Stage::Deciding(decide);
+        cx.propose(Command::Decide(Decide { attempt, priority, share, tally, participants }));
+        self.stage = Stage::Deciding;
     }
 
     /// Never reported to the caller as a failed condition, for the batch in the way may abort.
@@ -287,8 +281,8 @@ impl<C> Run<C> {
     }
 
     fn abort_away(&self, chosen: impl Fn(bool) -> bool, cx: &mut Context<C>) {
-        for (to, _) in self.plan.away.iter().filter(|(_, share)| chosen(share.id.is_some())) {
-            cx.send(*to, self.abort());
+        for away in self.plan.away.iter().filter(|away| chosen(away.has_id)) {
+            cx.send(away.partition, self.abort());
         }
     }
 
@@ -298,9 +292,9 @@ impl<C> Run<C> {
 
     /// A partition that has been asked, and has not voted.
     fn unheard(&self) -> Option<PartitionId> {
-        let Stage::Voting { votes, .. } = &self.stage else { return None };
-        let silent = self.plan.away.iter().zip(votes).find(|(_, vote)| vote.is_none());
-        self.suspect.or(silent.map(|((partition, _), _)| *partition))
+        let Stage::Voting { .. } = self.stage else { return None };
+        let silent = self.plan.away.iter().zip(&self.votes).find(|(_, vote)| vote.is_none());
+        self.suspect.or(silent.map(|(away, _)| away.partition))
     }
 
     fn patience(&self) -> Duration {

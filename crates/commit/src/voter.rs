@@ -3,7 +3,6 @@
 //! It decides nothing itself: it passes messages into the log, and answers with what comes out.
 //! So a vote or an acknowledgement always tells of something that survives this leader.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use hashbrown::HashSet;
@@ -38,7 +37,7 @@ impl Voter {
         &mut self,
         attempt: Attempt,
         priority: Priority,
-        share: Arc<Share>,
+        share: Share,
         cx: &mut Context<C>,
     ) {
         if let Some(vote) = cx.partition.standing_vote(attempt) {

@@ -12,14 +12,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
 
+use hashbrown::HashMap;
 use kore_model::{Offset, PartitionId, StreamId, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::intent::Intent;
+use crate::intent::{Intent, Intents};
 use crate::locks::{Lock, Locks, Mode, Target};
 use crate::request_ids::UnsavedId;
 use crate::table::{RowRef, Table, Unsaved};
-use crate::{Attempt, Collection, Partition, Position, Record, Stamp};
+use crate::{Attempt, Collection, Partition, Position, Record, Stamp, Unordered};
 
 /// A block is closed once it is this large.
 const BLOCK_BYTES: usize = 256 << 10;
@@ -57,9 +58,9 @@ pub struct Slice {
 pub struct Loader {
     partition: Partition,
     /// These are saved whole each time, and take effect at the seal.
-    intents: BTreeMap<Attempt, Intent>,
+    intents: Intents,
     locks: Locks,
-    records: BTreeMap<Attempt, Record>,
+    records: Unordered<HashMap<Attempt, Record>>,
     is_sealed: bool,
 }
 
@@ -71,7 +72,7 @@ impl Slice {
         }
         let block = self.blocks.last_mut().expect("there is a block with room");
         let before = block.len();
-        postcard::to_io(item, &mut *block).expect("memory has no limit");
+        crate::encode(item, block);
         block.len() - before
     }
 }
@@ -120,9 +121,9 @@ impl Partition {
     }
 
     fn seal(&self, slice: &mut Slice) {
-        let intents = self.intents.iter().map(|(&attempt, it)| Item::Intent(attempt, it.clone()));
+        let intents = self.intents.all.sorted().map(|(by, it)| Item::Intent(by, it.clone()));
         let claims = self.locks.claims().map(|(target, by, mode)| Item::Claim(target, by, mode));
-        let records = self.records.iter().map(|(&attempt, it)| Item::Record(attempt, it.clone()));
+        let records = self.records.sorted().map(|(attempt, it)| Item::Record(attempt, it.clone()));
         let seal = Item::Seal(Seal {
             index: self.index,
             term: self.term,
@@ -157,7 +158,10 @@ impl Loader {
                 }
                 Item::Tombstone(table, key) => _ = tables.entry(table).or_default().unload(key),
                 Item::RequestId(change) => self.partition.request_ids.load(change),
-                Item::Intent(attempt, intent) => _ = self.intents.insert(attempt, intent),
+                Item::Intent(attempt, _) if self.intents.get(attempt).is_some() => {
+                    return Err(postcard::Error::DeserializeBadEncoding);
+                }
+                Item::Intent(attempt, intent) => self.intents.put(attempt, intent),
                 Item::Claim(target, attempt, mode) => {
                     self.locks.enqueue(attempt, Lock { target, mode })
                 }

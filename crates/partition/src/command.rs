@@ -1,12 +1,10 @@
 //! What a partition's log holds. Each entry is one [`Stamp`] and any number of commands.
 
-use std::sync::Arc;
-
 use derive_more::Display;
 use kore_model::{PartitionId, Receipt, Rejection, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Collection, Participant, Results, Share};
+use crate::{Collection, Participants, Results, Share};
 
 /// The leader's bounds on the true time. Lifetimes start from `latest` and end by `earliest`, so
 /// doubt about the time only ever makes them longer.
@@ -53,12 +51,13 @@ pub struct Priority {
 )]
 pub struct Position(pub u64);
 
+/// `S` is a share, or its bytes where they lie in an entry.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Command {
+pub enum Command<S = Share> {
     /// Away from home: lock a share, check it and vote.
-    Prepare { attempt: Attempt, priority: Priority, share: Arc<Share> },
+    Prepare { attempt: Attempt, priority: Priority, share: S },
     /// At home: the one command that decides a batch.
-    Decide(Decide),
+    Decide(Decide<S>),
     /// At home: the events away from home have these offsets, so the batch's keys may open.
     Complete { attempt: Attempt, placed: Results },
     /// Away from home: settle the intent made at `position`. An attempt that can never commit is
@@ -73,14 +72,14 @@ pub enum Command {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Decide {
+pub struct Decide<S = Share> {
     pub attempt: Attempt,
     pub priority: Priority,
-    pub share: Arc<Share>,
+    pub share: S,
     /// What the votes came to.
     pub tally: Result<Results, Rejection>,
     /// Those that hold an intent for the attempt.
-    pub participants: Vec<Participant>,
+    pub participants: Participants,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -5,11 +5,15 @@
 
 use bytes::Bytes;
 use derive_more::From;
-use kore_model::{Add, Change, Expect, Found, Placed, Rejection, Version, Written, limits};
+use kore_model::{Add, Found, Placed, Rejection, Version, Written, limits};
 
 use crate::locks::{Mode, Target};
+use crate::output::Outputs;
+use crate::part::{ChangeRef, ExpectRef};
+use crate::results::Yield;
+use crate::share::ShareRef;
 use crate::table::RowRef;
-use crate::{Attempt, Check, Output, Partition, Repeat, Results, RowKey, Share, rare};
+use crate::{Attempt, KeyRef, Part, Partition, Repeat, Results, rare};
 
 #[derive(Debug, From)]
 pub(crate) enum Obstacle {
@@ -24,53 +28,55 @@ impl Partition {
     pub(crate) fn evaluate(
         &mut self,
         attempt: Attempt,
-        share: &Share,
+        share: &ShareRef,
     ) -> Result<Results, Obstacle> {
         if let Some(repeat) = share.id.and_then(|id| self.repeat(&id)) {
             return Err(repeat.into());
         }
-        if share.collections().any(|collection| self.dropped.contains(&collection)) {
+        if share.parts.iter().any(|(_, part)| self.dropped.contains(&part.collection())) {
             rare!("a batch met a dropped table or stream");
             return Err(Rejection::Dropped.into());
         }
-        for &(condition, ref check) in &share.conditions {
-            self.check(check).map_err(|found| Rejection::ConditionFailed { condition, found })?;
-        }
-        let rows = share.reads.iter().filter_map(|(_, key)| self.row(key));
-        if rows.map(|row| row.value.len()).sum::<usize>() > share.read_bytes_max() {
-            return Err(Rejection::ReadsTooLarge.into());
-        }
-        let mut results = Results::default();
-        for (read, key) in &share.reads {
-            results.reads.push((*read, self.read(key)));
-        }
-        for &(write, ref key, ref change) in &share.writes {
-            let written = match change {
-                Change::Put { .. } | Change::Delete => Written::Version(self.next_version()),
-                Change::Add(add) => self.evaluate_add(attempt, write, key, add)?,
-            };
-            results.writes.push((write, written));
+        let (mut results, mut read_bytes) = (Results::default(), 0);
+        for &(number, ref part) in &share.parts {
+            let failed = |found| Rejection::ConditionFailed { condition: number, found };
+            match *part {
+                Part::Expect(key, expect) => self.check(key, expect).map_err(failed)?,
+                Part::NextOffset(stream, expected) if self.next_offset(stream) != expected => {
+                    return Err(failed(Found::NextOffset(self.next_offset(stream))).into());
+                }
+                Part::Read(key) => {
+                    let row = self.read(key);
+                    read_bytes += row.as_ref().map_or(0, |row| row.value.len());
+                    if read_bytes > share.read_bytes_max {
+                        return Err(Rejection::ReadsTooLarge.into());
+                    }
+                    results.push(number, Yield::Read(row.map(Box::new)));
+                }
+                Part::Write(key, change) => {
+                    let written = match change {
+                        ChangeRef::Add(add) => self.evaluate_add(attempt, number, key, &add)?,
+                        _ => Written::Version(self.next_version()),
+                    };
+                    results.push(number, Yield::Write(written));
+                }
+                Part::NextOffset(..) | Part::Event(..) => {}
+            }
         }
         Ok(results)
     }
 
-    fn check(&self, check: &Check) -> Result<(), Found> {
-        match check {
-            Check::NextOffset(stream, expected) => {
-                let next = self.next_offset(*stream);
-                if next == *expected { Ok(()) } else { Err(Found::NextOffset(next)) }
-            }
-            Check::Row(key, expect) => match (self.row(key), expect) {
-                (None, Expect::Absent) | (Some(_), Expect::Present) => Ok(()),
-                (Some(row), Expect::Version(version)) if row.version == *version => Ok(()),
-                (Some(row), Expect::Value(value)) if row.value == value => Ok(()),
-                (None, _) => Err(Found::Absent),
-                (Some(row), _) => Err(Found::Present {
-                    version: row.version,
-                    value: (*expect == Expect::Absent && row.value.len() <= limits::KEPT_BYTES)
-                        .then(|| Bytes::copy_from_slice(row.value)),
-                }),
-            },
+    fn check(&self, key: KeyRef, expect: ExpectRef) -> Result<(), Found> {
+        match (self.row(key), expect) {
+            (None, ExpectRef::Absent) | (Some(_), ExpectRef::Present) => Ok(()),
+            (Some(row), ExpectRef::Version(version)) if row.version == version => Ok(()),
+            (Some(row), ExpectRef::Value(value)) if row.value == value => Ok(()),
+            (None, _) => Err(Found::Absent),
+            (Some(row), _) => Err(Found::Present {
+                version: row.version,
+                value: (expect == ExpectRef::Absent && row.value.len() <= limits::KEPT_BYTES)
+                    .then(|| Bytes::copy_from_slice(row.value)),
+            }),
         }
     }
 
@@ -78,7 +84,7 @@ impl Partition {
         &mut self,
         attempt: Attempt,
         write: u32,
-        key: &RowKey,
+        key: KeyRef,
         add: &Add,
     ) -> Result<Written, Obstacle> {
         let current = self.counter(key).ok_or(Rejection::NotACounter { write })?;
@@ -97,8 +103,8 @@ impl Partition {
     }
 
     /// Whether other adds are pending on the key, and some of them with ours would overflow it.
-    fn could_overflow(&self, attempt: Attempt, key: &RowKey, current: i64, delta: i64) -> bool {
-        let queue = self.locks.queue(Target::row(key.table, &key.bytes)).iter();
+    fn could_overflow(&self, attempt: Attempt, key: KeyRef, current: i64, delta: i64) -> bool {
+        let queue = self.locks.queue(Target::row(key)).iter();
         let mut pending = queue
             .filter(|(other, _)| *other != attempt && self.standing_vote(*other).is_some())
             .filter_map(|(_, mode)| if let Mode::Add(delta) = mode { Some(*delta) } else { None })
@@ -110,7 +116,7 @@ impl Partition {
     }
 
     /// `None` if the value is not a counter.
-    fn counter(&self, key: &RowKey) -> Option<i64> {
+    fn counter(&self, key: KeyRef) -> Option<i64> {
         self.row(key).map_or(Some(0), |row| str::from_utf8(row.value).ok()?.parse().ok())
     }
 
@@ -121,37 +127,44 @@ impl Partition {
     /// Writes the share as `evaluated`, publishes its events and returns their offsets.
     pub(crate) fn perform(
         &mut self,
-        share: &Share,
+        share: &ShareRef,
         evaluated: &Results,
-        out: &mut Vec<Output>,
+        out: &mut Outputs,
     ) -> Results {
-        for ((_, key, change), (_, written)) in share.writes.iter().zip(&evaluated.writes) {
-            let version = match *written {
-                Written::Version(version) | Written::Counter { version, .. } => version,
-                Written::Added => self.next_version(),
-            };
-            self.write(key, change, version);
-        }
-        let mut placed = Results::default();
-        for (number, staged) in &share.events {
-            let offset = self.publish(staged.stream, staged.event.clone(), out);
-            placed.events.push((*number, Placed { partition: staged.partition, offset }));
+        let (mut writes, mut placed) = (evaluated.writes(), Results::default());
+        for &(number, ref part) in &share.parts {
+            match *part {
+                Part::Write(key, change) => {
+                    let version = match writes.next().expect("each write was evaluated") {
+                        Written::Version(version) | Written::Counter { version, .. } => version,
+                        Written::Added => self.next_version(),
+                    };
+                    self.write(key, change, version);
+                }
+                Part::Event(stream, partition, ref event) => {
+                    let offset = self.publish(stream, event.keep(share.within), out);
+                    placed.push(number, Yield::Event(Placed { partition, offset }));
+                }
+                Part::Expect(..) | Part::NextOffset(..) | Part::Read(_) => {}
+            }
         }
         placed
     }
 
-    fn write(&mut self, key: &RowKey, change: &Change, version: Version) {
+    fn write(&mut self, key: KeyRef, change: ChangeRef, version: Version) {
         let sum;
         let (value, expires) = match change {
-            Change::Put { value, ttl } => (&value[..], ttl.map(|ttl| self.stamp.latest + ttl)),
-            Change::Add(add) => {
+            ChangeRef::Put { value, ttl } => (value, ttl.map(|ttl| self.stamp.latest + ttl)),
+            ChangeRef::Add(add) => {
                 let value = self.counter(key).and_then(|current| current.checked_add(add.delta));
                 sum = value.expect("the add was evaluated").to_string();
                 (sum.as_bytes(), self.row(key).and_then(|row| row.expires))
             }
-            Change::Delete => return self.tables.entry(key.table).or_default().delete(&key.bytes),
+            ChangeRef::Delete => {
+                return self.tables.entry(key.table).or_default().delete(key.bytes);
+            }
         };
-        let row = RowRef { key: &key.bytes, value, version, expires };
+        let row = RowRef { key: key.bytes, value, version, expires };
         self.tables.entry(key.table).or_default().put(row);
     }
 }

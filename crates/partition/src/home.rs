@@ -4,18 +4,24 @@
 //! its events get their offsets only as they commit. A hot key runs at the speed of its log.
 
 use std::mem::take;
-use std::sync::Arc;
 
 use kore_model::{Rejection, Verdict};
 
 use crate::evaluate::Obstacle;
-use crate::intent::Turn;
+use crate::intent::{Intent, Turn};
+use crate::output::Outputs;
 use crate::record::Phase;
-use crate::{Attempt, Decide, Output, Participant, Partition, Record, Results, Ruling};
+use crate::share::ShareRef;
+use crate::{Attempt, Decide, Participants, Partition, Record, Results, Ruling};
 
 impl Partition {
-    pub(crate) fn decide(&mut self, decide: Decide, out: &mut Vec<Output>) -> Ruling {
-        let Decide { attempt, priority, share, tally, participants } = decide;
+    pub(crate) fn decide(
+        &mut self,
+        decide: Decide<&[u8]>,
+        share: &ShareRef,
+        out: &mut Outputs,
+    ) -> Ruling {
+        let Decide { attempt, priority, tally, participants, .. } = decide;
         // Once a later term has begun, home may already have called this attempt aborted.
         if attempt.term != self.term {
             return Ruling::Conflict;
@@ -25,38 +31,40 @@ impl Partition {
             self.release(attempt);
             return Ruling::Repeat(repeat);
         }
-        match self.turn(attempt, priority, &share) {
+        let locks = share.locks();
+        match self.turn(attempt, priority, &locks) {
             Turn::Go => {}
             Turn::Die => return Ruling::Conflict,
             Turn::Wait => {
-                self.enqueue(attempt, priority, share);
+                let intent = self.enqueue(attempt, priority, share, &locks);
+                self.intents.put(attempt, intent);
                 return Ruling::Queued;
             }
         }
         let judged = tally.map_err(Obstacle::Rejection).and_then(|away| {
-            let own = self.evaluate(attempt, &share)?;
-            if own.read_bytes() + away.read_bytes() > share.read_bytes_max() {
+            let own = self.evaluate(attempt, share)?;
+            if own.read_bytes() + away.read_bytes() > share.read_bytes_max {
                 return Err(Rejection::ReadsTooLarge.into());
             }
             Ok((own, away))
         });
         let verdict = match judged {
-            Ok((mut results, away)) => {
-                results.merge(self.perform(&share, &results, out));
-                results.merge(away);
+            Ok((mut own, away)) => {
+                let placed = self.perform(share, &own, out);
                 if participants.iter().any(|participant| participant.has_events) {
-                    // A reservation has a position that a late abort could still name.
-                    if self.has_intent(attempt) {
-                        self.intent_mut(attempt).position = self.advance();
-                    } else {
-                        self.enqueue(attempt, priority, Arc::clone(&share));
-                    }
-                    self.keep_closed(attempt, Results::default());
-                    let record = Record { participants, phase: Phase::Placing(results) };
+                    let intent = match self.intents.take(attempt) {
+                        // A reservation has a position that a late abort could still name.
+                        Some(reserved) => Intent { position: self.advance(), ..reserved },
+                        None => self.enqueue(attempt, priority, share, &locks),
+                    };
+                    self.keep_closed(attempt, intent, Results::default());
+                    own.merge(&placed);
+                    own.merge(&away);
+                    let record = Record { participants, phase: Phase::Placing(own.into()) };
                     self.records.insert(attempt, record);
                     return Ruling::Placing;
                 }
-                Ok(results.into_receipt())
+                Ok(Results::receipt(&[&own, &placed, &away]))
             }
             Err(Obstacle::Rejection(rejection)) => Err(rejection),
             Err(Obstacle::Repeat(_) | Obstacle::Conflict) => {
@@ -69,24 +77,24 @@ impl Partition {
         if let Some(id) = &share.id {
             self.request_ids.remember(id, &verdict, self.stamp);
         }
-        self.record(attempt, participants, verdict)
+        self.keep_record(attempt, participants, verdict)
     }
 
     /// Does nothing the second time.
     pub(crate) fn complete(&mut self, attempt: Attempt, placed: Results) -> Option<Ruling> {
         let record = self.records.get_mut(&attempt)?;
         let Phase::Placing(results) = &mut record.phase else { return None };
-        let (mut results, participants) = (take(results), take(&mut record.participants));
-        results.merge(placed);
-        let verdict = Ok(results.into_receipt());
-        self.settle(attempt, Some(&verdict));
-        Some(self.record(attempt, participants, verdict))
+        let verdict = Ok(Results::receipt(&[results, &placed]));
+        let participants = take(&mut record.participants);
+        let intent = self.intents.take(attempt).expect("home's share was kept closed");
+        self.settle(attempt, &intent.share.open(), Some(&verdict));
+        Some(self.keep_record(attempt, participants, verdict))
     }
 
-    fn record(
+    fn keep_record(
         &mut self,
         attempt: Attempt,
-        participants: Vec<Participant>,
+        participants: Participants,
         verdict: Verdict,
     ) -> Ruling {
         let record = Record::settling(participants, &verdict);

@@ -5,20 +5,33 @@
 //! - A batch waits only for younger ones, and gives up before older ones. So no waits form a
 //!   cycle, across all partitions, and the oldest batch always gets through.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 
+use hashbrown::HashMap;
 use kore_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::locks::{Lock, Mode};
-use crate::{Attempt, Output, Partition, Position, Priority, Results, Ruling, Share, Vote, rare};
+use crate::output::Outputs;
+use crate::share::ShareRef;
+use crate::{
+    Attempt, Output, Partition, Position, Priority, Results, Ruling, Share, Unordered, Vote, rare,
+};
+
+/// A command takes out the intent that it works on, and puts it back if it is to last.
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Intents {
+    pub all: Unordered<HashMap<Attempt, Intent>>,
+    /// Those that are [`State::Queued`]. Nearly always there are none, and nothing need be woken.
+    queued: BTreeSet<Attempt>,
+}
 
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct Intent {
     pub position: Position,
     pub since: Timestamp,
     pub priority: Priority,
-    pub share: Arc<Share>,
+    pub share: Share,
     pub state: State,
 }
 
@@ -42,15 +55,29 @@ pub(crate) enum Turn {
     Die,
 }
 
+impl Intents {
+    pub fn get(&self, attempt: Attempt) -> Option<&Intent> {
+        self.all.get(&attempt)
+    }
+
+    pub fn put(&mut self, attempt: Attempt, intent: Intent) {
+        self.queued.extend(matches!(intent.state, State::Queued).then_some(attempt));
+        let old = self.all.insert(attempt, intent);
+        assert!(old.is_none(), "{attempt} has one intent here at a time");
+    }
+
+    pub fn take(&mut self, attempt: Attempt) -> Option<Intent> {
+        self.queued.remove(&attempt);
+        self.all.remove(&attempt)
+    }
+}
+
 impl Partition {
-    pub(crate) fn turn(&self, attempt: Attempt, priority: Priority, share: &Share) -> Turn {
-        if self.locks.is_empty() {
-            return Turn::Go;
-        }
+    pub(crate) fn turn(&self, attempt: Attempt, priority: Priority, locks: &[Lock]) -> Turn {
         let mut turn = Turn::Go;
-        for blocker in share.locks().flat_map(|lock| self.locks.blockers(attempt, lock)) {
+        for blocker in locks.iter().flat_map(|&lock| self.locks.blockers(attempt, lock)) {
             // An equal is an earlier attempt of the same batch, already given up.
-            if self.intents[&blocker].priority < priority {
+            if self.intents.all[&blocker].priority < priority {
                 return Turn::Die;
             }
             turn = Turn::Wait;
@@ -58,60 +85,63 @@ impl Partition {
         turn
     }
 
-    /// Makes an intent, at the back of each of its queues.
-    pub(crate) fn enqueue(&mut self, attempt: Attempt, priority: Priority, share: Arc<Share>) {
-        share.locks().for_each(|lock| self.locks.enqueue(attempt, lock));
+    /// Makes an intent, at the back of the queue for each of its share's `locks`.
+    pub(crate) fn enqueue(
+        &mut self,
+        attempt: Attempt,
+        priority: Priority,
+        share: &ShareRef,
+        locks: &[Lock],
+    ) -> Intent {
+        locks.iter().for_each(|&lock| self.locks.enqueue(attempt, lock));
         let (position, since) = (self.advance(), self.stamp.earliest);
-        let intent = Intent { position, since, priority, share, state: State::Queued };
-        let old = self.intents.insert(attempt, intent);
-        assert!(old.is_none(), "{attempt} has one intent here at a time");
+        Intent { position, since, priority, share: share.keep(), state: State::Queued }
     }
 
     /// Once the share is applied, opens all but what it put or deleted, and its ID.
-    pub(crate) fn keep_closed(&mut self, attempt: Attempt, placed: Results) {
-        let intent = self.intent_mut(attempt);
-        intent.state = State::Placed(placed);
-        let share = Arc::clone(&intent.share);
-        self.unlock(attempt, share.locks().filter(|lock| lock.mode != Mode::Replace));
+    pub(crate) fn keep_closed(&mut self, attempt: Attempt, intent: Intent, placed: Results) {
+        let locks = intent.share.open().locks();
+        self.unlock(attempt, locks.iter().filter(|lock| lock.mode != Mode::Replace));
+        self.intents.put(attempt, Intent { state: State::Placed(placed), ..intent });
     }
 
-    pub(crate) fn release(&mut self, attempt: Attempt) -> Option<Intent> {
-        let intent = self.intents.remove(&attempt)?;
-        self.unlock(attempt, intent.share.locks());
-        Some(intent)
+    pub(crate) fn release(&mut self, attempt: Attempt) {
+        if let Some(intent) = self.intents.take(attempt) {
+            self.unlock(attempt, &intent.share.open().locks());
+        }
     }
 
-    pub(crate) fn unlock(&mut self, attempt: Attempt, locks: impl Iterator<Item = Lock>) {
-        for lock in locks {
-            let left = self.locks.release(attempt, lock).iter().map(|(other, _)| *other);
-            let queued = |other: &Attempt| {
-                self.intents.get(other).is_some_and(|intent| intent.state == State::Queued)
-            };
-            self.stirred.extend(left.filter(queued));
+    pub(crate) fn unlock<'a>(&mut self, by: Attempt, locks: impl IntoIterator<Item = &'a Lock>) {
+        for &lock in locks {
+            self.locks.release(by, lock);
+            if self.has_queue() {
+                let left = self.locks.queue(lock.target).iter().map(|(other, _)| *other);
+                self.stirred.extend(left.filter(|other| self.intents.queued.contains(other)));
+            }
         }
     }
 
     /// Lets the queued go on if the last command made way for them.
-    pub(crate) fn wake(&mut self, out: &mut Vec<Output>) {
+    pub(crate) fn wake(&mut self, out: &mut Outputs) {
         while let Some(attempt) = self.stirred.pop_first() {
-            let Some(intent) = self.intents.get(&attempt) else { continue };
-            let clear = self.turn(attempt, intent.priority, &intent.share) == Turn::Go;
-            if intent.state != State::Queued || !clear {
+            let is_clear = |intent: &&Intent| {
+                intent.state == State::Queued
+                    && self.turn(attempt, intent.priority, &intent.share.open().locks()) == Turn::Go
+            };
+            if self.intents.get(attempt).filter(is_clear).is_none() {
                 continue;
             }
+            let intent = self.intents.take(attempt).expect("it is there");
             if attempt.home == self.id {
                 rare!("a queued home entry got its locks");
-                self.intent_mut(attempt).state = State::Reserved;
+                self.intents.put(attempt, Intent { state: State::Reserved, ..intent });
                 out.push(Output::Ruled { attempt, ruling: Ruling::Reserved });
             } else {
                 rare!("a queued prepare got its locks");
-                out.push(Output::Prepared { attempt, vote: Some(self.vote(attempt)) });
+                let vote = self.vote(attempt, intent.clone(), &intent.share.open());
+                out.push(Output::Prepared { attempt, vote: Some(vote) });
             }
         }
-    }
-
-    pub(crate) fn intent_mut(&mut self, attempt: Attempt) -> &mut Intent {
-        self.intents.get_mut(&attempt).expect("the attempt has an intent")
     }
 
     /// The intents made by `position` that wait for word from their home.
@@ -121,17 +151,18 @@ impl Partition {
             attempt.home == self.id && matches!(intent.state, State::Placed(_))
         };
         self.intents
-            .iter()
+            .all
+            .sorted()
             .filter(move |(attempt, intent)| intent.position <= by && !by_record(attempt, intent))
-            .map(|(&attempt, intent)| (attempt, intent.position))
+            .map(|(attempt, intent)| (attempt, intent.position))
     }
 
     /// Whether any intent waits for another's locks.
     pub fn has_queue(&self) -> bool {
-        self.intents.values().any(|intent| intent.state == State::Queued)
+        !self.intents.queued.is_empty()
     }
 
     pub fn has_intent(&self, attempt: Attempt) -> bool {
-        self.intents.contains_key(&attempt)
+        self.intents.all.contains_key(&attempt)
     }
 }

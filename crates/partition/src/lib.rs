@@ -6,12 +6,14 @@
 
 mod checkpoint;
 mod command;
+mod entry;
 mod evaluate;
 mod home;
 mod intent;
 mod locks;
 mod lookup;
 mod output;
+mod part;
 mod participant;
 mod partition;
 mod record;
@@ -23,15 +25,21 @@ mod unordered;
 
 pub use checkpoint::{Loader, Slice};
 pub use command::{Attempt, Command, Decide, Decision, Position, Priority, Stamp};
+pub use entry::Draft;
 pub use kore_model::Collection;
 pub use lookup::Lookup;
 pub use output::{Ack, Output, Ruling, Vote};
+pub use part::{KeyRef, Part, RowKey};
 pub use partition::{Census, Partition};
-pub use record::{Participant, Record};
+pub use record::{Participant, Participants, Record};
 pub use request_ids::Repeat;
 pub use results::Results;
-pub use share::{Check, IdLifetime, IdShare, RowKey, Share, StagedEvent};
+pub use share::{Head, IdLifetime, IdShare, Share};
 pub use unordered::Unordered;
+
+fn encode(value: &impl serde::Serialize, out: &mut Vec<u8>) {
+    postcard::to_io(value, out).expect("memory has no limit");
+}
 
 /// Notes that a path was taken which few runs reach. The simulator counts these, so that one it
 /// never reaches shows.

@@ -3,19 +3,23 @@
 //! Holders and waiters share one queue, in order of arrival: a claim is granted when nothing
 //! ahead of it conflicts. A newcomer therefore counts waiters as holders, and cannot starve them.
 
+use std::cmp::Reverse;
+
 use hashbrown::HashMap;
-use kore_model::{Change, StreamId, TableId};
+use kore_model::StreamId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Attempt, Check, Share, Unordered};
+use crate::part::ChangeRef;
+use crate::share::ShareRef;
+use crate::{Attempt, IdShare, KeyRef, Part, Unordered};
 
 /// The hash of what is locked. A collision only makes two batches take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Target(u64);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) enum Mode {
     /// Conditions and reads.
     Read,
@@ -41,55 +45,65 @@ pub(crate) struct Locks {
 type Queue = SmallVec<[(Attempt, Mode); 1]>;
 
 impl Target {
-    pub fn row(table: TableId, key: &[u8]) -> Self {
-        Self(xxh3_64_with_seed(key, table.0.into()))
+    pub fn row(key: KeyRef) -> Self {
+        Self(xxh3_64_with_seed(key.bytes, key.table.0.into()))
     }
 
     pub fn stream(stream: StreamId) -> Self {
         Self(xxh3_64_with_seed(&stream.0.to_le_bytes(), u64::MAX))
     }
+}
 
-    fn request_id(digest: &[u8]) -> Self {
-        Self(xxh3_64_with_seed(digest, u64::MAX))
+impl Lock {
+    pub fn of_id(id: IdShare) -> Self {
+        Self { target: Target(xxh3_64_with_seed(&id.digest, u64::MAX)), mode: Mode::Replace }
+    }
+
+    fn of_part(part: &Part) -> Self {
+        let (target, mode) = match *part {
+            Part::Expect(key, _) | Part::Read(key) => (Target::row(key), Mode::Read),
+            Part::NextOffset(stream, _) => (Target::stream(stream), Mode::Read),
+            Part::Write(key, change) => (Target::row(key), Mode::of(change)),
+            Part::Event(stream, ..) => (Target::stream(stream), Mode::Add(0)),
+        };
+        Self { target, mode }
     }
 }
 
 impl Mode {
+    fn of(change: ChangeRef) -> Self {
+        match change {
+            ChangeRef::Put { .. } | ChangeRef::Delete => Mode::Replace,
+            ChangeRef::Add(add) if add.is_bounded() => Mode::Update,
+            ChangeRef::Add(add) => Mode::Add(add.delta),
+        }
+    }
+
     fn conflicts_with(self, other: Self) -> bool {
         !matches!((self, other), (Self::Read, Self::Read) | (Self::Add(_), Self::Add(_)))
     }
 }
 
-impl Share {
-    pub(crate) fn locks(&self) -> impl Iterator<Item = Lock> {
-        let id = self.id.iter().map(|id| (Target::request_id(&id.digest), Mode::Replace));
-        let conditions = self.conditions.iter().map(|(_, check)| match check {
-            Check::Row(key, _) => (Target::row(key.table, &key.bytes), Mode::Read),
-            Check::NextOffset(stream, _) => (Target::stream(*stream), Mode::Read),
+impl ShareRef<'_> {
+    /// Each once, and no other for what the share replaces: that lock excludes all, for longest.
+    pub fn locks(&self) -> SmallVec<[Lock; 4]> {
+        let mut locks = SmallVec::<[_; 4]>::from_iter(self.id.map(Lock::of_id));
+        locks.extend(self.parts.iter().map(|(_, part)| Lock::of_part(part)));
+        locks.sort_unstable_by_key(|lock| (lock.target, Reverse(lock.mode)));
+        locks.dedup_by(|it, kept| {
+            it == kept || *kept == Lock { target: it.target, mode: Mode::Replace }
         });
-        let reads =
-            self.reads.iter().map(|(_, key)| (Target::row(key.table, &key.bytes), Mode::Read));
-        let writes = self.writes.iter().map(|(_, key, change)| {
-            let mode = match change {
-                Change::Put { .. } | Change::Delete => Mode::Replace,
-                Change::Add(add) if add.is_bounded() => Mode::Update,
-                Change::Add(add) => Mode::Add(add.delta),
-            };
-            (Target::row(key.table, &key.bytes), mode)
-        });
-        let events =
-            self.events.iter().map(|(_, staged)| (Target::stream(staged.stream), Mode::Add(0)));
-        let all = id.chain(conditions).chain(reads).chain(writes).chain(events);
-        // Many events on one stream, or reads of one key, need not each go through its queue.
-        let mut last = None;
-        all.map(|(target, mode)| Lock { target, mode })
-            .filter(move |&it| last.replace(it) != Some(it))
+        locks
     }
 }
 
 impl Locks {
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
+    }
+
+    pub fn is_free(&self, key: KeyRef) -> bool {
+        self.is_empty() || self.queue(Target::row(key)).is_empty()
     }
 
     pub fn queue(&self, target: Target) -> &[(Attempt, Mode)] {
@@ -103,28 +117,21 @@ impl Locks {
     }
 
     pub fn enqueue(&mut self, attempt: Attempt, lock: Lock) {
-        let queue = self.queues.entry(lock.target).or_default();
-        if queue.last() != Some(&(attempt, lock.mode)) {
-            queue.push((attempt, lock.mode));
-        }
+        self.queues.entry(lock.target).or_default().push((attempt, lock.mode));
     }
 
     /// Every queue, each in its order.
     pub fn claims(&self) -> impl Iterator<Item = (Target, Attempt, Mode)> {
-        let mut queues: Vec<_> = self.queues.iter().collect();
-        queues.sort_unstable_by_key(|(target, _)| **target);
-        let queues = queues.into_iter();
-        queues.flat_map(|(&target, queue)| queue.iter().map(move |&(by, mode)| (target, by, mode)))
+        let queues = self.queues.sorted();
+        queues.flat_map(|(target, queue)| queue.iter().map(move |&(by, mode)| (target, by, mode)))
     }
 
-    /// Returns who is left in the queue.
-    pub fn release(&mut self, attempt: Attempt, lock: Lock) -> &[(Attempt, Mode)] {
+    pub fn release(&mut self, attempt: Attempt, lock: Lock) {
         if let Some(queue) = self.queues.get_mut(&lock.target) {
             queue.retain(|claim| *claim != (attempt, lock.mode));
             if queue.is_empty() {
                 self.queues.remove(&lock.target);
             }
         }
-        self.queue(lock.target)
     }
 }

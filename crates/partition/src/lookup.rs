@@ -7,7 +7,7 @@
 use kore_model::{Offset, Row, StreamId};
 
 use crate::locks::{Mode, Target};
-use crate::{Collection, Partition, Position, RowKey};
+use crate::{Collection, KeyRef, Partition, Position, RowKey};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lookup<T> {
@@ -23,10 +23,11 @@ pub enum Lookup<T> {
 impl Partition {
     /// `began` is a position reached after the read arrived, by a leader then still leading.
     pub fn get(&self, key: &RowKey, began: Position) -> Lookup<Option<Row>> {
+        let key = KeyRef::from(key);
         if self.dropped.contains(&Collection::Table(key.table)) {
             return Lookup::Dropped;
         }
-        for (position, mode) in self.pending_writes(Target::row(key.table, &key.bytes)) {
+        for (position, mode) in self.pending_writes(Target::row(key)) {
             if matches!(mode, Mode::Add(_)) {
                 return Lookup::Lock;
             } else if position <= began {
@@ -51,7 +52,7 @@ impl Partition {
         let queue = self.locks.queue(target).iter();
         queue
             .filter(|(attempt, mode)| *mode != Mode::Read && self.standing_vote(*attempt).is_some())
-            .map(|(attempt, mode)| (self.intents[attempt].position, *mode))
+            .map(|(attempt, mode)| (self.intents.all[attempt].position, *mode))
     }
 }
 

@@ -2,8 +2,12 @@
 
 use kore_model::{Event, Offset, Rejection, StreamId, Timestamp, Verdict};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Attempt, Position, Repeat, Results};
+
+/// Of one command.
+pub(crate) type Outputs = SmallVec<[Output; 2]>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {

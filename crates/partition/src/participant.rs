@@ -1,20 +1,18 @@
 //! A batch away from its home: Prepare, then Resolve.
 
-use std::sync::Arc;
-
 use kore_model::Verdict;
 
 use crate::evaluate::Obstacle;
-use crate::intent::{State, Turn};
+use crate::intent::{Intent, State, Turn};
 use crate::locks::Lock;
-use crate::{
-    Ack, Attempt, Decision, Output, Partition, Position, Priority, Results, Share, Vote, rare,
-};
+use crate::output::Outputs;
+use crate::share::ShareRef;
+use crate::{Ack, Attempt, Decision, Partition, Position, Priority, Results, Share, Vote, rare};
 
 impl Partition {
     /// The vote that the attempt's intent stands for, if it has voted and is not yet applied.
     pub fn standing_vote(&self, attempt: Attempt) -> Option<&Vote> {
-        match &self.intents.get(&attempt)?.state {
+        match &self.intents.get(attempt)?.state {
             State::Voted(vote) => Some(vote),
             _ => None,
         }
@@ -24,7 +22,7 @@ impl Partition {
         &mut self,
         attempt: Attempt,
         priority: Priority,
-        share: Arc<Share>,
+        share: &ShareRef,
     ) -> Option<Vote> {
         if self.has_intent(attempt) {
             return self.standing_vote(attempt).cloned();
@@ -32,19 +30,23 @@ impl Partition {
         if let Some(repeat) = share.id.and_then(|id| self.repeat(&id)) {
             return Some(Vote::Repeat(repeat));
         }
-        let turn = self.turn(attempt, priority, &share);
+        let locks = share.locks();
+        let turn = self.turn(attempt, priority, &locks);
         if turn == Turn::Die {
             return Some(Vote::Conflict);
         }
-        self.enqueue(attempt, priority, share);
-        (turn == Turn::Go).then(|| self.vote(attempt))
+        let intent = self.enqueue(attempt, priority, share, &locks);
+        if turn == Turn::Wait {
+            self.intents.put(attempt, intent);
+            return None;
+        }
+        Some(self.vote(attempt, intent, share))
     }
 
-    /// Judges a share that has its locks, and keeps as much as the vote needs.
-    pub(crate) fn vote(&mut self, attempt: Attempt) -> Vote {
-        let intent = &self.intents[&attempt];
-        let (position, share) = (intent.position, Arc::clone(&intent.share));
-        let vote = match self.evaluate(attempt, &share) {
+    /// Judges an intent that has its locks, and keeps as much of it as the vote needs.
+    pub(crate) fn vote(&mut self, attempt: Attempt, mut intent: Intent, share: &ShareRef) -> Vote {
+        let position = intent.position;
+        let vote = match self.evaluate(attempt, share) {
             Ok(results) => Vote::Yes { position, results },
             Err(Obstacle::Rejection(rejection)) => {
                 Vote::No { position: share.id.map(|_| position), rejection }
@@ -53,16 +55,19 @@ impl Partition {
             Err(Obstacle::Conflict) => Vote::Conflict,
         };
         match vote {
-            Vote::Yes { .. } => self.intent_mut(attempt).state = State::Voted(vote.clone()),
+            Vote::Yes { .. } => {}
             Vote::No { position: Some(_), .. } => {
-                let id_alone = Arc::new(share.id_alone());
-                let is_id = |lock: &Lock| id_alone.locks().any(|id| id == *lock);
-                self.unlock(attempt, share.locks().filter(|lock| !is_id(lock)));
-                let intent = self.intent_mut(attempt);
-                (intent.share, intent.state) = (id_alone, State::Voted(vote.clone()));
+                let id = share.id.map(Lock::of_id);
+                self.unlock(attempt, share.locks().iter().filter(|&&lock| Some(lock) != id));
+                intent.share = Share::id_alone(share.id);
             }
-            _ => drop(self.release(attempt)),
+            _ => {
+                self.unlock(attempt, &share.locks());
+                return vote;
+            }
         }
+        intent.state = State::Voted(vote.clone());
+        self.intents.put(attempt, intent);
         vote
     }
 
@@ -72,83 +77,83 @@ impl Partition {
         attempt: Attempt,
         position: Option<Position>,
         decision: Decision,
-        out: &mut Vec<Output>,
+        out: &mut Outputs,
     ) -> Option<Ack> {
         let ours = |at: &Position| position.is_none_or(|position| position == *at);
-        if self.intents.get(&attempt).map(|intent| intent.position).filter(ours).is_none() {
+        if self.intents.get(attempt).map(|intent| intent.position).filter(ours).is_none() {
             rare!("a resolve found its intent gone");
             let is_final = matches!(decision, Decision::Commit(_) | Decision::Reject(_));
             return is_final.then_some(Ack::Settled);
         }
+        let intent = self.intents.take(attempt).expect("it is there");
+        let share = &intent.share.open();
         match decision {
             Decision::Abort => {
-                let state = self.release(attempt).map(|intent| intent.state);
-                assert!(!matches!(state, Some(State::Placed(_))), "{attempt} had committed");
+                assert!(!matches!(intent.state, State::Placed(_)), "{attempt} had committed");
+                self.unlock(attempt, &share.locks());
                 None
             }
             Decision::Place => {
-                let placed = self.apply_intent(attempt, out);
-                self.keep_closed(attempt, placed.clone());
+                let placed = self.apply_intent(&intent.state, share, out);
+                self.keep_closed(attempt, intent.clone(), placed.clone());
                 Some(Ack::Placed(placed))
             }
             Decision::Commit(receipt) => {
-                self.apply_intent(attempt, out);
-                self.settle(attempt, receipt.map(Ok).as_ref());
+                self.apply_intent(&intent.state, share, out);
+                self.settle(attempt, share, receipt.map(Ok).as_ref());
                 Some(Ack::Settled)
             }
             Decision::Reject(rejection) => {
-                self.settle(attempt, Some(&Err(rejection)));
+                self.settle(attempt, share, Some(&Err(rejection)));
                 Some(Ack::Settled)
             }
         }
     }
 
-    /// Applies the intent's share unless that has been done, and returns its offsets.
-    fn apply_intent(&mut self, attempt: Attempt, out: &mut Vec<Output>) -> Results {
-        let intent = self.intent_mut(attempt);
-        match std::mem::replace(&mut intent.state, State::Reserved) {
-            State::Voted(Vote::Yes { results, .. }) => {
-                let share = Arc::clone(&intent.share);
-                self.perform(&share, &results, out)
-            }
-            State::Placed(placed) => placed,
-            state => panic!("{attempt} committed without our vote: {state:?}"),
+    /// Applies an intent's share unless that has been done, and returns its offsets.
+    fn apply_intent(&mut self, state: &State, share: &ShareRef, out: &mut Outputs) -> Results {
+        match state {
+            State::Voted(Vote::Yes { results, .. }) => self.perform(share, results, out),
+            State::Placed(placed) => placed.clone(),
+            _ => panic!("a batch committed without our vote: {state:?}"),
         }
     }
 
-    /// Releases the intent, and keeps the verdict if its share has the request ID.
-    pub(crate) fn settle(&mut self, attempt: Attempt, verdict: Option<&Verdict>) {
-        if let Some(id) = self.release(attempt).and_then(|intent| intent.share.id) {
+    /// Unlocks the share, and keeps the verdict if it has the request ID.
+    pub(crate) fn settle(&mut self, attempt: Attempt, share: &ShareRef, verdict: Option<&Verdict>) {
+        self.unlock(attempt, &share.locks());
+        if let Some(id) = &share.id {
             let verdict = verdict.expect("the ID's partition is told the verdict");
-            self.request_ids.remember(&id, verdict, self.stamp);
+            self.request_ids.remember(id, verdict, self.stamp);
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use kore_model::{Expect, PartitionId, TableId, Timestamp};
+    use kore_model::{PartitionId, TableId, Timestamp};
 
     use super::*;
-    use crate::{Check, IdLifetime, IdShare, RowKey};
+    use crate::locks::Target;
+    use crate::part::ExpectRef;
+    use crate::{Head, IdLifetime, IdShare, KeyRef, Part};
 
     /// The hash of a lock is not secret, so a client can make a key collide with its own ID.
     #[test]
     fn a_vote_against_frees_a_key_that_collides_with_the_id() {
         let lifetime = IdLifetime::Minted { created: Timestamp(0) };
         let id = IdShare { digest: [0; 16], fingerprint: [0; 8], lifetime };
-        let bytes = 0xfc68_cca3_6bd4_aac8_u64.to_le_bytes().to_vec().into();
-        let check = Check::Row(RowKey { table: TableId(1), bytes }, Expect::Present);
-        let share = Share { id: Some(id), conditions: vec![(0, check)], ..Share::default() };
-        let targets: Vec<_> = share.locks().map(|lock| lock.target).collect();
-        assert_eq!(targets[0], targets[1]);
+        let key = KeyRef { table: TableId(1), bytes: &0xfc68_cca3_6bd4_aac8_u64.to_le_bytes() };
+        assert_eq!(Target::row(key), Lock::of_id(id).target);
+        let head = Head { id: Some(id), read_limit: None };
+        let share = Share::new(head, &[(0, Part::Expect(key, ExpectRef::Present))]);
 
         let mut partition = Partition::new(PartitionId(1), Default::default());
         let attempt = Attempt { home: PartitionId(0), term: 1, sequence: 1 };
         let priority = Priority { arrived: Timestamp(0), first: attempt };
-        let vote = partition.prepare(attempt, priority, Arc::new(share));
+        let vote = partition.prepare(attempt, priority, &share.open());
         assert!(matches!(vote, Some(Vote::No { .. })));
-        partition.resolve(attempt, None, Decision::Abort, &mut Vec::new());
+        partition.resolve(attempt, None, Decision::Abort, &mut Outputs::new());
         assert!(partition.locks.is_empty());
     }
 }

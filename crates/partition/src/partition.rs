@@ -1,16 +1,18 @@
-//! A partition's state, and the door through which its commands come.
+//! A partition's state.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use hashbrown::HashMap;
 use kore_model::{Event, Offset, PartitionId, Row, StreamId, TableId, Timestamp};
 
-use crate::intent::Intent;
-use crate::locks::{Locks, Target};
+use crate::intent::Intents;
+use crate::locks::Locks;
+use crate::output::Outputs;
 use crate::request_ids::RequestIds;
 use crate::table::{RowRef, Table};
 use crate::{
-    Attempt, Collection, Command, IdShare, Output, Position, Record, Repeat, RowKey, Stamp, rare,
+    Attempt, Collection, IdShare, KeyRef, Output, Position, Record, Repeat, Stamp, Unordered, rare,
 };
 
 /// Rows, and request IDs, that one command may expire: a few milliseconds of work. Part of what
@@ -31,11 +33,11 @@ pub struct Partition {
     pub(crate) next_offsets: BTreeMap<StreamId, Offset>,
     pub(crate) dropped: BTreeSet<Collection>,
     pub(crate) request_ids: RequestIds,
-    pub(crate) intents: BTreeMap<Attempt, Intent>,
+    pub(crate) intents: Intents,
     pub(crate) locks: Locks,
     /// Queued intents that the current command may have made way for.
     pub(crate) stirred: BTreeSet<Attempt>,
-    pub(crate) records: BTreeMap<Attempt, Record>,
+    pub(crate) records: Unordered<HashMap<Attempt, Record>>,
 }
 
 /// How much a partition holds.
@@ -62,48 +64,11 @@ impl Partition {
             next_offsets: BTreeMap::new(),
             dropped: BTreeSet::new(),
             request_ids: RequestIds::new(id_window),
-            intents: BTreeMap::new(),
+            intents: Intents::default(),
             locks: Locks::default(),
             stirred: BTreeSet::new(),
-            records: BTreeMap::new(),
+            records: Unordered::default(),
         }
-    }
-
-    /// Begins the next committed entry. The empty one that opens a term has no stamp.
-    pub fn begin_entry(&mut self, term: u64, stamp: Option<Stamp>) {
-        (self.index, self.term) = (self.index + 1, term);
-        if let Some(Stamp { earliest, latest }) = stamp {
-            let earliest = earliest.max(self.stamp.earliest);
-            self.stamp = Stamp { earliest, latest: latest.max(earliest) };
-        }
-    }
-
-    pub fn apply(&mut self, command: Command, out: &mut Vec<Output>) {
-        match command {
-            Command::Prepare { attempt, priority, share } => {
-                let vote = self.prepare(attempt, priority, share);
-                out.push(Output::Prepared { attempt, vote });
-            }
-            Command::Decide(decide) => {
-                let attempt = decide.attempt;
-                let ruling = self.decide(decide, out);
-                out.push(Output::Ruled { attempt, ruling });
-            }
-            Command::Complete { attempt, placed } => {
-                let ruling = self.complete(attempt, placed);
-                out.extend(ruling.map(|ruling| Output::Ruled { attempt, ruling }));
-            }
-            Command::Resolve { attempt, position, decision } => {
-                let ack = self.resolve(attempt, position, decision, out);
-                out.push(Output::Resolved { attempt, ack });
-            }
-            Command::Forget(attempts) => {
-                attempts.iter().for_each(|attempt| drop(self.records.remove(attempt)));
-            }
-            Command::Expire => self.expire(),
-            Command::Drop(collection) => self.drop_collection(collection, out),
-        }
-        self.wake(out);
     }
 
     pub fn id(&self) -> PartitionId {
@@ -124,8 +89,13 @@ impl Partition {
         self.position
     }
 
-    pub fn records(&self) -> &BTreeMap<Attempt, Record> {
-        &self.records
+    pub fn record(&self, attempt: Attempt) -> Option<&Record> {
+        self.records.get(&attempt)
+    }
+
+    /// The attempts that have records.
+    pub fn recorded(&self) -> impl Iterator<Item = Attempt> {
+        self.records.sorted().map(|(attempt, _)| attempt)
     }
 
     pub fn next_offsets(&self) -> &BTreeMap<StreamId, Offset> {
@@ -143,12 +113,12 @@ impl Partition {
         tables.chain(self.next_offsets.keys().copied().map(Collection::Stream))
     }
 
-    /// Whether the log has had a [`Command::Drop`] for it, so that no later batch can use it.
+    /// Whether the log has had a [`crate::Command::Drop`] for it, so that no later batch can use it.
     pub fn has_dropped(&self, collection: Collection) -> bool {
         self.dropped.contains(&collection)
     }
 
-    /// Whether [`Command::Expire`] would do anything at `now`.
+    /// Whether [`crate::Command::Expire`] would do anything at `now`.
     pub fn has_expired(&self, now: Timestamp) -> bool {
         self.request_ids.expired(now).is_some() || self.expired_rows(now).next().is_some()
     }
@@ -158,8 +128,8 @@ impl Partition {
             bytes: self.tables.values().map(Table::bytes).sum::<usize>() + self.request_ids.bytes(),
             keys: self.tables.values().map(Table::len).sum(),
             request_ids: self.request_ids.len(),
-            intents: self.intents.len(),
-            oldest_intent: self.intents.values().map(|intent| intent.since).min(),
+            intents: self.intents.all.len(),
+            oldest_intent: self.intents.all.values().map(|intent| intent.since).min(),
             records: self.records.len(),
         }
     }
@@ -169,19 +139,19 @@ impl Partition {
         self.position
     }
 
-    pub(crate) fn row(&self, key: &RowKey) -> Option<RowRef<'_>> {
-        self.tables.get(&key.table)?.get(&key.bytes)
+    pub(crate) fn row(&self, key: KeyRef) -> Option<RowRef<'_>> {
+        self.tables.get(&key.table)?.get(key.bytes)
     }
 
-    pub(crate) fn read(&self, key: &RowKey) -> Option<Row> {
-        self.tables.get(&key.table)?.read(&key.bytes)
+    pub(crate) fn read(&self, key: KeyRef) -> Option<Row> {
+        self.tables.get(&key.table)?.read(key.bytes)
     }
 
     pub(crate) fn next_offset(&self, stream: StreamId) -> Offset {
         self.next_offsets.get(&stream).copied().unwrap_or_default()
     }
 
-    pub(crate) fn publish(&mut self, to: StreamId, event: Event, out: &mut Vec<Output>) -> Offset {
+    pub(crate) fn publish(&mut self, to: StreamId, event: Event, out: &mut Outputs) -> Offset {
         let next = self.next_offsets.entry(to).or_default();
         let offset = std::mem::replace(next, Offset(next.0 + 1));
         let time = self.stamp.earliest;
@@ -194,10 +164,10 @@ impl Partition {
         let tables = self.tables.iter();
         tables
             .flat_map(move |(&id, table)| table.expired(now).map(move |key| (id, key)))
-            .filter(|&(table, key)| self.locks.queue(Target::row(table, key)).is_empty())
+            .filter(|&(table, bytes)| self.locks.is_free(KeyRef { table, bytes }))
     }
 
-    fn expire(&mut self) {
+    pub(crate) fn expire(&mut self) {
         let now = self.stamp.earliest;
         self.request_ids.expire(now, EXPIRED_MAX);
         let rows = self.expired_rows(now).take(EXPIRED_MAX);
@@ -206,10 +176,10 @@ impl Partition {
         }
     }
 
-    fn drop_collection(&mut self, collection: Collection, out: &mut Vec<Output>) {
+    pub(crate) fn drop_collection(&mut self, collection: Collection, out: &mut Outputs) {
         self.dropped.insert(collection);
-        let mut needed = self.intents.values().flat_map(|intent| intent.share.collections());
-        if needed.any(|other| other == collection) {
+        let mut shares = self.intents.all.values().map(|intent| intent.share.open());
+        if shares.any(|share| share.parts.iter().any(|(_, part)| part.collection() == collection)) {
             rare!("a drop waited for intents");
             return;
         }

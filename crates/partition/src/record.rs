@@ -5,8 +5,11 @@
 
 use kore_model::{PartitionId, Verdict};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::{Decision, Position, Results};
+
+pub type Participants = SmallVec<[Participant; 2]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Participant {
@@ -18,23 +21,23 @@ pub struct Participant {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Record {
-    pub participants: Vec<Participant>,
+    pub participants: Participants,
     pub(crate) phase: Phase,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Phase {
     /// Committed, with every result but the offsets of events away from home.
-    Placing(Results),
+    Placing(Box<Results>),
     /// The verdict is kept only if a participant has the request ID to store it under.
-    Settling(Option<Verdict>),
+    Settling(Option<Box<Verdict>>),
 }
 
 impl Record {
-    pub(crate) fn settling(mut participants: Vec<Participant>, verdict: &Verdict) -> Self {
+    pub(crate) fn settling(mut participants: Participants, verdict: &Verdict) -> Self {
         participants.retain(|participant| verdict.is_ok() || participant.has_id);
         let kept = participants.iter().any(|participant| participant.has_id);
-        Self { participants, phase: Phase::Settling(kept.then(|| verdict.clone())) }
+        Self { participants, phase: Phase::Settling(kept.then(|| verdict.clone().into())) }
     }
 
     pub fn is_placing(&self) -> bool {
@@ -49,11 +52,11 @@ impl Record {
         };
         match &self.phase {
             Phase::Placing(_) => participant.has_events.then_some(Decision::Place),
-            Phase::Settling(Some(Err(rejection))) => Some(Decision::Reject(rejection.clone())),
-            Phase::Settling(Some(Ok(receipt))) if participant.has_id => {
-                Some(Decision::Commit(Some(receipt.clone())))
-            }
-            Phase::Settling(_) => Some(Decision::Commit(None)),
+            Phase::Settling(verdict) => Some(match verdict.as_deref() {
+                Some(Err(rejection)) => Decision::Reject(rejection.clone()),
+                Some(Ok(receipt)) if participant.has_id => Decision::Commit(Some(receipt.clone())),
+                _ => Decision::Commit(None),
+            }),
         }
     }
 }

@@ -2,35 +2,52 @@
 
 use kore_model::{Placed, Receipt, Row, Written};
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 /// The results of some of a batch's parts, each with its number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Results {
-    pub(crate) reads: Vec<(u32, Option<Row>)>,
-    pub(crate) writes: Vec<(u32, Written)>,
-    pub(crate) events: Vec<(u32, Placed)>,
+pub struct Results(SmallVec<[(u32, Yield); 2]>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum Yield {
+    Read(Option<Box<Row>>),
+    Write(Written),
+    Event(Placed),
 }
 
 impl Results {
-    pub fn merge(&mut self, other: Self) {
-        self.reads.extend(other.reads);
-        self.writes.extend(other.writes);
-        self.events.extend(other.events);
+    pub fn merge(&mut self, other: &Self) {
+        self.0.extend(other.0.iter().cloned());
     }
 
     pub fn read_bytes(&self) -> usize {
-        self.reads.iter().flat_map(|(_, row)| row).map(|row| row.value.len()).sum()
+        let bytes = self.0.iter().map(|(_, result)| match result {
+            Yield::Read(Some(row)) => row.value.len(),
+            _ => 0,
+        });
+        bytes.sum()
     }
 
-    pub(crate) fn into_receipt(self) -> Receipt {
-        fn in_order<T>(mut parts: Vec<(u32, T)>) -> Vec<T> {
-            parts.sort_unstable_by_key(|(number, _)| *number);
-            parts.into_iter().map(|(_, result)| result).collect()
+    pub(crate) fn push(&mut self, number: u32, result: Yield) {
+        self.0.push((number, result));
+    }
+
+    pub(crate) fn writes(&self) -> impl Iterator<Item = Written> {
+        self.0.iter().filter_map(|(_, it)| if let Yield::Write(it) = it { Some(*it) } else { None })
+    }
+
+    /// `all` has the result of each of the batch's parts, once.
+    pub(crate) fn receipt(all: &[&Self]) -> Receipt {
+        let mut results = SmallVec::<[_; 8]>::from_iter(all.iter().flat_map(|it| &it.0));
+        results.sort_unstable_by_key(|(number, _)| *number);
+        let mut receipt = Receipt::default();
+        for (_, result) in results {
+            match result {
+                Yield::Read(row) => receipt.reads.push(row.as_deref().cloned()),
+                Yield::Write(written) => receipt.writes.push(*written),
+                Yield::Event(placed) => receipt.events.push(*placed),
+            }
         }
-        Receipt {
-            reads: in_order(self.reads),
-            writes: in_order(self.writes),
-            events: in_order(self.events),
-        }
+        receipt
     }
 }

@@ -1,44 +1,29 @@
 //! A share: the parts of one batch that fall on one partition.
 //!
-//! Each part carries its number among the batch's parts of that kind.
+//! A share is encoded once, by the thread that plans its batch. Letters and entries carry the
+//! bytes as they are, and a replica reads them where they lie. They are a [`Head`], and then each
+//! [`Part`] with its number among the batch's parts of that kind: conditions first, then reads,
+//! writes and events.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{
-    Change, Collection, Event, Expect, Offset, StreamId, StreamPartition, TableId, Timestamp,
-    limits,
-};
-use serde::{Deserialize, Serialize};
+use kore_model::{Timestamp, limits};
+use serde::{Deserialize, Deserializer, Serialize, de};
+use smallvec::SmallVec;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Share {
+use crate::Part;
+
+/// Its bytes are always sound: they were encoded here, or checked as they arrived.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
+pub struct Share(Bytes);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Head {
     pub id: Option<IdShare>,
-    pub conditions: Vec<(u32, Check)>,
-    pub reads: Vec<(u32, RowKey)>,
-    pub writes: Vec<(u32, RowKey, Change)>,
-    pub events: Vec<(u32, StagedEvent)>,
     /// For the whole batch, if its request ID will keep what it reads.
     pub read_limit: Option<u32>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RowKey {
-    pub table: TableId,
-    pub bytes: Bytes,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Check {
-    Row(RowKey, Expect),
-    NextOffset(StreamId, Offset),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct StagedEvent {
-    pub stream: StreamId,
-    pub partition: StreamPartition,
-    pub event: Event,
 }
 
 /// The request ID, which the batch writes like any key.
@@ -56,25 +41,97 @@ pub enum IdLifetime {
     Chosen { keep: Duration },
 }
 
-impl Share {
-    /// All that a rejected batch writes.
-    pub fn id_alone(&self) -> Self {
-        Self { id: self.id, ..Self::default() }
+/// A share that has been opened, borrowed from wherever it is.
+pub(crate) struct ShareRef<'a> {
+    pub id: Option<IdShare>,
+    pub read_bytes_max: usize,
+    pub parts: SmallVec<[(u32, Part<'a>); 2]>,
+    bytes: &'a [u8],
+    /// What `bytes` is a slice of.
+    pub within: &'a Bytes,
+}
+
+impl Head {
+    /// Appends a share to `out`, and says where it is.
+    pub fn encode<'a>(
+        &self,
+        parts: impl IntoIterator<Item = &'a (u32, Part<'a>)>,
+        out: &mut Vec<u8>,
+    ) -> Range<usize> {
+        let start = out.len();
+        crate::encode(self, out);
+        parts.into_iter().for_each(|part| crate::encode(part, out));
+        start..out.len()
     }
 
     /// The most that the whole batch may read.
     pub fn read_bytes_max(&self) -> usize {
         self.read_limit.map_or(limits::READ_BYTES, |limit| limit as usize)
     }
+}
 
-    pub(crate) fn collections(&self) -> impl Iterator<Item = Collection> {
-        let checked = self.conditions.iter().map(|(_, check)| match check {
-            Check::Row(key, _) => Collection::Table(key.table),
-            Check::NextOffset(stream, _) => Collection::Stream(*stream),
-        });
-        checked
-            .chain(self.reads.iter().map(|(_, key)| Collection::Table(key.table)))
-            .chain(self.writes.iter().map(|(_, key, _)| Collection::Table(key.table)))
-            .chain(self.events.iter().map(|(_, staged)| Collection::Stream(staged.stream)))
+impl Share {
+    pub fn new(head: Head, parts: &[(u32, Part)]) -> Self {
+        let mut bytes = Vec::new();
+        head.encode(parts, &mut bytes);
+        Self(bytes.into())
+    }
+
+    /// The share that [`Head::encode`] put `at` a place in `bytes`.
+    pub fn encoded(bytes: &Bytes, at: Range<usize>) -> Self {
+        Self(bytes.slice(at))
+    }
+
+    /// All that a rejected batch writes.
+    pub fn id_alone(id: Option<IdShare>) -> Self {
+        Self::new(Head { id, read_limit: None }, &[])
+    }
+
+    pub(crate) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn open(&self) -> ShareRef<'_> {
+        ShareRef::open(&self.0, &self.0).expect("a share is sound")
+    }
+}
+
+impl<'de> Deserialize<'de> for Share {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes = Bytes::deserialize(deserializer)?;
+        ShareRef::open(&bytes, &bytes).map_err(de::Error::custom)?;
+        Ok(Self(bytes))
+    }
+}
+
+impl<'a> ShareRef<'a> {
+    pub fn open(bytes: &'a [u8], within: &'a Bytes) -> postcard::Result<Self> {
+        let (head, mut rest) = postcard::take_from_bytes::<Head>(bytes)?;
+        let (id, read_bytes_max) = (head.id, head.read_bytes_max());
+        let mut share = Self { id, read_bytes_max, parts: SmallVec::new(), bytes, within };
+        while !rest.is_empty() {
+            let part;
+            (part, rest) = postcard::take_from_bytes(rest)?;
+            share.parts.push(part);
+        }
+        Ok(share)
+    }
+
+    /// Copies nothing, and so keeps all that the share lies within.
+    pub fn keep(&self) -> Share {
+        Share(self.within.slice_ref(self.bytes))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_share_that_makes_no_sense_is_turned_away_as_it_arrives() {
+        let sound = Share::id_alone(None);
+        let arrive = |share: &Share| postcard::from_bytes(&postcard::to_stdvec(share).unwrap());
+        assert_eq!(arrive(&sound), Ok(sound.clone()));
+        assert!(arrive(&Share([&sound.0[..], &[0, 99]].concat().into())).is_err());
     }
 }

@@ -1,13 +1,32 @@
-//! Lets state that is kept in hash tables be hashed itself, so that a model checker can tell a
-//! state that it has seen before.
+//! State that is kept in hash tables, whose order differs from one replica to the next.
+//!
+//! It can be hashed itself, so that a model checker can tell a state that it has seen before.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 
 use derive_more::{Deref, DerefMut};
+use hashbrown::HashMap;
 
 /// A collection whose order means nothing, and does not show in its hash.
 #[derive(Clone, Debug, Default, Deref, DerefMut)]
 pub struct Unordered<T>(T);
+
+impl<K: Copy + Ord + Hash, V> Unordered<HashMap<K, V>> {
+    /// Gives back the room that a burst took, once it is well over.
+    pub fn remove(&mut self, key: &K) -> Option<V> {
+        if self.len() <= self.capacity() / 64 && self.capacity() >= 64 {
+            self.0.shrink_to(8 * self.0.len());
+        }
+        self.0.remove(key)
+    }
+
+    /// For whatever the order would show in.
+    pub fn sorted(&self) -> impl Iterator<Item = (K, &V)> {
+        let mut entries: Vec<_> = self.iter().map(|(&key, value)| (key, value)).collect();
+        entries.sort_unstable_by_key(|(key, _)| *key);
+        entries.into_iter()
+    }
+}
 
 impl<T> Hash for Unordered<T>
 where

@@ -1,14 +1,13 @@
 //! Whatever happens between its slices, a checkpoint loads as the state at its seal.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{Change, PartitionId, TableId, Timestamp};
 use kore_partition::{
-    Attempt, Command, Decide, IdLifetime, IdShare, Loader, Lookup, Partition, Position, Priority,
-    Results, RowKey, Share, Stamp,
+    Attempt, Command, Decide, Draft, Head, IdLifetime, IdShare, Loader, Lookup, Part, Participants,
+    Partition, Position, Priority, Results, RowKey, Share, Stamp,
 };
 use proptest::prelude::*;
 
@@ -43,13 +42,14 @@ fn row_key(key: u8) -> RowKey {
 
 fn write(sequence: u64, key: u8, change: Change, id: IdShare) -> Command {
     let attempt = Attempt { home: ID, term: 1, sequence };
-    let share = Share { id: Some(id), writes: vec![(0, row_key(key), change)], ..Share::default() };
+    let (head, key) = (Head { id: Some(id), read_limit: None }, row_key(key));
+    let share = Share::new(head, &[(0, Part::Write((&key).into(), (&change).into()))]);
     Command::Decide(Decide {
         attempt,
         priority: Priority { arrived: Timestamp(0), first: attempt },
-        share: Arc::new(share),
+        share,
         tally: Ok(Results::default()),
-        participants: Vec::new(),
+        participants: Participants::new(),
     })
 }
 
@@ -113,8 +113,8 @@ proptest! {
                     continue;
                 }
             };
-            partition.begin_entry(1, Some(Stamp { earliest: now, latest: now }));
-            partition.apply(command, &mut Vec::new());
+            let entry = Draft::new(&command).seal(Stamp { earliest: now, latest: now });
+            partition.apply(1, &entry.into(), |_, _| {}).unwrap();
             for (&key, expected) in &lasting {
                 prop_assert!(expected.as_ref().is_none_or(|it| *it == value(&partition, key)));
             }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_commit::{Action, Context, Leader, Message, Plan};
 use kore_model::{Batch, Instant, PartitionId, Response, Timestamp};
-use kore_partition::{Command, Output, Partition, Stamp};
+use kore_partition::{Command, Draft, Partition, Stamp};
 
 use crate::orders::{CATALOG, hot_partition};
 use crate::{Account, Accounts, LIFETIME, PARTITIONS, ROUND};
@@ -33,7 +33,7 @@ pub struct Cluster {
 struct Seat {
     partition: Partition,
     leader: Leader<()>,
-    draft: Vec<u8>,
+    draft: Option<Draft>,
 }
 
 /// One round's work for some of the leaders.
@@ -51,7 +51,7 @@ impl Cluster {
         let (now, mut actions) = (Instant::default(), Vec::new());
         let seat = |partition| {
             let cx = &mut Context { now, partition: &partition, actions: &mut actions };
-            Seat { leader: Leader::new(TERM, cx), partition, draft: Vec::new() }
+            Seat { leader: Leader::new(TERM, cx), partition, draft: None }
         };
         let seats = partitions().map(seat).collect();
         let followers = [partitions().collect(), partitions().collect()];
@@ -76,18 +76,16 @@ impl Cluster {
         });
         let stamp = Stamp { earliest: self.time(), latest: self.time() };
         for (id, seat) in (0..).map(PartitionId).zip(&mut self.seats) {
-            if !seat.draft.is_empty() {
-                let mut entry = postcard::to_stdvec(&stamp).unwrap();
-                entry.extend_from_slice(&take(&mut seat.draft));
-                work[side(id)].entries.push((id, entry.into()));
-            }
+            let entry = seat.draft.take().map(|draft| (id, draft.seal(stamp).into()));
+            work[side(id)].entries.extend(entry);
             let ticks = (self.rounds + id.0 as usize).is_multiple_of(ROUNDS_PER_TICK);
             work[side(id)].ticks.extend(ticks.then_some(id));
         }
         for replicas in &mut self.followers {
             accounts.charge(Account::Followers, || {
                 for (id, entry) in work.iter().flat_map(|work| &work.entries) {
-                    apply(&mut replicas[id.0 as usize], entry, |it, _| drop(black_box(it)));
+                    let replica = &mut replicas[id.0 as usize];
+                    replica.apply(TERM, entry, |it, _| drop(black_box(it))).expect("we wrote it");
                 }
             });
         }
@@ -116,9 +114,10 @@ impl Cluster {
         for (id, entry) in entries {
             let (Seat { partition, leader, .. }, actions) =
                 (&mut self.seats[id.0 as usize], &mut self.actions);
-            apply(partition, &entry, |output, partition| {
+            let observe = |output, partition: &Partition| {
                 leader.observe(output, &mut Context { now, partition, actions });
-            });
+            };
+            partition.apply(TERM, &entry, observe).expect("we wrote it");
             self.carry_out(id);
         }
         for id in ticks {
@@ -141,11 +140,10 @@ impl Cluster {
     fn carry_out(&mut self, from: PartitionId) {
         for action in self.actions.drain(..) {
             match action {
-                Action::Propose(command) => {
-                    let draft = &mut self.seats[from.0 as usize].draft;
-                    draft.reserve(1024);
-                    postcard::to_io(&command, draft).unwrap();
-                }
+                Action::Propose(command) => match &mut self.seats[from.0 as usize].draft {
+                    Some(draft) => draft.push(&command),
+                    none => *none = Some(Draft::new(&command)),
+                },
                 Action::Send { to, message, .. } => {
                     let mail = &mut self.mail[usize::from(to != self.hot)];
                     postcard::to_io(&(from, to, &message), mail).expect("memory has no limit");
@@ -164,18 +162,6 @@ impl Cluster {
 
 fn open(id: PartitionId) -> Partition {
     let mut partition = Partition::new(id, LIFETIME);
-    partition.begin_entry(TERM, None);
+    partition.pass(TERM);
     partition
-}
-
-fn apply(partition: &mut Partition, entry: &Bytes, mut observe: impl FnMut(Output, &Partition)) {
-    let (stamp, mut rest) = postcard::take_from_bytes(entry).unwrap();
-    partition.begin_entry(TERM, Some(stamp));
-    let mut outputs = Vec::new();
-    while !rest.is_empty() {
-        let command;
-        (command, rest) = postcard::take_from_bytes(rest).unwrap();
-        partition.apply(command, &mut outputs);
-        outputs.drain(..).for_each(|output| observe(output, partition));
-    }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kore_commit::{Action, Context, Leader, Message, Plan};
 use kore_model::{Event, Instant, Offset, PartitionId, Response, Timestamp};
-use kore_partition::{Command, Output, Partition, Stamp};
+use kore_partition::{Command, Draft, Output, Partition, Stamp};
 
 pub const PARTITIONS: u32 = 4;
 const ID_WINDOW: Duration = Duration::from_secs(10);
@@ -93,7 +93,7 @@ impl Cluster {
         let command = self.leader(partition).tail.front()?.clone();
         self.replica(seat).tail.pop_front();
         let stamp = self.stamp();
-        let outputs = apply(&mut self.replica(seat).partition, command.clone(), stamp);
+        let outputs = apply(&mut self.replica(seat).partition, &command, stamp);
         for output in outputs {
             self.publish(partition, &output);
             self.act(seat, |leader, cx| leader.observe(output, cx));
@@ -107,7 +107,7 @@ impl Cluster {
         let old = Arc::clone(&self.seats[&Seat::Leader(partition)]);
         let mut state = old.partition.clone();
         for command in old.tail.iter().take(kept) {
-            let outputs = apply(&mut state, command.clone(), self.stamp());
+            let outputs = apply(&mut state, command, self.stamp());
             outputs.iter().for_each(|output| self.publish(partition, output));
         }
         self.seats.insert(Seat::Deposed(partition), old);
@@ -122,7 +122,7 @@ impl Cluster {
 
     fn open_term(&mut self, mut partition: Partition) {
         let (id, term) = (partition.id(), partition.term() + 1);
-        partition.begin_entry(term, None);
+        partition.pass(term);
         let (now, mut actions) = (self.instant(), Vec::new());
         let leader =
             Leader::new(term, &mut Context { now, partition: &partition, actions: &mut actions });
@@ -176,9 +176,8 @@ pub fn partitions() -> impl Iterator<Item = PartitionId> {
     (0..PARTITIONS).map(PartitionId)
 }
 
-fn apply(partition: &mut Partition, command: Command, stamp: Stamp) -> Vec<Output> {
-    let mut outputs = Vec::new();
-    partition.begin_entry(partition.term(), Some(stamp));
-    partition.apply(command, &mut outputs);
+fn apply(partition: &mut Partition, command: &Command, stamp: Stamp) -> Vec<Output> {
+    let (entry, mut outputs) = (Draft::new(command).seal(stamp).into(), Vec::new());
+    partition.apply(partition.term(), &entry, |output, _| outputs.push(output)).unwrap();
     outputs
 }

@@ -1,10 +1,10 @@
-//! A partition's entries as bytes: a stamp, then commands back to back.
+//! A partition's entries: when commands become one, and the events that come of applying it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use kore_model::{Instant, Offset, PartitionId};
-use kore_partition::{Command, Decision, Output, Partition, Stamp};
+use kore_partition::{Command, Decision, Draft, Output, Partition, Stamp};
 
 use crate::replica::LogEntry;
 use crate::{Corrupt, Effect};
@@ -19,18 +19,17 @@ const LINGER: Duration = Duration::from_millis(10);
 /// turn share one, and those that nobody waits for ride with the next that somebody does.
 #[derive(Debug, Default)]
 pub(super) struct Drafts {
-    drafts: VecDeque<Vec<u8>>,
+    drafts: VecDeque<Draft>,
     /// When they must go, if there are any.
     due: Option<Instant>,
 }
 
 impl Drafts {
     pub fn push(&mut self, command: &Command, now: Instant) {
-        if self.drafts.back().is_none_or(|draft| draft.len() >= ENTRY_BYTES) {
-            self.drafts.push_back(Vec::with_capacity(1024));
+        match self.drafts.back_mut().filter(|draft| draft.bytes() < ENTRY_BYTES) {
+            Some(draft) => draft.push(command),
+            None => self.drafts.push_back(Draft::new(command)),
         }
-        let draft = self.drafts.back_mut().expect("there is one now");
-        postcard::to_io(command, draft).expect("memory has no limit");
         // The caller has had its answer by the time of these.
         let can_wait = matches!(
             command,
@@ -52,12 +51,9 @@ impl Drafts {
 
     /// The stamp is given now, so that no TTL counts from before its command arrived.
     pub fn pop(&mut self, stamp: Stamp) -> Option<Vec<u8>> {
-        let commands = self.drafts.pop_front()?;
+        let draft = self.drafts.pop_front()?;
         self.due = self.due.filter(|_| !self.is_empty());
-        let entry = postcard::to_io(&stamp, Vec::with_capacity(commands.len() + 16));
-        let mut entry = entry.expect("memory has no limit");
-        entry.extend_from_slice(&commands);
-        Some(entry)
+        Some(draft.seal(stamp))
     }
 }
 
@@ -69,30 +65,27 @@ pub(super) fn apply(
     effects: &mut Vec<Effect>,
     mut observe: impl FnMut(Output, &Partition),
 ) -> Result<(), Corrupt> {
-    let Some(payload) = entry.business() else {
-        partition.begin_entry(entry.term, None);
+    if entry.business().is_none() {
+        partition.pass(entry.term);
         return Ok(());
-    };
-    let (stamp, mut rest) = postcard::take_from_bytes(payload)?;
-    partition.begin_entry(entry.term, Some(stamp));
-    let (mut published, mut outputs) = (Vec::new(), Vec::new());
-    while !rest.is_empty() {
-        let command;
-        (command, rest) = postcard::take_from_bytes(rest)?;
-        partition.apply(command, &mut outputs);
-        for output in outputs.drain(..) {
-            if let Some(other) = publish(output, partition.id(), &mut published) {
-                observe(other, partition);
-            }
-        }
     }
-    effects.append(&mut published);
-    Ok(())
+    let earlier = effects.len();
+    Ok(partition.apply(entry.term, &entry.payload, |output, partition| {
+        if let Some(other) = publish(output, partition.id(), effects, earlier) {
+            observe(other, partition);
+        }
+    })?)
 }
 
-/// Gathers a run of one stream's events into one effect. Returns an output of any other kind.
-fn publish(output: Output, partition: PartitionId, effects: &mut Vec<Effect>) -> Option<Output> {
-    match (output, effects.last_mut()) {
+/// Gathers a run of one stream's events into one effect, after the `earlier` entries' effects.
+/// Returns an output of any other kind.
+fn publish(
+    output: Output,
+    partition: PartitionId,
+    effects: &mut Vec<Effect>,
+    earlier: usize,
+) -> Option<Output> {
+    match (output, effects[earlier..].last_mut()) {
         (
             Output::Published { stream, offset, event, .. },
             Some(Effect::Publish { stream: last, first, events, .. }),

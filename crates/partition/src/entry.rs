@@ -1,0 +1,113 @@
+//! An entry of a partition's log: a stamp, then commands back to back.
+
+use bytes::Bytes;
+use kore_model::Timestamp;
+
+use crate::output::Outputs;
+use crate::share::ShareRef;
+use crate::{Command, Decide, Output, Partition, Stamp};
+
+/// Fixed, so that it can be filled in last.
+const STAMP_BYTES: usize = 16;
+/// Enough for a common command, less its share.
+const COMMAND_BYTES: usize = 64;
+
+/// An entry in the making.
+#[derive(Debug)]
+pub struct Draft(Vec<u8>);
+
+impl Draft {
+    pub fn new(first: &Command) -> Self {
+        let mut draft = Self(Vec::with_capacity(STAMP_BYTES + room_for(first)));
+        draft.0.extend([0; STAMP_BYTES]);
+        draft.push(first);
+        draft
+    }
+
+    pub fn push(&mut self, command: &Command) {
+        self.0.reserve(room_for(command));
+        crate::encode(command, &mut self.0);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn seal(mut self, Stamp { earliest, latest }: Stamp) -> Vec<u8> {
+        let stamp = [earliest.0, latest.0].map(u64::to_le_bytes);
+        self.0[..STAMP_BYTES].copy_from_slice(stamp.as_flattened());
+        self.0
+    }
+}
+
+impl Partition {
+    /// Applies an entry that has nothing for the partition, such as the one that opens a term.
+    pub fn pass(&mut self, term: u64) {
+        (self.index, self.term) = (self.index + 1, term);
+    }
+
+    /// Applies the next committed entry. `observe` gets what comes of each command, before the
+    /// next is applied. Intents and events keep slices of `entry`.
+    pub fn apply(
+        &mut self,
+        term: u64,
+        entry: &Bytes,
+        mut observe: impl FnMut(Output, &Self),
+    ) -> postcard::Result<()> {
+        let (stamp, mut rest) = postcard::take_from_bytes::<[[u8; 8]; 2]>(entry)?;
+        let [earliest, latest] = stamp.map(|time| Timestamp(u64::from_le_bytes(time)));
+        let earliest = earliest.max(self.stamp.earliest);
+        self.stamp = Stamp { earliest, latest: latest.max(earliest) };
+        self.pass(term);
+        let mut out = Outputs::new();
+        while !rest.is_empty() {
+            rest = self.apply_next(rest, entry, &mut out)?;
+            out.drain(..).for_each(|output| observe(output, self));
+        }
+        Ok(())
+    }
+
+    /// Applies the first of `commands`, and returns the rest.
+    fn apply_next<'a>(
+        &mut self,
+        commands: &'a [u8],
+        entry: &Bytes,
+        out: &mut Outputs,
+    ) -> postcard::Result<&'a [u8]> {
+        let (command, rest) = postcard::take_from_bytes::<Command<&[u8]>>(commands)?;
+        match command {
+            Command::Prepare { attempt, priority, share } => {
+                let vote = self.prepare(attempt, priority, &ShareRef::open(share, entry)?);
+                out.push(Output::Prepared { attempt, vote });
+            }
+            Command::Decide(decide @ Decide { attempt, share, .. }) => {
+                let ruling = self.decide(decide, &ShareRef::open(share, entry)?, out);
+                out.push(Output::Ruled { attempt, ruling });
+            }
+            Command::Complete { attempt, placed } => {
+                let ruling = self.complete(attempt, placed);
+                out.extend(ruling.map(|ruling| Output::Ruled { attempt, ruling }));
+            }
+            Command::Resolve { attempt, position, decision } => {
+                let ack = self.resolve(attempt, position, decision, out);
+                out.push(Output::Resolved { attempt, ack });
+            }
+            Command::Forget(attempts) => {
+                attempts.iter().for_each(|attempt| drop(self.records.remove(attempt)));
+            }
+            Command::Expire => self.expire(),
+            Command::Drop(collection) => self.drop_collection(collection, out),
+        }
+        self.wake(out);
+        Ok(rest)
+    }
+}
+
+fn room_for(command: &Command) -> usize {
+    match command {
+        Command::Prepare { share, .. } | Command::Decide(Decide { share, .. }) => {
+            COMMAND_BYTES + share.len()
+        }
+        _ => COMMAND_BYTES,
+    }
+}

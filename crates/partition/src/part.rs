@@ -1,0 +1,128 @@
+//! A batch's conditions, reads, writes and events as a partition sees them: with numbers for
+//! names, and with every key and value borrowed.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_model::{
+    Add, Change, Collection, Event, Expect, Header, Offset, StreamId, StreamPartition, TableId,
+    Version,
+};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(bound(deserialize = "'de: 'a"))]
+pub enum Part<'a> {
+    Expect(KeyRef<'a>, ExpectRef<'a>),
+    NextOffset(StreamId, Offset),
+    Read(KeyRef<'a>),
+    Write(KeyRef<'a>, ChangeRef<'a>),
+    Event(StreamId, StreamPartition, EventRef<'a>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RowKey {
+    pub table: TableId,
+    pub bytes: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct KeyRef<'a> {
+    pub table: TableId,
+    #[serde(with = "serde_bytes")]
+    pub bytes: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExpectRef<'a> {
+    Absent,
+    Present,
+    Version(Version),
+    Value(#[serde(with = "serde_bytes")] &'a [u8]),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ChangeRef<'a> {
+    Put {
+        #[serde(with = "serde_bytes")]
+        value: &'a [u8],
+        ttl: Option<Duration>,
+    },
+    Delete,
+    Add(Add),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(bound(deserialize = "'de: 'a"))]
+pub struct EventRef<'a> {
+    key: Field<'a>,
+    value: Field<'a>,
+    headers: Vec<(&'a str, Field<'a>)>,
+}
+
+type Field<'a> = Option<&'a serde_bytes::Bytes>;
+
+impl Part<'_> {
+    pub fn is_event(&self) -> bool {
+        matches!(self, Self::Event(..))
+    }
+
+    /// Whether it would add a row or an event.
+    pub fn adds(&self) -> bool {
+        matches!(self, Self::Event(..) | Self::Write(_, ChangeRef::Put { .. } | ChangeRef::Add(_)))
+    }
+
+    pub(crate) fn collection(&self) -> Collection {
+        match *self {
+            Self::Expect(key, _) | Self::Read(key) | Self::Write(key, _) => {
+                Collection::Table(key.table)
+            }
+            Self::NextOffset(stream, _) | Self::Event(stream, ..) => Collection::Stream(stream),
+        }
+    }
+}
+
+impl EventRef<'_> {
+    /// The event as slices of the bytes that it was read from.
+    pub(crate) fn keep(&self, within: &Bytes) -> Event {
+        let keep = |field: Field| field.map(|field| within.slice_ref(field));
+        let header = |&(name, value): &(&str, _)| Header { name: name.into(), value: keep(value) };
+        let headers = self.headers.iter().map(header).collect();
+        Event { key: keep(self.key), value: keep(self.value), headers }
+    }
+}
+
+impl<'a> From<&'a RowKey> for KeyRef<'a> {
+    fn from(key: &'a RowKey) -> Self {
+        Self { table: key.table, bytes: &key.bytes }
+    }
+}
+
+impl<'a> From<&'a Expect> for ExpectRef<'a> {
+    fn from(expect: &'a Expect) -> Self {
+        match expect {
+            Expect::Absent => Self::Absent,
+            Expect::Present => Self::Present,
+            Expect::Version(version) => Self::Version(*version),
+            Expect::Value(value) => Self::Value(value),
+        }
+    }
+}
+
+impl<'a> From<&'a Change> for ChangeRef<'a> {
+    fn from(change: &'a Change) -> Self {
+        match change {
+            Change::Put { value, ttl } => Self::Put { value, ttl: *ttl },
+            Change::Delete => Self::Delete,
+            Change::Add(add) => Self::Add(*add),
+        }
+    }
+}
+
+impl<'a> From<&'a Event> for EventRef<'a> {
+    fn from(event: &'a Event) -> Self {
+        let field = |field: &'a Option<Bytes>| field.as_deref().map(serde_bytes::Bytes::new);
+        let headers = event.headers.iter().map(|it| (it.name.as_str(), field(&it.value)));
+        Self { key: field(&event.key), value: field(&event.value), headers: headers.collect() }
+    }
+}
