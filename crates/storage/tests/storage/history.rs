@@ -200,6 +200,8 @@ fn a_hole_is_missing_to_reads_and_to_searches_until_it_is_filled_and_synced() {
     assert_eq!([98, 202].map(search), [Ok(Offset(98)), Ok(Offset(202))]);
     assert_eq!([99, 150, 200].map(search), [Err(Absent::Missing); 3]);
 
+    // What was published is durable only once it is synced. What is filled needs only tending.
+    replica.store.sync(STREAM, FIRST).unwrap();
     replica.mend(&peer, usize::MAX).unwrap();
     assert_eq!((search(149), replica.missing()), (Ok(Offset(150)), 100));
     replica.tend(0, FOR_EVER).unwrap();
