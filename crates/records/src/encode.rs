@@ -1,19 +1,27 @@
 //! Events into bytes. The same events always give the same bytes.
 
+use std::ops::DerefMut;
+
+use bytes::BufMut;
 use kore_model::{Event, Offset, Timestamp};
 
 use crate::{RecordBatch, varint};
 
 /// Appends one record batch to `out`, or nothing if there are no events.
-pub fn encode(first: Offset, time: Timestamp, events: &[Event], out: &mut Vec<u8>) {
+pub fn encode(
+    first: Offset,
+    time: Timestamp,
+    events: &[Event],
+    out: &mut (impl BufMut + DerefMut<Target = [u8]>),
+) {
     if events.is_empty() {
         return;
     }
     let start = out.len();
-    out.resize(start + RecordBatch::HEADER_BYTES, 0);
+    out.put_bytes(0, RecordBatch::HEADER_BYTES);
     for (delta, event) in (0..).zip(events) {
         varint::put(record_len(delta, event) as i64, out);
-        out.extend([0, 0]); // No attributes, and the time of the header.
+        out.put_slice(&[0, 0]); // No attributes, and the time of the header.
         varint::put(delta, out);
         put_field(event.key.as_deref(), out);
         put_field(event.value.as_deref(), out);
@@ -54,7 +62,7 @@ fn with_length(len: usize) -> usize {
 }
 
 /// A length of -1 stands for an absent field.
-fn put_field(field: Option<&[u8]>, out: &mut Vec<u8>) {
+fn put_field(field: Option<&[u8]>, out: &mut impl BufMut) {
     varint::put(field.map_or(-1, |bytes| bytes.len() as i64), out);
-    out.extend_from_slice(field.unwrap_or_default());
+    out.put_slice(field.unwrap_or_default());
 }

@@ -1,5 +1,7 @@
 //! Kafka's signed numbers of varying length: zigzag, then seven bits to a byte, low bits first.
 
+use bytes::BufMut;
+
 fn zigzag(number: i64) -> u64 {
     ((number << 1) ^ (number >> 63)) as u64
 }
@@ -8,13 +10,13 @@ pub fn len(number: i64) -> usize {
     (zigzag(number) | 1).ilog2() as usize / 7 + 1
 }
 
-pub fn put(number: i64, out: &mut Vec<u8>) {
+pub fn put(number: i64, out: &mut impl BufMut) {
     let mut rest = zigzag(number);
     while rest >= 0x80 {
-        out.push(rest as u8 | 0x80);
+        out.put_u8(rest as u8 | 0x80);
         rest >>= 7;
     }
-    out.push(rest as u8);
+    out.put_u8(rest as u8);
 }
 
 /// `None` if the number does not end within `bytes`, or within ten of them.

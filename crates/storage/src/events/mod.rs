@@ -13,6 +13,7 @@ mod directory;
 mod index;
 mod inventory;
 mod name;
+mod run;
 mod segment;
 mod series;
 mod tail;
@@ -238,7 +239,7 @@ impl EventStore {
     /// right, and shrinks `hole` to what is left.
     pub fn fill(&self, hole: &mut Hole, record_batches: Bytes) -> Result<()> {
         if let Some(series) = self.find(hole.stream, hole.partition) {
-            hole.offsets.start = series.fill(hole.offsets.clone(), record_batches)?;
+            hole.offsets.start = series.fill(hole.offsets.clone(), &record_batches)?;
         }
         Ok(())
     }

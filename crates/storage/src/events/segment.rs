@@ -16,7 +16,7 @@ use kore_records::RecordBatch;
 
 use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, Index};
 use super::name::{Label, Name, Summary};
-use super::tail::Held;
+use super::run::Held;
 use crate::seal::{seal, unseal};
 use crate::{Disk, Error, File, Result};
 
@@ -96,8 +96,8 @@ impl Segment {
 
     /// Writes as many as it takes, and says how many. After an error, use an earlier copy.
     pub fn extend(&mut self, disk: &dyn Disk, batches: &[Held], shape: &Shape) -> Result<usize> {
-        let (start, mut bytes) = (self.next_place(), Vec::new());
-        let mut count = 0;
+        let mut bytes = Vec::with_capacity(batches.iter().map(|held| held.bytes.len()).sum());
+        let (start, mut count) = (self.next_place(), 0);
         while let Some(Held { batch, bytes: more }) = batches.get(count)
             && self.takes(batch, shape)
         {

@@ -10,14 +10,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use kore_model::{Event, Offset, Retention, Timestamp};
-use kore_records::RecordBatch;
 use parking_lot::Mutex;
 
 use super::directory::Directory;
 use super::inventory::{Inventory, subtract};
 use super::name::{Name, SeriesId};
 use super::segment::Segment;
-use super::tail::{Held, Tail, Usage};
+use super::tail::{Tail, Usage};
 use super::{Absent, Fetched, Lookup};
 use crate::{Error, Result};
 
@@ -98,10 +97,7 @@ impl Series {
                 None => {}
             }
         }
-        let mut bytes = Vec::with_capacity(kore_records::encoded_len(events));
-        kore_records::encode(first, time, events, &mut bytes);
-        let batch = RecordBatch { first, count: events.len() as u32, time, len: bytes.len() };
-        self.tail.lock().push(Held { batch, bytes: bytes.into() });
+        self.tail.lock().push(first, time, events);
         Ok(())
     }
 

@@ -7,17 +7,16 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use bytes::Bytes;
 use kore_model::{Offset, Retention, Timestamp};
 
 use super::name::Name;
+use super::run::{Held, Run};
 use super::segment::{Segment, Shape, verify};
 use super::series::Series;
-use super::tail::Held;
 use crate::error::unless_full;
 use crate::{Error, Result};
 
-/// The most that is gathered for one write, give or take a record batch.
+/// The most that is gathered for one write, give or take a run.
 const WRITE_BYTES: usize = 1 << 20;
 /// Segments go whole, so each takes only one part in this many of what is to be kept.
 const SEGMENTS_KEPT: u32 = 8;
@@ -27,30 +26,28 @@ const SHARE_BYTES_MIN: u64 = 64 << 10;
 impl Series {
     /// Writes all that the tail had when it was called.
     pub fn write_tail(&self) -> Result<()> {
-        let Some(end) = self.tail.lock().unwritten_offsets().pop().map(|run| run.end) else {
-            return Ok(());
-        };
+        let Some(end) = self.tail.lock().close_block() else { return Ok(()) };
         loop {
             let (writer, mut bytes) = (self.writer.lock(), 0);
-            let fits = |held: &&Held| {
-                bytes += held.bytes.len();
-                held.batch.first < end && bytes - held.bytes.len() < WRITE_BYTES
+            let fits = |run: &&Run| {
+                bytes += run.bytes.len();
+                run.offsets.start < end && bytes - run.bytes.len() < WRITE_BYTES
             };
             let piece: Vec<_> = self.tail.lock().unwritten().take_while(fits).cloned().collect();
             if piece.is_empty() {
                 return Ok(());
             }
-            self.write(&piece, *writer)?;
-            self.tail.lock().mark_written(&piece);
+            self.write(&piece.iter().flat_map(Run::batches).collect::<Vec<_>>(), *writer)?;
+            self.tail.lock().mark_written(piece.len());
         }
     }
 
     /// Writes the sound record batches with which `bytes` begins. Returns where they end.
-    pub fn fill(&self, hole: Range<Offset>, mut bytes: Bytes) -> Result<Offset> {
+    pub fn fill(&self, hole: Range<Offset>, mut bytes: &[u8]) -> Result<Offset> {
         let (mut batches, mut next) = (Vec::new(), hole.start);
-        while let Some(batch) = verify(&bytes, next).filter(|batch| batch.end() <= hole.end) {
-            batches.push(Held { batch, bytes: bytes.split_to(batch.len) });
-            next = batch.end();
+        while let Some(batch) = verify(bytes, next).filter(|batch| batch.end() <= hole.end) {
+            batches.push(Held { batch, bytes: &bytes[..batch.len] });
+            (bytes, next) = (&bytes[batch.len..], batch.end());
         }
         let writer = self.writer.lock();
         self.unsynced_fill.fetch_add(next.0 - hole.start.0, SeqCst);
@@ -80,8 +77,9 @@ impl Series {
         self.writer.lock().iter_mut().for_each(|known| *known = retention);
         // A quiet node seldom sweeps, and only what is in segments can be dropped.
         let is_overdue = {
-            let tail = self.tail.lock();
-            tail.unwritten().next().is_some_and(|held| held.batch.time + retention.age < now)
+            let mut tail = self.tail.lock();
+            let oldest = tail.unwritten().flat_map(Run::batches).next().map(|held| held.batch.time);
+            oldest.is_some_and(|time| time + retention.age < now)
                 || tail.unwritten_cost() as u64 > self.shape(retention).bytes
         };
         if is_overdue {
