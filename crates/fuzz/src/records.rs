@@ -9,7 +9,7 @@ pub fn run(bytes: &[u8]) {
     if bytes.len() >= RecordBatch::HEADER_BYTES {
         let mut sealed = bytes.to_vec();
         sealed[8..12].copy_from_slice(&(bytes.len() as u32 - 12).to_be_bytes());
-        sealed[17..21].copy_from_slice(&crc32c::crc32c(&bytes[21..]).to_be_bytes());
+        sealed[17..21].copy_from_slice(&crc_fast::crc32_iscsi(&bytes[21..]).to_be_bytes());
         read(sealed);
     }
 }

@@ -15,7 +15,7 @@ const HEADER_BYTES: usize = 8;
 
 pub fn run(bytes: &[u8]) {
     replay(bytes);
-    let header = [bytes.len() as u32, crc32c::crc32c(bytes)].map(u32::to_le_bytes);
+    let header = [bytes.len() as u32, crc_fast::crc32_iscsi(bytes)].map(u32::to_le_bytes);
     replay(&[header.as_flattened(), bytes].concat());
     _ = postcard::from_bytes::<Command>(bytes);
     _ = Loader::new(PartitionId(0), ID_WINDOW).load(bytes);

@@ -94,7 +94,7 @@ impl Wal {
         postcard::to_io(&(group, record), &mut self.open).expect("memory has no limit");
         let (header, body) = self.open[start..].split_at_mut(HEADER_BYTES);
         header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
-        header[4..].copy_from_slice(&crc32c::crc32c(body).to_le_bytes());
+        header[4..].copy_from_slice(&crc_fast::crc32_iscsi(body).to_le_bytes());
         if self.open_groups.last() != Some(&group) {
             self.open_groups.push(group);
         }
@@ -199,7 +199,7 @@ impl Wal {
 
 pub(crate) fn read_record(framed: &[u8]) -> Result<(GroupId, Record), Corrupt> {
     let (framed, body) = split_record(framed)?;
-    if framed[4..HEADER_BYTES] != crc32c::crc32c(body).to_le_bytes() {
+    if framed[4..HEADER_BYTES] != crc_fast::crc32_iscsi(body).to_le_bytes() {
         return Err(Corrupt::new("a record fails its checksum"));
     }
     Ok(postcard::from_bytes(body)?)

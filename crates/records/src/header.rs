@@ -96,5 +96,5 @@ impl RecordBatch {
 }
 
 fn checksum(whole: &[u8]) -> [u8; 4] {
-    crc32c::crc32c(&whole[CHECKSUM_ENDS..]).to_be_bytes()
+    crc_fast::crc32_iscsi(&whole[CHECKSUM_ENDS..]).to_be_bytes()
 }

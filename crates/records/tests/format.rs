@@ -36,7 +36,7 @@ fn records(first: u64, time: u64, events: &[Event]) -> Vec<Record> {
 }
 
 fn reseal(bytes: &mut [u8]) {
-    let checksum = crc32c::crc32c(&bytes[21..]);
+    let checksum = crc_fast::crc32_iscsi(&bytes[21..]);
     bytes[17..21].copy_from_slice(&checksum.to_be_bytes());
 }
 

@@ -17,7 +17,7 @@ pub fn put(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
     let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
     let len = u32::try_from(body.len()).expect("a frame is far below 4 GiB");
     header[..4].copy_from_slice(&len.to_le_bytes());
-    header[4..].copy_from_slice(&crc32c::crc32c(body).to_le_bytes());
+    header[4..].copy_from_slice(&crc_fast::crc32_iscsi(body).to_le_bytes());
 }
 
 /// Bytes that have been read, and not yet taken as frames.
@@ -57,7 +57,7 @@ impl Frames {
         }
         self.lent = HEADER_BYTES + len;
         let body = &self.buffer[HEADER_BYTES..self.lent];
-        if crc32c::crc32c(body) != checksum {
+        if crc_fast::crc32_iscsi(body) != checksum {
             return Err(malformed("a frame does not match its checksum"));
         }
         Ok(Some(body))
