@@ -26,7 +26,7 @@ pub struct Address {
 pub struct Stamp {
     pub first: u32,
     pub blocks: u32,
-    /// Of this flush's chunks and of all before them.
+    /// Of this flush's payloads and of all before them.
     pub digest: u32,
 }
 
@@ -53,13 +53,13 @@ impl Address {
 }
 
 impl Stamp {
-    /// Fills in the trailer of a block whose payload is in place.
-    pub fn seal(self, address: Address, block: &mut [u8]) {
+    /// Fills in the trailer of a block whose payload is in place, and has that [`hash`].
+    pub fn seal(self, address: Address, hash: u64, block: &mut [u8]) {
         let mut trailer = &mut block[PAYLOAD_BYTES..];
         trailer.put_u32_le(self.first);
         trailer.put_u32_le(self.blocks);
         trailer.put_u32_le(self.digest);
-        let checksum = checksum(address, block);
+        let checksum = checksum(address, hash, block);
         block[CHECKED_BYTES..].copy_from_slice(&checksum.to_le_bytes());
     }
 
@@ -68,12 +68,17 @@ impl Stamp {
         let mut trailer = block.get(PAYLOAD_BYTES..BLOCK_BYTES)?;
         let (first, blocks) = (trailer.get_u32_le(), trailer.get_u32_le());
         let stamp = Self { first, blocks, digest: trailer.get_u32_le() };
-        (blocks != 0 && trailer.get_u32_le() == checksum(address, block)).then_some(stamp)
+        (blocks != 0 && trailer.get_u32_le() == checksum(address, hash(block), block))
+            .then_some(stamp)
     }
 }
 
-fn checksum(address: Address, block: &[u8]) -> u32 {
-    // In two stages, because seeding is cheap only for short inputs.
-    let contents = xxh3_64(&block[..CHECKED_BYTES]);
-    xxh3_64_with_seed(&contents.to_le_bytes(), address.position()) as u32
+/// Of a block's payload. It goes into both the block's checksum and its flush's digest.
+pub fn hash(block: &[u8]) -> u64 {
+    xxh3_64(&block[..PAYLOAD_BYTES])
+}
+
+fn checksum(address: Address, hash: u64, block: &[u8]) -> u32 {
+    let stamped = xxh3_64_with_seed(&block[PAYLOAD_BYTES..CHECKED_BYTES], hash);
+    xxh3_64_with_seed(&stamped.to_le_bytes(), address.position()) as u32
 }

@@ -4,7 +4,7 @@
 use bytes::{Buf, Bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::block::{Address, BLOCK_BYTES, PAYLOAD_BYTES, Stamp};
+use super::block::{self, Address, BLOCK_BYTES, PAYLOAD_BYTES, Stamp};
 
 /// Leaves a position's low 32 bits enough for the largest segment and one flush beyond it.
 pub const FLUSH_BYTES_MAX: usize = 2 << 30;
@@ -13,17 +13,22 @@ const NUMBER_BYTES: usize = size_of::<u32>();
 /// A chunk, and the position of its first byte.
 pub type Placed = (u64, Bytes);
 
-/// The stamp of a flush at `start` that follows the one whose digest is `previous`.
-pub fn plan(start: Address, previous: u32, chunks: &[Bytes], sector_bytes: usize) -> Stamp {
+/// How many blocks a flush at `start` takes.
+pub fn measure(start: Address, chunks: &[Bytes], sector_bytes: usize) -> usize {
     let len = NUMBER_BYTES + chunks.iter().map(|chunk| NUMBER_BYTES + chunk.len()).sum::<usize>();
     assert!(len <= FLUSH_BYTES_MAX, "a flush of {len} bytes is too large");
     let end = start.plus(len.div_ceil(PAYLOAD_BYTES) as u32).block;
-    let blocks = end.next_multiple_of((sector_bytes / BLOCK_BYTES) as u32) - start.block;
-    Stamp { first: start.block, blocks, digest: digest(previous, chunks) }
+    (end.next_multiple_of((sector_bytes / BLOCK_BYTES) as u32) - start.block) as usize
 }
 
-/// Overwrites all of `blocks`, and returns each chunk's position.
-pub fn encode(start: Address, stamp: Stamp, chunks: &[Bytes], blocks: &mut [u8]) -> Vec<u64> {
+/// Overwrites all of `blocks` with the flush that follows the one whose digest is `previous`.
+/// Returns its stamp, and each chunk's position.
+pub fn encode(
+    start: Address,
+    previous: u32,
+    chunks: &[Bytes],
+    blocks: &mut [u8],
+) -> (Stamp, Vec<u64>) {
     let mut payloads = Payloads { blocks, filled: 0 };
     payloads.put(&(chunks.len() as u32).to_le_bytes());
     let positions = chunks.iter().map(|chunk| {
@@ -35,10 +40,13 @@ pub fn encode(start: Address, stamp: Stamp, chunks: &[Bytes], blocks: &mut [u8])
     let positions = positions.collect();
     let padding = payloads.offset();
     blocks[padding..].fill(0);
-    for (index, block) in (0..).zip(blocks.chunks_exact_mut(BLOCK_BYTES)) {
-        stamp.seal(start.plus(index), block);
+    let hashes: Vec<_> = blocks.chunks_exact(BLOCK_BYTES).map(block::hash).collect();
+    let digest = digest(previous, hashes.iter().copied());
+    let stamp = Stamp { first: start.block, blocks: hashes.len() as u32, digest };
+    for ((index, block), hash) in (0..).zip(blocks.chunks_exact_mut(BLOCK_BYTES)).zip(hashes) {
+        stamp.seal(start.plus(index), hash, block);
     }
-    positions
+    (stamp, positions)
 }
 
 /// `None` unless `payloads`, joined, are the flush that `stamp` describes and follow `previous`.
@@ -48,6 +56,9 @@ pub fn decode(
     previous: u32,
     mut payloads: Bytes,
 ) -> Option<Vec<Placed>> {
+    if digest(previous, payloads.chunks_exact(PAYLOAD_BYTES).map(block::hash)) != stamp.digest {
+        return None;
+    }
     let end = start.position() + payloads.len() as u64;
     let mut chunks = Vec::new();
     for _ in 0..payloads.try_get_u32_le().ok()? {
@@ -55,11 +66,11 @@ pub fn decode(
         let position = end - payloads.len() as u64;
         chunks.push((position, (len <= payloads.len()).then(|| payloads.split_to(len))?));
     }
-    (digest(previous, chunks.iter().map(|(_, chunk)| chunk)) == stamp.digest).then_some(chunks)
+    Some(chunks)
 }
 
-fn digest<'a>(previous: u32, chunks: impl IntoIterator<Item = &'a Bytes>) -> u32 {
-    chunks.into_iter().fold(previous.into(), |seed, chunk| xxh3_64_with_seed(chunk, seed)) as u32
+fn digest(previous: u32, hashes: impl Iterator<Item = u64>) -> u32 {
+    hashes.fold(previous.into(), |seed, hash| xxh3_64_with_seed(&hash.to_le_bytes(), seed)) as u32
 }
 
 /// Writes to blocks as if their trailers were not there.

@@ -142,12 +142,11 @@ impl Wal {
             Some(segment) if segment.header.number == start.segment => segment,
             other => other.insert(self.supply.take(start.segment)?),
         };
-        let stamp = flush::plan(start, digest, chunks, self.supply.disk.sector_bytes());
-        let len = stamp.blocks as usize * BLOCK_BYTES;
+        let len = flush::measure(start, chunks, self.supply.disk.sector_bytes()) * BLOCK_BYTES;
         let mut outsized = Aligned::default();
         let blocks =
             if len > BUFFER_BYTES_KEPT { &mut outsized } else { &mut self.buffer }.get(len);
-        let positions = flush::encode(start, stamp, chunks, blocks);
+        let (stamp, positions) = flush::encode(start, digest, chunks, blocks);
 
         segment.file.write_at(start.offset(), blocks)?;
         segment.file.sync()?;
