@@ -65,6 +65,9 @@ that the map knows to be down, and that holds nothing, is no longer waited for.
 
 **Status called a group whole while it still needed its old majority.** Seed 27482. A group that grew
 from one voter listed all five during the joint step. It now lists the old voters until the step ends.
+Seeds 80482 and 81114 were the same bug. Both replay at ebb64ed: every replica of the control group is
+in the step from one voter to three when the simulator, misled by status, kills that one for good. With
+status alone mended there, it waits 200 to 300 ms longer and both pass. Nothing was lost in either.
 
 **Losing one disk during a catch-up lost committed events.** Seed 28806; 1 in 10,000. While the third
 replica was down, a follower skipped, acknowledged the live tail, and was then restored from a

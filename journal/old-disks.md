@@ -49,17 +49,51 @@ one bit there, cut off the only other holder, and lost three acknowledged writes
 for those that do not answer. It still takes its floor from those that do.
 
 That was not enough. The same check then let the witness lag, so that the damaged flush and the
-absent replica had the only copies, and lost a write again (`--only lagging-witness-trap`). A log
-that ends in anything but what its segment was made with is now known to have lost a flush, and
-takes nobody's word. A killed process almost never tears a flush, and a power cut leaves no
-witness anyway.
+absent replica had the only copies, and lost a write again (`--only lagging-witness-trap`). For a
+while a log that ended in the remains of a flush took nobody's word. That left a flush that vanished
+without trace, and any copy younger than the last heartbeat.
+
+## Telling the witness of every flush
+
+The witness knew too little: up to 100 ms of acknowledgements followed the last heartbeat. These
+were weighed by argument, and only the last was built.
+
+1. **Vouch with all that was heard,** and not heartbeats alone. What a node acknowledges to the
+   leader, the third replica never hears. It narrows the gap under load, and not when idle.
+2. **Excuse a node only from those that it had given up on** before its last heartbeat. Exact, but
+   killing two nodes and starting one would need an operator.
+3. **A heartbeat after every flush.** Exact, at thousands of packets and wake-ups a second.
+4. **A note after every flush, which the kernel holds back.** Chosen. The witness needs only the last
+   note, and only once the process has ended. So the flusher sends each with `MSG_MORE` before it
+   tells any worker. They leave with the next heartbeat, or when the dying process's socket closes.
+
+It costs one system call for each flush and neighbour (`server/src/peer/witnesses.rs`). The test for
+a torn log is gone, and so is the simulator's rule against copies that Kore could not notice: it now
+puts back any.
+
+The model had found two more ways to fool a witness. One that was far behind with its inbox took old
+news of a closed port for fresh; that news now carries its time. And a run that needed no testimony
+could do its work inside one blink of a node that it had no dealings with. Now *every* run waits until
+each neighbour has echoed its heartbeat or is known to be down, or else for two seconds
+(`steward/inheritance.rs`). A restart beside a killed node is the quicker for it.
 
 ## While replicas move
 
 "Hear from everyone" would have a dead node's replacement wait for the dead node. So a replica may
 also go by a leader that has no change of roster under way, if that leader's voters report its term:
-all the others if the replica is one of them, and a majority if it is not. This rule is simulated,
-and is in neither model.
+all the others if the replica is one of them, and a majority if it is not.
+
+Reading these rules again as an enemy would, we found four holes. None had shown in a run.
+
+- Reports had to hold together only if the *map* named five replicas, and not at all when a leader
+  was believed. A control group on its way from five to three got one round. Now every round, in any
+  group, counts only runs that were known when it began (`replica/inquiry.rs`).
+- A replica whose disk was emptied was no longer waited for, and the reports from before that stood.
+  A round now ends when those who are asked change (`nor_do_reports_from_before_a_disk_was_emptied`).
+- A voter that had just left could still stand, and win with a vote that the replica had forgotten
+  giving it. The model shows this in 13 steps. A leader is now believed only once a majority without
+  the asker holds an entry that the leaver was never sent, and it appends one if need be.
+- Halfway through a step, a forgetful majority of the *old* voters went unremarked.
 
 ## What the models say
 
@@ -70,24 +104,18 @@ and is in neither model.
 | 3 | 3 | 2, on any earlier disk | 1,042,113 | none |
 | 5 | 2 | 1, on any earlier disk | 225,223 | none |
 | 5 | 1, after a commit on three | 3, each losing it | 338,863 | none |
+| 3 and a leaver (added later) | 3 | 1, on any earlier disk | 380,618 | none |
 
 It does find a loss without the floor, without the spent vote, with a forgetful majority, and with
 the rule as we first wrote it for five replicas: reports that came at different times had never been
 true together. Five replicas with three free restarts did not finish in the minute that we gave it.
-It leaves out changes of roster, witnesses, and messages that outlive their sender's run.
+It leaves out the joint step itself, witnesses, and messages that outlive their sender's run.
 
 **The witness** is the real one, in `steward/witness_model.rs`, watching three runs of a node in
-steps of half a second (2.2 to 3.4 million states). It vouches for a disk that lacks a write in
-these cases, and in no other:
-
-1. The write came after its run's last heartbeat.
-2. The witness holds no replica of that group, and the write's whole run fell into one blink of
-   its: a second, plus the time that inputs wait in its inbox. A fellow replica cannot miss such a
-   run, because probation polls it.
-3. The witness is far behind with its inbox, yet never idle for a second. It takes old news of a
-   closed port for fresh, and can miss a longer run. Half a second behind is safe, and two are not.
-
-Even then the write is lost only if no replica that the node hears from has it.
+steps of half a second, with its inbox up to two seconds behind (1.6 to 3.4 million states). It
+vouches for no disk that lacks a write, and does as soon as any of the three changes above is left
+out. The model's inbox keeps its order, so the guard against a straggler from an earlier run is
+argued only.
 
 ## What it costs, and what it cannot see
 
@@ -95,7 +123,6 @@ Even then the write is lost only if no replica that the node hears from has it.
   for `kore cluster trust-disk`.
 - With five replicas, a quorum of the others would nearly do in place of all four. We left that
   out: a candidate that is not heard may be holding a vote that the node has forgotten.
-- A copy made after the node's last heartbeat, at most about 100 ms before its end, passes.
-- So does a snapshot of a running machine that is resumed with its memory: there is no restart to
+- A snapshot of a running machine that is resumed with its memory passes: there is no restart to
   set off probation. This is argued, not modelled.
 - A firewall that answers for a live node with "connection refused" can fool a witness.

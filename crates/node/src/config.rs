@@ -36,9 +36,6 @@ pub enum DiskState {
     New,
     /// The log read back sound. It may still be an old copy.
     Intact,
-    /// The log ended in the remains of a flush. That may have been synced and then damaged, after
-    /// the last heartbeat, so no witness can vouch for it.
-    Torn,
     /// The log was cut short at damage, in this run or an earlier one that did not get as far as
     /// [`crate::Effect::Repaired`].
     Damaged,

@@ -29,6 +29,8 @@ pub(crate) enum Body {
     /// Between stewards.
     Heartbeat(Heartbeat),
     Map(Arc<ClusterMap>),
+    /// Between the drivers of two stewards: see [`crate::Link::Ended`].
+    Flushed(u64),
     /// From a partition's leader to the control group: these drops are in its log.
     Dropped(PartitionId, Vec<Collection>),
     /// From a steward to all others: its node is near this limit, or is no longer near any.
@@ -48,6 +50,15 @@ pub(crate) struct Letter {
 impl Envelope {
     /// Well above the largest batch together with all that it may read.
     pub const BYTES_MAX: usize = 32 << 20;
+
+    /// Says that the sender has synced its log as far as the chunk at `position`.
+    pub fn of_flush(position: u64) -> Self {
+        Self { group: GroupId::Control, body: Body::Flushed(position) }
+    }
+
+    pub fn flushed(&self) -> Option<u64> {
+        if let Body::Flushed(position) = self.body { Some(position) } else { None }
+    }
 
     pub fn group(&self) -> GroupId {
         self.group

@@ -107,11 +107,15 @@ pub enum Link {
     /// was sent on it was delivered. A live process never ends one so: it resets it, and does
     /// that too rather than drop an envelope. It must have carried a heartbeat, or else the last
     /// one may have been lost with an earlier connection.
-    Ended(Incarnation),
+    ///
+    /// No worker of that run was told that a chunk after `flushed` was [`Input::Written`]: a
+    /// driver puts each flush on its steward's connections first.
+    Ended { run: Incarnation, flushed: u64 },
     /// That connection ended in any other way.
     Broken(Incarnation),
-    /// Our steward sent to the peer, and its host said at once that nothing listens there.
-    Refused,
+    /// Our steward sent to the peer, and its host said at once that nothing listens there. That was
+    /// no earlier than `dialled`.
+    Refused { dialled: Instant },
     /// Our steward sent to the peer, and this run of it accepted the connection. It may still be
     /// replaying its log.
     Reached(Incarnation),

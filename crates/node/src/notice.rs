@@ -5,15 +5,15 @@ use std::sync::Arc;
 use kore_control::ClusterMap;
 use kore_model::{NodeId, Resource};
 
+use crate::WorkerId;
 use crate::steward::{Clock, Trust};
-use crate::{Incarnation, WorkerId};
 
 #[derive(Clone, Debug)]
 pub struct Notice(pub(crate) News);
 
 #[derive(Clone, Debug)]
 pub(crate) enum News {
-    /// From the steward, as are the next six.
+    /// From the steward, as are the next seven.
     Map(Arc<ClusterMap>),
     Clock(Clock),
     /// The peer's process is known not to be running.
@@ -23,16 +23,13 @@ pub(crate) enum News {
     /// The peer has been heard after all. It was the empty disk, still joining.
     Joined(NodeId),
     Trust(Trust),
+    /// The witnesses that could yet miss this run. It first comes ahead of the first map.
+    Unaware(Vec<NodeId>),
     /// The node is near this limit, or is no longer near any.
     Cramped(NodeId, Option<Resource>),
     /// To the steward: by this map, every replica of the shard is past its probation.
     Proven {
         shard: WorkerId,
         map_version: u64,
-    },
-    /// To the steward: a replica has had dealings with this run of a peer.
-    Met {
-        peer: NodeId,
-        incarnation: Incarnation,
     },
 }

@@ -26,6 +26,8 @@ pub(crate) struct Setting {
     /// `None` until our clock has been compared with a peer's.
     pub clock: Option<Clock>,
     pub trust: Trust,
+    /// The witnesses that could yet miss this run. Its replicas wait for them.
+    pub unaware: Vec<NodeId>,
     pub disk_full: bool,
     /// The nodes that are near a limit, this one included.
     pub cramped: BTreeMap<NodeId, Resource>,
@@ -59,6 +61,7 @@ impl Setting {
             map,
             clock: None,
             trust: if config.disk == DiskState::New { Trust::Whole } else { Trust::None },
+            unaware: Vec::new(),
             disk_full: false,
             cramped: BTreeMap::new(),
             intake: Intake::default(),
@@ -76,9 +79,10 @@ impl Setting {
             News::Blank(peer) => _ = self.blank.insert(*peer),
             News::Joined(peer) => _ = self.blank.remove(peer),
             News::Trust(trust) => self.trust = self.trust.max(*trust),
+            News::Unaware(witnesses) => self.unaware.clone_from(witnesses),
             News::Cramped(node, Some(resource)) => _ = self.cramped.insert(*node, *resource),
             News::Cramped(node, None) => _ = self.cramped.remove(node),
-            News::Down(_) | News::Proven { .. } | News::Met { .. } => {}
+            News::Down(_) | News::Proven { .. } => {}
         }
     }
 }

@@ -3,6 +3,9 @@
 //! Each leader appends one entry, so a log is named by its last term. A message takes effect at any
 //! time while its sender's state lasts, or never. A replica may restart on its own disk, or on one
 //! from any earlier term with any earlier log. It counts as forgetful until its probation ends.
+//!
+//! A group may have a *leaver*: a voter of the step that has just ended, which does not know that.
+//! It may stand, but is sent no entries and makes no report.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -22,6 +25,11 @@ fn five_replicas_keep_what_three_of_them_committed() {
 }
 
 #[test]
+fn a_leader_can_stand_in_for_the_report_of_a_leaver() {
+    assert!(Group::with_leaver().holds());
+}
+
+#[test]
 fn a_forgetful_majority_goes_unnoticed() {
     assert!(!Group { forgetful_max: 2, ..Group::of_three() }.holds());
 }
@@ -31,6 +39,7 @@ fn each_part_of_the_rule_is_needed() {
     assert!(!Group { flaw: Some(Flaw::NoFloor), ..Group::of_three() }.holds());
     assert!(!Group { flaw: Some(Flaw::VoteUnspent), ..Group::of_three() }.holds());
     assert!(!Group { flaw: Some(Flaw::ReportsFromAnyRun), ..Group::of_five() }.holds());
+    assert!(!Group { flaw: Some(Flaw::AnyLeaderPresides), ..Group::with_leaver() }.holds());
 }
 
 struct Group {
@@ -41,6 +50,7 @@ struct Group {
     /// Whether it starts with an entry that three replicas have, and the rest lack. Every restart
     /// is then one that loses it, or there would be too many states.
     has_commit: bool,
+    has_leaver: bool,
     flaw: Option<Flaw>,
 }
 
@@ -49,6 +59,7 @@ enum Flaw {
     NoFloor,
     VoteUnspent,
     ReportsFromAnyRun,
+    AnyLeaderPresides,
 }
 
 type Term = u8;
@@ -68,6 +79,7 @@ struct State {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Replica {
+    is_outside: bool,
     term: Term,
     has_voted: bool,
     tip: Term,
@@ -97,6 +109,8 @@ struct Round {
     term: Term,
     tip: Term,
     heard: Set,
+    /// Of a leader whose entry a majority holds, not counting the replica that asks.
+    presiding: Term,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -113,11 +127,30 @@ enum Step {
 impl Group {
     fn of_three() -> Self {
         let (size, forgetful_max, elections, restarts) = (3, 1, 3, 2);
-        Self { size, forgetful_max, elections, restarts, has_commit: false, flaw: None }
+        Self {
+            size,
+            forgetful_max,
+            elections,
+            restarts,
+            has_commit: false,
+            has_leaver: false,
+            flaw: None,
+        }
+    }
+
+    fn with_leaver() -> Self {
+        Self { has_leaver: true, restarts: 1, ..Self::of_three() }
     }
 
     fn of_five() -> Self {
-        Self { size: 5, forgetful_max: 2, elections: 1, restarts: 3, has_commit: true, flaw: None }
+        Self {
+            size: 5,
+            forgetful_max: 2,
+            elections: 1,
+            restarts: 3,
+            has_commit: true,
+            ..Self::of_three()
+        }
     }
 
     fn holds(self) -> bool {
@@ -163,7 +196,7 @@ impl Group {
             Role::Leader { .. } => Some(Step::Append { follower: to, leader: from }),
             _ => None,
         });
-        [raft, wants_report.then_some(Step::Report { from, to })]
+        [raft, (wants_report && !theirs.is_outside).then_some(Step::Report { from, to })]
     }
 
     fn restart(&self, state: &mut State, replica: usize) {
@@ -173,7 +206,6 @@ impl Group {
             // A report counts only from a run that was there when the round began.
             if let Role::Probation { round, .. } = &mut other.role
                 && round.heard & 1 << replica == 0
-                && self.size >= 5
                 && self.flaw != Some(Flaw::ReportsFromAnyRun)
             {
                 *round = Round::default();
@@ -181,11 +213,16 @@ impl Group {
         }
     }
 
-    fn report(&self, from: usize, theirs: Replica, ours: &mut Replica) {
+    fn report(&self, from: usize, to: usize, theirs: Replica, ours: &mut Replica) {
         let Role::Probation { floor, round } = &mut ours.role else { return };
         let (term, tip) = (round.term.max(theirs.term), round.tip.max(theirs.tip));
-        *round = Round { term, tip, heard: round.heard | 1 << from };
-        if round.heard.count_ones() as usize == self.size - 1 {
+        let presides = matches!(theirs.role, Role::Leader { acks } if self.has_leaver
+            && (self.is_majority((acks & !(1 << to)).count_ones())
+                || self.flaw == Some(Flaw::AnyLeaderPresides)));
+        let presiding = round.presiding.max(if presides { theirs.term } else { 0 });
+        *round = Round { term, tip, heard: round.heard | 1 << from, presiding };
+        let is_led = presiding > 0 && presiding == term;
+        if round.heard.count_ones() as usize == self.size - 1 && (is_led || !self.has_leaver) {
             if floor.is_none() {
                 ours.has_voted = self.flaw != Some(Flaw::VoteUnspent);
                 ours.term = ours.term.max(term);
@@ -208,23 +245,31 @@ impl Model for Group {
             state.replicas[0].role = Role::Leader { acks: Set::MAX };
             (state.logs[1], state.committed) = (0b11, 0b10);
         }
-        // Seats that are not used sort last.
-        state.replicas[self.size..].fill(Replica { term: Term::MAX, ..Replica::default() });
+        // The leaver sorts after the voters, and seats that are not used sort last.
+        let outside = Replica { is_outside: true, ..Replica::default() };
+        state.replicas[self.size..].fill(Replica { term: Term::MAX, ..outside });
+        if self.has_leaver {
+            state.replicas[self.size] = outside;
+        }
         vec![state]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
-        for (number, replica) in state.replicas[..self.size].iter().enumerate() {
+        let seats = self.size + usize::from(self.has_leaver);
+        for (number, replica) in state.replicas[..seats].iter().enumerate() {
             if state.elections < self.elections && !matches!(replica.role, Role::Probation { .. }) {
                 steps.push(Step::Stand(number));
             }
             if matches!(replica.role, Role::Candidate { votes } if self.is_majority(votes.into())) {
                 steps.push(Step::Win(number));
             }
+            if replica.is_outside {
+                continue;
+            }
             if state.restarts < self.restarts {
                 self.restarts(state, number, steps);
             }
-            let others = (0..self.size).filter(|&other| other != number);
+            let others = (0..seats).filter(|&other| other != number);
             steps.extend(others.flat_map(|from| self.message(state, from, number)).flatten());
         }
     }
@@ -235,7 +280,8 @@ impl Model for Group {
         match step {
             Step::Stand(it) => {
                 state.elections += 1;
-                let (term, role) = (was[it].term + 1, Role::Candidate { votes: 1 });
+                let (term, role) =
+                    (was[it].term + 1, Role::Candidate { votes: u8::from(!was[it].is_outside) });
                 replicas[it] = Replica { term, has_voted: true, role, ..was[it] };
             }
             Step::Vote { voter, candidate } => {
@@ -246,8 +292,8 @@ impl Model for Group {
             }
             Step::Win(it) => {
                 let Replica { term, tip, .. } = was[it];
-                replicas[it] =
-                    Replica { tip: term, role: Role::Leader { acks: 1 << it }, ..was[it] };
+                let role = Role::Leader { acks: Set::from(!was[it].is_outside) << it };
+                replicas[it] = Replica { tip: term, role, ..was[it] };
                 state.has_two_leaders |= state.logs[usize::from(term)] != 0;
                 state.logs[usize::from(term)] = state.logs[usize::from(tip)] | 1 << term;
             }
@@ -258,8 +304,9 @@ impl Model for Group {
                 let Role::Leader { acks } = &mut replicas[leader].role else { return None };
                 *acks |= 1 << follower;
                 if self.is_majority(acks.count_ones()) {
-                    // Further acknowledgements change nothing.
-                    (state.committed, *acks) = (state.committed | 1 << term, Set::MAX);
+                    state.committed |= 1 << term;
+                    // With no leaver, further acknowledgements change nothing.
+                    *acks |= if self.has_leaver { 0 } else { Set::MAX };
                 }
             }
             Step::Restart(it) => self.restart(&mut state, it),
@@ -267,7 +314,7 @@ impl Model for Group {
                 replicas[replica] = Replica { term, tip, is_forgetful: true, ..Replica::default() };
                 self.restart(&mut state, replica);
             }
-            Step::Report { from, to } => self.report(from, was[from], &mut replicas[to]),
+            Step::Report { from, to } => self.report(from, to, was[from], &mut replicas[to]),
         }
         state.replicas.iter_mut().for_each(Replica::end_probation);
         Some(state)

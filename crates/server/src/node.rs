@@ -11,6 +11,7 @@ use tokio::sync::oneshot;
 
 use crate::api::ReplyTo;
 use crate::bells::Bells;
+use crate::peer::Witnesses;
 use crate::threads::{Charge, Gauges, Inbox, Offer};
 use crate::view::View;
 
@@ -25,6 +26,7 @@ pub struct Node {
     pub bells: Arc<Bells>,
     pub is_disk_full: AtomicBool,
     pub gauges: Gauges,
+    pub witnesses: Witnesses,
 }
 
 impl Node {
@@ -44,6 +46,7 @@ impl Node {
             checkpoints,
             is_disk_full: false.into(),
             gauges: Gauges::default(),
+            witnesses: Witnesses::default(),
         }
     }
 

@@ -157,7 +157,6 @@ async fn join(door: &Door, disk: &dyn Disk, options: &Options) -> Result<Members
 fn disk_state(wal: &Wal, is_new: bool) -> DiskState {
     match wal.health() {
         Health::Intact if is_new => DiskState::New,
-        Health::Intact if wal.was_torn() => DiskState::Torn,
         Health::Intact => DiskState::Intact,
         Health::Damaged => {
             warn!("the log was cut short at damage, and its peers must make up for the rest");

@@ -91,10 +91,57 @@ fn a_witness_that_missed_the_last_heartbeats_does_not_vouch() -> Judgement {
     only_b_knows(world)
 }
 
-/// Of five replicas no more than two have forgotten at any moment. But while A waits for its
-/// reports, the write moves from a replica that it has not heard to one that it has.
+/// Two nodes that hold no replica saw A's run end, and lose sight of it only for as long as its next
+/// run takes to help with a write.
+#[test]
+fn a_run_cannot_come_and_go_while_a_witness_blinks() -> Judgement {
+    let mut world = World::new(Shape::plain(5, 1), 0)?;
+    commit(&mut world, "pending")?;
+    world.run_for(3 * A_MOMENT)?;
+    world.cluster.kill(A);
+    let copy = world.cluster.copy_disk(A);
+    world.run_for(A_MOMENT)?;
+
+    [HostId(3), HostId(4)].into_iter().for_each(|witness| world.cluster.network.cut(A, witness));
+    boot(&mut world, A)?;
+    world.expect("A takes part", |world| replica(world, A).waiting_for.is_empty())?;
+    lagging(&mut world);
+    commit(&mut world, "paid")?;
+
+    world.cluster.put_back(A, &copy);
+    only_b_knows(world)
+}
+
+/// C hears every heartbeat, and the copy has the last of them. It lacks only the last flushes.
+#[test]
+fn a_copy_that_is_younger_than_the_last_heartbeat_is_not_vouched_for() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    lagging(&mut world);
+    // The first write after this may wait for an election.
+    commit(&mut world, "due")?;
+    let earlier = world.cluster[A].beats;
+    world.expect("A sends a heartbeat", |world| world.cluster[A].beats > earlier)?;
+    let (copy, beats) = (world.cluster.copy_disk(A), world.cluster[A].beats);
+    commit(&mut world, "paid")?;
+    assert_eq!(world.cluster[A].beats, beats);
+
+    world.cluster.put_back(A, &copy);
+    only_b_knows(world)
+}
+
 #[test]
 fn reports_that_were_never_true_together_set_no_floor() -> Judgement {
+    the_write_moves(Loss::OldCopy)
+}
+
+#[test]
+fn nor_do_reports_from_before_a_disk_was_emptied() -> Judgement {
+    the_write_moves(Loss::Everything)
+}
+
+/// Of five replicas no more than two have forgotten at any moment. But while A waits for its
+/// reports, the write moves from a replica that it has not heard to one that it has.
+fn the_write_moves(loss: Loss) -> Judgement {
     let mut shape = Shape::plain(5, 1);
     shape.settings.replicas = 5;
     let mut world = World::new(shape, 0)?;
@@ -124,7 +171,10 @@ fn reports_that_were_never_true_together_set_no_floor() -> Judgement {
     world.cluster.network.mend_one_way(b.into(), leader.into());
     world.run_for(2 * A_MOMENT)?;
     assert_eq!(replica(&mut world, b).applied_index, paid);
-    world.cluster.put_back(leader, &copies[2]);
+    match loss {
+        Loss::OldCopy => world.cluster.put_back(leader, &copies[2]),
+        Loss::Everything => world.cluster.wipe_disk(leader),
+    }
     world.cluster.network.heal();
     world.cluster.isolate(b);
     world.cluster.start(leader);
@@ -144,6 +194,20 @@ fn a_restart_while_another_node_is_down_needs_no_operator() -> Judgement {
 
     world.cluster.kill(A);
     world.run_for(5 * A_MOMENT)?;
+    world.cluster.start(A);
+
+    assert_eq!(status(&mut world)?, "paid");
+    commit(&mut world, "shipped")?;
+    world.settle()
+}
+
+#[test]
+fn nor_does_one_after_both_were_killed_together() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    commit(&mut world, "paid")?;
+    world.cluster.kill(A);
+    world.cluster.kill(B);
+    world.run_for(A_MOMENT)?;
     world.cluster.start(A);
 
     assert_eq!(status(&mut world)?, "paid");

@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::anchor::Summary;
 use super::flow::{Accepted, Next};
 use super::handover::Fitness;
-use super::probation::{Poll, Report};
+use super::inquiry::Report;
+use super::probation::Poll;
 use super::roll_call::Call;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

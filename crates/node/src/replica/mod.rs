@@ -8,6 +8,7 @@ mod election;
 mod flow;
 mod followers;
 mod handover;
+mod inquiry;
 mod lineage;
 mod log;
 mod message;
@@ -45,6 +46,8 @@ pub(crate) struct Replica {
     group: GroupId,
     raft: Raft<Log>,
     probation: Option<Probation>,
+    /// The end of our log when voters last left the roster. We have sent them nothing later.
+    parted_at: Tip,
     election: Election,
     handover: Handover,
     roll_call: RollCall,
@@ -97,6 +100,7 @@ impl Replica {
             group,
             raft: Raft::new(&config, log, &logger).expect("the settings are valid"),
             probation: Some(Probation::new(is_newcomer, turn)),
+            parted_at: Tip::default(),
             election: Election::default(),
             handover: Handover::default(),
             roll_call: RollCall::default(),
@@ -288,6 +292,9 @@ impl Replica {
     }
 
     fn adopt(&mut self, roster: Roster) {
+        if !self.roster().outgoing.is_empty() {
+            self.parted_at = self.tip();
+        }
         let change = self.roster().change_to(&roster);
         self.raft.apply_conf_change(&change).expect("each roster follows from the last");
         self.raft.mut_store().roster = Some(roster);

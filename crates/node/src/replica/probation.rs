@@ -15,20 +15,18 @@
 //!
 //! This holds while only a minority has forgotten. If a majority is known to have, we wait.
 
-use std::collections::BTreeMap;
-use std::mem::take;
 use std::time::Duration;
 
-use kore_model::{Instant, NodeId};
+use kore_model::NodeId;
 use kore_partition::rare;
 use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
 
-use super::{Message, Replica, Roster};
-use crate::notice::News;
+use super::inquiry::{Inquiry, Report, Round};
+use super::{Message, Replica};
+use crate::DiskState;
 use crate::steward::Trust;
 use crate::turn::{Metronome, Turn};
-use crate::{DiskState, Incarnation, WorkerId};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// A floor may be an entry that never commits and is lost, so it is measured again this often.
@@ -47,83 +45,23 @@ pub(crate) struct Poll {
     tip: Tip,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Report {
-    round: Round,
-    run: Incarnation,
-    term: u64,
-    /// It is past the first stage, so it has voted in no term that it has forgotten.
-    knows_its_term: bool,
-    tip: Tip,
-    /// A newer map may name replicas that we do not know to ask.
-    map_version: u64,
-    /// If this replica is a voter, its log is known to lack what it once held.
-    incomplete: bool,
-    /// As of the entry that it has applied.
-    roster: (u64, Box<Roster>),
-    /// It leads, and no change of that roster is under way.
-    presides: bool,
-}
-
-/// Shows that a report was made after this start of ours.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Round {
-    incarnation: Incarnation,
-    began: Instant,
-}
-
 #[derive(Debug)]
 pub(super) struct Probation {
-    round: Round,
-    reports: BTreeMap<NodeId, Report>,
-    /// The runs that reported in the last full round.
-    runs: Vec<Incarnation>,
+    inquiry: Inquiry,
     /// `None` in the first stage.
     pub floor: Option<Tip>,
+    polled: Option<Round>,
     polls: Metronome,
+    rounds: Metronome,
     /// This node may have had a log of the group and dropped it, so a sound disk proves nothing.
     is_newcomer: bool,
 }
 
 impl Probation {
     pub fn new(is_newcomer: bool, turn: &Turn) -> Self {
-        let round = Round { incarnation: turn.node.config.incarnation, began: turn.now.instant };
-        let (reports, runs, polls) = Default::default();
-        Self { round, reports, runs, floor: None, polls, is_newcomer }
-    }
-
-    fn begin_round(&mut self, turn: &Turn) {
-        let (floor, runs) = (self.floor, take(&mut self.runs));
-        *self = Self { floor, runs, ..Self::new(self.is_newcomer, turn) };
-    }
-
-    /// Whether this full round's reports are from the same runs as the last one's, and so all held
-    /// at one moment. If not, it begins another. Where two may forget at once, one could report,
-    /// then catch up from a third, which could forget in its turn before it reports.
-    fn is_steady(&mut self, turn: &Turn) -> bool {
-        let runs: Vec<_> = self.reports.values().map(|report| report.run).collect();
-        let is_steady = runs == self.runs;
-        if !is_steady {
-            self.runs = runs;
-            self.begin_round(turn);
-        }
-        is_steady
-    }
-
-    /// Whether a leader has reported, and any majority that could have elected a later one has a
-    /// voter other than `us` who has reported no later term.
-    fn has_found_latest_leader(&self, us: NodeId) -> bool {
-        self.reports.values().filter(|report| report.presides).any(|leader| {
-            let voters = &leader.roster.1.voters;
-            let reports = voters.iter().filter_map(|node| self.reports.get(node));
-            let agreeing = reports.filter(|report| report.term == leader.term);
-            if voters.contains(&us) {
-                agreeing.count() == voters.len() - 1
-            } else {
-                // Two majorities may share only one voter, so it must not have forgotten.
-                agreeing.filter(|report| report.knows_its_term).count() > voters.len() / 2
-            }
-        })
+        let (inquiry, (polls, rounds)) =
+            (Inquiry::new(turn.node.config.incarnation), Default::default());
+        Self { inquiry, floor: None, polled: None, polls, rounds, is_newcomer }
     }
 }
 
@@ -137,31 +75,37 @@ impl Replica {
         self.probation.as_ref().is_none_or(|it| it.floor.is_some())
     }
 
-    /// The replicas whose reports are needed before this one can take part.
+    /// The nodes that must be heard from before this replica can take part.
     pub(super) fn waiting_for(&self, turn: &Turn) -> Vec<NodeId> {
         let Some(probation) = self.probation.as_ref().filter(|it| it.floor.is_none()) else {
             return Vec::new();
         };
-        let unheard = self.unheard(probation, turn);
-        if unheard.is_empty() { self.forgetful(probation, turn) } else { unheard }
+        let mut unheard = turn.fellows(self.group);
+        unheard.retain(|node| !probation.inquiry.reports.contains_key(node));
+        let reasons = [unheard, self.forgetful(probation, turn), turn.node.unaware.clone()];
+        reasons.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default()
     }
 
     pub(super) fn poll(&mut self, turn: &mut Turn) {
         let (now, tip) = (turn.now.instant, self.tip());
         let Some(probation) = &mut self.probation else { return };
-        if now - probation.round.began > ROUND_PERIOD && probation.floor.is_some() {
-            probation.begin_round(turn);
+        probation.inquiry.ask(turn.fellows(self.group));
+        if probation.floor.is_some() && probation.rounds.is_due(now, ROUND_PERIOD) {
+            probation.inquiry.begin_round();
         }
-        if probation.polls.is_due(now, POLL_PERIOD) {
-            let poll = Poll { round: probation.round, tip };
+        let round = probation.inquiry.round;
+        let is_new = probation.polled.replace(round) != Some(round);
+        if probation.polls.is_due(now, POLL_PERIOD) || is_new {
+            let poll = Poll { round, tip };
             let others = turn.fellows(self.group);
             others.into_iter().for_each(|peer| self.send(peer, Message::Poll(poll), turn));
         }
     }
 
     pub(super) fn answer_poll(&mut self, from: NodeId, poll: Poll, turn: &mut Turn) {
-        let incarnation = poll.round.incarnation;
-        turn.tell(WorkerId::STEWARD, News::Met { peer: from, incarnation });
+        if self.can_propose() && self.tip() == self.parted_at {
+            self.propose(Vec::new(), turn);
+        }
         let shared = self.raft.raft_log.match_term(poll.tip.index, poll.tip.term);
         self.doubt_progress(from, if shared { poll.tip.index } else { 0 });
         let report = Report {
@@ -175,38 +119,25 @@ impl Replica {
             map_version: turn.node.map.version,
             incomplete: self.is_incomplete(turn),
             roster: (self.applied(), self.roster().clone().into()),
-            presides: self.established_term().is_some()
-                && !self.raft.has_pending_conf()
-                && self.roster().outgoing.is_empty(),
+            presides: self.presides_without(from),
         };
         self.send(from, Message::Report(report), turn);
     }
 
     pub(super) fn take_report(&mut self, from: NodeId, report: Report, turn: &Turn) {
         if let Some(probation) = &mut self.probation
-            && report.round == probation.round
             && report.map_version <= turn.node.map.version
         {
-            probation.reports.insert(from, report);
+            probation.inquiry.take(from, report);
         }
     }
 
     /// Moves probation along, as far as the evidence allows.
     pub(super) fn weigh_evidence(&mut self, turn: &Turn) {
         let Some(mut probation) = self.probation.take() else { return };
-        let majority = turn.replicas(self.group).len() / 2 + 1;
-        let votes = |(node, report): &(&NodeId, &Report)| report.roster.1.has_voter(**node);
-        let is_excused = turn.node.trust == Trust::Witnessed
-            && !probation.is_newcomer
-            && probation.floor.is_none()
-            && probation.reports.iter().filter(votes).count() + 1 >= majority;
-        let is_led = probation.has_found_latest_leader(turn.id());
-        let has_evidence = is_excused
-            || is_led
-            || (self.unheard(&probation, turn).is_empty()
-                && (majority <= 2 || probation.is_steady(turn)));
-        if has_evidence && (is_led || self.forgetful(&probation, turn).is_empty()) {
-            let reports = || probation.reports.values();
+        probation.inquiry.ask(turn.fellows(self.group));
+        if turn.node.unaware.is_empty() && self.has_evidence(&probation, turn) {
+            let reports = || probation.inquiry.reports.values();
             let longest = reports().map(|report| report.tip).max().unwrap_or(self.tip());
             if probation.floor.is_none() {
                 self.spend_votes(reports().map(|report| report.term).max().unwrap_or(0));
@@ -222,6 +153,33 @@ impl Replica {
         }
     }
 
+    fn has_evidence(&self, probation: &Probation, turn: &Turn) -> bool {
+        let inquiry = &probation.inquiry;
+        let votes = |(node, report): &(&NodeId, &Report)| report.roster.1.has_voter(**node);
+        let is_excused = turn.node.trust == Trust::Witnessed
+            && !probation.is_newcomer
+            && probation.floor.is_none()
+            && inquiry.reports.iter().filter(votes).count() >= turn.replicas(self.group).len() / 2;
+        let has_heard_enough = is_excused || inquiry.unheard().next().is_none();
+        inquiry.has_found_latest_leader(turn.id())
+            || (has_heard_enough && self.forgetful(probation, turn).is_empty())
+    }
+
+    /// A voter that has left may still stand, with a vote that `asker` has forgotten giving it.
+    /// It cannot win once a majority without `asker` holds an entry that it was never sent.
+    fn presides_without(&self, asker: NodeId) -> bool {
+        let (raft, roster) = (&self.raft, self.roster());
+        let Some(term) = self.established_term() else { return false };
+        let is_past = |voter: &NodeId| {
+            let index = raft.prs().get(voter.0.into()).map_or(0, |progress| progress.matched);
+            raft.raft_log.match_term(index, term) && Tip { term, index } > self.parted_at
+        };
+        let others = roster.voters.iter().copied().filter(|&voter| voter != asker);
+        !raft.has_pending_conf()
+            && roster.outgoing.is_empty()
+            && roster.has_quorum(&others.filter(is_past).collect::<Vec<_>>())
+    }
+
     /// We may have voted in any term up to `term`, and forgotten for whom.
     fn spend_votes(&mut self, term: u64) {
         let raft = &mut self.raft;
@@ -234,24 +192,17 @@ impl Replica {
         }
     }
 
-    fn unheard(&self, probation: &Probation, turn: &Turn) -> Vec<NodeId> {
-        let mut others = turn.fellows(self.group);
-        others.retain(|node| !probation.reports.contains_key(node));
-        others
-    }
-
     /// The voters that are known to have lost some of their log, if they are a majority.
     fn forgetful(&self, probation: &Probation, turn: &Turn) -> Vec<NodeId> {
-        let has_lost = |node: &NodeId| match probation.reports.get(node) {
+        let has_lost = |node: &NodeId| match probation.inquiry.reports.get(node) {
             Some(report) => report.incomplete,
             None if *node == turn.id() => turn.node.config.disk == DiskState::Damaged,
             None => turn.node.blank.contains(node) || turn.node.map.is_retired(*node),
         };
-        let reported = probation.reports.values().map(|it| (it.roster.0, &*it.roster.1));
+        let reported = probation.inquiry.reports.values().map(|it| (it.roster.0, &*it.roster.1));
         let newer = reported.filter(|&(index, _)| index > self.applied());
         let roster = newer.max_by_key(|&(index, _)| index).map_or(self.roster(), |(_, it)| it);
-        let lost: Vec<_> = roster.voters.iter().copied().filter(has_lost).collect();
-        if lost.len() > roster.voters.len() / 2 { lost } else { Vec::new() }
+        roster.majority_where(has_lost)
     }
 
     /// A newcomer is made a voter only once it has some of the log.
@@ -268,36 +219,5 @@ impl Replica {
     pub(super) fn tip(&self) -> Tip {
         let log = &self.raft.raft_log;
         Tip { term: log.last_term(), index: log.last_index() }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Whether node 6 believes that node 1 leads nodes 1 to 5, on the word of nodes 1 to 3.
-    fn is_believed(third_knows_its_term: bool) -> bool {
-        let round = Round { incarnation: Incarnation(1), began: Instant::default() };
-        let report = |node| Report {
-            round,
-            run: round.incarnation,
-            term: 7,
-            knows_its_term: node != 3 || third_knows_its_term,
-            tip: Tip::default(),
-            map_version: 0,
-            incomplete: false,
-            roster: (0, Roster::of(&[1, 2, 3, 4, 5].map(NodeId)).into()),
-            presides: node == 1,
-        };
-        let reports = (1..=3).map(|node| (NodeId(node), report(node))).collect();
-        let (runs, floor, polls) = Default::default();
-        let probation = Probation { round, reports, runs, floor, polls, is_newcomer: true };
-        probation.has_found_latest_leader(NodeId(6))
-    }
-
-    #[test]
-    fn a_voter_that_may_have_forgotten_a_later_term_does_not_confirm_a_leader() {
-        assert!(is_believed(true));
-        assert!(!is_believed(false));
     }
 }

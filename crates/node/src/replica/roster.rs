@@ -41,6 +41,15 @@ impl Roster {
         agrees(&self.voters) && (self.outgoing.is_empty() || agrees(&self.outgoing))
     }
 
+    /// Those who pass the test, if they are a majority of the voters or of the outgoing ones.
+    pub fn majority_where(&self, test: impl Fn(&NodeId) -> bool) -> Vec<NodeId> {
+        let majority = |voters: &BTreeSet<NodeId>| {
+            let passing: Vec<_> = voters.iter().copied().filter(&test).collect();
+            (passing.len() > voters.len() / 2).then_some(passing)
+        };
+        majority(&self.voters).or_else(|| majority(&self.outgoing)).unwrap_or_default()
+    }
+
     /// The voters and the learners. A joint step shows as not yet taken, since until it ends the
     /// group still needs its old majority.
     pub fn outline(&self) -> (Vec<NodeId>, Vec<NodeId>) {
@@ -96,5 +105,18 @@ impl From<&Roster> for ConfState {
             learners: ids(&roster.learners),
             ..Self::default()
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn during_a_joint_step_a_majority_of_the_old_voters_counts_too() {
+        let old = Roster::of(&[1, 2, 3].map(NodeId));
+        let joint = Roster { outgoing: old.voters, ..Roster::of(&[3, 4, 5].map(NodeId)) };
+        assert_eq!(joint.majority_where(|node| node.0 <= 2), [1, 2].map(NodeId));
+        assert_eq!(joint.majority_where(|node| [1, 5].contains(&node.0)), []);
     }
 }

@@ -182,7 +182,11 @@ impl Shard {
             Body::Replica(message) => host.receive(from, message, &mut self.allowance, turn),
             Body::Commit(letter) => host.admit(Arrival::Letter(letter), turn),
             Body::Transfer(message) => host.receive_transfer(from, message, &mut self.pace, turn),
-            Body::Heartbeat(_) | Body::Map(_) | Body::Dropped(..) | Body::Plea(_) => {}
+            Body::Heartbeat(_)
+            | Body::Flushed(_)
+            | Body::Map(_)
+            | Body::Dropped(..)
+            | Body::Plea(_) => {}
         }
     }
 
@@ -201,8 +205,9 @@ impl Shard {
             | News::Blank(_)
             | News::Joined(_)
             | News::Trust(_)
+            | News::Unaware(_)
             | News::Cramped(..) => {}
-            News::Proven { .. } | News::Met { .. } => unreachable!("these are for the steward"),
+            News::Proven { .. } => unreachable!("this is for the steward"),
         }
     }
 

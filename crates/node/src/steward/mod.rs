@@ -3,6 +3,7 @@
 
 mod clock;
 mod control;
+mod inheritance;
 mod neighbours;
 mod pleas;
 mod witness;
@@ -13,15 +14,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, NodeId};
+use kore_model::NodeId;
 use kore_partition::rare;
 
 pub(crate) use self::clock::Clock;
 use self::control::Control;
+use self::inheritance::{Inheritance, expose_to};
 pub(crate) use self::neighbours::Heartbeat;
 use self::neighbours::Neighbours;
 use self::pleas::Pleas;
-use self::witness::{EXPOSURE, Testimony};
 pub(crate) use self::witness::{Mark, Trust};
 use crate::envelope::Body;
 use crate::job::Work;
@@ -42,9 +43,7 @@ pub(crate) struct Steward {
     /// Where the map and the last synced mark are in the log.
     map_at: Option<Location>,
     mark_at: Option<Location>,
-    started: Instant,
-    /// The last mark that an earlier run left on the disk.
-    inherited: Option<Mark>,
+    inheritance: Inheritance,
     marks: u64,
     /// The mark that is on its way to the disk, and then to our neighbours.
     marking: Option<(Location, Mark)>,
@@ -65,8 +64,7 @@ impl Steward {
             next_map: Some(Arc::clone(map)),
             map_at: None,
             mark_at: None,
-            started: Instant::default(),
-            inherited: None,
+            inheritance: Inheritance::default(),
             marks: 0,
             marking: None,
             proven: vec![None; config.shards],
@@ -80,18 +78,19 @@ impl Steward {
     pub fn replay(&mut self, record: Record, location: Location) -> Result<(), Corrupt> {
         match record {
             Record::Map(map) => (self.next_map, self.map_at) = (Some(map.into()), Some(location)),
-            Record::Mark(mark) => (self.inherited, self.mark_at) = (Some(mark), Some(location)),
+            Record::Mark(mark) => {
+                (self.inheritance.mark, self.mark_at) = (Some(mark), Some(location))
+            }
             record => self.control.replay(record, location)?,
         }
         Ok(())
     }
 
     pub fn step(&mut self, input: Input, turn: &mut Turn) {
-        let now = turn.now.instant;
         match input {
             Input::Start => {
-                self.started = now;
                 let map = self.next_map.take().expect("a node starts with a map");
+                self.inheritance.start(&map, turn);
                 self.take_up(map, turn);
             }
             Input::Tick => self.tick(turn),
@@ -125,9 +124,6 @@ impl Steward {
             Input::TrustDisk => announce(News::Trust(Trust::Whole), turn),
             Input::Notice(notice) => match notice.0 {
                 News::Proven { shard, map_version } => self.proven[shard.0 - 1] = Some(map_version),
-                News::Met { peer, incarnation } => {
-                    self.neighbours.witness(peer).meet(incarnation, now);
-                }
                 _ => unreachable!("all other news comes from the steward"),
             },
             Input::DiskFull(_) | Input::Stopping | Input::LogGrew { .. } => {}
@@ -165,40 +161,43 @@ impl Steward {
     fn receive(&mut self, from: NodeId, body: Body, turn: &mut Turn) {
         match body {
             Body::Replica(message) => self.with_replica(|it| it.receive(from, message, turn)),
-            Body::Heartbeat(heartbeat) => {
-                self.neighbours.hear(from, heartbeat, turn);
-                if turn.node.blank.contains(&from) {
-                    announce(News::Joined(from), turn);
-                }
-                if heartbeat.testimony.is_some_and(|testimony| self.convinces(testimony, turn)) {
-                    rare!("a witness vouched for a disk");
-                    announce(News::Trust(Trust::Witnessed), turn);
-                }
-            }
+            Body::Heartbeat(heartbeat) => self.hear(from, heartbeat, turn),
             Body::Map(map) if map.version > self.newest_version(turn) => self.next_map = Some(map),
             Body::Dropped(partition, drops) => self.control.count_drops(partition, drops, turn),
             Body::Plea(short_of) => self.pleas.hear(from, short_of, turn),
-            Body::Map(_) | Body::Commit(_) | Body::Transfer(_) => {}
+            Body::Map(_) | Body::Flushed(_) | Body::Commit(_) | Body::Transfer(_) => {}
         }
     }
 
-    fn convinces(&self, testimony: Testimony, turn: &Turn) -> bool {
-        let config = &turn.node.config;
-        turn.node.trust == Trust::None
-            && config.disk == DiskState::Intact
-            && testimony.to == config.incarnation
-            && turn.now.instant - self.started >= EXPOSURE
-            && self.inherited.is_some_and(|mark| mark.reaches(testimony.mark))
+    fn hear(&mut self, from: NodeId, heartbeat: Heartbeat, turn: &mut Turn) {
+        self.neighbours.hear(from, heartbeat, turn);
+        if heartbeat.sent_after(turn).is_some() {
+            expose_to(from, turn);
+        }
+        if turn.node.blank.contains(&from) {
+            announce(News::Joined(from), turn);
+        }
+        let convinces = |testimony| self.inheritance.is_borne_out(from, testimony, turn);
+        if turn.node.trust == Trust::None && heartbeat.testimony.is_some_and(convinces) {
+            rare!("a witness vouched for a disk");
+            announce(News::Trust(Trust::Witnessed), turn);
+        }
     }
 
     fn note_link(&mut self, peer: NodeId, link: Link, turn: &mut Turn) {
         let (witness, now) = (self.neighbours.witness(peer), turn.now.instant);
         match link {
-            Link::Ended(incarnation) => witness.see_end(incarnation, now),
-            Link::Refused => witness.see_nothing_listening(now),
+            Link::Ended { run, flushed } => witness.see_end(run, flushed, now),
+            Link::Refused { dialled } => {
+                witness.see_nothing_listening(dialled, now);
+                expose_to(peer, turn);
+            }
             Link::Reached(incarnation) => return witness.meet(incarnation, now),
             Link::Broken(_) => return,
-            Link::Blank => announce(News::Blank(peer), turn),
+            Link::Blank => {
+                announce(News::Blank(peer), turn);
+                expose_to(peer, turn);
+            }
         }
         self.with_replica(|replica| _ = replica.lose(peer, turn));
         announce(News::Down(peer), turn);
@@ -210,6 +209,7 @@ impl Steward {
             if let Some(clock) = self.neighbours.clock(turn) {
                 announce(News::Clock(clock), turn);
             }
+            self.inheritance.tick(turn);
             self.release_log(turn);
             self.pleas.tick(turn);
         }

@@ -41,9 +41,18 @@ pub(super) struct Neighbours {
 #[derive(Debug, Default)]
 struct Peer {
     last: Option<(Instant, Heartbeat)>,
+    /// When its heartbeats were last found to come from another run.
+    changed: Instant,
     reading: Option<(Instant, Clock)>,
     witness: Witness,
     maps: Metronome,
+}
+
+impl Heartbeat {
+    /// A time of ours that it is known to follow, if its sender had heard this run of ours.
+    pub(super) fn sent_after(&self, turn: &Turn) -> Option<Instant> {
+        self.echo.filter(|(ours, _)| *ours == turn.node.config.incarnation).map(|(_, sent)| sent)
+    }
 }
 
 impl Neighbours {
@@ -60,11 +69,13 @@ impl Neighbours {
     }
 
     pub fn hear(&mut self, from: NodeId, heartbeat: Heartbeat, turn: &Turn) {
-        let now = turn.now.instant;
-        let echo = heartbeat.echo.filter(|(ours, _)| *ours == turn.node.config.incarnation);
-        let sent_after = echo.map(|(_, sent)| sent);
+        let (now, sent_after) = (turn.now.instant, heartbeat.sent_after(turn));
         let peer = self.peers.entry(from).or_default();
-        peer.witness.hear(heartbeat.mark, sent_after, now);
+        // A straggler from an earlier run must not make us forget that we have seen a later one.
+        if peer.last.is_some_and(|(_, last)| last.mark.incarnation != heartbeat.mark.incarnation) {
+            peer.changed = now;
+        }
+        peer.witness.hear(heartbeat.mark, sent_after.filter(|&after| after >= peer.changed), now);
         if peer.last.replace((now, heartbeat)).is_none_or(|(heard, _)| now - heard >= SILENCE) {
             peer.maps = Metronome::default();
         }

@@ -1,15 +1,15 @@
 //! Lets a node restart while another is down, without letting an old disk pass for a sound one.
 //!
-//! A node writes a [`Mark`] to its log before each heartbeat, and the heartbeat repeats it. A
-//! peer may vouch for the last mark only if it
+//! A node writes a [`Mark`] to its log before each heartbeat, and the heartbeat repeats it. It also
+//! tells its peers of every flush, before it acts on it. A peer may vouch for how a run ended only
+//! if it
 //!
-//! 1. heard the node until its process ended, so that the mark really was the last, and
+//! 1. heard the node until its process ended, so that what it heard last really was the last, and
 //! 2. has watched the node's address ever since, so that no other run came and went unseen.
 //!
 //! A peer that was cut off, paused or merely behind fails one of these, and says nothing. If the
-//! restarted node finds the mark on its disk, it has forgotten nothing from before that heartbeat.
-//! What it wrote after that may still be missing, so it goes by the logs of the replicas that it
-//! can hear, and is only excused from waiting for the rest.
+//! restarted node finds that mark and that flush on its disk, it has forgotten nothing that it
+//! acted on, and need not wait for replicas that are away.
 
 use std::time::Duration;
 
@@ -21,15 +21,15 @@ use crate::Incarnation;
 
 /// The longest that a witness may look away.
 pub(super) const BLINK: Duration = Duration::from_secs(1);
-/// A run waits this long before it acts on testimony. So every other witness has by then either
-/// seen it, or looked away for too long to vouch for the run before it.
+/// A run takes no part until each witness has seen it, or for this long. One that has not seen it
+/// by then has looked away for too long to vouch for the run before it.
 pub(super) const EXPOSURE: Duration = BLINK.saturating_mul(2);
 
 /// How much a node knows of its own disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Trust {
     None,
-    /// It holds all that it did at the last run's last heartbeat.
+    /// A peer has shown that it holds all that the last run acted on.
     Witnessed,
     /// It is new, or an operator answers for it.
     Whole,
@@ -43,11 +43,12 @@ pub(crate) struct Mark {
     pub proven: bool,
 }
 
-/// "The run before `to` ended at `mark`."
+/// "The run before `to` had written `mark`, and acted on nothing after the chunk at `flushed`."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Testimony {
     pub to: Incarnation,
-    pub mark: Mark,
+    mark: Mark,
+    flushed: u64,
 }
 
 /// What we could say of one peer.
@@ -63,6 +64,7 @@ pub(super) enum Witness {
     /// It has ended, and nothing had taken its place by `seen`.
     Watching {
         mark: Mark,
+        flushed: u64,
         seen: Instant,
     },
     Vouching(Testimony),
@@ -70,8 +72,15 @@ pub(super) enum Witness {
 
 impl Mark {
     /// Whether a disk whose last mark is this one holds all that it did at `other`.
-    pub(super) fn reaches(self, other: Self) -> bool {
+    fn reaches(self, other: Self) -> bool {
         self.incarnation == other.incarnation && self.count >= other.count
+    }
+}
+
+impl Testimony {
+    /// Whether it speaks for a log whose last mark is `last`, and whose chunks end at `end`.
+    pub fn fits(self, last: Mark, end: u64) -> bool {
+        last.reaches(self.mark) && end > self.flushed
     }
 }
 
@@ -92,21 +101,21 @@ impl Witness {
         };
     }
 
-    pub fn see_end(&mut self, incarnation: Incarnation, now: Instant) {
+    pub fn see_end(&mut self, run: Incarnation, flushed: u64, now: Instant) {
         *self = match *self {
-            Self::Hearing { mark, seen } if mark.incarnation == incarnation => {
-                if now - seen <= BLINK { Self::Watching { mark, seen } } else { Self::Ignorant }
+            Self::Hearing { mark, seen } if mark.incarnation == run && now - seen <= BLINK => {
+                Self::Watching { mark, flushed, seen }
             }
-            Self::Vouching(testimony) if testimony.to == incarnation => Self::Ignorant,
+            Self::Hearing { mark, .. } if mark.incarnation == run => Self::Ignorant,
+            Self::Vouching(testimony) if testimony.to == run => Self::Ignorant,
             other => other,
         };
     }
 
-    pub fn see_nothing_listening(&mut self, now: Instant) {
-        match *self {
-            Self::Watching { mark, seen } if now - seen <= BLINK => {
-                *self = Self::Watching { mark, seen: now };
-            }
+    /// The news may have waited in our inbox, so it speaks only for the time when we `dialled`.
+    pub fn see_nothing_listening(&mut self, dialled: Instant, now: Instant) {
+        match self {
+            Self::Watching { seen, .. } if now - *seen <= BLINK => *seen = dialled.max(*seen),
             Self::Watching { .. } => {
                 rare!("a witness looked away");
                 *self = Self::Ignorant;
@@ -121,11 +130,11 @@ impl Witness {
             Self::Hearing { mark, .. } | Self::Watching { mark, .. } if mark.incarnation == run => {
                 return;
             }
-            Self::Vouching(Testimony { to, mark }) if run == to || run == mark.incarnation => {
+            Self::Vouching(Testimony { to, mark, .. }) if run == to || run == mark.incarnation => {
                 return;
             }
-            Self::Watching { mark, seen } if now - seen <= BLINK => {
-                Self::Vouching(Testimony { to: run, mark })
+            Self::Watching { mark, flushed, seen } if now - seen <= BLINK => {
+                Self::Vouching(Testimony { to: run, mark, flushed })
             }
             _ => Self::Ignorant,
         };

@@ -1,4 +1,4 @@
-//! Finds every way to fool the real [`Witness`], given one node, one write, and one copy of its
+//! Looks for a way to fool the real [`Witness`], given one node, one write, and one copy of its
 //! disk to put back. The node runs three times, and may be cut off from the witness at any moment.
 
 use std::collections::VecDeque;
@@ -18,32 +18,33 @@ const BEATS: u64 = 2;
 const INBOX: usize = 2;
 
 #[test]
-fn a_fellow_replica_misses_only_what_followed_the_last_heartbeat() {
-    assert_eq!(Trial { is_replica: true, lag: TICK }.findings(), [SOUND, AFTER_LAST_BEAT]);
-}
-
-/// Probation does not poll it, so a run need not show itself to get to work.
-#[test]
-fn another_node_can_also_miss_a_whole_run_as_it_blinks() {
-    let findings = Trial { is_replica: false, lag: TICK }.findings();
-    assert_eq!(findings, [SOUND, AFTER_LAST_BEAT, IN_A_BLINK]);
+fn a_witness_vouches_for_no_disk_that_lacks_a_write() {
+    for lag in [TICK, 2 * BLINK] {
+        assert_eq!(Trial { lag, flaw: None }.findings(), [SOUND]);
+    }
 }
 
 #[test]
-fn a_witness_that_is_far_behind_with_its_inbox_can_miss_a_longer_run() {
-    assert!(Trial { is_replica: true, lag: 2 * BLINK }.findings().contains(&OTHERWISE));
+fn each_part_of_the_rule_is_needed() {
+    for flaw in [Flaw::FlushUntold, Flaw::NoExposure, Flaw::RefusalUndated] {
+        assert!(Trial { lag: 2 * BLINK, flaw: Some(flaw) }.findings().contains(&LOSS), "{flaw:?}");
+    }
 }
 
 const SOUND: &str = "a sound disk is trusted";
-const AFTER_LAST_BEAT: &str = "a write that no heartbeat followed is lost";
-const IN_A_BLINK: &str = "a write of a run that was too short to be seen is lost";
-const OTHERWISE: &str = "some other write is lost";
+const LOSS: &str = "a write is lost";
 
 struct Trial {
-    /// Whether the witness holds a replica of the write's group.
-    is_replica: bool,
-    /// How long an input may wait in its inbox.
+    /// How long an input may wait in the witness's inbox.
     lag: Duration,
+    flaw: Option<Flaw>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Flaw {
+    FlushUntold,
+    NoExposure,
+    RefusalUndated,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
@@ -53,7 +54,7 @@ struct State {
     run: Option<Run>,
     disk: Disk,
     copy: Option<Disk>,
-    write: Option<Write>,
+    has_written: bool,
     witness: Witness,
     inbox: VecDeque<(Instant, Sign)>,
 }
@@ -63,7 +64,9 @@ struct Run {
     /// Its last. A count of 0 has not been written.
     mark: Mark,
     started: Instant,
-    inherited: Option<Mark>,
+    inherited: Disk,
+    /// Whether the witness has echoed a heartbeat of it.
+    is_echoed: bool,
     /// Whether its connection to the witness has carried its last heartbeat.
     is_heard: bool,
 }
@@ -71,20 +74,15 @@ struct Run {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Disk {
     mark: Option<Mark>,
+    /// How many flushes it holds.
+    end: u64,
     has_write: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Hash)]
-struct Write {
-    by: Incarnation,
-    is_told: bool,
-    is_brief: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 enum Sign {
     Heartbeat(Mark),
-    Ended(Incarnation),
+    Ended { run: Incarnation, flushed: u64 },
     Refused,
     Met(Incarnation),
 }
@@ -110,11 +108,10 @@ enum Step {
 
 impl Trial {
     fn findings(self) -> Vec<&'static str> {
-        let checker = self.checker().finish_when(HasDiscoveries::AnyOf([OTHERWISE].into()));
+        let checker = self.checker().finish_when(HasDiscoveries::AnyOf([LOSS].into()));
         let checker = checker.spawn_dfs().join();
         println!("{} states", checker.unique_state_count());
-        let all = [SOUND, AFTER_LAST_BEAT, IN_A_BLINK, OTHERWISE].into_iter();
-        all.filter(|finding| checker.discovery(finding).is_some()).collect()
+        [SOUND, LOSS].into_iter().filter(|finding| checker.discovery(finding).is_some()).collect()
     }
 }
 
@@ -135,46 +132,51 @@ impl Model for Trial {
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut state = state.clone();
-        let State { now, runs, run, disk, copy, write, witness, inbox } = &mut state;
+        let State { now, runs, run, disk, copy, has_written, witness, inbox } = &mut state;
         match (step, run.as_mut()) {
             (Step::Tick, _) => *now = *now + TICK,
             (Step::Start, None) if *runs < RUNS => {
                 *runs += 1;
                 let mark = Mark { incarnation: Incarnation(*runs), count: 0, proven: *runs == 1 };
-                *run = Some(Run { mark, started: *now, inherited: disk.mark, is_heard: false });
+                let (started, inherited) = (*now, *disk);
+                *run = Some(Run { mark, started, inherited, is_echoed: false, is_heard: false });
             }
             (Step::Prove, Some(run)) if !run.mark.proven && *runs < RUNS => {
-                if self.is_replica && *now - run.started < EXPOSURE {
-                    inbox.push_back((*now, Sign::Met(run.mark.incarnation)));
-                }
-                (run.mark.proven, disk.has_write) = (true, write.is_some());
+                let is_exposed = run.is_echoed || *now - run.started >= EXPOSURE;
+                (is_exposed || self.flaw == Some(Flaw::NoExposure)).then_some(())?;
+                (run.mark.proven, disk.has_write) = (true, *has_written);
             }
-            (Step::Write, Some(run)) if run.mark.proven && write.is_none() && copy.is_some() => {
-                *write = Some(Write { by: run.mark.incarnation, is_told: false, is_brief: false });
-                disk.has_write = true;
+            (Step::Write, Some(run)) if run.mark.proven && !*has_written && copy.is_some() => {
+                (*has_written, disk.has_write, disk.end) = (true, true, disk.end + 1);
             }
             (Step::Beat { is_heard }, Some(run)) if run.mark.count + *runs <= BEATS => {
                 run.mark.count += 1;
-                (disk.mark, run.is_heard) = (Some(run.mark), is_heard);
+                (disk.mark, disk.end, run.is_heard) = (Some(run.mark), disk.end + 1, is_heard);
                 inbox.extend(is_heard.then_some((*now, Sign::Heartbeat(run.mark))));
-                write.iter_mut().for_each(|it| it.is_told |= it.by == run.mark.incarnation);
             }
-            (Step::Kill { is_seen }, Some(&mut Run { mark, started, is_heard, .. })) => {
-                inbox
-                    .extend((is_seen && is_heard).then_some((*now, Sign::Ended(mark.incarnation))));
-                if let Some(write) = write.as_mut().filter(|it| it.by == mark.incarnation) {
-                    write.is_brief = !is_heard && *now - started <= BLINK + self.lag.min(TICK);
-                }
+            (Step::Kill { is_seen }, Some(&mut Run { mark, is_heard, .. })) => {
+                let flushed =
+                    if self.flaw == Some(Flaw::FlushUntold) { 0 } else { disk.end.max(1) - 1 };
+                let end = Sign::Ended { run: mark.incarnation, flushed };
+                inbox.extend((is_seen && is_heard).then_some((*now, end)));
                 *run = None;
             }
             (Step::Copy, _) if copy.is_none() => *copy = Some(*disk),
             (Step::PutBack, None) => *disk = (*copy)?,
             (Step::Dial, None) => inbox.push_back((*now, Sign::Refused)),
             (Step::Dial, Some(run)) => inbox.push_back((*now, Sign::Met(run.mark.incarnation))),
-            (Step::Notice, _) => match inbox.pop_front()? {
-                (sent, Sign::Heartbeat(mark)) => witness.hear(mark, Some(sent), *now),
-                (_, Sign::Ended(run)) => witness.see_end(run, *now),
-                (_, Sign::Refused) => witness.see_nothing_listening(*now),
+            (Step::Notice, running) => match inbox.pop_front()? {
+                (sent, Sign::Heartbeat(mark)) => {
+                    witness.hear(mark, Some(sent), *now);
+                    running
+                        .into_iter()
+                        .for_each(|it| it.is_echoed |= it.mark.incarnation == mark.incarnation);
+                }
+                (_, Sign::Ended { run, flushed }) => witness.see_end(run, flushed, *now),
+                (dialled, Sign::Refused) => {
+                    let is_undated = self.flaw == Some(Flaw::RefusalUndated);
+                    witness.see_nothing_listening(if is_undated { *now } else { dialled }, *now);
+                }
                 (_, Sign::Met(run)) => witness.meet(run, *now),
             },
             _ => return None,
@@ -191,11 +193,7 @@ impl Model for Trial {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::sometimes(SOUND, |_, state: &State| state.finding() == Some(SOUND)),
-            Property::sometimes(AFTER_LAST_BEAT, |_, it: &State| {
-                it.finding() == Some(AFTER_LAST_BEAT)
-            }),
-            Property::sometimes(IN_A_BLINK, |_, it: &State| it.finding() == Some(IN_A_BLINK)),
-            Property::sometimes(OTHERWISE, |_, it: &State| it.finding() == Some(OTHERWISE)),
+            Property::sometimes(LOSS, |_, state: &State| state.finding() == Some(LOSS)),
         ]
     }
 }
@@ -205,13 +203,8 @@ impl State {
     fn finding(&self) -> Option<&'static str> {
         let (run, testimony) =
             (self.run.filter(|run| !run.mark.proven)?, self.witness.testimony()?);
-        let convinces =
-            testimony.to == run.mark.incarnation && run.inherited?.reaches(testimony.mark);
-        convinces.then_some(match self.write.filter(|_| !self.disk.has_write) {
-            None => SOUND,
-            Some(Write { is_told: false, .. }) => AFTER_LAST_BEAT,
-            Some(Write { is_brief: true, .. }) => IN_A_BLINK,
-            Some(_) => OTHERWISE,
-        })
+        let Disk { mark, end, has_write } = run.inherited;
+        let convinces = testimony.to == run.mark.incarnation && testimony.fits(mark?, end);
+        convinces.then_some(if self.has_written && !has_write { LOSS } else { SOUND })
     }
 }

@@ -58,28 +58,36 @@ async fn listen(mut socket: TcpStream, sender: Sender, node: &Node) -> io::Resul
     handshake::answer(&mut socket, &Answer::Welcome(node.incarnation)).await?;
     let outcome = deliver(&mut socket, sender.node, node).await;
     if sender.is_steward {
-        let is_whole = matches!(outcome, Ok(true));
-        let link = if is_whole { Link::Ended } else { Link::Broken }(sender.incarnation);
+        let link = match outcome {
+            Ok(Some(flushed)) => Link::Ended { run: sender.incarnation, flushed },
+            _ => Link::Broken(sender.incarnation),
+        };
         node.inbox(WorkerId::STEWARD).post([Input::Link { peer: sender.node, link }]);
     }
     outcome.map(drop)
 }
 
 /// Hands each worker all its envelopes from one read at once. While a worker is behind, nothing
-/// is read, and TCP holds the sender back. Returns whether any was a heartbeat.
-async fn deliver(socket: &mut TcpStream, from: NodeId, node: &Node) -> io::Result<bool> {
-    let mut had_heartbeat = false;
+/// is read, and TCP holds the sender back. If any was a heartbeat, returns the sender's last
+/// flush.
+async fn deliver(socket: &mut TcpStream, from: NodeId, node: &Node) -> io::Result<Option<u64>> {
+    let (mut had_heartbeat, mut flushed) = (false, None);
     let mut frames = Frames::new(Envelope::BYTES_MAX);
     let mut sorted = vec![Vec::new(); node.inboxes.len()];
     while frames.fill(socket).await? {
         // It is sent no more maps, so it must dial again to be told.
         if node.view.glance().is_retired(from) {
-            return Ok(false);
+            return Ok(None);
         }
         while let Some(body) = frames.take()? {
             let worker = node.worker_of(Envelope::peek_group(body).map_err(malformed)?);
             if worker == WorkerId::STEWARD {
-                had_heartbeat |= Envelope::decode(body).map_err(malformed)?.is_heartbeat();
+                let envelope = Envelope::decode(body).map_err(malformed)?;
+                had_heartbeat |= envelope.is_heartbeat();
+                if let Some(position) = envelope.flushed() {
+                    flushed = flushed.max(Some(position));
+                    continue;
+                }
             }
             sorted[worker.0].extend_from_slice(body);
         }
@@ -89,5 +97,5 @@ async fn deliver(socket: &mut TcpStream, from: NodeId, node: &Node) -> io::Resul
             }
         }
     }
-    Ok(had_heartbeat)
+    Ok(flushed.filter(|_| had_heartbeat))
 }

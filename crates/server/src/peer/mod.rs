@@ -10,6 +10,7 @@ mod inbound;
 mod outbound;
 #[cfg(test)]
 mod tests;
+mod witnesses;
 
 use std::io;
 use std::time::Duration;
@@ -19,6 +20,7 @@ use tokio::net::TcpStream;
 
 pub use inbound::serve;
 pub use outbound::Outbox;
+pub use witnesses::Witnesses;
 
 /// A connection whose bytes go unacknowledged for this long is dead. Redialling is quicker than
 /// waiting for TCP's own ever rarer retries.

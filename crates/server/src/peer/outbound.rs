@@ -12,6 +12,8 @@ use bytes::{Buf, BytesMut};
 use kore_model::NodeId;
 use kore_node::{Envelope, Input, Link, WorkerId};
 use parking_lot::Mutex;
+use rustix::net::SendFlags;
+use tokio::io::Interest;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -21,7 +23,7 @@ use super::handshake::{self, Answer, Hello, Sender};
 use super::{frame, reset_on_close, watch};
 use crate::founding::Misfit;
 use crate::node::Node;
-use crate::{Error, halt};
+use crate::{Error, clock, halt};
 
 /// Beyond this, a shard's envelopes are dropped, and a steward's connection is reset.
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
@@ -31,6 +33,10 @@ const ROUND_BYTES_MAX: usize = 4 * BACKLOG_BYTES_MAX;
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
 /// A buffer that has grown beyond this for one burst is given back.
 const BUFFER_BYTES_KEPT: usize = 1 << 20;
+#[cfg(target_os = "linux")]
+const HELD_BACK: SendFlags = SendFlags::MORE;
+#[cfg(not(target_os = "linux"))]
+const HELD_BACK: SendFlags = SendFlags::empty();
 
 pub struct Outbox {
     node: Arc<Node>,
@@ -41,7 +47,7 @@ pub struct Outbox {
     due: Vec<NodeId>,
 }
 
-struct Connection {
+pub(super) struct Connection {
     node: Arc<Node>,
     peer: NodeId,
     is_steward: bool,
@@ -69,7 +75,11 @@ impl Outbox {
         let (frames, _) = self.peers.entry(peer).or_insert_with(|| {
             let (node, is_steward) = (self.node.clone(), self.is_steward);
             let (state, behind) = Default::default();
-            (Vec::new(), Arc::new(Connection { node, peer, is_steward, state, behind }))
+            let connection = Arc::new(Connection { node, peer, is_steward, state, behind });
+            if is_steward {
+                self.node.witnesses.add(&connection);
+            }
+            (Vec::new(), connection)
         });
         if frames.is_empty() {
             self.due.push(peer);
@@ -91,11 +101,30 @@ impl Outbox {
 }
 
 impl Connection {
-    fn send(self: &Arc<Self>, mut frames: &[u8], runtime: &Handle) {
+    fn send(self: &Arc<Self>, frames: &[u8], runtime: &Handle) {
         let mut state = self.state.lock();
+        if !std::mem::replace(&mut state.has_task, true) {
+            if self.is_steward {
+                state.backlog.extend(self.node.witnesses.note());
+            }
+            runtime.spawn(self.clone().run());
+        }
+        self.write(&mut state, frames, SendFlags::empty());
+    }
+
+    /// Adds to a connection that is open or opening, with no hurry to have it delivered.
+    pub(super) fn confide(&self, frames: &[u8]) {
+        let mut state = self.state.lock();
+        if state.has_task {
+            self.write(&mut state, frames, HELD_BACK);
+        }
+    }
+
+    fn write(&self, state: &mut State, mut frames: &[u8], flags: SendFlags) {
         if let Some(socket) = state.clear.take() {
             // The task will meet an error too, and deal with it.
-            frames.advance(socket.try_write(frames).unwrap_or(0));
+            let write = || Ok(rustix::net::send(&*socket, frames, flags)?);
+            frames.advance(socket.try_io(Interest::WRITABLE, write).unwrap_or(0));
             if frames.is_empty() {
                 state.clear = Some(socket);
                 return;
@@ -108,9 +137,6 @@ impl Connection {
             state.overflowed = self.is_steward;
         }
         self.behind.notify_one();
-        if !std::mem::replace(&mut state.has_task, true) {
-            runtime.spawn(self.clone().run());
-        }
     }
 
     async fn run(self: Arc<Self>) {
@@ -141,10 +167,11 @@ impl Connection {
             is_steward: self.is_steward,
             expects: member.disk,
         });
+        let dialled = clock::instant();
         let (socket, answer) =
             handshake::dial(&member.address, &hello).await.inspect_err(|error| {
                 if error.kind() == ErrorKind::ConnectionRefused {
-                    self.report(Link::Refused);
+                    self.report(Link::Refused { dialled });
                 }
             })?;
         match answer {

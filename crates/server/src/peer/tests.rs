@@ -9,7 +9,7 @@ use kore_node::{Config, DiskState, Effect, Envelope, Incarnation, Input, Link, W
 use kore_storage::{Checkpoints, EventStore, EventStoreConfig, RealDisk};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::runtime::Handle;
+use tokio::runtime::{Handle, Runtime};
 use tokio::task::block_in_place;
 
 use super::handshake::{self, Answer, Hello, Sender};
@@ -58,6 +58,17 @@ async fn door(disk: DiskId) -> (Arc<Door>, String) {
     let door = Arc::new(Door::new(disk, address.clone(), String::new(), Vec::new()));
     tokio::spawn(door.clone().accept(listener));
     (door, address)
+}
+
+/// Node 2, open to its peers.
+async fn witness() -> (Arc<Node>, String) {
+    let (door, address) = door(DiskId(2)).await;
+    let witness = node(2, &address);
+    door.open(
+        witness.clone(),
+        api::start(witness.clone(), 1, 1 << 20, &Handle::current()).unwrap(),
+    );
+    (witness, address)
 }
 
 fn heartbeat() -> Envelope {
@@ -112,19 +123,15 @@ async fn dial_as_steward(address: &str) -> TcpStream {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn only_an_orderly_end_between_frames_makes_a_witness() {
-    let (door, address) = door(DiskId(2)).await;
-    let witness = node(2, &address);
-    door.open(
-        witness.clone(),
-        api::start(witness.clone(), 1, 1 << 20, &Handle::current()).unwrap(),
-    );
+    let (witness, address) = witness().await;
     let mut whole = Vec::new();
+    frame::put(&mut whole, |out| Envelope::of_flush(9).encode(out));
     frame::put(&mut whole, |out| heartbeat().encode(out));
     let mut garbage = Vec::new();
     frame::put(&mut garbage, |out| out.extend([0xff; 9]));
 
     for (bytes, reset, told) in [
-        (&whole[..], false, (1, Link::Ended(INCARNATION))),
+        (&whole[..], false, (1, Link::Ended { run: INCARNATION, flushed: 9 })),
         (&whole[..whole.len() - 1], false, (0, Link::Broken(INCARNATION))),
         (&garbage[..], false, (0, Link::Broken(INCARNATION))),
         (&[], true, (0, Link::Broken(INCARNATION))),
@@ -135,6 +142,26 @@ async fn only_an_orderly_end_between_frames_makes_a_witness() {
         reset_on_close(&socket, reset).unwrap();
         drop(socket);
         assert_eq!(next_link(&witness), told);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_witness_learns_of_the_last_flush_though_nothing_is_sent_after_it() {
+    let (witness, address) = witness().await;
+    for (before, after) in [(5, None), (5, Some(6))] {
+        let (sender, process) = (node(1, &address), Runtime::new().unwrap());
+        sender.witnesses.tell(before);
+        let mut outbox = Outbox::new(sender.clone(), WorkerId::STEWARD, process.handle().clone());
+        outbox.put(NodeId(2), &heartbeat());
+        outbox.send();
+        let (mut mail, give_up) = (Bag::default(), Instant::now() + Duration::from_secs(60));
+        block_in_place(|| witness.inbox(WorkerId::STEWARD).take(&mut mail, give_up));
+        after.into_iter().for_each(|position| sender.witnesses.tell(position));
+
+        block_in_place(|| drop(process));
+        drop(outbox);
+        let flushed = after.unwrap_or(before);
+        assert_eq!(next_link(&witness).1, Link::Ended { run: INCARNATION, flushed });
     }
 }
 
@@ -163,7 +190,7 @@ async fn a_port_that_nothing_listens_on_is_refused() {
     unheard.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let sender = node(1, &unheard.local_addr().unwrap().to_string());
     let _outbox = send_heartbeat(&sender);
-    assert_eq!(next_link(&sender), (0, Link::Refused));
+    assert!(matches!(next_link(&sender), (0, Link::Refused { .. })));
 }
 
 #[tokio::test(flavor = "multi_thread")]

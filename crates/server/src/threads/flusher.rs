@@ -1,6 +1,7 @@
 //! Group commit: whatever the workers write during one sync goes to disk with the next.
 //!
-//! - A worker hears `Written` only after the sync, and in the order of its writes.
+//! - A worker hears `Written` in the order of its writes, and only once the sync is done and the
+//!   witnesses have been told of it.
 //! - A full disk is waited out. Any other failure stops the node.
 
 use std::thread::sleep;
@@ -61,6 +62,7 @@ impl Flusher {
             let Queue { chunks, writers, repaired, .. } = self.take();
             let positions = flush(&mut wal, &chunks, space);
             sleep(options.fsync_delay);
+            positions.last().into_iter().for_each(|&last| node.witnesses.tell(last));
             for (writer, position) in writers.into_iter().zip(positions) {
                 by_worker[writer.0].push(Input::Written { position });
             }

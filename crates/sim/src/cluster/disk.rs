@@ -22,6 +22,8 @@ pub(super) struct Log {
     writers: Vec<WorkerId>,
     /// How many of the chunks are in the flush under way, if there is one.
     flushing: Option<usize>,
+    /// The position of the last chunk that a worker was told is synced.
+    pub flushed: u64,
     is_full: bool,
     /// For each worker, the position before which it needs nothing.
     pub needs: Vec<u64>,
@@ -34,8 +36,7 @@ pub(super) struct Log {
 impl Log {
     /// `None` if nothing looks wrong.
     pub fn state(&self) -> Option<DiskState> {
-        let torn = self.wal.was_torn().then_some(DiskState::Torn);
-        if self.health() == Health::Damaged { Some(DiskState::Damaged) } else { torn }
+        (self.health() == Health::Damaged).then_some(DiskState::Damaged)
     }
 
     pub fn health(&self) -> Health {
@@ -50,18 +51,13 @@ impl Cluster {
         let opened = Wal::open(Arc::new(self[host].disk.clone()), config)
             .and_then(|wal| Ok((wal.replay().collect::<Result<Vec<_>, _>>()?, wal)));
         let (chunks, wal) = opened.inspect_err(|error| self.halt(host, error)).ok()?;
-        let last = chunks.last().map(|(position, _)| *position);
-        let beats = self[host].beats;
-        let flushes = &mut self[host].flushes;
-        flushes.retain(|(position, _)| Some(*position) <= last);
-        // The last process may have written a flush that it never saw synced.
-        flushes.extend(last.map(|last| (last, beats)));
         let (flushing, repaired_after) = (None, None);
         let log = Log {
             wal,
             chunks: vec![],
             writers: vec![],
             flushing,
+            flushed: 0,
             is_full: false,
             needs: vec![],
             told: None,
@@ -130,7 +126,7 @@ impl Cluster {
     }
 
     fn flush(&mut self, host: HostId) -> Result<(), Error> {
-        let (prepares, beats) = (self.chance.percent(10), self[host].beats);
+        let prepares = self.chance.percent(10);
         let log = &mut self.running(host).log;
         if prepares {
             log.wal.preparer().trim(log.needs.iter().copied().min().unwrap_or(0))?;
@@ -142,7 +138,7 @@ impl Cluster {
         log.flushing = Some(0);
         log.repaired_after = log.repaired_after.map(|chunks| chunks.saturating_sub(count));
         let writers: Vec<WorkerId> = log.writers.drain(..count).collect();
-        self[host].flushes.extend(positions.first().map(|&first| (first, beats)));
+        log.flushed = positions.last().copied().unwrap_or(log.flushed);
         for (writer, position) in writers.into_iter().zip(positions) {
             self.post(host, writer, Input::Written { position });
         }

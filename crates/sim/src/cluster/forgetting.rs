@@ -1,7 +1,4 @@
 //! Disks that lose what they had synced: old copies put back, and damage.
-//!
-//! Kore admits to one blind spot: a loss that the log cannot see, and that is all younger than the
-//! node's last heartbeat. [`Cluster::can_notice`] says whether a loss is clear of it.
 
 use std::sync::Arc;
 
@@ -11,16 +8,12 @@ use tracing::info;
 
 use super::{Cluster, HostId};
 
-/// The first heartbeat after a sync may tell of an earlier one. The second cannot.
-pub const BEATS_TO_TELL: u64 = 2;
-
 /// As a backup of a running node would be: all that a reader saw at one instant.
 #[derive(Clone, Debug)]
 pub struct DiskCopy {
     disk: MemoryDisk,
     events_disk: MemoryDisk,
     of: DiskId,
-    flushes: Vec<(u64, u64)>,
 }
 
 #[derive(Clone, Debug)]
@@ -61,12 +54,7 @@ impl DiskCopy {
 impl Cluster {
     pub fn copy_disk(&self, host: HostId) -> DiskCopy {
         let host = &self[host];
-        DiskCopy {
-            disk: host.disk.copy(),
-            events_disk: host.events_disk.copy(),
-            of: host.disk_id,
-            flushes: host.flushes.clone(),
-        }
+        DiskCopy { disk: host.disk.copy(), events_disk: host.events_disk.copy(), of: host.disk_id }
     }
 
     /// Kills the host's process, and replaces its disk with an earlier copy.
@@ -74,21 +62,13 @@ impl Cluster {
         assert_eq!(copy.of, self[host].disk_id, "the copy is of another disk");
         self.kill(host);
         info!("{host} gets an old copy of its disk");
-        (self[host].disk, self[host].flushes) = (copy.disk.copy(), copy.flushes.clone());
+        self[host].disk = copy.disk.copy();
         self[host].events_disk = copy.events_disk.copy();
     }
 
-    /// Whether Kore promises to cope, should the host, which is stopped, start from `copy`.
-    pub fn can_notice(&self, host: HostId, copy: &DiskCopy) -> bool {
-        let (host, wal) = (&self[host], copy.open());
-        let last = wal.replay().map_while(Result::ok).last().map(|(position, _)| position);
-        let shared = host.flushes.iter().zip(&copy.flushes);
-        let kept = shared.take_while(|(ours, theirs)| ours == theirs && Some(ours.0) <= last);
-        let told = |&(_, synced): &(u64, u64)| host.beats >= synced + BEATS_TO_TELL;
-        copy.of == host.disk_id
-            && (wal.health() == Health::Damaged
-                || wal.was_torn()
-                || host.flushes.get(kept.count()).is_some_and(told))
+    /// Whether it is of the disk that the host has now.
+    pub fn can_put_back(&self, host: HostId, copy: &DiskCopy) -> bool {
+        copy.of == self[host].disk_id
     }
 
     /// Whether the host runs, on a log that is not marked as damaged.

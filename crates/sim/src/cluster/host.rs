@@ -30,8 +30,6 @@ pub struct Host {
     pub(super) identity: Option<(NodeId, ClusterMap)>,
     /// How many rounds of heartbeats its stewards have sent, all told.
     pub beats: u64,
-    /// The position of the first chunk of each flush in its log, and `beats` at the sync.
-    pub(super) flushes: Vec<(u64, u64)>,
 }
 
 pub(super) enum Life {
@@ -61,7 +59,6 @@ impl Host {
             disk_id,
             identity: None,
             beats: 0,
-            flushes: Vec::new(),
         }
     }
 

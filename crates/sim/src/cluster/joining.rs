@@ -21,7 +21,6 @@ impl Cluster {
         let host = &mut self[host];
         (host.disk, host.disk_id, host.identity) = (MemoryDisk::new(), disk_id, None);
         host.events_disk = MemoryDisk::new();
-        host.flushes.clear();
     }
 
     pub(super) fn begin_joining(&mut self, host: HostId) {

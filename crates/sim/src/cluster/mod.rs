@@ -24,7 +24,7 @@ use kore_model::{Event, NodeId, Offset, PartitionId, Response, StreamId, Timesta
 use kore_node::{Caller, DiskState, Incarnation, Input, Job, WorkerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use forgetting::{BEATS_TO_TELL, DiskCopy, Harm};
+pub use forgetting::{DiskCopy, Harm};
 pub use host::{Host, SYNC_MICROS};
 pub use network::{Fate, Network, Parcel, Party, Weather};
 pub use process::Process;

@@ -180,7 +180,7 @@ impl Cluster {
         }
         let link = match &self[peer].life {
             Life::Shelved | Life::Off => return,
-            Life::Idle => Link::Refused,
+            Life::Idle => Link::Refused { dialled: self.clocks(host).instant },
             Life::Joining { .. } => Link::Blank,
             Life::Running(process) if process.node != to => return,
             Life::Running(process) => {
@@ -221,8 +221,8 @@ impl Cluster {
                 && !self.chance.percent(self.network.weather.loss_percent);
             if is_orderly {
                 let arrival = self.now() + self.network.weather.delay(&mut self.chance);
-                let (at, link) = (arrival.max(line.last_arrival), Link::Ended(process.incarnation));
-                self.tell(peer, line.far_end, at, process.node, link);
+                let link = Link::Ended { run: process.incarnation, flushed: process.log.flushed };
+                self.tell(peer, line.far_end, arrival.max(line.last_arrival), process.node, link);
             } else {
                 self.break_line(process.node, process.incarnation, to, line);
             }

@@ -9,8 +9,10 @@ use kore_node::Incarnation;
 use tracing::info;
 
 use crate::chance::Chance;
-use crate::cluster::BEATS_TO_TELL;
 use crate::{Cluster, DiskCopy, Harm, HostId};
+
+/// The first heartbeat after a write may follow an earlier sync. The second cannot.
+const BEATS_TO_SYNC: u64 = 2;
 
 pub struct Amnesia {
     chance: Chance,
@@ -97,7 +99,7 @@ impl Amnesia {
     }
 
     fn put_back(&mut self, cluster: &mut Cluster, host: HostId, copy: &DiskCopy) -> Option<HostId> {
-        let loss = self.allow(cluster, host).filter(|_| cluster.can_notice(host, copy))?;
+        let loss = self.allow(cluster, host).filter(|_| cluster.can_put_back(host, copy))?;
         self.stop(cluster, host);
         cluster.put_back(host, copy);
         self.forgetful.insert(host, loss);
@@ -134,7 +136,7 @@ impl Loss {
         if self.caught_up.is_none() && self.has_caught_up(cluster, host) {
             self.caught_up = Some((process, beats));
         }
-        self.caught_up.is_some_and(|(_, then)| beats >= then + BEATS_TO_TELL)
+        self.caught_up.is_some_and(|(_, then)| beats >= then + BEATS_TO_SYNC)
     }
 
     /// Whether the host votes in all its groups, and has as much as anybody had when it forgot.

@@ -46,8 +46,8 @@ impl Default for WalConfig {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
-    /// Nothing shows that synced data was lost. Damage to the last flush alone shows only in
-    /// [`Wal::was_torn`], and an old copy of the whole directory not at all.
+    /// Nothing shows that synced data was lost. Damage to the last flush alone looks like a crash,
+    /// and an old copy of the whole directory looks like any other.
     Intact,
     /// Synced data was lost, and the log holds what came before it. It works as usual, and stays
     /// so through every restart until [`Wal::forget_damage`].
@@ -62,7 +62,6 @@ pub struct Wal {
     segment: Option<Segment>,
     buffer: Aligned,
     grown: u64,
-    was_torn: bool,
 }
 
 impl Wal {
@@ -73,7 +72,6 @@ impl Wal {
     pub fn open(disk: Arc<dyn Disk>, config: WalConfig) -> Result<Self> {
         assert!((1..=1 << 30).contains(&config.segment_bytes), "{config:?} is out of range");
         let (manifest, openings, tail) = recovery::recover(&disk)?;
-        let was_torn = recovery::is_torn_at(&*disk, tail.next)?;
         let supply = Arc::new(Supply::new(
             disk,
             config.segment_bytes,
@@ -81,17 +79,11 @@ impl Wal {
             openings,
             tail.next.segment,
         ));
-        Ok(Self { supply, tail, segment: None, buffer: Aligned::default(), grown: 0, was_torn })
+        Ok(Self { supply, tail, segment: None, buffer: Aligned::default(), grown: 0 })
     }
 
     pub fn health(&self) -> Health {
         if self.supply.is_damaged() { Health::Damaged } else { Health::Intact }
-    }
-
-    /// Whether the log ended in the remains of a flush when it was opened. A crash leaves those,
-    /// but so does damage to a last flush that was synced, and the two cannot be told apart.
-    pub fn was_torn(&self) -> bool {
-        self.was_torn
     }
 
     /// Peers have made up for what was lost: deletes the remains, and calls the log intact.

@@ -10,7 +10,7 @@
 
 use std::sync::Arc;
 
-use super::block::{Address, BLOCK_BYTES, Stamp};
+use super::block::Address;
 use super::manifest::Manifest;
 use super::scan::{Blocks, Cursor, Scan};
 use super::segment::{self, DIRECTORY, PIECE_BYTES, Segment};
@@ -61,17 +61,6 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(Manifest, Openings, Cursor)> {
         unless_full(manifest.write(&**disk))?;
     }
     Ok((manifest, openings, scan.cursor))
-}
-
-/// Whether the block at the tail is anything but what the segment was made with: zeroes, or a
-/// block of the segment that its file once was.
-pub fn is_torn_at(disk: &dyn Disk, tail: Address) -> Result<bool> {
-    let Some(Segment { header, file }) = Segment::open(disk, tail.segment)? else {
-        return Ok(false);
-    };
-    let block = file.read(tail.offset(), BLOCK_BYTES)?;
-    let old = header.once.and_then(|segment| Stamp::verify(Address { segment, ..tail }, &block));
-    Ok(old.is_none() && block.iter().any(|&byte| byte != 0))
 }
 
 /// Deletes all that was set aside.

@@ -31,8 +31,6 @@ pub struct Header {
     pub number: u32,
     /// The size that the file was made with.
     pub size: u64,
-    /// The number that the file had before it was trimmed and used again.
-    pub once: Option<u32>,
 }
 
 pub fn path(number: u32) -> String {

@@ -59,7 +59,7 @@ impl Preparer {
                 disk.rename(&segment::path(old), SPARE)?;
                 let file = disk.open(SPARE)?;
                 file.resize(supply.segment_bytes)?;
-                supply.install(&mut supply.manifest.lock(), SPARE, &*file, Some(old))?;
+                supply.install(&mut supply.manifest.lock(), SPARE, &*file)?;
                 return Ok(true);
             }
             disk.create(SPARE)?.resize(supply.segment_bytes)?;
@@ -69,7 +69,7 @@ impl Preparer {
                 return disk.remove(SPARE).and(Err(error));
             }
             file.sync()?;
-            supply.install(&mut supply.manifest.lock(), SPARE, &*file, None)?;
+            supply.install(&mut supply.manifest.lock(), SPARE, &*file)?;
             Ok(true)
         })
     }
@@ -137,7 +137,7 @@ impl Supply {
         if number == manifest.segments.end {
             let file = self.disk.create(DRAFT)?;
             file.resize(self.segment_bytes)?;
-            self.install(&mut manifest, DRAFT, &*file, None)?;
+            self.install(&mut manifest, DRAFT, &*file)?;
         }
         self.unused.store(number + 1, SeqCst);
         let damaged = || Error::Corrupt { path: segment::path(number), at: 0 };
@@ -174,15 +174,9 @@ impl Supply {
     }
 
     /// Makes a blank file of full size the log's last segment.
-    fn install(
-        &self,
-        manifest: &mut Manifest,
-        path: &str,
-        file: &dyn File,
-        once: Option<u32>,
-    ) -> Result<()> {
+    fn install(&self, manifest: &mut Manifest, path: &str, file: &dyn File) -> Result<()> {
         let number = manifest.segments.end;
-        Header { number, size: self.segment_bytes, once }.write(file)?;
+        Header { number, size: self.segment_bytes }.write(file)?;
         file.sync()?;
         self.disk.rename(path, &segment::path(number))?;
         self.disk.sync_directory(DIRECTORY)?;

@@ -49,11 +49,9 @@ proptest! {
             _ => disk.flip_bit(&path, place.index(size as usize * 8) as u64),
         }
 
-        let was_torn = open(&disk.copy()).unwrap().was_torn();
         let (health, mut found) = recovered(&disk);
         prop_assert!(kept.starts_with(&found));
         if health == Health::Intact {
-            prop_assert!(was_torn || found == kept, "a flush went without a trace");
             prop_assert!([0, flushes.last().unwrap().len()].contains(&(kept.len() - found.len())));
         }
         // Writing the very same chunks again must not bring back those that followed them.

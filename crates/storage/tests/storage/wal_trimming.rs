@@ -143,11 +143,11 @@ fn a_disk_that_is_short_of_room_gets_back_what_was_kept_for_reuse() {
 }
 
 #[test]
-fn a_segment_that_is_used_again_does_not_look_torn() {
+fn a_segment_that_is_used_again_does_not_look_damaged() {
     let (disk, mut kept) = filled(10);
     for seed in 0..60 {
         let mut wal = open(&disk).unwrap();
-        assert!(!wal.was_torn(), "after {seed} flushes");
+        assert_eq!(wal.health(), Health::Intact, "after {seed} flushes");
         flush(&mut wal, &[noise(seed, 100 + 300 * (seed as usize % 7))], &mut kept).unwrap();
         wal.preparer().trim(kept.last().unwrap().0).unwrap();
         wal.preparer().prepare().unwrap();

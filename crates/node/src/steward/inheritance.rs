@@ -1,0 +1,56 @@
+//! What a run finds on its disk, and the peers that may speak for it.
+//!
+//! - Only a neighbour by the map that the run starts with can be its witness.
+//! - The run is *exposed* once none of those could later vouch for the run before it. Until then
+//!   it promises nothing, or it could come and go between two looks of a witness.
+
+use std::collections::BTreeSet;
+
+use kore_control::ClusterMap;
+use kore_model::{Instant, NodeId};
+
+use super::announce;
+use super::witness::{EXPOSURE, Mark, Testimony};
+use crate::DiskState;
+use crate::notice::News;
+use crate::turn::Turn;
+
+#[derive(Debug, Default)]
+pub(super) struct Inheritance {
+    /// The last mark that an earlier run left, and the end of its log.
+    pub mark: Option<Mark>,
+    end: u64,
+    started: Instant,
+    witnesses: BTreeSet<NodeId>,
+}
+
+impl Inheritance {
+    /// Once the log is replayed, and before anything is added to it.
+    pub fn start(&mut self, map: &ClusterMap, turn: &mut Turn) {
+        (self.end, self.started) = (turn.node.wal.end(), turn.now.instant);
+        self.witnesses = map.neighbours(turn.id());
+        announce(News::Unaware(self.witnesses.iter().copied().collect()), turn);
+    }
+
+    pub fn tick(&self, turn: &mut Turn) {
+        if !turn.node.unaware.is_empty() && turn.now.instant - self.started >= EXPOSURE {
+            announce(News::Unaware(Vec::new()), turn);
+        }
+    }
+
+    pub fn is_borne_out(&self, witness: NodeId, testimony: Testimony, turn: &Turn) -> bool {
+        let config = &turn.node.config;
+        config.disk == DiskState::Intact
+            && self.witnesses.contains(&witness)
+            && testimony.to == config.incarnation
+            && self.mark.is_some_and(|mark| testimony.fits(mark, self.end))
+    }
+}
+
+/// The peer has heard this run, or has no process that could remember an earlier one.
+pub(super) fn expose_to(peer: NodeId, turn: &mut Turn) {
+    if turn.node.unaware.contains(&peer) {
+        let others = turn.node.unaware.iter().copied().filter(|&node| node != peer);
+        announce(News::Unaware(others.collect()), turn);
+    }
+}

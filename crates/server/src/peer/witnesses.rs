@@ -1,0 +1,42 @@
+//! Tells the peers of every flush, before any worker acts on it.
+//!
+//! They need only the last, and only once this process has ended. So the kernel is asked to hold
+//! each note back until the steward next sends or the socket closes. That costs a system call for
+//! each peer, and neither a packet nor a wake-up.
+
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Weak};
+
+use kore_node::Envelope;
+use parking_lot::Mutex;
+
+use super::frame;
+use super::outbound::Connection;
+
+#[derive(Default)]
+pub struct Witnesses {
+    /// The position of the last chunk that is synced.
+    flushed: AtomicU64,
+    /// The steward's.
+    connections: Mutex<Vec<Weak<Connection>>>,
+}
+
+impl Witnesses {
+    /// Never blocks.
+    pub fn tell(&self, flushed: u64) {
+        self.flushed.store(flushed, SeqCst);
+        let note = self.note();
+        self.connections.lock().iter().filter_map(Weak::upgrade).for_each(|it| it.confide(&note));
+    }
+
+    pub(super) fn add(&self, connection: &Arc<Connection>) {
+        self.connections.lock().push(Arc::downgrade(connection));
+    }
+
+    /// The frame that tells of the last flush. A steward's connection opens with it.
+    pub(super) fn note(&self) -> Vec<u8> {
+        let mut note = Vec::new();
+        frame::put(&mut note, |out| Envelope::of_flush(self.flushed.load(SeqCst)).encode(out));
+        note
+    }
+}
