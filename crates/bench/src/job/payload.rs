@@ -2,6 +2,7 @@
 //!
 //! Values are random, so they do not compress. No key has a `{tag}`, except a merchant's balance.
 
+use std::array;
 use std::io::Write;
 use std::time::Duration;
 
@@ -18,6 +19,12 @@ const CLAIM_BYTES: usize = 60;
 const STATUS_BYTES: usize = 200;
 /// Key and value together.
 pub const LASTING_BYTES: usize = 667;
+
+/// What a key begins with.
+type Kind = &'static [u8; 6];
+const CLAIMS: Kind = b"claims";
+const ORDERS: Kind = b"orders";
+const STORES: Kind = b"stores";
 
 /// Drawn afresh whatever the seed, so that no two runs share a key or a value, and several can
 /// share a cluster.
@@ -73,36 +80,42 @@ pub struct Update {
 
 impl Payloads {
     pub fn update(&self, order: &Order, intended: Instant, rng: &mut impl Rng) -> Update {
-        let claim_key = key("claim", self.run, rng.random());
-        let status_key = self.status_key(order);
-        let merchant = order.merchant.name();
-        let keys = [&claim_key.bytes, &status_key.bytes, merchant.as_bytes()];
+        // All in one buffer, whose parts are then sliced off.
+        let values = self.event_bytes + CLAIM_BYTES + STATUS_BYTES;
+        let mut bytes = Vec::with_capacity(values + 3 * KEY_BYTES);
+        bytes.resize(values, 0);
+        rng.fill_bytes(&mut bytes);
+        let keys = [key(CLAIMS, self.run, rng.random()), key(ORDERS, self.run, order.number)];
+        bytes.extend_from_slice(keys.as_flattened());
+        write!(bytes, "{}", order.merchant).expect("a vector grows");
+        let keys = [&keys[0], &keys[1], &bytes[values + 2 * KEY_BYTES..]];
         let partitions = keys.map(|key| self.catalog.partition_of_key(key));
         let label = Label { run: self.run, intended, partitions };
+        label.write(&mut bytes);
 
-        let mut values = vec![0; self.event_bytes + CLAIM_BYTES + STATUS_BYTES];
-        rng.fill_bytes(&mut values);
-        label.write(&mut values);
-        let mut values = Bytes::from(values);
+        let mut rest = Bytes::from(bytes);
+        let [event, claim, status, claim_key, status_key] =
+            [self.event_bytes, CLAIM_BYTES, STATUS_BYTES, KEY_BYTES, KEY_BYTES]
+                .map(|length| rest.split_to(length));
         let payment = || (self.balance_key(order.merchant), rng.random_range(1..=10_000));
         Update {
             label,
-            event: Event::new(merchant, values.split_to(self.event_bytes)),
-            claim_key,
-            claim: values.split_to(CLAIM_BYTES),
-            status_key,
-            status: values,
+            event: Event::new(rest, event),
+            claim_key: in_table(claim_key),
+            claim,
+            status_key: in_table(status_key),
+            status,
             status_ttl: (order.state + 1 == STATES).then_some(TTL),
             payment: self.with_balance.then(payment),
         }
     }
 
     pub fn status_key(&self, order: &Order) -> Key {
-        key("order", self.run, order.number)
+        in_table(key(ORDERS, self.run, order.number).to_vec())
     }
 
     pub fn balance_key(&self, merchant: Merchant) -> Key {
-        Key::new(TABLE, format!("balance/{:016x}/{{{}}}", self.run.0, merchant.name()))
+        Key::new(TABLE, format!("balance/{:016x}/{{{merchant}}}", self.run.0))
     }
 }
 
@@ -138,7 +151,7 @@ pub fn fingerprint(key: Option<&[u8]>, value: Option<&[u8]>) -> u64 {
 
 /// The same in every run, so that preloading a cluster twice does not double its table.
 pub fn lasting_key(number: u64) -> Key {
-    key("store", RunId(0), number)
+    in_table(key(STORES, RunId(0), number).to_vec())
 }
 
 /// It opens with `salt`, and the rest follows from that and the key, so anyone can check it.
@@ -154,10 +167,20 @@ pub fn is_lasting_value(key: &Key, value: &[u8]) -> bool {
     value.first_chunk().is_some_and(|&salt| value == lasting_value(key, u64::from_le_bytes(salt)))
 }
 
-fn key(kind: &str, run: RunId, number: u64) -> Key {
-    let mut bytes = Vec::with_capacity(KEY_BYTES);
-    write!(bytes, "{kind}s/{:016x}/{number:016x}", run.0).expect("a vector grows");
-    Key::new(Name::new_static(TABLE), bytes)
+/// As in `orders/<run>/<number>`, in hexadecimal.
+fn key(kind: Kind, run: RunId, number: u64) -> [u8; KEY_BYTES] {
+    let hex = |number: u64| -> [u8; 16] {
+        array::from_fn(|place| b"0123456789abcdef"[(number >> (60 - 4 * place)) as usize % 16])
+    };
+    let mut key = [b'/'; KEY_BYTES];
+    key[..6].copy_from_slice(kind);
+    key[7..23].copy_from_slice(&hex(run.0));
+    key[24..].copy_from_slice(&hex(number));
+    key
+}
+
+fn in_table(key: impl Into<Bytes>) -> Key {
+    Key::new(Name::new_static(TABLE), key)
 }
 
 #[cfg(test)]
@@ -177,6 +200,13 @@ mod tests {
         assert_eq!((update.claim_key.bytes.len(), update.claim.len()), (40, 60));
         assert_eq!((update.status.len(), update.event.value.unwrap().len()), (200, 300));
         assert_eq!(lasting_key(9).bytes.len() + lasting_value(&lasting_key(9), 0).len(), 667);
+    }
+
+    #[test]
+    fn keys_say_what_they_are() {
+        let Update { status_key, event, .. } = update(0);
+        assert_eq!(status_key.bytes, "orders/0000000000000007/0000000000000001");
+        assert_eq!(event.key.unwrap(), "merchant-42");
     }
 
     #[test]

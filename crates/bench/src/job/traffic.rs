@@ -1,5 +1,6 @@
 //! When updates arrive, and for which merchants.
 
+use derive_more::Display;
 use kore_model::Instant;
 use rand::Rng;
 use rand_distr::{Exp1, Zipf};
@@ -9,16 +10,13 @@ pub const MERCHANTS: u32 = 100_001;
 const HOT_SHARE: f64 = 0.3;
 const ZIPF_EXPONENT: f64 = 0.99;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// Its name is the key of its events.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq)]
+#[display("merchant-{_0}")]
 pub struct Merchant(pub u32);
 
 impl Merchant {
     pub const HOT: Self = Self(0);
-
-    /// The key of its events.
-    pub fn name(self) -> String {
-        format!("merchant-{}", self.0)
-    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -11,7 +11,6 @@ use kore_client::Client;
 use kore_model::{Batch, Doubt, Expect, Instant, Outcome, Refusal, Rejection, RequestId, Verdict};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::gateway::Gateway;
 use super::{Shared, audit};
@@ -30,7 +29,6 @@ const SETTLED_WITHIN: Duration = Duration::from_secs(45);
 pub struct Errand {
     gateway: Arc<Gateway>,
     rng: SmallRng,
-    _room: OwnedSemaphorePermit,
 }
 
 /// A batch that was sent, in a form from which it can be made again.
@@ -48,12 +46,12 @@ impl Sent {
 }
 
 impl Errand {
-    pub fn new(gateway: Arc<Gateway>, room: OwnedSemaphorePermit, seed: u64) -> Self {
-        Self { gateway, rng: SmallRng::seed_from_u64(seed), _room: room }
+    pub fn new(gateway: Arc<Gateway>, seed: u64) -> Self {
+        gateway.in_flight.fetch_add(1, Ordering::Relaxed);
+        Self { gateway, rng: SmallRng::seed_from_u64(seed) }
     }
 
-    pub async fn read_back(mut self, order: Order) {
-        let client = self.any_client();
+    pub async fn read_back(self, client: usize, order: Order) {
         audit::status(&self.gateway.shared, &self.gateway.clients[client], order).await;
     }
 
@@ -190,6 +188,12 @@ impl Errand {
 
     fn shared(&self) -> &Shared {
         &self.gateway.shared
+    }
+}
+
+impl Drop for Errand {
+    fn drop(&mut self) {
+        self.gateway.in_flight.fetch_sub(1, Ordering::Release);
     }
 }
 

@@ -5,14 +5,14 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use kore_client::Client;
 use kore_model::Instant;
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tokio::sync::Semaphore;
 
 use super::clock::Pacer;
 use super::errand::Errand;
@@ -22,7 +22,10 @@ use crate::measure::Tally;
 
 /// Four seconds of a lane's work at 250,000 updates a second on 32 cores. An update that arrives
 /// beyond this is not sent, and counts as infinitely slow.
-const IN_FLIGHT_MAX: u32 = 65_536;
+const IN_FLIGHT_MAX: u64 = 65_536;
+/// Finished orders are gathered for this long and then read back by one client, so that their gets
+/// share a few packets. These gets are checks, and no part of the job.
+const READ_BACK_GAP: Duration = Duration::from_millis(10);
 
 #[derive(Debug)]
 pub struct Gateway {
@@ -30,14 +33,14 @@ pub struct Gateway {
     pub clients: Vec<Client>,
     pub tally: Mutex<Tally>,
     number: usize,
-    room: Arc<Semaphore>,
+    /// Errands, which count themselves.
+    pub in_flight: AtomicU64,
 }
 
 impl Gateway {
     pub fn new(shared: Arc<Shared>, number: usize, clients: Vec<Client>) -> Self {
         let tally = Mutex::new(Tally::new(shared.measured.clone()));
-        let room = Arc::new(Semaphore::new(IN_FLIGHT_MAX as usize));
-        Self { shared, clients, tally, number, room }
+        Self { shared, clients, tally, number, in_flight: AtomicU64::new(0) }
     }
 
     /// Returns once the arrivals are over, and all that they started has ended.
@@ -45,13 +48,18 @@ impl Gateway {
         let Shared { clock, measured, stopped, .. } = &*self.shared;
         let pacer = Pacer::new(*clock)?;
         let arrivals = Arrivals::new(per_second, SmallRng::from_rng(&mut rng));
+        let (mut finished, mut next_read_back) = (Vec::new(), Instant(0));
         for due in
             arrivals.take_while(|&due| due < measured.end && !stopped.load(Ordering::Relaxed))
         {
             pacer.wait_until(due).await?;
-            self.arrive(due, &mut rng);
+            self.arrive(due, &mut finished, &mut rng);
+            if due >= next_read_back {
+                next_read_back = due + READ_BACK_GAP;
+                self.read_back(&mut finished, &mut rng);
+            }
         }
-        // Waiting for all the permits would hold the free ones, which would then look in flight.
+        self.read_back(&mut finished, &mut rng);
         while self.in_flight() > 0 {
             tokio::time::sleep(POLL).await;
         }
@@ -59,26 +67,34 @@ impl Gateway {
     }
 
     pub fn in_flight(&self) -> u64 {
-        u64::from(IN_FLIGHT_MAX) - self.room.available_permits() as u64
+        self.in_flight.load(Ordering::Acquire)
     }
 
     /// Moves on the order that has waited longest, or else a new one. Finished orders that are
-    /// ahead of it are read back, on top of the load.
-    fn arrive(self: &Arc<Self>, intended: Instant, rng: &mut SmallRng) {
+    /// ahead of it are set aside.
+    fn arrive(self: &Arc<Self>, intended: Instant, finished: &mut Vec<Order>, rng: &mut SmallRng) {
         let shared = &self.shared;
-        while let Ok(room) = self.room.clone().try_acquire_owned() {
-            let errand =
-                Errand::new(self.clone(), room, rng.random::<u64>() ^ shared.payloads.run.0);
-            let ready = shared.waiting[self.number].lock().pop_ready(intended);
-            if let Some(order) = ready.filter(Order::is_finished) {
-                tokio::spawn(errand.read_back(order));
-                continue;
-            }
-            let order =
-                ready.unwrap_or_else(|| Order::new(shared.merchants.draw(rng), intended, rng));
-            tokio::spawn(errand.update(order, intended));
-            return;
+        if self.in_flight() >= IN_FLIGHT_MAX {
+            return self.tally.lock().ended(intended, false, shared.clock.now());
         }
-        self.tally.lock().ended(intended, false, shared.clock.now());
+        let order = loop {
+            match shared.waiting[self.number].lock().pop_ready(intended) {
+                Some(order) if order.is_finished() => finished.push(order),
+                Some(order) => break order,
+                None => break Order::new(shared.merchants.draw(rng), intended, rng),
+            }
+        };
+        tokio::spawn(self.errand(rng).update(order, intended));
+    }
+
+    fn read_back(self: &Arc<Self>, finished: &mut Vec<Order>, rng: &mut SmallRng) {
+        let client = rng.random_range(0..self.clients.len());
+        for order in finished.drain(..) {
+            tokio::spawn(self.errand(rng).read_back(client, order));
+        }
+    }
+
+    fn errand(self: &Arc<Self>, rng: &mut SmallRng) -> Errand {
+        Errand::new(self.clone(), rng.random::<u64>() ^ self.shared.payloads.run.0)
     }
 }

@@ -2,13 +2,47 @@
 //!
 //! A client's calls, sockets and timers all stay on its lane, so that an update wakes no other
 //! thread and the generator's cost does not grow with its size.
+//!
+//! A busy lane works in rounds, and naps between them. To be woken for each answer would add half to
+//! the kernel's share of its work, and cost the node that wakes it too. The wait for the next round
+//! counts in every latency that is measured.
 
+use std::cell::Cell;
 use std::io;
 use std::panic::resume_unwind;
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
+
+use crate::plan::cores;
+
+thread_local! {
+    static ROUND_BEGAN: Cell<Instant> = Cell::new(Instant::now());
+}
+
+/// Lanes that share one kind of work.
+#[derive(Clone, Copy, Debug)]
+pub struct Crew {
+    pub name: &'static str,
+    /// Pieces of work a second.
+    pub per_lane: u64,
+    /// Of a lane that has that much. With less it is shorter, and with little there are no naps.
+    pub period: Duration,
+}
+
+impl Crew {
+    pub fn lanes_for(self, per_second: u64) -> usize {
+        (per_second.div_ceil(self.per_lane) as usize).min(cores().div_ceil(2))
+    }
+
+    pub fn open(self, lanes: usize, per_second: u64) -> io::Result<Vec<Lane>> {
+        let load = per_second as f64 / (self.per_lane * lanes as u64) as f64;
+        let period = if load < 0.25 { Duration::ZERO } else { self.period.mul_f64(load.min(1.0)) };
+        (0..lanes).map(|_| Lane::open(self.name, period)).collect()
+    }
+}
 
 /// Dropping it ends its tasks, and waits until their sockets are closed.
 #[derive(Debug)]
@@ -18,8 +52,15 @@ pub struct Lane {
 }
 
 impl Lane {
-    pub fn open(name: &str) -> io::Result<Self> {
-        let runtime = Builder::new_current_thread().enable_all().build()?;
+    /// Its rounds begin at least `period` apart.
+    pub fn open(name: &str, period: Duration) -> io::Result<Self> {
+        let runtime = Builder::new_current_thread()
+            .enable_all()
+            .on_thread_park(move || {
+                thread::sleep(period.saturating_sub(ROUND_BEGAN.get().elapsed()))
+            })
+            .on_thread_unpark(|| ROUND_BEGAN.set(Instant::now()))
+            .build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
         let thread = thread::Builder::new().name(name.into());
         let thread = thread.spawn(move || _ = runtime.block_on(stopped))?;

@@ -28,18 +28,19 @@ pub use self::clock::Clock;
 use self::consumer::Consumer;
 use self::gateway::Gateway;
 pub use self::lane::Lane;
-use self::lane::Work;
+use self::lane::{Crew, Work};
 pub use self::plant::Plant;
 pub use self::shared::Shared;
 use crate::Error;
 use crate::job::STREAM;
 use crate::measure::{Latencies, Tally};
-use crate::plan::{Plan, cores};
+use crate::plan::Plan;
 
-/// These keep a lane about two-thirds busy. An idler one is woken for nearly every answer, which
-/// takes cores from the nodes. What a lane adds to the latency is reported as lateness.
-const UPDATES_PER_LANE: u64 = 7_000;
-const DELIVERIES_PER_LANE: u64 = 50_000;
+/// These keep a lane about half busy. What it adds to an update's start is reported as lateness.
+const GATEWAYS: Crew =
+    Crew { name: "gateway", per_lane: 14_000, period: Duration::from_micros(600) };
+const CONSUMERS: Crew =
+    Crew { name: "consumer", per_lane: 250_000, period: Duration::from_millis(1) };
 /// For each lane. More at once could overflow a node's queue of new connections.
 const CONNECTING_AT_ONCE: usize = 8;
 /// Files that are not a client's connections.
@@ -82,10 +83,11 @@ impl Load {
         if needed > limit {
             return Err(Error::TooFewFiles { needed, limit });
         }
-        let threads = plan.threads.unwrap_or_else(|| lanes_for(plan.rate, UPDATES_PER_LANE));
-        let writers = open_lanes("gateway", threads.min(plan.clients))?;
-        let threads = lanes_for(plan.rate * plan.groups as u64, DELIVERIES_PER_LANE);
-        let readers = open_lanes("consumer", threads.min(plan.groups))?;
+        let threads = plan.threads.unwrap_or_else(|| GATEWAYS.lanes_for(plan.rate));
+        let writers = GATEWAYS.open(threads.min(plan.clients), plan.rate)?;
+        let deliveries = plan.rate * plan.groups as u64;
+        let readers =
+            CONSUMERS.open(CONSUMERS.lanes_for(deliveries).min(plan.groups), deliveries)?;
 
         let starts = audit::end_offsets(client).await.map_err(Error::cannot("read the stream"))?;
         let connecting = writers.iter().enumerate().map(|(number, lane)| {
@@ -177,14 +179,6 @@ impl Load {
         let consumers = self.consumers.iter().map(|consumer| &consumer.tally);
         self.gateways.iter().map(|gateway| &gateway.tally).chain(consumers)
     }
-}
-
-fn lanes_for(per_second: u64, per_lane: u64) -> usize {
-    (per_second.div_ceil(per_lane) as usize).min(cores().div_ceil(2))
-}
-
-fn open_lanes(name: &str, count: usize) -> io::Result<Vec<Lane>> {
-    (0..count).map(|_| Lane::open(name)).collect()
 }
 
 async fn connect(seeds: Vec<String>, count: usize) -> Result<Vec<Client>, kore_client::Error> {

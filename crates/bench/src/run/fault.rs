@@ -104,7 +104,7 @@ impl Run<'_> {
         let Shared { payloads, struck, .. } = &*self.load.shared;
         let status = self.client.status().await;
         let leaders = status.leaders();
-        let hot = payloads.catalog.partition_of_key(Merchant::HOT.name().as_bytes());
+        let hot = payloads.catalog.partition_of_key(Merchant::HOT.to_string().as_bytes());
         let victim = leaders.get(&GroupId::Partition(hot)).ok_or(Error::NoHotLeader)?;
         let address = &status.map.members.get(victim).ok_or(Error::NoHotLeader)?.address;
         let led = leaders.iter().filter(|&(_, leader)| leader == victim);
