@@ -86,6 +86,10 @@ impl Plan {
         Self { shares: shares.into(), own, away: SmallVec::new(), id: None, read_bytes_max, bytes }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn home(&self) -> PartitionId {
         self.own.partition
     }

@@ -26,6 +26,8 @@ pub struct Config {
     pub log_bytes: u64,
     /// How much of a checkpoint is made, or sent, at a time. 256 KiB takes well under 1 ms.
     pub slice_bytes: usize,
+    /// However long jobs wait for a shard, it starts this many a second.
+    pub jobs_per_second_min: u32,
     /// The most that the node receives of peers' checkpoints.
     pub transfer_bytes_per_second: u64,
 }

@@ -25,6 +25,18 @@ pub(crate) enum Query {
     EndOffset(Name, StreamId),
 }
 
+impl Work {
+    /// Roughly what it takes to hold.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Batch(plan) => plan.bytes(),
+                Self::Read(Query::Row(_, key)) => key.bytes.len(),
+                Self::Read(Query::EndOffset(..)) | Self::Amend(_) => 0,
+            }
+    }
+}
+
 impl Job {
     /// Validates the request and resolves its names. It needs no worker, so that this cost falls
     /// on the thread that read the request.

@@ -151,7 +151,12 @@ impl Wal {
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {
-        self.unsynced.front().is_some_and(|(since, _)| now - *since > STALL)
+        self.backlog(now) > STALL
+    }
+
+    /// For how long the oldest chunk that is not yet synced has waited.
+    pub fn backlog(&self, now: Instant) -> Duration {
+        self.unsynced.front().map_or(Duration::ZERO, |(since, _)| now - *since)
     }
 
     /// `None` until the record is synced.

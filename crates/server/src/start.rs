@@ -26,6 +26,8 @@ use crate::{Error, ServeArgs, api, joining, planning, stopping};
 /// For all shards together: a second or so at full load. Less under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
 const SLICE_BYTES: usize = 256 << 10;
+/// A tenth of what a shard does with a slow core, so that it is not throttled for a busy machine.
+const JOBS_PER_SECOND_MIN: u32 = 2000;
 /// Room for every client to reconnect at once.
 const ACCEPT_BACKLOG: u32 = 4096;
 /// For each runtime's reads of the disk. Further reads wait their turn.
@@ -87,6 +89,7 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
         log_cache_bytes: LOG_CACHE_BYTES.min(options.memory_limit as usize / 16) / options.shards,
         log_bytes: options.log_bytes,
         slice_bytes: SLICE_BYTES,
+        jobs_per_second_min: JOBS_PER_SECOND_MIN,
         transfer_bytes_per_second: options.catch_up_bytes_per_second,
     };
     let checkpoints = Checkpoints::open(disk.clone())?;

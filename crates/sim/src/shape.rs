@@ -23,6 +23,8 @@ pub struct Shape {
     pub slice_bytes: usize,
     /// Whether one node's wall clock may go wrong.
     pub wrong_clock: bool,
+    /// Whether jobs seem to have queued for their shards, which are then throttled.
+    pub is_crowded: bool,
     /// Whether nodes come and go, and the planner runs.
     pub churns: bool,
     /// Machines that are off until the operator adds them.
@@ -43,6 +45,7 @@ impl Shape {
             log_bytes: 1 << 30,
             slice_bytes: 256 << 10,
             wrong_clock: false,
+            is_crowded: false,
             churns: false,
             spares: 0,
             racks: 1,
@@ -71,6 +74,7 @@ impl Shape {
             slice_bytes: chance.pick(&[60, 200, 1000, 256 << 10]),
             // It takes two sound clocks to outvote a wrong one.
             wrong_clock: nodes >= 3 && chance.percent(30),
+            is_crowded: chance.percent(10),
             ..Self::plain(nodes, settings.partitions)
         }
     }

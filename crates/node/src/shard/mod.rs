@@ -3,10 +3,12 @@
 mod entry;
 mod host;
 mod ledger;
+mod lobby;
 mod reads;
 mod routes;
 mod saver;
 mod tenure;
+mod throttle;
 mod transfer;
 mod upkeep;
 
@@ -20,6 +22,7 @@ use rand::Rng;
 
 use self::host::{Arrival, Host};
 use self::ledger::Ledger;
+use self::lobby::{Lobby, Visitor};
 use self::routes::Routes;
 pub(crate) use self::transfer::Message as TransferMessage;
 use self::transfer::Pace;
@@ -40,6 +43,7 @@ pub(crate) struct Shard {
     closing: BTreeSet<PartitionId>,
     /// The hosts that this turn has touched.
     stirred: Vec<PartitionId>,
+    lobby: Lobby,
     routes: Routes,
     allowance: Allowance,
     pace: Pace,
@@ -109,16 +113,13 @@ impl Shard {
     pub fn step(&mut self, input: Input, turn: &mut Turn) {
         match input {
             Input::Tick => self.tick(turn),
-            Input::Job { caller, job, deadline } => {
-                let group = job.group();
-                let Some(host) = stir(&mut self.hosts, &mut self.stirred, group) else {
-                    let leader =
-                        group.partition().and_then(|id| self.routes.choose(id, false, turn));
-                    let leader = leader.filter(|leader| *leader != turn.id());
-                    let partition = group.partition();
-                    return turn.refuse(caller, Refusal::NotLeader { partition, leader });
-                };
-                host.admit(Arrival::Job { caller, work: job.work, deadline }, turn);
+            Input::Job { caller, job, arrived, deadline } => {
+                let id = job.group().partition().expect("a shard's jobs are for partitions");
+                let visitor = Visitor { caller, work: job.work, arrived, deadline };
+                // Whoever has come to the wrong node is told so at once.
+                let leads = self.hosts.get(&id).is_some_and(|host| host.replica.is_leader());
+                let due = if leads { self.lobby.enter(id, visitor, turn) } else { Some(visitor) };
+                due.into_iter().for_each(|visitor| self.start(id, visitor, turn));
             }
             Input::Peer { from, envelope } => self.receive(from, envelope, turn),
             Input::Written { position } => {
@@ -155,6 +156,9 @@ impl Shard {
     }
 
     pub fn finish(&mut self, turn: &mut Turn) {
+        while let Some((id, visitor)) = self.lobby.call_next(turn.now.instant) {
+            self.start(id, visitor, turn);
+        }
         for id in self.stirred.drain(..) {
             let Some(host) = self.hosts.get_mut(&id) else { continue };
             host.stirred = false;
@@ -166,6 +170,15 @@ impl Shard {
         if let Some(map_version) = self.unreported.take_if(all_proven) {
             turn.tell(WorkerId::STEWARD, News::Proven { shard: turn.node.worker, map_version });
         }
+    }
+
+    fn start(&mut self, id: PartitionId, visitor: Visitor, turn: &mut Turn) {
+        let Visitor { caller, work, deadline, .. } = visitor;
+        let Some(host) = stir(&mut self.hosts, &mut self.stirred, id.into()) else {
+            let leader = self.routes.choose(id, false, turn).filter(|leader| *leader != turn.id());
+            return turn.refuse(caller, Refusal::NotLeader { partition: Some(id), leader });
+        };
+        host.admit(Arrival::Job { caller, work, deadline }, turn);
     }
 
     fn receive(&mut self, from: NodeId, Envelope { group, body }: Envelope, turn: &mut Turn) {
@@ -212,6 +225,7 @@ impl Shard {
     }
 
     fn tick(&mut self, turn: &mut Turn) {
+        self.lobby.tick(turn);
         if self.raft_ticks.is_due(turn.now.instant, RAFT_TICK) {
             let budget = turn.node.config.log_cache_bytes;
             let bytes: usize = self.hosts.values().map(|host| host.replica.bytes_in_memory()).sum();

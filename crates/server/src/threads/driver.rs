@@ -134,8 +134,9 @@ impl Driver {
                 return self.open_envelopes(now, from, theirs);
             }
             Mail::Input(input) => input,
-            Mail::Job { job, deadline, reply_to } => {
-                Input::Job { caller: Caller(self.jobs.insert(reply_to) as u64), job, deadline }
+            Mail::Job { job, arrived, deadline, reply_to } => {
+                let caller = Caller(self.jobs.insert(reply_to) as u64);
+                Input::Job { caller, job, arrived, deadline }
             }
             Mail::Status(to) => Input::Status { caller: Caller(self.statuses.insert(to) as u64) },
         };

@@ -13,6 +13,7 @@ use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, oneshot};
 
 use crate::api::ReplyTo;
+use crate::clock;
 
 /// About 4,000 small jobs, which is tens of milliseconds of a worker's time.
 const JOB_BYTES_MAX: usize = 4 << 20;
@@ -43,6 +44,7 @@ pub enum Mail {
     Input(Input),
     Job {
         job: Job,
+        arrived: Instant,
         deadline: Instant,
         reply_to: ReplyTo,
     },
@@ -99,12 +101,13 @@ impl Inbox {
 
     /// Those for which there is no room are refused at once.
     pub fn offer(&self, offers: impl IntoIterator<Item = Offer>) {
+        let arrived = clock::instant();
         let (mut offers, mut waiting) = (offers.into_iter(), self.waiting.lock());
         while waiting.job_bytes <= JOB_BYTES_MAX
             && let Some(Offer { job, charge, deadline, reply_to }) = offers.next()
         {
             waiting.job_bytes += charge.0;
-            waiting.bag.mail.push(Mail::Job { job, deadline, reply_to });
+            waiting.bag.mail.push(Mail::Job { job, arrived, deadline, reply_to });
         }
         drop(waiting);
         self.arrived.notify_one();
