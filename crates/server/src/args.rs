@@ -66,10 +66,6 @@ pub struct ServeArgs {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub fsync_delay: Option<Duration>,
-    /// An experiment: give each worker a write-ahead log. Damage to a shard's goes unnoticed
-    #[arg(long, hide = true, env = "KORE_LOG_PER_WORKER")]
-    #[serde(skip)]
-    pub log_per_worker: bool,
     /// How many partitions the cluster has, for ever [default: 512]
     #[arg(long, value_name = "N", help_heading = FOUNDING)]
     pub partitions: Option<u32>,
@@ -105,7 +101,6 @@ pub struct Options {
     pub disk_limit: u64,
     pub catch_up_bytes_per_second: u64,
     pub fsync_delay: Duration,
-    pub log_per_worker: bool,
     pub settings: Settings,
 }
 
@@ -146,7 +141,6 @@ impl ServeArgs {
             disk_limit,
             catch_up_bytes_per_second: catch_up_rate.max(SIZE_MIN).as_u64(),
             fsync_delay: self.fsync_delay.or(file.fsync_delay).unwrap_or_default(),
-            log_per_worker: self.log_per_worker,
             settings,
         })
     }

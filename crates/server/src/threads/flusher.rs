@@ -4,7 +4,6 @@
 //!   witnesses have been told of it.
 //! - A full disk is waited out. Any other failure stops the node.
 
-use std::ops::Range;
 use std::thread::sleep;
 use std::time::Duration;
 
@@ -56,15 +55,8 @@ impl Flusher {
         self.arrived.notify_one();
     }
 
-    pub fn run(
-        &self,
-        mut wal: Wal,
-        ours: Range<usize>,
-        options: &Options,
-        node: &Node,
-        space: &Space,
-    ) {
-        let (mut told, logs) = (None, (node.inboxes.len() / ours.len()) as u64);
+    pub fn run(&self, mut wal: Wal, options: &Options, node: &Node, space: &Space) {
+        let mut told = None;
         let mut by_worker: Vec<Vec<Input>> = node.inboxes.iter().map(|_| Vec::new()).collect();
         loop {
             let Queue { chunks, writers, repaired, .. } = self.take();
@@ -74,10 +66,9 @@ impl Flusher {
             for (writer, position) in writers.into_iter().zip(positions) {
                 by_worker[writer.0].push(Input::Written { position });
             }
-            if told.is_none_or(|told| wal.grown() - told >= options.log_bytes / 256 / logs) {
-                // Each log has an equal part of the budget.
-                let bytes = (wal.grown() - told.replace(wal.grown()).unwrap_or(0)) * logs;
-                by_worker[ours.clone()]
+            if told.is_none_or(|told| wal.grown() - told >= options.log_bytes / 256) {
+                let bytes = wal.grown() - told.replace(wal.grown()).unwrap_or(0);
+                by_worker
                     .iter_mut()
                     .for_each(|it| it.push(Input::LogGrew { bytes, end: wal.end() }));
             }

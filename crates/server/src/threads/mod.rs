@@ -14,7 +14,7 @@ use std::sync::{Arc, Barrier};
 
 use kore_model::Resource;
 use kore_node::{Worker, WorkerId};
-use kore_storage::{RealDisk, Wal, WalConfig};
+use kore_storage::Wal;
 use tokio::runtime::Handle;
 
 use self::checkpointer::Checkpointer;
@@ -46,50 +46,38 @@ pub fn start(
     runtimes: &Runtimes,
     options: &Options,
 ) -> Result<(), Error> {
+    let flusher = Arc::new(Flusher::default());
     let space = Arc::new(Space::new(node.clone()));
+    let needs = Arc::new(Needs::new(workers.len()));
     let checkpointer = Arc::new(Checkpointer::start(node, &space)?);
+    spawn("preparer", {
+        let needs = needs.clone();
+        let (preparer, dir, space) = (wal.preparer(), options.data_dir.clone(), space.clone());
+        move || upkeep::tend_log(&preparer, &needs, &dir, &space)
+    })?;
     spawn("sweeper", {
         let (node, space) = (node.clone(), space.clone());
         move || upkeep::sweep_events(&node.events, &space)
     })?;
 
+    let disks = Disks { flusher: flusher.clone(), log: wal.reader(), needs, checkpointer };
     let replayed = Arc::new(Barrier::new(workers.len() + 1));
-    let mut logs = vec![wal];
-    if options.log_per_worker {
-        let segment_bytes = WalConfig::default().segment_bytes / 4;
-        for shard in 1..workers.len() {
-            let disk = RealDisk::open(options.data_dir.join(format!("shard-{shard}")))?;
-            logs.push(Wal::open(Arc::new(disk), WalConfig { segment_bytes })?);
-        }
-    }
-    let (per_log, mut workers) = (workers.len() / logs.len(), (0..).map(WorkerId).zip(workers));
-    for (nth, wal) in logs.into_iter().enumerate() {
-        let ours = nth * per_log..(nth + 1) * per_log;
-        let (flusher, needs) = (Arc::new(Flusher::default()), Arc::new(Needs::new(ours.clone())));
-        spawn("preparer", {
-            let needs = needs.clone();
-            let (preparer, dir, space) = (wal.preparer(), options.data_dir.clone(), space.clone());
-            move || upkeep::tend_log(&preparer, &needs, &dir, &space)
-        })?;
-        let checkpointer = checkpointer.clone();
-        let disks = Disks { flusher: flusher.clone(), log: wal.reader(), needs, checkpointer };
-        for (id, worker) in workers.by_ref().take(per_log) {
-            let name =
-                if id == WorkerId::STEWARD { "steward".into() } else { format!("shard-{}", id.0) };
-            let mut driver = Driver::new(id, worker, node, disks.clone(), runtimes);
-            let (chunks, replayed) = (wal.replay(), replayed.clone());
-            spawn(&name, move || {
-                driver.load();
-                driver.replay(chunks);
-                replayed.wait();
-                driver.run()
-            })?;
-        }
-        spawn("flusher", {
-            let (node, options, space) = (node.clone(), options.clone(), space.clone());
-            move || flusher.run(wal, ours, &options, &node, &space)
+    for (id, worker) in (0..).map(WorkerId).zip(workers) {
+        let name =
+            if id == WorkerId::STEWARD { "steward".into() } else { format!("shard-{}", id.0) };
+        let mut driver = Driver::new(id, worker, node, disks.clone(), runtimes);
+        let (chunks, replayed) = (wal.replay(), replayed.clone());
+        spawn(&name, move || {
+            driver.load();
+            driver.replay(chunks);
+            replayed.wait();
+            driver.run()
         })?;
     }
+    spawn("flusher", {
+        let (node, options) = (node.clone(), options.clone());
+        move || flusher.run(wal, &options, &node, &space)
+    })?;
     replayed.wait();
     spawn("memory-gauge", {
         let (node, limit) = (node.clone(), options.memory_limit);

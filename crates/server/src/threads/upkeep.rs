@@ -1,7 +1,5 @@
 //! Disk work that is done ahead of need, so that no flush or append has to wait for it.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::sleep;
@@ -21,19 +19,19 @@ const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
 const RESERVE_BYTES: u64 = 256 << 20;
 
 /// For each worker, the position before which it needs nothing of the log.
-pub struct Needs(BTreeMap<usize, AtomicU64>);
+pub struct Needs(Vec<AtomicU64>);
 
 impl Needs {
-    pub fn new(workers: Range<usize>) -> Self {
-        Self(workers.map(|worker| (worker, AtomicU64::new(0))).collect())
+    pub fn new(workers: usize) -> Self {
+        Self((0..workers).map(|_| AtomicU64::new(0)).collect())
     }
 
     pub fn set(&self, worker: WorkerId, from: u64) {
-        self.0[&worker.0].store(from, Relaxed);
+        self.0[worker.0].store(from, Relaxed);
     }
 
     fn least(&self) -> u64 {
-        self.0.values().map(|from| from.load(Relaxed)).min().unwrap_or(0)
+        self.0.iter().map(|from| from.load(Relaxed)).min().unwrap_or(0)
     }
 }
 
