@@ -18,6 +18,7 @@ mod progress;
 mod report;
 mod run;
 mod search;
+mod seating;
 mod transfers;
 mod verify;
 

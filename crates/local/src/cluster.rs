@@ -226,6 +226,7 @@ impl Cluster {
         command.args(["--listen", address, "--seeds", &self.addresses().join(",")]);
         command.arg("--data-dir").arg(self.data_dir(node));
         command.args(self.options.common_flags(self.nodes()));
+        command.args(self.options.own_flags.get(node).into_iter().flatten());
         command
     }
 

@@ -22,6 +22,8 @@ pub struct Options {
     pub shards: Option<usize>,
     /// Further flags for every `kore serve`.
     pub flags: Vec<String>,
+    /// And for each of the first few nodes alone.
+    pub own_flags: Vec<Vec<String>>,
     /// One for each node, overriding `nodes`. If empty, nodes get free loopback ports.
     pub hosts: Vec<Host>,
     /// How long to wait for nodes to get ready.
@@ -50,6 +52,7 @@ impl Options {
             id_window: None,
             shards: None,
             flags: Vec::new(),
+            own_flags: Vec::new(),
             hosts: Vec::new(),
             patience: Duration::from_secs(120),
         }
@@ -57,7 +60,7 @@ impl Options {
 
     /// The flags that all of `nodes` nodes have in common.
     pub(crate) fn common_flags(&self, nodes: usize) -> Vec<String> {
-        // A third of the cores are left for sockets, and for whatever sends the load.
+        // A third of the cores are left for the disk, and for whatever sends the load.
         let cores = available_parallelism().map_or(1, usize::from);
         let shards = self.shards.unwrap_or(((2 * cores + 1) / 3 / nodes).max(1));
         let mut flags =

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use kore_control::GroupId;
 use kore_model::NodeId;
+use serde::{Deserialize, Serialize};
 
 use crate::Incarnation;
 
@@ -44,7 +45,7 @@ pub enum DiskState {
 }
 
 /// The steward is worker 0, and the shards follow.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WorkerId(pub usize);
 
 impl WorkerId {
@@ -52,6 +53,10 @@ impl WorkerId {
 
     /// The worker that hosts the group's replica.
     pub fn of(group: GroupId, shards: usize) -> Self {
-        group.partition().map_or(Self::STEWARD, |partition| Self(1 + partition.0 as usize % shards))
+        let Some(partition) = group.partition() else { return Self::STEWARD };
+        // Nodes lead partitions in turn, so a remainder could give one shard all a node's leaders.
+        // Multiples of the golden ratio spread evenly, whatever the stride.
+        let fraction = partition.0.wrapping_mul(0x9e37_79b9);
+        Self(1 + ((u64::from(fraction) * shards as u64) >> 32) as usize)
     }
 }

@@ -44,9 +44,16 @@ pub struct ServeArgs {
     /// Where this node keeps its data [default: kore-data]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
-    /// Threads that run partitions; a few more serve sockets [default: two thirds of the cores]
+    /// Threads that run partitions and serve sockets [default: one for each of `--shard-cores`, or else
+    /// for seven cores in eight]
     #[arg(long, value_name = "N")]
     pub shards: Option<NonZero<usize>>,
+    /// Keep each shard on one of these cores, which should run nothing else
+    #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
+    pub shard_cores: Option<Vec<usize>>,
+    /// Keep all other threads to these cores
+    #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
+    pub other_cores: Option<Vec<usize>>,
     /// The size to which the write-ahead log is kept. More means fewer checkpoints and a slower
     /// restart [default: 4GiB, or an eighth of the disk limit if that is less]
     #[arg(long, value_name = "SIZE")]
@@ -96,6 +103,8 @@ pub struct Options {
     pub rack: String,
     pub data_dir: PathBuf,
     pub shards: usize,
+    pub shard_cores: Vec<usize>,
+    pub other_cores: Vec<usize>,
     pub log_bytes: u64,
     pub memory_limit: u64,
     pub disk_limit: u64,
@@ -119,7 +128,9 @@ impl ServeArgs {
             replace_after: self.replace_after.or(file.replace_after).unwrap_or(usual.replace_after),
         };
         settings.check().map_err(Error::Settings)?;
-        let most_cores = available_parallelism().map_or(1, |cores| (2 * cores.get() / 3).max(1));
+        let most_cores = available_parallelism().map_or(1, |cores| (7 * cores.get() / 8).max(1));
+        let shard_cores = self.shard_cores.or(file.shard_cores).unwrap_or_default();
+        let shards = self.shards.or(file.shards).or(NonZero::new(shard_cores.len()));
         let catch_up_rate = self.catch_up_rate.or(file.catch_up_rate).unwrap_or(CATCH_UP_RATE);
         let data_dir = self.data_dir.or(file.data_dir).unwrap_or_else(|| DATA_DIR.into());
         let limit = |given: Option<ByteSize>, most: Option<u64>| {
@@ -135,7 +146,9 @@ impl ServeArgs {
             seeds,
             rack: self.rack.or(file.rack).unwrap_or_default(),
             data_dir,
-            shards: self.shards.or(file.shards).map_or(most_cores, NonZero::get),
+            shards: shards.map_or(most_cores, NonZero::get),
+            shard_cores,
+            other_cores: self.other_cores.or(file.other_cores).unwrap_or_default(),
             log_bytes: self.log_size.or(file.log_size).unwrap_or(log_size).max(SIZE_MIN).as_u64(),
             memory_limit,
             disk_limit,

@@ -9,6 +9,8 @@
 //! door ────┤                  inbox ── driver ──┼─ envelopes ─ peer::outbound
 //!          └─ peer::inbound ────┘               └─ replies, events ─ api
 //! ```
+//!
+//! One thread for each worker goes from left to right, round after round (`threads/round.rs`).
 
 mod api;
 mod args;

@@ -5,6 +5,19 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::fs::statvfs;
+use rustix::thread::{CpuSet, sched_setaffinity};
+use tracing::warn;
+
+/// Keeps this thread to these cores, if there are any, and so the threads that it starts.
+pub fn keep_to(cores: &[usize]) {
+    let mut set = CpuSet::new();
+    cores.iter().filter(|&&core| core < CpuSet::MAX_CPU).for_each(|&core| set.set(core));
+    if !cores.is_empty()
+        && let Err(error) = sched_setaffinity(None, &set)
+    {
+        warn!(?cores, %error, "cannot keep a thread to its cores");
+    }
+}
 
 /// The machine's memory, or what this process's cgroups allow if that is less.
 pub fn memory_bytes() -> Option<u64> {

@@ -1,5 +1,6 @@
 //! What the threads of a running node share.
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -19,7 +20,7 @@ pub struct Node {
     pub id: NodeId,
     pub incarnation: Incarnation,
     /// By [`WorkerId`].
-    pub inboxes: Vec<Inbox>,
+    pub inboxes: &'static [Inbox],
     pub view: View,
     pub events: EventStore,
     pub checkpoints: Checkpoints,
@@ -35,11 +36,13 @@ impl Node {
         map: ClusterMap,
         events: EventStore,
         checkpoints: Checkpoints,
-    ) -> Self {
-        Self {
+    ) -> io::Result<Self> {
+        let inboxes = (0..=config.shards).map(WorkerId).map(Inbox::new);
+        Ok(Self {
             id: config.id,
             incarnation: config.incarnation,
-            inboxes: (0..=config.shards).map(|_| Inbox::default()).collect(),
+            // Each call in flight names one, and they last as long as the process.
+            inboxes: inboxes.collect::<io::Result<Vec<_>>>()?.leak(),
             bells: Arc::new(Bells::new(map.settings.partitions)),
             view: View::new(map),
             events,
@@ -47,15 +50,19 @@ impl Node {
             is_disk_full: false.into(),
             gauges: Gauges::default(),
             witnesses: Witnesses::default(),
-        }
+        })
     }
 
     pub fn worker_of(&self, group: GroupId) -> WorkerId {
         WorkerId::of(group, self.inboxes.len() - 1)
     }
 
-    pub fn inbox(&self, worker: WorkerId) -> &Inbox {
+    pub fn inbox(&self, worker: WorkerId) -> &'static Inbox {
         &self.inboxes[worker.0]
+    }
+
+    pub fn shards(&self) -> &'static [Inbox] {
+        &self.inboxes[1..]
     }
 
     pub fn inbox_of(&self, job: &Job) -> &Inbox {

@@ -10,61 +10,61 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 /// An update passes through a dozen rounds, one after another.
-const PERIOD_MAX: Duration = Duration::from_micros(300);
+const PERIOD_MAX: Duration = Duration::from_micros(150);
+/// The inputs a second at which a worker's rounds are that far apart. Below it they are closer.
+const BUSY_RATE: f64 = 100_000.0;
 /// A shorter nap costs as much as the wake-up that it saves.
 const NAP_MIN: Duration = Duration::from_micros(40);
 /// The rate is that of the last window, which is short so that a burst's end is soon felt.
 const WINDOW: Duration = Duration::from_millis(10);
+/// A round that is longer than this met an accident, and says little of the next.
+const ROUND_USUAL_MAX: Duration = Duration::from_millis(5);
 
 /// In microseconds, of whichever shard last reckoned its own.
 static SHARDS_PERIOD: AtomicU64 = AtomicU64::new(0);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Pacer {
-    Shard,
-    Front,
-}
-
-impl Pacer {
-    /// The inputs a second at which its rounds are furthest apart. Below it they are closer.
-    fn busy_rate(self) -> f64 {
-        match self {
-            Self::Shard => 80_000.0,
-            Self::Front => 20_000.0,
-        }
-    }
-}
-
 #[derive(Debug)]
 pub struct Pace {
-    pacer: Pacer,
     period: Duration,
-    round_began: Instant,
+    delay: Duration,
     window_began: Instant,
     inputs: usize,
+    /// Of the rounds' lengths, in seconds.
+    sum_of_squares: f64,
 }
 
 impl Pace {
-    pub fn start(pacer: Pacer) -> Self {
-        let now = Instant::now();
-        Self { pacer, period: Duration::ZERO, round_began: now, window_began: now, inputs: 0 }
+    pub fn start() -> Self {
+        let (period, delay, inputs, sum_of_squares) = Default::default();
+        Self { period, delay, window_began: Instant::now(), inputs, sum_of_squares }
     }
 
-    /// Ends a round of so many inputs, and returns when the next may begin.
-    pub fn end_round(&mut self, inputs: usize) {
+    /// How long something that arrives at random waits for a round to end, on average.
+    pub fn delay(&self) -> Duration {
+        self.delay
+    }
+
+    /// Takes note of a round that has just ended.
+    pub fn count(&mut self, began: Instant, inputs: usize) {
         let now = Instant::now();
         self.inputs += inputs;
-        let window = now - self.window_began;
-        if window >= WINDOW {
-            let rate = std::mem::take(&mut self.inputs) as f64 / window.as_secs_f64();
-            (self.period, self.window_began) =
-                (PERIOD_MAX.mul_f64((rate / self.pacer.busy_rate()).min(1.0)), now);
-            if self.pacer == Pacer::Shard {
-                SHARDS_PERIOD.store(self.period.as_micros() as u64, Relaxed);
-            }
+        self.sum_of_squares += (now - began).min(ROUND_USUAL_MAX).as_secs_f64().powi(2);
+        if now - self.window_began >= WINDOW {
+            let window = (now - self.window_began).as_secs_f64();
+            let rate = self.inputs as f64 / window;
+            let period = PERIOD_MAX.mul_f64((rate / BUSY_RATE).min(1.0));
+            let delay = Duration::from_secs_f64(self.sum_of_squares / 2.0 / window);
+            *self = Self { period, delay: (3 * self.delay + delay) / 4, ..Self::start() };
         }
-        nap(self.period.saturating_sub(now - self.round_began));
-        self.round_began = Instant::now();
+    }
+
+    /// Returns when the round after the one that `began` may begin.
+    pub fn nap(&self, began: Instant) {
+        let micros = self.period.as_micros() as u64;
+        if SHARDS_PERIOD.load(Relaxed) != micros && self.inputs == 0 {
+            SHARDS_PERIOD.store(micros, Relaxed);
+        }
+        nap(self.period.saturating_sub(began.elapsed()));
     }
 }
 
@@ -74,16 +74,14 @@ impl Pace {
 pub enum Servant {
     Clients,
     Flusher,
-    Peers,
 }
 
 impl Servant {
     /// The more often an update passes through a thread, the less it may nap.
     pub fn nap(self) {
         let tenths = match self {
-            Self::Clients => 4,
-            Self::Flusher => 3,
-            Self::Peers => 2,
+            Self::Clients => 8,
+            Self::Flusher => 6,
         };
         nap(Duration::from_micros(SHARDS_PERIOD.load(Relaxed)) * tenths / 10);
     }

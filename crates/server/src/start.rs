@@ -2,7 +2,6 @@
 
 use std::io::Write;
 use std::sync::Arc;
-use std::thread::available_parallelism;
 use std::time::{Duration, Instant};
 
 use kore_control::DiskId;
@@ -14,6 +13,7 @@ use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::runtime::{Builder, Runtime};
 use tracing::{info, warn};
 
+use crate::api::Api;
 use crate::args::Options;
 use crate::door::Door;
 use crate::error::halt_on_panic;
@@ -21,7 +21,7 @@ use crate::identity::{Identity, Membership};
 use crate::node::Node;
 use crate::pace::Servant;
 use crate::threads::{self, Runtimes};
-use crate::{Error, ServeArgs, api, joining, planning, stopping};
+use crate::{Error, ServeArgs, joining, machine, planning, stopping};
 
 /// For all shards together: a second or so at full load. Less under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
@@ -32,8 +32,8 @@ const JOBS_PER_SECOND_MIN: u32 = 2000;
 const ACCEPT_BACKLOG: u32 = 4096;
 /// For each runtime's reads of the disk. Further reads wait their turn.
 const READERS_MAX: usize = 16;
-/// And as many threads again for gRPC. Fewer have fuller rounds, and so cost less.
-const CORES_PER_FRONT: usize = 8;
+/// For gRPC, which consumers use. Fewer threads have fuller rounds, and so cost less.
+const SHARDS_PER_CLIENTS_THREAD: usize = 4;
 const READY_POLL: Duration = Duration::from_millis(10);
 
 /// Runs a node until it is sent SIGTERM, or returns why it cannot start. The caller must then end
@@ -44,10 +44,11 @@ const READY_POLL: Duration = Duration::from_millis(10);
 pub fn run(args: ServeArgs) -> Result<(), Error> {
     let options = args.resolve()?;
     halt_on_panic();
+    machine::keep_to(&options.other_cores);
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
-    let fronts = available_parallelism().map_or(1, |cores| cores.get().div_ceil(CORES_PER_FRONT));
-    let clients = runtime("kore-clients", fronts, Servant::Clients)?;
-    let peers = runtime("kore-peers", options.shards.div_ceil(7), Servant::Peers)?;
+    let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
+    let clients = runtime("kore-clients", threads, || Servant::Clients.nap())?;
+    let peers = runtime("kore-peers", 1, || {})?;
     let listening = peers.block_on(listen(&options.listen));
     let cannot_listen = |cause| Error::Listen { address: options.listen.clone(), cause };
     let listener = listening.map_err(cannot_listen)?;
@@ -94,15 +95,15 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     };
     let checkpoints = Checkpoints::open(disk.clone())?;
     let events = EventStore::open(disk, EventStoreConfig::default())?;
-    let node = Arc::new(Node::new(&config, map.clone(), events, checkpoints));
+    let node =
+        Arc::new(Node::new(&config, map.clone(), events, checkpoints).map_err(Error::Thread)?);
     let runtimes = Runtimes { clients: clients.handle().clone(), peers: peers.handle().clone() };
+    let api = Api::new(node.clone(), runtimes.clients.clone());
     let began = Instant::now();
-    threads::start(&node, Worker::all(&config, map), wal, &runtimes, &options)?;
+    threads::start(&node, &api, Worker::all(&config, map), wal, &runtimes, &options)?;
     info!(took = ?began.elapsed(), "replayed the log");
     // History is the less urgent part of catching up.
-    let api =
-        api::start(node.clone(), fronts, options.catch_up_bytes_per_second / 2, &runtimes.clients);
-    door.open(node.clone(), api.map_err(Error::Thread)?);
+    door.open(node.clone(), api.open(options.catch_up_bytes_per_second / 2));
 
     runtimes.clients.spawn(node.bells.clone().ring());
     runtimes.clients.spawn(planning::run(node.clone()));
@@ -122,10 +123,10 @@ async fn announce_when_ready(node: Arc<Node>, address: String) {
     _ = writeln!(std::io::stdout(), "ready: node {} is serving on {address}", node.id);
 }
 
-fn runtime(name: &str, threads: usize, servant: Servant) -> Result<Runtime, Error> {
+fn runtime(name: &str, threads: usize, rest: fn()) -> Result<Runtime, Error> {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(name).worker_threads(threads).max_blocking_threads(READERS_MAX);
-    builder.on_thread_park(move || servant.nap()).enable_all().build().map_err(Error::Thread)
+    builder.on_thread_park(rest).enable_all().build().map_err(Error::Thread)
 }
 
 async fn listen(address: &str) -> std::io::Result<TcpListener> {

@@ -17,6 +17,7 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 
 use crate::plan::cores;
+use crate::seating::keep_to;
 
 thread_local! {
     static ROUND_BEGAN: Cell<Instant> = Cell::new(Instant::now());
@@ -37,10 +38,18 @@ impl Crew {
         (per_second.div_ceil(self.per_lane) as usize).min(cores().div_ceil(2))
     }
 
-    pub fn open(self, lanes: usize, per_second: u64) -> io::Result<Vec<Lane>> {
+    /// Each lane keeps to the next of `seats`, while there are any.
+    pub fn open<'a>(
+        self,
+        lanes: usize,
+        per_second: u64,
+        mut seats: impl Iterator<Item = &'a [usize]>,
+    ) -> io::Result<Vec<Lane>> {
         let load = per_second as f64 / (self.per_lane * lanes as u64) as f64;
         let period = if load < 0.25 { Duration::ZERO } else { self.period.mul_f64(load.min(1.0)) };
-        (0..lanes).map(|_| Lane::open(self.name, period)).collect()
+        (0..lanes)
+            .map(|_| Lane::open(self.name, period, seats.next().unwrap_or_default()))
+            .collect()
     }
 }
 
@@ -53,7 +62,7 @@ pub struct Lane {
 
 impl Lane {
     /// Its rounds begin at least `period` apart.
-    pub fn open(name: &str, period: Duration) -> io::Result<Self> {
+    pub fn open(name: &str, period: Duration, cores: &[usize]) -> io::Result<Self> {
         let runtime = Builder::new_current_thread()
             .enable_all()
             .on_thread_park(move || {
@@ -62,8 +71,11 @@ impl Lane {
             .on_thread_unpark(|| ROUND_BEGAN.set(Instant::now()))
             .build()?;
         let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
-        let thread = thread::Builder::new().name(name.into());
-        let thread = thread.spawn(move || _ = runtime.block_on(stopped))?;
+        let cores = cores.to_vec();
+        let thread = thread::Builder::new().name(name.into()).spawn(move || {
+            keep_to(&cores);
+            _ = runtime.block_on(stopped);
+        })?;
         Ok(Self { runtime: handle, running: Some((stop, thread)) })
     }
 

@@ -12,6 +12,7 @@ mod shared;
 
 use std::collections::BTreeMap;
 use std::io;
+use std::iter::repeat;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -35,6 +36,7 @@ use crate::Error;
 use crate::job::STREAM;
 use crate::measure::{Latencies, Tally};
 use crate::plan::Plan;
+use crate::seating::Seating;
 
 /// These keep a lane about half busy. What it adds to an update's start is reported as lateness.
 const GATEWAYS: Crew =
@@ -75,7 +77,11 @@ impl Attempts {
 
 impl Load {
     /// Connects every client and consumer, and only then starts the clock and the arrivals.
-    pub async fn start(plan: &Plan, client: &Client) -> Result<(Self, Offering), Error> {
+    pub async fn start(
+        plan: &Plan,
+        client: &Client,
+        seating: &Seating,
+    ) -> Result<(Self, Offering), Error> {
         let map = client.map();
         let seeds: Vec<String> = map.nodes().map(|(_, member)| member.address.clone()).collect();
         let needed = ((plan.clients + 2 * plan.groups) * seeds.len()) as u64 + OTHER_FILES;
@@ -83,11 +89,13 @@ impl Load {
         if needed > limit {
             return Err(Error::TooFewFiles { needed, limit });
         }
-        let threads = plan.threads.unwrap_or_else(|| GATEWAYS.lanes_for(plan.rate));
-        let writers = GATEWAYS.open(threads.min(plan.clients), plan.rate)?;
+        let seats = if seating.gateways.is_empty() { usize::MAX } else { seating.gateways.len() };
+        let threads = plan.threads.unwrap_or_else(|| GATEWAYS.lanes_for(plan.rate).min(seats));
+        let seats = seating.gateways.chunks(1).cycle();
+        let writers = GATEWAYS.open(threads.min(plan.clients), plan.rate, seats)?;
         let deliveries = plan.rate * plan.groups as u64;
-        let readers =
-            CONSUMERS.open(CONSUMERS.lanes_for(deliveries).min(plan.groups), deliveries)?;
+        let threads = CONSUMERS.lanes_for(deliveries).min(plan.groups);
+        let readers = CONSUMERS.open(threads, deliveries, repeat(&seating.others[..]))?;
 
         let starts = audit::end_offsets(client).await.map_err(Error::cannot("read the stream"))?;
         let connecting = writers.iter().enumerate().map(|(number, lane)| {

@@ -88,7 +88,8 @@ async fn run_on(
     if let Some(testbed) = testbed.filter(|_| plan.preload > 0) {
         testbed.settle(progress).await;
     }
-    let (load, offering) = Load::start(plan, client).await?;
+    let seating = testbed.map(|testbed| testbed.seating.clone()).unwrap_or_default();
+    let (load, offering) = Load::start(plan, client, &seating).await?;
     let run = Run { plan, testbed, client, load: &load, progress, diary: Diary::default() };
     let (readings, cut_short) = tokio::select! {
         readings = run.measure() => (readings?, None),

@@ -11,6 +11,7 @@ use super::disk;
 use crate::Error;
 use crate::plan::{GiveUp, Local, Plan};
 use crate::progress::Progress;
+use crate::seating::Seating;
 
 /// Checkpoints have settled when the nodes' files change by less than this in a second.
 const SETTLED_BYTES: u64 = 1 << 20;
@@ -20,6 +21,7 @@ const SETTLING_SECONDS_MAX: u32 = 120;
 #[derive(Debug)]
 pub struct Testbed {
     pub cluster: Mutex<Cluster>,
+    pub seating: Seating,
     pub sync_time: Duration,
     dir: TempDir,
 }
@@ -55,9 +57,21 @@ impl Testbed {
         let log_size = format!("--log-size={}", local.log_size.as_u64());
         let flags = local.flags.iter().cloned().chain([log_size]).collect();
         let hosts = if network::is_enclosed() { network::build(nodes)? } else { Vec::new() };
-        let options =
-            Options { nodes, partitions, fsync_delay, shards, flags, hosts, dir: data, ..options };
-        Ok(Self { cluster: Mutex::new(Cluster::start(options)?), sync_time, dir })
+        let seating = Seating::new(nodes, shards);
+        let (shards, own_flags) =
+            (seating.shards.first().map(Vec::len).or(shards), seating.flags());
+        let options = Options {
+            own_flags,
+            nodes,
+            partitions,
+            fsync_delay,
+            shards,
+            flags,
+            hosts,
+            dir: data,
+            ..options
+        };
+        Ok(Self { cluster: Mutex::new(Cluster::start(options)?), seating, sync_time, dir })
     }
 
     /// Waits until the checkpoints that a burst of writes has made due are written.

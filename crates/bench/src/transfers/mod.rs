@@ -98,7 +98,7 @@ impl Transfers {
         setup::create_table(client).await?;
         open(client, &books).await.map_err(Error::cannot("open the accounts"))?;
 
-        let lanes = (0..cores().div_ceil(4)).map(|_| Lane::open("teller", Duration::ZERO));
+        let lanes = (0..cores().div_ceil(4)).map(|_| Lane::open("teller", Duration::ZERO, &[]));
         let lanes = lanes.collect::<Result<Vec<_>, _>>()?;
         let measured = Instant(0) + self.warm_up..Instant(0) + self.warm_up + self.duration;
         let clock = Clock::start();

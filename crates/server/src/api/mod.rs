@@ -15,7 +15,6 @@ mod service;
 mod stream;
 mod tail;
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -36,11 +35,11 @@ use tower::util::MapResponseLayer;
 
 use self::backlog::Backlog;
 use self::borrow::Silences;
-use self::front::{Front, Mailbox};
-pub use self::replies::{Replies, ReplyTo};
+pub use self::front::{Connection, ConnectionId, Front};
+pub use self::replies::{Due, Replies, ReplyTo};
 use self::service::Service;
 use crate::node::Node;
-use crate::threads::{BUSY, Charge};
+use crate::threads::{BUSY, Charge, Inbox, Mail};
 
 /// For requests that have a task of their own: all but a pipeline's `direct` calls.
 const TASK_BYTES_MAX: usize = 64 << 20;
@@ -53,7 +52,7 @@ const ARRIVALS_MAX: usize = 1024;
 /// How long a name that was just created may take to reach this node.
 const NEW_NAME_PATIENCE: Duration = Duration::from_millis(500);
 
-struct Api {
+pub struct Api {
     node: Arc<Node>,
     runtime: Handle,
     room: Arc<Semaphore>,
@@ -72,7 +71,7 @@ struct Room {
 
 /// Takes clients' connections from the door.
 pub struct Entrance {
-    fronts: Vec<&'static Mailbox>,
+    shards: &'static [Inbox],
     admitted: AtomicUsize,
     grpc: mpsc::Sender<std::net::TcpStream>,
 }
@@ -80,56 +79,46 @@ pub struct Entrance {
 impl Entrance {
     pub async fn admit(&self, socket: std::net::TcpStream, first_byte: u8) {
         if first_byte == kore_wire::framed::MAGIC[0] {
-            self.fronts[self.admitted.fetch_add(1, Relaxed) % self.fronts.len()].admit(socket);
+            let shard = &self.shards[self.admitted.fetch_add(1, Relaxed) % self.shards.len()];
+            shard.post_mail(Mail::Client(Connection::new(socket)));
         } else {
             _ = self.grpc.send(socket).await;
         }
     }
 }
 
-/// Serves every connection that comes to the entrance, and fills holes in the
-/// node's events at up to `mend_bytes_per_second`.
-pub fn start(
-    node: Arc<Node>,
-    fronts: usize,
-    mend_bytes_per_second: u64,
-    runtime: &Handle,
-) -> io::Result<Entrance> {
-    let room = Arc::new(Semaphore::new(TASK_BYTES_MAX));
-    let subscriptions = Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX));
-    let (forwarder, silences) = Default::default();
-    let backlog = Backlog::new();
-    let api = Arc::new(Api {
-        node,
-        runtime: runtime.clone(),
-        room,
-        subscriptions,
-        backlog: backlog.clone(),
-        forwarder,
-        silences,
-    });
-    runtime.spawn(api.clone().mend(mend_bytes_per_second));
-    let service =
-        KoreServer::new(Service(api.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
-    let (grpc, mut arrivals) = mpsc::channel(ARRIVALS_MAX);
-    let sockets = futures::stream::poll_fn(move |cx| {
-        arrivals.poll_recv(cx).map(|s| s.map(TcpStream::from_std))
-    });
-    runtime.spawn(async move {
-        let meter = move |response: Response<_>| response.map(|body| backlog.meter(body));
-        let server = Server::builder()
-            .max_concurrent_streams(STREAMS_MAX)
-            .layer(MapResponseLayer::new(meter));
-        server
-            .serve_with_incoming(service, sockets)
-            .await
-            .expect("the service has no settings to fail");
-    });
-    let fronts = (0..fronts).map(|number| Front::start(number, api.clone()));
-    Ok(Entrance { fronts: fronts.collect::<io::Result<_>>()?, admitted: 0.into(), grpc })
-}
-
 impl Api {
+    pub fn new(node: Arc<Node>, runtime: Handle) -> Arc<Self> {
+        let room = Arc::new(Semaphore::new(TASK_BYTES_MAX));
+        let subscriptions = Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX));
+        let (backlog, (forwarder, silences)) = (Backlog::new(), Default::default());
+        Arc::new(Self { node, runtime, room, subscriptions, backlog, forwarder, silences })
+    }
+
+    /// Serves every connection that comes to the entrance, and fills holes in the node's events at
+    /// up to `mend_bytes_per_second`.
+    pub fn open(self: Arc<Self>, mend_bytes_per_second: u64) -> Entrance {
+        self.runtime.spawn(self.clone().mend(mend_bytes_per_second));
+        let service =
+            KoreServer::new(Service(self.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
+        let (grpc, mut arrivals) = mpsc::channel(ARRIVALS_MAX);
+        let sockets = futures::stream::poll_fn(move |cx| {
+            arrivals.poll_recv(cx).map(|s| s.map(TcpStream::from_std))
+        });
+        let backlog = self.backlog.clone();
+        self.runtime.spawn(async move {
+            let meter = move |response: Response<_>| response.map(|body| backlog.meter(body));
+            let server = Server::builder()
+                .max_concurrent_streams(STREAMS_MAX)
+                .layer(MapResponseLayer::new(meter));
+            server
+                .serve_with_incoming(service, sockets)
+                .await
+                .expect("the service has no settings to fail");
+        });
+        Entrance { shards: self.node.shards(), admitted: 0.into(), grpc }
+    }
+
     fn make_room(&self, charge: Charge) -> Result<Room, Refusal> {
         let permit = self.room.clone().try_acquire_many_owned(charge.0 as u32).map_err(|_| BUSY)?;
         Ok(Room { charge, _permit: permit })

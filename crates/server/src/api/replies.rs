@@ -7,9 +7,10 @@ use kore_wire::{Answer, pb};
 use tokio::sync::oneshot;
 
 use super::admin;
-use super::front::{ConnectionId, Mailbox};
+use super::front::ConnectionId;
 use super::stream::Dues;
 use crate::node::Node;
+use crate::threads::Inbox;
 
 pub enum ReplyTo {
     Pipeline { outlet: Outlet, number: u64 },
@@ -18,7 +19,7 @@ pub enum ReplyTo {
 
 /// Where a pipeline's answers go.
 pub enum Outlet {
-    Front(&'static Mailbox, ConnectionId),
+    Front(&'static Inbox, ConnectionId),
     Stream(Arc<Dues>),
 }
 
@@ -31,12 +32,12 @@ pub enum Due {
 /// The replies of one worker's round.
 #[derive(Default)]
 pub struct Replies {
-    /// By the front's number.
+    /// By the worker whose thread has the connection.
     for_fronts: Vec<Option<ForFront>>,
     for_tasks: Vec<(ReplyTo, Response)>,
 }
 
-type ForFront = (&'static Mailbox, Vec<(ConnectionId, Due)>);
+type ForFront = (&'static Inbox, Vec<(ConnectionId, Due)>);
 
 impl ReplyTo {
     pub fn deliver(self, response: Response) {
@@ -50,7 +51,7 @@ impl ReplyTo {
 impl Outlet {
     pub(super) fn deliver(&self, due: Due) {
         match self {
-            Self::Front(mailbox, connection) => mailbox.deliver([(*connection, due)]),
+            Self::Front(inbox, connection) => inbox.post_dues([(*connection, due)]),
             Self::Stream(dues) => dues.push(due),
         }
     }
@@ -75,20 +76,20 @@ impl Due {
 
 impl Replies {
     pub fn put(&mut self, to: ReplyTo, response: Response) {
-        let ReplyTo::Pipeline { outlet: Outlet::Front(mailbox, connection), number } = to else {
+        let ReplyTo::Pipeline { outlet: Outlet::Front(inbox, connection), number } = to else {
             return self.for_tasks.push((to, response));
         };
-        if self.for_fronts.len() <= mailbox.number {
-            self.for_fronts.resize_with(mailbox.number + 1, || None);
+        if self.for_fronts.len() <= inbox.worker.0 {
+            self.for_fronts.resize_with(inbox.worker.0 + 1, || None);
         }
-        let (_, dues) = self.for_fronts[mailbox.number].get_or_insert((mailbox, Vec::new()));
+        let (_, dues) = self.for_fronts[inbox.worker.0].get_or_insert((inbox, Vec::new()));
         dues.push((connection, Due::of(number, response)));
     }
 
     pub fn send(&mut self, clients: &tokio::runtime::Handle) {
-        for (mailbox, dues) in self.for_fronts.iter_mut().flatten() {
+        for (inbox, dues) in self.for_fronts.iter_mut().flatten() {
             if !dues.is_empty() {
-                mailbox.deliver(dues.drain(..));
+                inbox.post_dues(dues.drain(..));
             }
         }
         if !self.for_tasks.is_empty() {

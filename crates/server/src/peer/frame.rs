@@ -1,13 +1,17 @@
 //! Frames: a length, a checksum of what follows, and that many bytes.
 
 use std::io;
+use std::os::fd::AsFd;
 
-use bytes::{Buf, BytesMut};
+use bytes::Buf;
+use rustix::buffer::spare_capacity;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 const HEADER_BYTES: usize = 8;
 /// Room is made for this much at a time, so a length that lies allocates nothing.
 const READ_BYTES: usize = 32 << 10;
+/// A buffer that has grown beyond this for one frame is given back.
+const BUFFER_BYTES_KEPT: usize = 1 << 20;
 
 /// Appends one frame, of whatever `fill` appends.
 pub fn put(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
@@ -22,21 +26,20 @@ pub fn put(out: &mut Vec<u8>, fill: impl FnOnce(&mut Vec<u8>)) {
 
 /// Bytes that have been read, and not yet taken as frames.
 pub struct Frames {
-    buffer: BytesMut,
-    /// The size of the frame that was last taken, until it is dropped from the buffer.
-    lent: usize,
+    buffer: Vec<u8>,
+    /// How much of it has been taken.
+    taken: usize,
     limit: usize,
 }
 
 impl Frames {
     pub fn new(limit: usize) -> Self {
-        Self { buffer: BytesMut::new(), lent: 0, limit }
+        Self { buffer: Vec::new(), taken: 0, limit }
     }
 
     /// Reads more. `false` at an orderly end, which is one between frames.
     pub async fn fill(&mut self, source: &mut (impl AsyncRead + Unpin)) -> io::Result<bool> {
-        self.buffer.advance(std::mem::take(&mut self.lent));
-        self.buffer.reserve(READ_BYTES);
+        self.make_room();
         match source.read_buf(&mut self.buffer).await? {
             0 if self.buffer.is_empty() => Ok(false),
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
@@ -44,23 +47,37 @@ impl Frames {
         }
     }
 
+    /// Reads what is there. Returns how much, and whether there was room for more.
+    pub fn fill_now(&mut self, source: impl AsFd) -> io::Result<(usize, bool)> {
+        self.make_room();
+        let len = rustix::io::read(source, spare_capacity(&mut self.buffer))?;
+        Ok((len, self.buffer.len() < self.buffer.capacity()))
+    }
+
     /// The body of the next frame, if all of it is here.
     pub fn take(&mut self) -> io::Result<Option<&[u8]>> {
-        self.buffer.advance(std::mem::take(&mut self.lent));
-        let Some(mut header) = self.buffer.get(..HEADER_BYTES) else { return Ok(None) };
+        let Some((mut header, rest)) = self.buffer[self.taken..].split_at_checked(HEADER_BYTES)
+        else {
+            return Ok(None);
+        };
         let (len, checksum) = (header.get_u32_le() as usize, header.get_u32_le());
         if len > self.limit {
             return Err(malformed(format!("a frame of {len} bytes is over the limit")));
         }
-        if self.buffer.len() < HEADER_BYTES + len {
-            return Ok(None);
-        }
-        self.lent = HEADER_BYTES + len;
-        let body = &self.buffer[HEADER_BYTES..self.lent];
+        let Some(body) = rest.get(..len) else { return Ok(None) };
         if crc_fast::crc32_iscsi(body) != checksum {
             return Err(malformed("a frame does not match its checksum"));
         }
+        self.taken += HEADER_BYTES + len;
         Ok(Some(body))
+    }
+
+    fn make_room(&mut self) {
+        if self.taken > 0 {
+            self.buffer.drain(..std::mem::take(&mut self.taken));
+            self.buffer.shrink_to(BUFFER_BYTES_KEPT);
+        }
+        self.buffer.reserve(READ_BYTES);
     }
 }
 

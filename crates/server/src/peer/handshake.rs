@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterId, DiskId, Proposal};
 use kore_model::NodeId;
-use kore_node::Incarnation;
+use kore_node::{Incarnation, WorkerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -40,7 +40,7 @@ pub struct Sender {
     pub cluster: ClusterId,
     pub node: NodeId,
     pub incarnation: Incarnation,
-    pub is_steward: bool,
+    pub worker: WorkerId,
     /// The disk of the node that the envelopes are for.
     pub expects: DiskId,
 }

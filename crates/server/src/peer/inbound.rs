@@ -1,101 +1,125 @@
-//! Serves a connection that another node has dialled.
+//! Reads the connections on which peers' shards send, on the thread of one of our shards.
+//!
+//! Where two nodes have as many shards, what replicas say to each other arrives at the very
+//! thread that it is for. Letters between leaders are mostly for another, and are passed on.
 
-use std::io;
-use std::time::Duration;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
-use kore_control::Proposal;
 use kore_model::NodeId;
-use kore_node::{Envelope, Input, Job, Link, WorkerId};
-use tokio::net::TcpStream;
+use kore_node::Envelope;
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Token};
+use slab::Slab;
+use tracing::debug;
 
 use super::frame::{Frames, malformed};
-use super::handshake::{self, Answer, Hello, Sender};
-use super::{reset_on_close, watch};
-use crate::door::Door;
 use crate::node::Node;
-use crate::{clock, threads::Charge};
+use crate::threads::Inbox;
 
-/// Well inside the caller's patience. It will ask again.
-const ADMIT_TIMEOUT: Duration = Duration::from_secs(1);
+/// From one connection in one round. Beyond this, TCP holds the sender back.
+const ROUND_BYTES_MAX: usize = 256 << 10;
 
-pub async fn serve(mut socket: TcpStream, door: &Door) -> io::Result<()> {
-    let answer = match (handshake::hear(&mut socket).await?, door.node()) {
-        (Hello::Admit(cluster, proposal), Some(node)) if cluster == node.view.map().cluster => {
-            admit(node, proposal).await;
-            Answer::Presence(door.presence().into())
-        }
-        (Hello::WhoAreYou | Hello::Admit(..), _) => Answer::Presence(door.presence().into()),
-        (Hello::Envelopes(sender), _) if sender.expects != door.disk() => {
-            if door.is_blank() {
-                Answer::Blank
-            } else {
-                Answer::Stranger
-            }
-        }
-        (Hello::Envelopes(_), None) => Answer::Starting(door.incarnation),
-        (Hello::Envelopes(sender), Some(node)) => {
-            let map = node.view.map();
-            if sender.cluster != map.cluster || sender.node == node.id {
-                return Err(malformed("the caller is no peer in this cluster"));
-            } else if !map.is_retired(sender.node) {
-                return listen(socket, sender, node).await;
-            }
-            Answer::Retired
-        }
-    };
-    handshake::answer(&mut socket, &answer).await
+/// A connection whose handshake is done.
+pub struct Incoming {
+    from: NodeId,
+    socket: TcpStream,
+    frames: Frames,
+    /// The socket says only once that its end is coming, however much lies before that.
+    is_closing: bool,
 }
 
-/// Only the control group's leader can. The newcomer asks all its voters.
-async fn admit(node: &Node, proposal: Proposal) {
-    let deadline = clock::instant() + ADMIT_TIMEOUT;
-    node.run(Job::amend(proposal), Charge::of(0), deadline).await;
+pub struct Inbound {
+    node: Arc<Node>,
+    inbox: &'static Inbox,
+    /// By token. No client's is as low.
+    connections: Slab<Incoming>,
+    readable: Vec<usize>,
+    /// Envelopes, by worker.
+    sorted: Vec<Vec<u8>>,
 }
 
-async fn listen(mut socket: TcpStream, sender: Sender, node: &Node) -> io::Result<()> {
-    watch(&socket, sender.is_steward)?;
-    reset_on_close(&socket, true)?;
-    handshake::answer(&mut socket, &Answer::Welcome(node.incarnation)).await?;
-    let outcome = deliver(&mut socket, sender.node, node).await;
-    if sender.is_steward {
-        let link = match outcome {
-            Ok(Some(flushed)) => Link::Ended { run: sender.incarnation, flushed },
-            _ => Link::Broken(sender.incarnation),
-        };
-        node.inbox(WorkerId::STEWARD).post([Input::Link { peer: sender.node, link }]);
+impl Incoming {
+    pub(super) fn new(from: NodeId, socket: std::net::TcpStream) -> Self {
+        let (socket, frames) = (TcpStream::from_std(socket), Frames::new(Envelope::BYTES_MAX));
+        Self { from, socket, frames, is_closing: false }
     }
-    outcome.map(drop)
+
+    /// Returns whether there may be more.
+    fn read(&mut self, node: &Node, sorted: &mut [Vec<u8>]) -> io::Result<bool> {
+        // It is sent no more maps, so it must dial again to be told.
+        if node.view.glance().is_retired(self.from) {
+            return Err(io::Error::other("the peer has been retired"));
+        }
+        let mut total = 0;
+        while total < ROUND_BYTES_MAX {
+            let (len, is_short) = match self.frames.fill_now(&self.socket) {
+                Ok((0, _)) => return Err(ErrorKind::UnexpectedEof.into()),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                read => read?,
+            };
+            while let Some(body) = self.frames.take()? {
+                let worker = node.worker_of(Envelope::peek_group(body).map_err(malformed)?);
+                sorted[worker.0].extend_from_slice(body);
+            }
+            // A short read has emptied the socket, and asking again would only prove it.
+            if is_short && !self.is_closing {
+                return Ok(false);
+            }
+            total += len;
+        }
+        Ok(true)
+    }
 }
 
-/// Hands each worker all its envelopes from one read at once. While a worker is behind, nothing
-/// is read, and TCP holds the sender back. If any was a heartbeat, returns the sender's last
-/// flush.
-async fn deliver(socket: &mut TcpStream, from: NodeId, node: &Node) -> io::Result<Option<u64>> {
-    let (mut had_heartbeat, mut flushed) = (false, None);
-    let mut frames = Frames::new(Envelope::BYTES_MAX);
-    let mut sorted = vec![Vec::new(); node.inboxes.len()];
-    while frames.fill(socket).await? {
-        // It is sent no more maps, so it must dial again to be told.
-        if node.view.glance().is_retired(from) {
-            return Ok(None);
+impl Inbound {
+    pub fn new(node: Arc<Node>, inbox: &'static Inbox) -> Self {
+        let sorted = vec![Vec::new(); node.inboxes.len()];
+        Self { node, inbox, connections: Slab::new(), readable: Vec::new(), sorted }
+    }
+
+    pub fn admit(&mut self, mut incoming: Incoming) {
+        let vacancy = self.connections.vacant_entry();
+        let token = Token(vacancy.key());
+        match self.inbox.registry.register(&mut incoming.socket, token, Interest::READABLE) {
+            Ok(()) => _ = vacancy.insert(incoming),
+            Err(error) => debug!(peer = %incoming.from, %error, "cannot listen"),
         }
-        while let Some(body) = frames.take()? {
-            let worker = node.worker_of(Envelope::peek_group(body).map_err(malformed)?);
-            if worker == WorkerId::STEWARD {
-                let envelope = Envelope::decode(body).map_err(malformed)?;
-                had_heartbeat |= envelope.is_heartbeat();
-                if let Some(position) = envelope.flushed() {
-                    flushed = flushed.max(Some(position));
-                    continue;
+    }
+
+    /// Returns whether the event is for one of these connections.
+    pub fn note(&mut self, event: &Event) -> bool {
+        let Token(key) = event.token();
+        let Some(incoming) = self.connections.get_mut(key) else { return false };
+        incoming.is_closing |= event.is_read_closed() || event.is_error();
+        if !self.readable.contains(&key) {
+            self.readable.push(key);
+        }
+        true
+    }
+
+    pub fn has_more(&self) -> bool {
+        !self.readable.is_empty()
+    }
+
+    pub fn read(&mut self) {
+        self.readable.retain(|&key| {
+            let incoming = &mut self.connections[key];
+            let (from, read) = (incoming.from, incoming.read(&self.node, &mut self.sorted));
+            let sorted = self.node.inboxes.iter().zip(&mut self.sorted);
+            for (inbox, envelopes) in sorted.filter(|(_, envelopes)| !envelopes.is_empty()) {
+                if inbox.worker == self.inbox.worker {
+                    drop(inbox.post_envelopes(from, envelopes));
+                } else {
+                    inbox.offer_envelopes(from, envelopes);
                 }
             }
-            sorted[worker.0].extend_from_slice(body);
-        }
-        for (inbox, envelopes) in node.inboxes.iter().zip(&mut sorted) {
-            if !envelopes.is_empty() {
-                inbox.post_envelopes(from, envelopes).await;
-            }
-        }
+            read.unwrap_or_else(|error| {
+                debug!(peer = %from, %error, "a peer's connection has ended");
+                self.connections.remove(key);
+                false
+            })
+        });
     }
-    Ok(flushed.filter(|_| had_heartbeat))
 }

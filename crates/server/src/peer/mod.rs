@@ -4,6 +4,7 @@
 //! The kernel sends an orderly end only when the sending process has died with nothing left to
 //! send: at every other moment the socket is set to reset when it closes.
 
+mod arrival;
 pub mod frame;
 pub mod handshake;
 mod inbound;
@@ -18,7 +19,8 @@ use std::time::Duration;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 
-pub use inbound::serve;
+pub use arrival::serve;
+pub use inbound::{Inbound, Incoming};
 pub use outbound::Outbox;
 pub use witnesses::Witnesses;
 

@@ -41,7 +41,7 @@ const HELD_BACK: SendFlags = SendFlags::empty();
 pub struct Outbox {
     node: Arc<Node>,
     runtime: Handle,
-    is_steward: bool,
+    worker: WorkerId,
     peers: HashMap<NodeId, (Vec<u8>, Arc<Connection>)>,
     /// The peers for which this round has envelopes.
     due: Vec<NodeId>,
@@ -50,7 +50,7 @@ pub struct Outbox {
 pub(super) struct Connection {
     node: Arc<Node>,
     peer: NodeId,
-    is_steward: bool,
+    worker: WorkerId,
     state: Mutex<State>,
     /// Wakes the task when there is a backlog.
     behind: Notify,
@@ -67,16 +67,15 @@ struct State {
 
 impl Outbox {
     pub fn new(node: Arc<Node>, worker: WorkerId, runtime: Handle) -> Self {
-        let is_steward = worker == WorkerId::STEWARD;
-        Self { node, runtime, is_steward, peers: HashMap::new(), due: Vec::new() }
+        Self { node, runtime, worker, peers: HashMap::new(), due: Vec::new() }
     }
 
     pub fn put(&mut self, peer: NodeId, envelope: &Envelope) {
         let (frames, _) = self.peers.entry(peer).or_insert_with(|| {
-            let (node, is_steward) = (self.node.clone(), self.is_steward);
+            let (node, worker) = (self.node.clone(), self.worker);
             let (state, behind) = Default::default();
-            let connection = Arc::new(Connection { node, peer, is_steward, state, behind });
-            if is_steward {
+            let connection = Arc::new(Connection { node, peer, worker, state, behind });
+            if connection.is_steward() {
                 self.node.witnesses.add(&connection);
             }
             (Vec::new(), connection)
@@ -84,7 +83,7 @@ impl Outbox {
         if frames.is_empty() {
             self.due.push(peer);
         }
-        if self.is_steward || frames.len() < ROUND_BYTES_MAX {
+        if self.worker == WorkerId::STEWARD || frames.len() < ROUND_BYTES_MAX {
             frame::put(frames, |out| envelope.encode(out));
         }
     }
@@ -104,7 +103,7 @@ impl Connection {
     fn send(self: &Arc<Self>, frames: &[u8], runtime: &Handle) {
         let mut state = self.state.lock();
         if !std::mem::replace(&mut state.has_task, true) {
-            if self.is_steward {
+            if self.is_steward() {
                 state.backlog.extend(self.node.witnesses.note());
             }
             runtime.spawn(self.clone().run());
@@ -134,7 +133,7 @@ impl Connection {
         if state.backlog.len() < BACKLOG_BYTES_MAX {
             state.backlog.extend_from_slice(frames);
         } else {
-            state.overflowed = self.is_steward;
+            state.overflowed = self.is_steward();
         }
         self.behind.notify_one();
     }
@@ -151,7 +150,7 @@ impl Connection {
         if let Err(error) = outcome {
             debug!(peer = %self.peer, %error, "cannot send");
         }
-        if !self.is_steward {
+        if !self.is_steward() {
             tokio::time::sleep(REDIAL_PAUSE).await;
         }
         *self.state.lock() = State::default();
@@ -164,7 +163,7 @@ impl Connection {
             cluster: map.cluster,
             node: self.node.id,
             incarnation: self.node.incarnation,
-            is_steward: self.is_steward,
+            worker: self.worker,
             expects: member.disk,
         });
         let dialled = clock::instant();
@@ -177,7 +176,7 @@ impl Connection {
         match answer {
             Answer::Welcome(incarnation) => {
                 self.report(Link::Reached(incarnation));
-                watch(&socket, self.is_steward)?;
+                watch(&socket, self.is_steward())?;
                 return Ok(Some(Arc::new(socket)));
             }
             Answer::Starting(incarnation) => self.report(Link::Reached(incarnation)),
@@ -188,8 +187,12 @@ impl Connection {
         Ok(None)
     }
 
+    fn is_steward(&self) -> bool {
+        self.worker == WorkerId::STEWARD
+    }
+
     fn report(&self, link: Link) {
-        if self.is_steward {
+        if self.is_steward() {
             self.node.inbox(WorkerId::STEWARD).post([Input::Link { peer: self.peer, link }]);
         }
     }

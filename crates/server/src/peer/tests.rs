@@ -14,10 +14,11 @@ use tokio::task::block_in_place;
 
 use super::handshake::{self, Answer, Hello, Sender};
 use super::{Outbox, frame, reset_on_close};
+use crate::api::Api;
+use crate::clock;
 use crate::door::Door;
 use crate::node::Node;
 use crate::threads::{Bag, Mail};
-use crate::{api, clock};
 
 const INCARNATION: Incarnation = Incarnation(7);
 
@@ -50,7 +51,7 @@ fn node(id: u32, address: &str) -> Arc<Node> {
     let disk = Arc::new(RealDisk::open(dir.path()).unwrap());
     let events = EventStore::open(disk.clone(), EventStoreConfig::default()).unwrap();
     let checkpoints = Checkpoints::open(disk).unwrap();
-    Arc::new(Node::new(&config(id), map(address), events, checkpoints))
+    Arc::new(Node::new(&config(id), map(address), events, checkpoints).unwrap())
 }
 
 async fn door(disk: DiskId) -> (Arc<Door>, String) {
@@ -65,10 +66,7 @@ async fn door(disk: DiskId) -> (Arc<Door>, String) {
 async fn witness() -> (Arc<Node>, String) {
     let (door, address) = door(DiskId(2)).await;
     let witness = node(2, &address);
-    door.open(
-        witness.clone(),
-        api::start(witness.clone(), 1, 1 << 20, &Handle::current()).unwrap(),
-    );
+    door.open(witness.clone(), Api::new(witness.clone(), Handle::current()).open(1 << 20));
     (witness, address)
 }
 
@@ -95,6 +93,14 @@ fn send_heartbeat(from: &Arc<Node>) -> Outbox {
     outbox
 }
 
+fn take(node: &Node, bag: &mut Bag, give_up: Instant) {
+    let inbox = node.inbox(WorkerId::STEWARD);
+    while bag.mail.is_empty() && Instant::now() < give_up {
+        block_in_place(|| inbox.wait(&mut mio::Events::with_capacity(1), Some(give_up)));
+        inbox.take(bag);
+    }
+}
+
 /// The next link event, and how many envelopes came before it.
 fn next_link(node: &Node) -> (usize, Link) {
     let (give_up, mut envelopes) = (Instant::now() + Duration::from_secs(60), 0);
@@ -102,7 +108,7 @@ fn next_link(node: &Node) -> (usize, Link) {
     heartbeat().encode(&mut heartbeat_bytes);
     while Instant::now() < give_up {
         let mut bag = Bag::default();
-        block_in_place(|| node.inbox(WorkerId::STEWARD).take(&mut bag, give_up));
+        take(node, &mut bag, give_up);
         for mail in bag.mail {
             match mail {
                 Mail::Input(Input::Link { link, .. }) => return (envelopes, link),
@@ -116,7 +122,8 @@ fn next_link(node: &Node) -> (usize, Link) {
 
 async fn dial_as_steward(address: &str) -> TcpStream {
     let (cluster, node, expects) = (ClusterId(1), NodeId(1), DiskId(2));
-    let sender = Sender { cluster, node, incarnation: INCARNATION, is_steward: true, expects };
+    let sender =
+        Sender { cluster, node, incarnation: INCARNATION, worker: WorkerId::STEWARD, expects };
     let (socket, answer) = handshake::dial(address, &Hello::Envelopes(sender)).await.unwrap();
     assert!(matches!(answer, Answer::Welcome(_)));
     socket
@@ -156,7 +163,7 @@ async fn a_witness_learns_of_the_last_flush_though_nothing_is_sent_after_it() {
         outbox.put(NodeId(2), &heartbeat());
         outbox.send();
         let (mut mail, give_up) = (Bag::default(), Instant::now() + Duration::from_secs(60));
-        block_in_place(|| witness.inbox(WorkerId::STEWARD).take(&mut mail, give_up));
+        take(&witness, &mut mail, give_up);
         after.into_iter().for_each(|position| sender.witnesses.tell(position));
 
         block_in_place(|| drop(process));

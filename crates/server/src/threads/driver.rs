@@ -1,10 +1,9 @@
-//! Drives one worker in rounds: take all its mail, step, finish, carry out the effects.
+//! Gives one worker its inputs, and carries out its effects.
 //!
 //! A round hands over once to each other thread and peer, however much it has for them. So the
 //! busier a worker is, the longer its rounds, and the less it pays for each request.
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use kore_control::GroupId;
 use kore_model::{NodeId, PartitionId, StreamId};
@@ -18,14 +17,12 @@ use tracing::warn;
 use super::Runtimes;
 use super::checkpointer::{Checkpointer, Task};
 use super::flusher::Flusher;
-use super::inbox::{Bag, Mail};
 use super::upkeep::{Needs, met_full_disk};
 use crate::api::{Replies, ReplyTo};
 use crate::founding::Misfit;
 use crate::node::Node;
-use crate::pace::{Pace, Pacer};
 use crate::peer::Outbox;
-use crate::{Error, clock, halt};
+use crate::{Error, halt};
 
 /// The ways to the disk, which all workers share.
 #[derive(Clone)]
@@ -103,53 +100,27 @@ impl Driver {
         }
     }
 
-    pub fn run(mut self) {
-        let mut bag = Bag { mail: vec![Mail::Input(Input::Start)], envelopes: Vec::new() };
-        let mut next_tick = clock::next_tick();
-        let mut pace = Pace::start(Pacer::Shard);
-        loop {
-            let (now, mut envelopes) = (clock::now(), &bag.envelopes[..]);
-            let inputs = bag.mail.drain(..).map(|mail| self.open(now, mail, &mut envelopes)).sum();
-            // After the mail, so that a thread that was held up hears its peers before it
-            // judges their silence.
-            if Instant::now() >= next_tick {
-                self.worker.step(now, Input::Tick, &mut self.effects);
-                next_tick = clock::next_tick();
-            }
-            self.worker.finish(now, &mut self.effects);
-            self.carry_out_effects();
-            self.hand_over();
-            if self.id != WorkerId::STEWARD {
-                pace.end_round(inputs);
-            }
-            self.node.inbox(self.id).take(&mut bag, next_tick);
-        }
-    }
-
-    /// Returns how many inputs there were in it.
-    fn open(&mut self, now: Now, mail: Mail, envelopes: &mut &[u8]) -> usize {
-        let input = match mail {
-            Mail::Envelopes { from, len } => {
-                let theirs = envelopes.split_off(..len).expect("they were posted together");
-                return self.open_envelopes(now, from, theirs);
-            }
-            Mail::Input(input) => input,
-            Mail::Job { job, arrived, deadline, reply_to } => {
-                let caller = Caller(self.jobs.insert(reply_to) as u64);
-                Input::Job { caller, job, arrived, deadline }
-            }
-            Mail::Status(to) => Input::Status { caller: Caller(self.statuses.insert(to) as u64) },
-        };
+    pub fn step(&mut self, now: Now, input: Input) {
         self.worker.step(now, input, &mut self.effects);
-        1
     }
 
-    fn open_envelopes(&mut self, now: Now, from: NodeId, mut bytes: &[u8]) -> usize {
+    /// For a job's input. The worker's reply will go to `reply_to`.
+    pub fn name(&mut self, reply_to: ReplyTo) -> Caller {
+        Caller(self.jobs.insert(reply_to) as u64)
+    }
+
+    pub fn report(&mut self, now: Now, to: oneshot::Sender<Status>) {
+        let caller = Caller(self.statuses.insert(to) as u64);
+        self.step(now, Input::Status { caller });
+    }
+
+    /// Returns how many envelopes there were.
+    pub fn open(&mut self, now: Now, from: NodeId, mut bytes: &[u8]) -> usize {
         let mut count = 0;
         while !bytes.is_empty() {
             match Envelope::take(&mut bytes) {
                 Ok(envelope) if self.node.worker_of(envelope.group()) == self.id => {
-                    self.worker.step(now, Input::Peer { from, envelope }, &mut self.effects);
+                    self.step(now, Input::Peer { from, envelope });
                 }
                 _ => {
                     warn!(%from, "dropped envelopes that make no sense");
@@ -159,6 +130,12 @@ impl Driver {
             count += 1;
         }
         count
+    }
+
+    pub fn finish(&mut self, now: Now) {
+        self.worker.finish(now, &mut self.effects);
+        self.carry_out_effects();
+        self.hand_over();
     }
 
     fn carry_out_effects(&mut self) {

@@ -1,25 +1,30 @@
-//! What waits for a worker. It takes all of it at once, so a busy worker costs nobody a wake-up.
+//! What waits for a worker's thread. It takes all of it at once, and is woken only if it sleeps.
 //!
-//! Clients are refused when their part is full, and peers are made to wait. The node's own threads
-//! post freely: each of their inputs answers something that was admitted before.
+//! Clients are refused when their part is full, and peers lose envelopes or are made to wait. The
+//! node's own threads post freely: each of their inputs answers something that was admitted before.
 
+use std::io;
+use std::sync::atomic::AtomicU32;
 use std::time::{self, Duration};
 
 use futures::future::OptionFuture;
 use kore_model::{Instant, NodeId, Refusal, Response};
-use kore_node::{Input, Job, Status};
-use parking_lot::{Condvar, Mutex};
+use kore_node::{Input, Job, Status, WorkerId};
+use mio::{Events, Poll, Registry, Token, Waker};
+use parking_lot::Mutex;
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, oneshot};
 
-use crate::api::ReplyTo;
+use crate::api::{Connection, ConnectionId, Due, ReplyTo};
 use crate::clock;
+use crate::peer::Incoming;
 
 /// About 4,000 small jobs, which is tens of milliseconds of a worker's time.
 const JOB_BYTES_MAX: usize = 4 << 20;
 const PEER_BYTES_MAX: usize = 8 << 20;
 /// A buffer that has grown beyond this for one burst is given back.
 const BUFFER_BYTES_KEPT: usize = 256 << 10;
+const WAKER: Token = Token(usize::MAX);
 pub const BUSY: Refusal = Refusal::Busy { retry_after: Duration::from_millis(20) };
 
 /// What a request counts for against a bound: its size, and what it takes to keep track of it.
@@ -54,6 +59,9 @@ pub enum Mail {
         from: NodeId,
         len: usize,
     },
+    /// For this thread to serve from now on.
+    Client(Connection),
+    Peer(Incoming),
 }
 
 #[derive(Default)]
@@ -61,12 +69,21 @@ pub struct Bag {
     pub mail: Vec<Mail>,
     /// Still encoded: memory that one thread allocates and another frees is dear to both.
     pub envelopes: Vec<u8>,
+    /// For the clients that this thread serves.
+    pub dues: Vec<(ConnectionId, Due)>,
 }
 
-#[derive(Default)]
+/// Aligned, so that posting to one does not take another's lock out of the cache.
+#[repr(align(128))]
 pub struct Inbox {
+    pub worker: WorkerId,
+    /// For the sockets that are to wake the thread too.
+    pub registry: Registry,
+    /// How long, of late, new mail has had to wait for a round to end. In microseconds.
+    pub delay: AtomicU32,
     waiting: Mutex<Waiting>,
-    arrived: Condvar,
+    poll: Mutex<Poll>,
+    waker: Waker,
     emptied: Notify,
 }
 
@@ -74,12 +91,27 @@ pub struct Inbox {
 struct Waiting {
     bag: Bag,
     job_bytes: usize,
+    is_asleep: bool,
 }
 
 impl Inbox {
+    pub fn new(worker: WorkerId) -> io::Result<Self> {
+        let poll = Poll::new()?;
+        let (registry, waker) = (poll.registry().try_clone()?, Waker::new(poll.registry(), WAKER)?);
+        let (delay, waiting, emptied) = Default::default();
+        Ok(Self { worker, registry, delay, waiting, poll: poll.into(), waker, emptied })
+    }
+
     pub fn post(&self, inputs: impl IntoIterator<Item = Input>) {
-        self.waiting.lock().bag.mail.extend(inputs.into_iter().map(Mail::Input));
-        self.arrived.notify_one();
+        self.add(|waiting| waiting.bag.mail.extend(inputs.into_iter().map(Mail::Input)));
+    }
+
+    pub fn post_mail(&self, mail: Mail) {
+        self.add(|waiting| waiting.bag.mail.push(mail));
+    }
+
+    pub fn post_dues(&self, dues: impl IntoIterator<Item = (ConnectionId, Due)>) {
+        self.add(|waiting| waiting.bag.dues.extend(dues));
     }
 
     /// Empties `envelopes` at once. Whoever can wait for room should then await the result.
@@ -88,49 +120,94 @@ impl Inbox {
         from: NodeId,
         envelopes: &mut Vec<u8>,
     ) -> OptionFuture<Notified<'_>> {
-        let mut waiting = self.waiting.lock();
-        waiting.bag.mail.push(Mail::Envelopes { from, len: envelopes.len() });
-        waiting.bag.envelopes.append(envelopes);
-        let is_full = waiting.bag.envelopes.len() > PEER_BYTES_MAX;
-        let emptied = is_full.then(|| self.emptied.notified());
-        drop(waiting);
-        self.arrived.notify_one();
-        envelopes.shrink_to(BUFFER_BYTES_KEPT);
+        let emptied = self.add(|waiting| {
+            waiting.add_envelopes(from, envelopes);
+            waiting.is_swamped().then(|| self.emptied.notified())
+        });
+        reuse(envelopes);
         emptied.into()
+    }
+
+    /// Empties `envelopes`, which are lost if there is no room.
+    pub fn offer_envelopes(&self, from: NodeId, envelopes: &mut Vec<u8>) {
+        self.add(|waiting| {
+            if !waiting.is_swamped() {
+                waiting.add_envelopes(from, envelopes);
+            }
+        });
+        reuse(envelopes);
     }
 
     /// Those for which there is no room are refused at once.
     pub fn offer(&self, offers: impl IntoIterator<Item = Offer>) {
-        let arrived = clock::instant();
-        let (mut offers, mut waiting) = (offers.into_iter(), self.waiting.lock());
-        while waiting.job_bytes <= JOB_BYTES_MAX
-            && let Some(Offer { job, charge, deadline, reply_to }) = offers.next()
-        {
-            waiting.job_bytes += charge.0;
-            waiting.bag.mail.push(Mail::Job { job, arrived, deadline, reply_to });
-        }
-        drop(waiting);
-        self.arrived.notify_one();
+        let (mut offers, arrived) = (offers.into_iter(), clock::instant());
+        self.add(|waiting| {
+            while waiting.job_bytes <= JOB_BYTES_MAX
+                && let Some(Offer { job, charge, deadline, reply_to }) = offers.next()
+            {
+                waiting.job_bytes += charge.0;
+                waiting.bag.mail.push(Mail::Job { job, arrived, deadline, reply_to });
+            }
+        });
         offers.for_each(|offer| offer.reply_to.deliver(Response::Refused(BUSY)));
     }
 
     pub async fn status(&self) -> Status {
         let (sender, status) = oneshot::channel();
-        self.waiting.lock().bag.mail.push(Mail::Status(sender));
-        self.arrived.notify_one();
+        self.post_mail(Mail::Status(sender));
         status.await.expect("a worker answers")
     }
 
-    /// Swaps all the mail into `empty`, waiting until `until` if there is none.
-    pub fn take(&self, empty: &mut Bag, until: time::Instant) {
-        empty.envelopes.clear();
-        empty.envelopes.shrink_to(4 * BUFFER_BYTES_KEPT);
-        let mut waiting = self.waiting.lock();
-        self.arrived.wait_while_until(&mut waiting, |waiting| waiting.bag.mail.is_empty(), until);
-        std::mem::swap(&mut waiting.bag, empty);
-        waiting.job_bytes = 0;
-        if empty.envelopes.len() > PEER_BYTES_MAX {
-            self.emptied.notify_waiters();
+    /// Gathers what the sockets have to tell. With nothing there or here, it waits until `until`.
+    pub fn wait(&self, events: &mut Events, until: Option<time::Instant>) {
+        let until = until.filter(|_| {
+            let Waiting { bag, is_asleep, .. } = &mut *self.waiting.lock();
+            *is_asleep = bag.mail.is_empty() && bag.dues.is_empty();
+            *is_asleep
+        });
+        let timeout = until.map_or(Duration::ZERO, |until| until - time::Instant::now());
+        if let Err(error) = self.poll.lock().poll(events, Some(timeout)) {
+            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
+        }
+        if until.is_some() {
+            self.waiting.lock().is_asleep = false;
         }
     }
+
+    /// Swaps all the mail into `empty`.
+    pub fn take(&self, empty: &mut Bag) {
+        reuse(&mut empty.envelopes);
+        let mut waiting = self.waiting.lock();
+        if waiting.is_swamped() {
+            self.emptied.notify_waiters();
+        }
+        std::mem::swap(&mut waiting.bag, empty);
+        waiting.job_bytes = 0;
+    }
+
+    fn add<T>(&self, add: impl FnOnce(&mut Waiting) -> T) -> T {
+        let mut waiting = self.waiting.lock();
+        let (added, was_asleep) = (add(&mut waiting), std::mem::take(&mut waiting.is_asleep));
+        drop(waiting);
+        if was_asleep {
+            self.waker.wake().expect("the poll is never closed");
+        }
+        added
+    }
+}
+
+impl Waiting {
+    fn add_envelopes(&mut self, from: NodeId, envelopes: &[u8]) {
+        self.bag.mail.push(Mail::Envelopes { from, len: envelopes.len() });
+        self.bag.envelopes.extend_from_slice(envelopes);
+    }
+
+    fn is_swamped(&self) -> bool {
+        self.bag.envelopes.len() > PEER_BYTES_MAX
+    }
+}
+
+fn reuse(buffer: &mut Vec<u8>) {
+    buffer.clear();
+    buffer.shrink_to(BUFFER_BYTES_KEPT);
 }

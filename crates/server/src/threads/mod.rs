@@ -7,6 +7,7 @@ mod flusher;
 mod gauges;
 mod history;
 mod inbox;
+mod round;
 mod space;
 mod upkeep;
 
@@ -21,12 +22,13 @@ use self::checkpointer::Checkpointer;
 use self::driver::{Disks, Driver};
 use self::flusher::Flusher;
 pub use self::gauges::Gauges;
-pub use self::inbox::{BUSY, Charge, Inbox, Offer};
 #[cfg(test)]
-pub use self::inbox::{Bag, Mail};
+pub use self::inbox::Bag;
+pub use self::inbox::{BUSY, Charge, Inbox, Mail, Offer};
 use self::space::Space;
 use self::upkeep::Needs;
 pub use self::upkeep::met_full_disk;
+use crate::api::Api;
 use crate::args::Options;
 use crate::node::Node;
 use crate::{Error, machine};
@@ -41,6 +43,7 @@ pub struct Runtimes {
 /// Returns once every worker has replayed the log.
 pub fn start(
     node: &Arc<Node>,
+    api: &Arc<Api>,
     workers: Vec<Worker>,
     wal: Wal,
     runtimes: &Runtimes,
@@ -67,11 +70,14 @@ pub fn start(
             if id == WorkerId::STEWARD { "steward".into() } else { format!("shard-{}", id.0) };
         let mut driver = Driver::new(id, worker, node, disks.clone(), runtimes);
         let (chunks, replayed) = (wal.replay(), replayed.clone());
+        let (node, api) = (node.clone(), api.clone());
+        let core = id.0.checked_sub(1).and_then(|shard| options.shard_cores.get(shard).copied());
         spawn(&name, move || {
+            machine::keep_to(core.as_slice());
             driver.load();
             driver.replay(chunks);
             replayed.wait();
-            driver.run()
+            round::run(driver, node.inbox(id), &node, api)
         })?;
     }
     spawn("flusher", {

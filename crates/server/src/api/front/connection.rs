@@ -50,9 +50,9 @@ pub enum State {
 }
 
 impl Connection {
-    pub fn new(socket: TcpStream) -> Self {
+    pub fn new(socket: std::net::TcpStream) -> Self {
         Self {
-            socket,
+            socket: TcpStream::from_std(socket),
             phase: Phase::Greeting,
             is_readable: false,
             is_closing: false,
@@ -72,6 +72,11 @@ impl Connection {
         self.is_closing |= event.is_read_closed() || event.is_error();
         self.is_readable |= event.is_readable() || self.is_closing;
         self.is_writable |= event.is_writable() || event.is_write_closed() || event.is_error();
+    }
+
+    /// Whether no answer is on its way to it, so that it can go to another thread.
+    pub fn is_idle(&self) -> bool {
+        self.unanswered == 0 && self.phase == Phase::Calling
     }
 
     pub fn state(&self) -> State {

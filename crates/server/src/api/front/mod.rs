@@ -1,44 +1,45 @@
-//! The threads that serve framed pipelines, each with connections of its own.
+//! The framed pipelines that one shard's thread serves.
 //!
 //! Thousands of clients send a call at a time, so whatever belongs to one connection is out of the
 //! cache by its next call. A connection therefore has no task and, while all is well, no buffer.
-//! A front works in rounds, as a worker does, and hands over once to each worker in a round.
+//! Their calls are for any worker, and are handed over once to each in a round.
 //!
 //! - A connection gets one read and one write's worth in a round, so none can starve the rest.
 //! - Nothing here waits for a client, a worker or the disk.
 
 mod connection;
-mod mailbox;
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use kore_wire::pb;
-use mio::net::TcpStream;
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::event::Event;
+use mio::{Interest, Token};
 use slotmap::{Key, KeyData, SlotMap};
 use tracing::debug;
 
-use self::connection::{Connection, State};
-use self::mailbox::Mail;
-pub use self::mailbox::{ConnectionId, Mailbox};
+pub use self::connection::Connection;
+use self::connection::State;
 use super::Api;
 use super::replies::{Due, Outlet};
 use crate::clock;
-use crate::pace::{Pace, Pacer};
-use crate::threads::{Charge, Offer};
+use crate::threads::{Charge, Inbox, Mail, Offer};
 
 /// A few hundred small calls, or a millisecond or two of work.
 const READ_BYTES: usize = 32 << 10;
-const EVENTS_PER_ROUND: usize = 256;
-/// No connection's ID is zero.
-const WAKER: Token = Token(0);
+/// How many connections are given away at a time. Enough to be rid of them all in a few seconds.
+const SHED_AT_ONCE: usize = 2;
+
+slotmap::new_key_type! {
+    /// Among one front's connections. An answer that comes too late finds no other in its place.
+    pub struct ConnectionId;
+}
 
 pub struct Front {
     api: Arc<Api>,
-    poll: Poll,
-    mailbox: &'static Mailbox,
+    inbox: &'static Inbox,
+    /// Where the next connections to fall idle are to go, and how many.
+    shedding: Option<(&'static Inbox, usize)>,
     connections: SlotMap<ConnectionId, Connection>,
     /// Those that can go on with no word from their sockets.
     ready: Vec<ConnectionId>,
@@ -49,72 +50,55 @@ pub struct Front {
 }
 
 impl Front {
-    /// The thread runs until the process ends, so its mailbox needs no count of references.
-    pub(super) fn start(number: usize, api: Arc<Api>) -> io::Result<&'static Mailbox> {
-        let poll = Poll::new()?;
-        let mailbox = &*Box::leak(Mailbox::new(number, Waker::new(poll.registry(), WAKER)?).into());
-        let front = Self {
+    pub fn new(api: Arc<Api>, inbox: &'static Inbox) -> Self {
+        Self {
             offers: api.node.inboxes.iter().map(|_| Vec::new()).collect(),
             api,
-            poll,
-            mailbox,
+            inbox,
+            shedding: None,
             connections: SlotMap::with_key(),
             ready: Vec::new(),
             incoming: vec![0; READ_BYTES].into(),
             outgoing: Vec::new(),
-        };
-        std::thread::Builder::new().name(format!("kore-front-{number}")).spawn(|| front.run())?;
-        Ok(mailbox)
-    }
-
-    fn run(mut self) {
-        let (mut events, mut mail) = (Events::with_capacity(EVENTS_PER_ROUND), Mail::default());
-        let mut pace = Pace::start(Pacer::Front);
-        loop {
-            self.wait(&mut events);
-            self.mailbox.take(&mut mail);
-            mail.sockets.drain(..).for_each(|socket| self.admit(socket));
-            let inputs = self.ready.len() + mail.dues.len();
-            self.take_calls();
-            self.answer(&mut mail.dues);
-            if self.ready.is_empty() && events.iter().count() < EVENTS_PER_ROUND {
-                pace.end_round(inputs);
-            }
         }
     }
 
-    fn wait(&mut self, events: &mut Events) {
-        let may_sleep = self.ready.is_empty() && self.mailbox.ask_to_be_woken();
-        if let Err(error) = self.poll.poll(events, (!may_sleep).then_some(Duration::ZERO)) {
-            assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
-        }
-        for event in &*events {
-            let id = KeyData::from_ffi(event.token().0 as u64).into();
-            if let Some(connection) = self.connections.get_mut(id) {
-                connection.note(event);
-                self.ready.push(id);
-            }
-        }
-    }
-
-    fn admit(&mut self, socket: std::net::TcpStream) {
-        let id = self.connections.insert(Connection::new(TcpStream::from_std(socket)));
+    pub fn admit(&mut self, connection: Connection) {
+        let id = self.connections.insert(connection);
         let (socket, token) = (self.connections[id].socket(), Token(id.data().as_ffi() as usize));
         let both_ways = Interest::READABLE | Interest::WRITABLE;
-        let registered = self.poll.registry().register(socket, token, both_ways);
+        let registered = self.inbox.registry.register(socket, token, both_ways);
         self.review(id, registered);
     }
 
-    fn take_calls(&mut self) {
+    /// Gives a few connections to a thread that has more time for them, or stops doing so.
+    pub fn shed_to(&mut self, idler: Option<&'static Inbox>) {
+        self.shedding = idler.map(|to| (to, SHED_AT_ONCE));
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        let id = KeyData::from_ffi(event.token().0 as u64).into();
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.note(event);
+            self.ready.push(id);
+        }
+    }
+
+    pub fn has_more(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// Returns how many connections it visited.
+    pub fn take_calls(&mut self) -> usize {
         self.ready.sort_unstable();
         self.ready.dedup();
         let (count, now) = (self.ready.len(), clock::instant());
         for nth in 0..count {
-            let Self { api, mailbox, offers, incoming, outgoing, .. } = self;
+            let Self { api, inbox, offers, incoming, outgoing, .. } = self;
             let id = self.ready[nth];
             let Some(connection) = self.connections.get_mut(id) else { continue };
             let begin = |call: pb::Call, charge: Charge, unanswered| {
-                let outlet = Outlet::Front(mailbox, id);
+                let outlet = Outlet::Front(inbox, id);
                 if let Some(offer) = api.begin(call, charge, unanswered, now, outlet) {
                     offers[api.node.worker_of(offer.job.group()).0].push(offer);
                 }
@@ -129,10 +113,11 @@ impl Front {
                 inbox.offer(offers.drain(..));
             }
         }
+        count
     }
 
     /// A connection's answers leave in one write.
-    fn answer(&mut self, dues: &mut Vec<(ConnectionId, Due)>) {
+    pub fn answer(&mut self, dues: &mut Vec<(ConnectionId, Due)>) {
         dues.sort_by_cached_key(|&(id, _)| id);
         let mut dues = dues.drain(..).peekable();
         while let Some(&(id, _)) = dues.peek() {
@@ -140,8 +125,20 @@ impl Front {
             if let Some(connection) = self.connections.get_mut(id) {
                 let written = connection.write(&mut own, &self.api, &mut self.outgoing);
                 self.review(id, written);
+                self.shed(id);
             }
             own.for_each(drop);
+        }
+    }
+
+    /// One that has just been answered is likely to call again, and so to take work with it.
+    fn shed(&mut self, id: ConnectionId) {
+        if let Some((to, left @ 1..)) = &mut self.shedding
+            && let Some(connection) = self.connections.get_mut(id).filter(|it| it.is_idle())
+            && self.inbox.registry.deregister(connection.socket()).is_ok()
+        {
+            *left -= 1;
+            to.post_mail(Mail::Client(self.connections.remove(id).expect("it is there")));
         }
     }
 

@@ -1,0 +1,84 @@
+//! Who gets which core, when a cluster and its load share one machine.
+//!
+//! Once a machine is two thirds busy, Linux stops looking for an idle core, and leaves a woken
+//! thread behind another for milliseconds. So each busy thread gets a core of its own, as it would
+//! if the nodes and the clients had their own machines.
+
+use std::sync::LazyLock;
+
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+
+/// With fewer cores the shares below cannot be met, and the scheduler does better.
+const CORES_MIN: usize = 15;
+/// What the main job asks of the shards, and of flushes, consumers and all else that is not a
+/// gateway. In percent.
+const FOR_SHARDS: usize = 60;
+const FOR_OTHERS: usize = 13;
+
+/// Read once, before any thread has been kept to fewer.
+static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
+    let allowed = sched_getaffinity(None).expect("a thread may ask where it can run");
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
+});
+
+/// By default nobody has a seat, and all run where they can.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Seating {
+    /// By node.
+    pub shards: Vec<Vec<usize>>,
+    pub gateways: Vec<usize>,
+    pub others: Vec<usize>,
+}
+
+impl Seating {
+    /// `shards` is for each node, if it has been chosen.
+    pub fn new(nodes: usize, shards: Option<usize>) -> Self {
+        Self::share(&CORES, nodes, shards).unwrap_or_default()
+    }
+
+    /// For each node's `kore serve`.
+    pub fn flags(&self) -> Vec<Vec<String>> {
+        let flag = |name, cores: &[usize]| {
+            let cores: Vec<_> = cores.iter().map(usize::to_string).collect();
+            format!("--{name}-cores={}", cores.join(","))
+        };
+        self.shards
+            .iter()
+            .map(|own| vec![flag("shard", own), flag("other", &self.others)])
+            .collect()
+    }
+
+    fn share(cores: &[usize], nodes: usize, shards: Option<usize>) -> Option<Self> {
+        let percent = |share: usize, among: usize| (cores.len() * share / among + 50) / 100;
+        let each = shards.unwrap_or(percent(FOR_SHARDS, nodes));
+        let (shards, rest) = cores.split_at_checked(each * nodes)?;
+        let (others, gateways) = rest.split_at_checked(percent(FOR_OTHERS, 1))?;
+        (cores.len() >= CORES_MIN && each > 0 && !gateways.is_empty()).then(|| Self {
+            shards: shards.chunks(each).map(Vec::from).collect(),
+            gateways: gateways.into(),
+            others: others.into(),
+        })
+    }
+}
+
+/// Keeps this thread to these cores, if there are any. If the kernel declines, it is only slower.
+pub fn keep_to(cores: &[usize]) {
+    let mut set = CpuSet::new();
+    cores.iter().for_each(|&core| set.set(core));
+    _ = sched_setaffinity(None, &set);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_core_has_one_use_or_nobody_has_a_seat() {
+        let cores: Vec<_> = (0..31).collect();
+        let Seating { shards, gateways, others } = Seating::share(&cores, 3, None).unwrap();
+        assert_eq!([shards.concat(), others, gateways].concat(), cores);
+        assert_eq!(Seating::share(&cores[..8], 3, None), None);
+        assert_eq!(Seating::share(&cores, 40, None), None);
+        assert_eq!(Seating::share(&cores, 3, Some(10)), None);
+    }
+}

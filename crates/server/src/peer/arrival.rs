@@ -1,0 +1,101 @@
+//! Answers a connection that another node has dialled, and hears it out if it is a steward's.
+
+use std::io;
+use std::time::Duration;
+
+use kore_control::Proposal;
+use kore_model::NodeId;
+use kore_node::{Envelope, Input, Job, Link, WorkerId};
+use tokio::net::TcpStream;
+
+use super::frame::{Frames, malformed};
+use super::handshake::{self, Answer, Hello, Sender};
+use super::{Incoming, reset_on_close, watch};
+use crate::clock;
+use crate::door::Door;
+use crate::node::Node;
+use crate::threads::{Charge, Mail};
+
+/// Well inside the caller's patience. It will ask again.
+const ADMIT_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub async fn serve(mut socket: TcpStream, door: &Door) -> io::Result<()> {
+    let answer = match (handshake::hear(&mut socket).await?, door.node()) {
+        (Hello::Admit(cluster, proposal), Some(node)) if cluster == node.view.map().cluster => {
+            admit(node, proposal).await;
+            Answer::Presence(door.presence().into())
+        }
+        (Hello::WhoAreYou | Hello::Admit(..), _) => Answer::Presence(door.presence().into()),
+        (Hello::Envelopes(sender), _) if sender.expects != door.disk() => {
+            if door.is_blank() {
+                Answer::Blank
+            } else {
+                Answer::Stranger
+            }
+        }
+        (Hello::Envelopes(_), None) => Answer::Starting(door.incarnation),
+        (Hello::Envelopes(sender), Some(node)) => {
+            let map = node.view.map();
+            if sender.cluster != map.cluster || sender.node == node.id {
+                return Err(malformed("the caller is no peer in this cluster"));
+            } else if !map.is_retired(sender.node) {
+                return listen(socket, sender, node).await;
+            }
+            Answer::Retired
+        }
+    };
+    handshake::answer(&mut socket, &answer).await
+}
+
+/// Only the control group's leader can. The newcomer asks all its voters.
+async fn admit(node: &Node, proposal: Proposal) {
+    let deadline = clock::instant() + ADMIT_TIMEOUT;
+    node.run(Job::amend(proposal), Charge::of(0), deadline).await;
+}
+
+async fn listen(mut socket: TcpStream, sender: Sender, node: &Node) -> io::Result<()> {
+    let shard = sender.worker.0.checked_sub(1);
+    watch(&socket, shard.is_none())?;
+    reset_on_close(&socket, true)?;
+    handshake::answer(&mut socket, &Answer::Welcome(node.incarnation)).await?;
+    if let Some(shard) = shard {
+        let incoming = Incoming::new(sender.node, socket.into_std()?);
+        node.shards()[shard % node.shards().len()].post_mail(Mail::Peer(incoming));
+        return Ok(());
+    }
+    let outcome = hear_steward(&mut socket, sender.node, node).await;
+    let link = match outcome {
+        Ok(Some(flushed)) => Link::Ended { run: sender.incarnation, flushed },
+        _ => Link::Broken(sender.incarnation),
+    };
+    node.inbox(WorkerId::STEWARD).post([Input::Link { peer: sender.node, link }]);
+    outcome.map(drop)
+}
+
+/// Loses nothing: while a worker is behind, nothing is read, and TCP holds the sender back.
+/// If there was a heartbeat, returns the sender's last flush.
+async fn hear_steward(
+    socket: &mut TcpStream,
+    from: NodeId,
+    node: &Node,
+) -> io::Result<Option<u64>> {
+    let (mut had_heartbeat, mut flushed) = (false, None);
+    let mut frames = Frames::new(Envelope::BYTES_MAX);
+    while frames.fill(socket).await? {
+        // It is sent no more maps, so it must dial again to be told.
+        if node.view.glance().is_retired(from) {
+            return Ok(None);
+        }
+        while let Some(body) = frames.take()? {
+            let envelope = Envelope::decode(body).map_err(malformed)?;
+            had_heartbeat |= envelope.is_heartbeat();
+            if let Some(position) = envelope.flushed() {
+                flushed = flushed.max(Some(position));
+                continue;
+            }
+            let inbox = node.inbox(node.worker_of(envelope.group()));
+            inbox.post_envelopes(from, &mut body.to_vec()).await;
+        }
+    }
+    Ok(flushed.filter(|_| had_heartbeat))
+}

@@ -1,0 +1,83 @@
+//! A worker's thread, which does all that the worker's requests need of the processor, in rounds:
+//! read sockets, drive the worker, write sockets.
+//!
+//! With no more busy threads than cores, none waits for the scheduler, and each keeps its cache.
+//! Partitions stay where they are, however hot. Clients' connections move to even out the load.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use kore_node::{Input, WorkerId};
+use mio::Events;
+
+use super::driver::Driver;
+use super::inbox::{Bag, Inbox, Mail};
+use crate::api::{Api, Front};
+use crate::clock;
+use crate::node::Node;
+use crate::pace::Pace;
+use crate::peer::Inbound;
+
+const EVENTS_PER_ROUND: usize = 256;
+/// A thread whose mail waits less than this, in microseconds, has time enough for its clients.
+const DELAY_EASY: u32 = 40;
+
+pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc<Api>) {
+    let (mut front, mut inbound) = (Front::new(api, inbox), Inbound::new(node.clone(), inbox));
+    let (mut events, mut bag) = (Events::with_capacity(EVENTS_PER_ROUND), Bag::default());
+    let (mut pace, mut next_tick) = (Pace::start(), clock::next_tick());
+    driver.step(clock::now(), Input::Start);
+    let mut has_more = true;
+    loop {
+        inbox.wait(&mut events, (!has_more).then_some(next_tick));
+        let began = Instant::now();
+        events.iter().filter(|event| !inbound.note(event)).for_each(|event| front.note(event));
+        let mut inputs = front.take_calls();
+        inbound.read();
+
+        inbox.take(&mut bag);
+        let (now, mut envelopes) = (clock::now(), &bag.envelopes[..]);
+        inputs += bag.mail.len();
+        for mail in bag.mail.drain(..) {
+            match mail {
+                Mail::Input(input) => driver.step(now, input),
+                Mail::Job { job, arrived, deadline, reply_to } => {
+                    let caller = driver.name(reply_to);
+                    driver.step(now, Input::Job { caller, job, arrived, deadline });
+                }
+                Mail::Status(to) => driver.report(now, to),
+                Mail::Envelopes { from, len } => {
+                    let theirs = envelopes.split_off(..len).expect("they were posted together");
+                    inputs += driver.open(now, from, theirs);
+                }
+                Mail::Client(connection) => front.admit(connection),
+                Mail::Peer(incoming) => inbound.admit(incoming),
+            }
+        }
+        // After the mail, so that a thread that was held up hears its peers before it judges
+        // their silence.
+        if began >= next_tick {
+            driver.step(now, Input::Tick);
+            next_tick = clock::next_tick();
+            inbox.delay.store(pace.delay().as_micros() as u32, Relaxed);
+            front.shed_to(idler(inbox, node));
+        }
+        driver.finish(now);
+        front.answer(&mut bag.dues);
+
+        has_more =
+            front.has_more() || inbound.has_more() || events.iter().count() == EVENTS_PER_ROUND;
+        pace.count(began, inputs);
+        if !has_more && inbox.worker != WorkerId::STEWARD {
+            pace.nap(began);
+        }
+    }
+}
+
+/// The shard with the most time to spare, if it has a good deal more than we do.
+fn idler(ours: &Inbox, node: &Node) -> Option<&'static Inbox> {
+    let delay = |inbox: &Inbox| inbox.delay.load(Relaxed);
+    let idlest = node.shards().iter().min_by_key(|inbox| delay(inbox))?;
+    (delay(ours) > DELAY_EASY.max(delay(idlest) * 5 / 4)).then_some(idlest)
+}
