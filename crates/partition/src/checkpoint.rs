@@ -27,7 +27,7 @@ const BLOCK_BYTES: usize = 256 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Item<'a> {
-    Row(TableId, #[serde(with = "serde_bytes")] &'a [u8]),
+    Row(TableId, #[serde(borrow)] RowRef<'a>),
     Tombstone(TableId, #[serde(with = "serde_bytes")] &'a [u8]),
     RequestId(UnsavedId),
     Intent(Attempt, Intent),
@@ -102,7 +102,7 @@ impl Partition {
                 table.save(|change| {
                     has_room = push(match change {
                         Unsaved::Tombstone(key) => Item::Tombstone(id, key),
-                        Unsaved::PackedRow(row) => Item::Row(id, row),
+                        Unsaved::Row(row) => Item::Row(id, row),
                     });
                     has_room
                 });
@@ -151,12 +151,8 @@ impl Loader {
             self.is_sealed = matches!(item, Item::Seal(_));
             let tables = &mut self.partition.tables;
             match item {
-                Item::Row(table, packed) => {
-                    let row =
-                        RowRef::unpack(packed).ok_or(postcard::Error::DeserializeBadEncoding)?;
-                    tables.entry(table).or_default().load(row);
-                }
-                Item::Tombstone(table, key) => _ = tables.entry(table).or_default().unload(key),
+                Item::Row(table, row) => tables.entry(table).or_default().load(row),
+                Item::Tombstone(table, key) => tables.entry(table).or_default().unload(key),
                 Item::RequestId(change) => self.partition.request_ids.load(change),
                 Item::Intent(attempt, _) if self.intents.get(attempt).is_some() => {
                     return Err(postcard::Error::DeserializeBadEncoding);

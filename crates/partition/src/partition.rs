@@ -120,7 +120,10 @@ impl Partition {
 
     /// Whether [`crate::Command::Expire`] would do anything at `now`.
     pub fn has_expired(&self, now: Timestamp) -> bool {
-        self.request_ids.expired(now).is_some() || self.expired_rows(now).next().is_some()
+        let has_rows = |(&table, rows): (_, &Table)| {
+            rows.has_expired(now, |bytes| self.locks.is_free(KeyRef { table, bytes }))
+        };
+        self.request_ids.expired(now).is_some() || self.tables.iter().any(has_rows)
     }
 
     pub fn census(&self) -> Census {
@@ -160,19 +163,11 @@ impl Partition {
     }
 
     /// A locked row stays, since a vote may rest on it.
-    fn expired_rows(&self, now: Timestamp) -> impl Iterator<Item = (TableId, &[u8])> {
-        let tables = self.tables.iter();
-        tables
-            .flat_map(move |(&id, table)| table.expired(now).map(move |key| (id, key)))
-            .filter(|&(table, bytes)| self.locks.is_free(KeyRef { table, bytes }))
-    }
-
     pub(crate) fn expire(&mut self) {
-        let now = self.stamp.earliest;
-        self.request_ids.expire(now, EXPIRED_MAX);
-        let rows = self.expired_rows(now).take(EXPIRED_MAX);
-        for (table, key) in rows.map(|(table, key)| (table, key.to_vec())).collect::<Vec<_>>() {
-            self.tables.get_mut(&table).expect("the row came from it").delete(&key);
+        let (now, mut most) = (self.stamp.earliest, EXPIRED_MAX);
+        self.request_ids.expire(now, most);
+        for (&table, rows) in &mut self.tables {
+            most -= rows.expire(now, most, |bytes| self.locks.is_free(KeyRef { table, bytes }));
         }
     }
 

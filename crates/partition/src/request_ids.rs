@@ -7,7 +7,7 @@
 //! minted ID's own age says which cohort it is in. So there is no one great table to outgrow,
 //! and nearly every lookup is in the newest cohort, which is in the cache.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use kore_model::{Timestamp, Verdict};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{IdLifetime, IdShare, Stamp};
+use crate::{IdLifetime, IdShare, Stamp, Unordered};
 
 const COHORT_MILLIS: u64 = 250;
 
@@ -34,7 +34,9 @@ pub enum Repeat {
 #[derive(Clone, Debug)]
 pub(crate) struct RequestIds {
     window: Duration,
-    cohorts: BTreeMap<Due, Cohort>,
+    cohorts: Unordered<HashMap<Due, Cohort>>,
+    /// Of all cohorts, in order.
+    dues: BTreeSet<Due>,
     /// A chosen ID has no age to find its cohort by.
     chosen: HashMap<Digest, Due>,
     hasher: DefaultHashBuilder,
@@ -92,14 +94,14 @@ impl Due {
 impl Hash for RequestIds {
     /// The rest is for finding and saving them.
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.cohorts.iter().for_each(|(due, it)| (due, it.until, &it.answers).hash(state));
+        self.cohorts.sorted().for_each(|(due, it)| (due, it.until, &it.answers).hash(state));
     }
 }
 
 impl RequestIds {
     pub fn new(window: Duration) -> Self {
-        let (cohorts, chosen, hasher, grown, tombstones) = Default::default();
-        Self { window, cohorts, chosen, hasher, len: 0, bytes: 0, grown, tombstones }
+        let (cohorts, dues, chosen, hasher, grown, tombstones) = Default::default();
+        Self { window, cohorts, dues, chosen, hasher, len: 0, bytes: 0, grown, tombstones }
     }
 
     pub fn len(&self) -> usize {
@@ -134,14 +136,15 @@ impl RequestIds {
         };
         let verdict = postcard::to_extend(verdict, SmallVec::new()).expect("memory has no limit");
         let answer = Answer { digest: id.digest, fingerprint: id.fingerprint, verdict };
-        self.insert(due, until, is_chosen, answer);
-        self.grown.insert(due);
+        let cohort = self.insert(due, until, is_chosen, answer);
+        if cohort.saved + 1 == cohort.answers.len() {
+            self.grown.insert(due);
+        }
     }
 
     /// The first cohort whose time has come.
     pub fn expired(&self, now: Timestamp) -> Option<Due> {
-        let mut due = self.cohorts.range(..=Due(now));
-        due.find(|(_, cohort)| cohort.until < now).map(|(&due, _)| due)
+        self.dues.range(..=Due(now)).copied().find(|due| self.cohorts[due].until < now)
     }
 
     /// Forgets whole cohorts, until `budget` IDs are gone.
@@ -160,7 +163,7 @@ impl RequestIds {
     /// The next checkpoint starts from nothing.
     pub fn unsave(&mut self) {
         self.tombstones.clear();
-        self.grown = self.cohorts.keys().copied().collect();
+        self.grown = self.dues.clone();
         self.cohorts.values_mut().for_each(|cohort| cohort.saved = 0);
     }
 
@@ -177,13 +180,14 @@ impl RequestIds {
         }
         while has_room && let Some(&due) = self.grown.first() {
             let cohort = self.cohorts.get_mut(&due).expect("a grown cohort exists");
-            let (until, answer) = (cohort.until, cohort.answers[cohort.saved].clone());
-            cohort.saved += 1;
+            while has_room && let Some(answer) = cohort.answers.get(cohort.saved).cloned() {
+                let is_chosen = self.chosen.contains_key(&answer.digest);
+                has_room = save(UnsavedId::Answer { due, until: cohort.until, is_chosen, answer });
+                cohort.saved += 1;
+            }
             if cohort.saved == cohort.answers.len() {
                 self.grown.pop_first();
             }
-            let is_chosen = self.chosen.contains_key(&answer.digest);
-            has_room = save(UnsavedId::Answer { due, until, is_chosen, answer });
         }
     }
 
@@ -216,7 +220,10 @@ impl RequestIds {
         self.len += 1;
         self.bytes += answer.bytes();
         self.chosen.extend(is_chosen.then_some((answer.digest, due)));
-        let cohort = self.cohorts.entry(due).or_default();
+        if !self.cohorts.contains_key(&due) {
+            self.found(due);
+        }
+        let cohort = self.cohorts.get_mut(&due).expect("it has been founded");
         let Cohort { answers, index, .. } = cohort;
         // Doubling would leave a quarter of all this memory unused.
         if answers.len() == answers.capacity() {
@@ -230,7 +237,17 @@ impl RequestIds {
         cohort
     }
 
+    /// Expects about as many IDs as the cohort before had, so that it seldom has to grow.
+    fn found(&mut self, due: Due) {
+        let before = Due(Timestamp(due.0.0.saturating_sub(COHORT_MILLIS)));
+        let expected = self.cohorts.get(&before).map_or(0, |it| it.answers.len() * 9 / 8);
+        let (answers, index) = (Vec::with_capacity(expected), HashTable::with_capacity(expected));
+        self.cohorts.insert(due, Cohort { answers, index, ..Cohort::default() });
+        self.dues.insert(due);
+    }
+
     fn remove(&mut self, due: Due) -> Option<Cohort> {
+        self.dues.remove(&due);
         let cohort = self.cohorts.remove(&due)?;
         self.len -= cohort.answers.len();
         self.bytes -= cohort.answers.iter().map(Answer::bytes).sum::<usize>();

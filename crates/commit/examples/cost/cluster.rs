@@ -18,7 +18,7 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 const ROUNDS_PER_TICK: usize = 25;
 const ROUNDS_PER_SWEEP: usize = 250;
 /// A row lives through about two checkpoints, as it does in a real node.
-const ROUNDS_PER_CHECKPOINT: usize = 4096;
+const ROUNDS_PER_CHECKPOINT: usize = 1024;
 
 pub struct Cluster {
     rounds: usize,

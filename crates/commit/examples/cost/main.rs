@@ -27,9 +27,9 @@ const PARTITIONS: u32 = 512;
 const ROUND: Duration = Duration::from_micros(400);
 const UPDATES_PER_ROUND: u32 = 60;
 /// Of rows and request IDs. It is short, so that they are soon expiring as fast as they come.
-const LIFETIME: Duration = Duration::from_secs(3);
-const WARM_UP_ROUNDS: u32 = 10_000;
-const ROUNDS: u32 = 2_500;
+const LIFETIME: Duration = Duration::from_secs(1);
+const WARM_UP_ROUNDS: u32 = 3_072;
+const ROUNDS: u32 = 1_024;
 
 /// Where the time goes. The hot partition's leader is apart, since one thread must do all its work.
 #[derive(Clone, Copy, Debug)]
@@ -54,6 +54,9 @@ impl Accounts {
 }
 
 fn main() {
+    // As a node does.
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(true).expect("any process may");
     let (mut cluster, mut orders) = (Cluster::new(), Orders::new());
     let mut run = |rounds| {
         let mut accounts = Accounts::default();

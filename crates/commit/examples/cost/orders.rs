@@ -15,8 +15,8 @@ use crate::{LIFETIME, PARTITIONS};
 
 /// The first merchant's part of all updates.
 pub const HOT: f64 = 0.3;
-/// An order's four states are this many updates apart: a second.
-const OPEN_ORDERS: u64 = 150_000;
+/// An order's four states are this many updates apart.
+const OPEN_ORDERS: u64 = 50_000;
 
 pub static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let (first, retention) = (PartitionId(0), Retention::default());

@@ -1,55 +1,40 @@
 //! A row as bytes, the same in memory and in a checkpoint.
 //!
-//! ```text
-//! version 8 | expiry 6 | key length 2 | value length 3 | key | value
-//! ```
+//! Its numbers take only the bytes that they need: about 7 in all, or 13 with an expiry.
 
 use kore_model::{Timestamp, Version};
+use postcard::ser_flavors::Size;
+use serde::{Deserialize, Serialize};
 
-const HEADER_BYTES: usize = 8 + 6 + 2 + 3;
-/// Nine thousand years after 1970.
-const EXPIRY_MAX: u64 = (1 << 48) - 1;
+use super::expiries::Expiry;
 
-/// A row's parts, borrowed from wherever it is.
-#[derive(Clone, Copy, Debug, Hash)]
+/// A row's parts, borrowed from wherever it is. The value is last, so that finding a row and
+/// checking its version touch only its start.
+#[derive(Clone, Copy, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct RowRef<'a> {
+    #[serde(with = "serde_bytes")]
     pub key: &'a [u8],
-    pub value: &'a [u8],
     pub version: Version,
     pub expires: Option<Timestamp>,
+    #[serde(with = "serde_bytes")]
+    pub value: &'a [u8],
 }
 
 impl<'a> RowRef<'a> {
     /// Ignores what follows the row.
-    pub fn unpack(bytes: &'a [u8]) -> Option<Self> {
-        let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
-        let field = |at: usize, len: usize| {
-            let mut word = [0; 8];
-            word[..len].copy_from_slice(&header[at..at + len]);
-            u64::from_le_bytes(word)
-        };
-        let (key, rest) = rest.split_at_checked(field(14, 2) as usize)?;
-        let value = rest.get(..field(16, 3) as usize)?;
-        let expires = Some(field(8, 6)).filter(|&time| time != 0).map(Timestamp);
-        Some(Self { key, value, version: Version(field(0, 8)), expires })
+    pub(super) fn unpack(bytes: &'a [u8]) -> Self {
+        postcard::from_bytes(bytes).expect("a row was packed here")
     }
 
-    pub fn packed_len(&self) -> usize {
-        HEADER_BYTES + self.key.len() + self.value.len()
+    pub(super) fn packed_len(&self) -> usize {
+        postcard::serialize_with_flavor(self, Size::default()).expect("counting cannot fail")
     }
 
-    pub fn pack(&self, into: &mut [u8]) {
-        let expires = self.expires.map_or(0, |time| time.0.min(EXPIRY_MAX));
-        into[..8].copy_from_slice(&self.version.0.to_le_bytes());
-        into[8..14].copy_from_slice(&expires.to_le_bytes()[..6]);
-        into[14..16].copy_from_slice(&self.key.len().to_le_bytes()[..2]);
-        into[16..19].copy_from_slice(&self.value.len().to_le_bytes()[..3]);
-        let (key, value) = into[HEADER_BYTES..self.packed_len()].split_at_mut(self.key.len());
-        key.copy_from_slice(self.key);
-        value.copy_from_slice(self.value);
+    pub(super) fn pack(&self, into: &mut [u8]) {
+        postcard::to_slice(self, into).expect("there is room for the row");
     }
 
-    pub(super) fn expiry(&self) -> Option<(Timestamp, Version)> {
+    pub(super) fn expiry(&self) -> Option<Expiry> {
         Some((self.expires?, self.version))
     }
 }

@@ -1,0 +1,137 @@
+//! Up to 64 rows of nearly one size, and all that is known of each, in one line of the cache.
+//!
+//! Small rows lie side by side, and a reader gets a copy. A large one is an allocation of its own
+//! that never changes, so that a thousand answers with its value cost no more than one.
+
+use bytes::Bytes;
+use kore_model::Row;
+
+use super::RowRef;
+
+pub(super) const SLOTS_MAX: u32 = u64::BITS;
+const SMALL_BYTES: usize = 4 << 10;
+
+/// The size of a page's slots, or `None` for large rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Class(Option<u16>);
+
+/// Its masks have a bit for each slot.
+#[derive(Clone, Debug)]
+pub(super) struct Page {
+    slots: Slots,
+    pub used: u64,
+    /// The rows that have changed since they were last saved.
+    pub dirty: u64,
+    /// The rows whose keys a checkpoint has, with this value or an older one.
+    pub saved: u64,
+}
+
+#[derive(Clone, Debug)]
+enum Slots {
+    Small { slot_bytes: u16, bytes: Vec<u8> },
+    Large(Vec<Bytes>),
+}
+
+impl Class {
+    /// Slots are multiples of 8 bytes up to 2 KiB, and of 16 above that.
+    pub fn of(packed_len: usize) -> Self {
+        let step = if packed_len <= 2 << 10 { 8 } else { 16 };
+        Self((packed_len <= SMALL_BYTES).then(|| packed_len.next_multiple_of(step) as u16))
+    }
+
+    /// As many as fit in a power of two of bytes, which an allocator does not round up.
+    pub fn slots(self) -> u32 {
+        let Some(slot_bytes) = self.0.map(u32::from) else { return SLOTS_MAX };
+        (1 << (SLOTS_MAX * slot_bytes).ilog2()) / slot_bytes
+    }
+}
+
+impl Page {
+    /// Most classes stay small, so the first page of each grows with its rows.
+    pub fn new(class: Class, is_first: bool) -> Self {
+        let room = if is_first { 0 } else { class.slots() as usize };
+        let slots = class.0.map_or(Slots::Large(Vec::new()), |slot_bytes| {
+            let bytes = Vec::with_capacity(room * usize::from(slot_bytes));
+            Slots::Small { slot_bytes, bytes }
+        });
+        Self { slots, used: 0, dirty: 0, saved: 0 }
+    }
+
+    pub fn class(&self) -> Class {
+        match self.slots {
+            Slots::Small { slot_bytes, .. } => Class(Some(slot_bytes)),
+            Slots::Large(_) => Class(None),
+        }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.used.count_ones() == self.class().slots()
+    }
+
+    /// The row, and whatever pads it.
+    pub fn slot(&self, slot: usize) -> &[u8] {
+        match &self.slots {
+            Slots::Small { slot_bytes, bytes } => {
+                &bytes[slot * usize::from(*slot_bytes)..][..usize::from(*slot_bytes)]
+            }
+            Slots::Large(rows) => &rows[slot],
+        }
+    }
+
+    /// The row, which stays as it is whatever becomes of the slot.
+    pub fn read(&self, slot: usize) -> Row {
+        let RowRef { value, version, expires, .. } = RowRef::unpack(self.slot(slot));
+        let value = match &self.slots {
+            Slots::Small { .. } => Bytes::copy_from_slice(value),
+            Slots::Large(rows) => rows[slot].slice_ref(value),
+        };
+        Row { value, version, expires }
+    }
+
+    pub fn write(&mut self, slot: usize, row: RowRef) {
+        let slots = self.class().slots() as usize;
+        match &mut self.slots {
+            Slots::Small { slot_bytes, bytes } => {
+                let size = usize::from(*slot_bytes);
+                if bytes.len() == slot * size {
+                    bytes.reserve_exact(
+                        (slot + 1).next_power_of_two().min(slots) * size - bytes.len(),
+                    );
+                    bytes.resize(bytes.len() + size, 0);
+                }
+                row.pack(&mut bytes[slot * size..][..size]);
+            }
+            Slots::Large(rows) => {
+                let mut packed = vec![0; row.packed_len()];
+                row.pack(&mut packed);
+                *grown_to(rows, slot) = packed.into();
+            }
+        }
+        self.used |= 1 << slot;
+    }
+
+    /// Takes over a row of another page of its class, with its marks.
+    pub fn adopt(&mut self, slot: usize, other: &Self, from: usize) {
+        match (&mut self.slots, &other.slots) {
+            (Slots::Large(ours), Slots::Large(rows)) => *grown_to(ours, slot) = rows[from].clone(),
+            _ => self.write(slot, RowRef::unpack(other.slot(from))),
+        }
+        self.used |= 1 << slot;
+        self.dirty |= (other.dirty >> from & 1) << slot;
+        self.saved |= (other.saved >> from & 1) << slot;
+    }
+
+    pub fn clear(&mut self, slot: usize) {
+        if let Slots::Large(rows) = &mut self.slots {
+            rows[slot] = Bytes::new();
+        }
+        for mask in [&mut self.used, &mut self.dirty, &mut self.saved] {
+            *mask &= !(1 << slot);
+        }
+    }
+}
+
+fn grown_to(rows: &mut Vec<Bytes>, slot: usize) -> &mut Bytes {
+    rows.resize(rows.len().max(slot + 1), Bytes::new());
+    &mut rows[slot]
+}

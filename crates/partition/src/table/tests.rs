@@ -1,0 +1,95 @@
+//! A table against a plain map, through enough growing and shrinking to move its rows about.
+
+use std::collections::BTreeMap;
+
+use kore_model::Version;
+use proptest::prelude::*;
+
+use super::*;
+
+type Rows = BTreeMap<Vec<u8>, Row>;
+
+#[derive(Clone, Debug)]
+enum Step {
+    Put {
+        len: usize,
+        ttl: Option<u64>,
+    },
+    Delete,
+    /// The keys are locked.
+    Expire {
+        most: usize,
+    },
+    Save {
+        most: usize,
+    },
+    Unsave,
+}
+
+/// Each is for every `n`th key of a range.
+fn steps() -> impl Strategy<Value = Vec<(Step, u16, u16, usize)>> {
+    let len = prop::sample::select(vec![0, 30, 700, 5000]);
+    let step = prop_oneof![
+        6 => (len, prop::option::of(0..8u64)).prop_map(|(len, ttl)| Step::Put { len, ttl }),
+        4 => Just(Step::Delete),
+        3 => (0..400usize).prop_map(|most| Step::Expire { most }),
+        3 => (1..600usize).prop_map(|most| Step::Save { most }),
+        1 => Just(Step::Unsave),
+    ];
+    prop::collection::vec((step, 0..300u16, 0..300u16, 1..4usize), 0..40)
+}
+
+fn rows(table: &Table) -> Rows {
+    let keys = table.index.iter().map(|&(_, place)| table.shelves.get(place).key);
+    keys.map(|key| (key.to_vec(), table.read(key).unwrap())).collect()
+}
+
+proptest! {
+    #[test]
+    fn a_table_and_its_checkpoint_have_the_rows_of_a_map(steps in steps()) {
+        let (mut table, mut loaded, mut map) = (Table::default(), Table::default(), Rows::new());
+        let mut versions = (1..).map(Version);
+        for (now, (step, first, count, n)) in (1..).map(Timestamp).zip(steps) {
+            let keys: Vec<_> =
+                (first..first + count).step_by(n).map(|key| key.to_be_bytes().to_vec()).collect();
+            match step {
+                Step::Put { len, ttl } => for (key, version) in keys.into_iter().zip(&mut versions) {
+                    let (value, expires) = (vec![key[1]; len], ttl.map(|ttl| Timestamp(now.0 + ttl)));
+                    table.put(RowRef { key: &key, version, expires, value: &value });
+                    map.insert(key, Row { value: value.into(), version, expires });
+                },
+                Step::Delete => for key in keys {
+                    table.delete(&key);
+                    map.remove(&key);
+                },
+                Step::Expire { most } => {
+                    let may_go = |key: &[u8]| keys.binary_search(&key.to_vec()).is_err();
+                    let mut due: Vec<_> = (map.iter().filter(|(key, _)| may_go(key)))
+                        .filter_map(|(key, row)| Some((row.expires?, row.version, key.clone())))
+                        .filter(|(time, ..)| *time <= now)
+                        .collect();
+                    due.sort();
+                    prop_assert_eq!(table.has_expired(now, may_go), !due.is_empty());
+                    prop_assert_eq!(table.expire(now, most, may_go), due.len().min(most));
+                    due.iter().take(most).for_each(|(.., key)| drop(map.remove(key)));
+                }
+                Step::Save { mut most } => table.save(|change| {
+                    match change {
+                        Unsaved::Tombstone(key) => loaded.unload(key),
+                        Unsaved::Row(row) => loaded.load(row),
+                    }
+                    most -= 1;
+                    most > 0
+                }),
+                Step::Unsave => {
+                    table.unsave();
+                    loaded = Table::default();
+                }
+            }
+            prop_assert!(rows(&table) == map);
+            prop_assert!(table.unsaved() > 0 || rows(&loaded) == map);
+            prop_assert!(table.unsaved() > 0 || loaded.bytes() == table.bytes());
+            prop_assert_eq!(loaded.unsaved(), 0);
+        }
+    }
+}
