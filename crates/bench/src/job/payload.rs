@@ -3,11 +3,15 @@
 //! Values are random, so they do not compress. No key has a `{tag}`, except a merchant's balance.
 
 use std::array;
-use std::io::Write;
+use std::io::Write as _;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use kore_model::{Add, Batch, Catalog, Change, Event, Expect, Instant, Key, Name, PartitionId};
+use kore_model::{
+    Add, Append, Batch, Catalog, Change, Condition, Event, Expect, Instant, Key, Name, PartitionId,
+    Write,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -19,6 +23,13 @@ const CLAIM_BYTES: usize = 60;
 const STATUS_BYTES: usize = 200;
 /// Key and value together.
 pub const LASTING_BYTES: usize = 667;
+
+/// Where the parts lie in an update's bytes.
+const CLAIM_KEY: Range<usize> = 0..KEY_BYTES;
+const STATUS_KEY: Range<usize> = CLAIM_KEY.end..CLAIM_KEY.end + KEY_BYTES;
+const CLAIM: Range<usize> = STATUS_KEY.end..STATUS_KEY.end + CLAIM_BYTES;
+const STATUS: Range<usize> = CLAIM.end..CLAIM.end + STATUS_BYTES;
+const EVENT_AT: usize = STATUS.end;
 
 /// What a key begins with.
 type Kind = &'static [u8; 6];
@@ -69,44 +80,50 @@ pub struct Payloads {
 #[derive(Clone, Debug)]
 pub struct Update {
     pub label: Label,
-    pub claim_key: Key,
-    pub claim: Bytes,
-    pub status_key: Key,
-    pub status: Bytes,
     pub status_ttl: Option<Duration>,
-    pub event: Event,
     pub payment: Option<(Key, i64)>,
+    pub fingerprints: Fingerprints,
+    /// All its keys and values, end to end.
+    bytes: Bytes,
+    /// Where the event's value ends and its key, which is last, begins.
+    merchant_at: usize,
+}
+
+/// Taken while the bytes are in the cache, which they will have left when the answer comes.
+#[derive(Clone, Copy, Debug)]
+pub struct Fingerprints {
+    pub claim: u64,
+    pub status: u64,
+    pub event: u64,
 }
 
 impl Payloads {
     pub fn update(&self, order: &Order, intended: Instant, rng: &mut impl Rng) -> Update {
-        // All in one buffer, whose parts are then sliced off.
-        let values = self.event_bytes + CLAIM_BYTES + STATUS_BYTES;
-        let mut bytes = Vec::with_capacity(values + 3 * KEY_BYTES);
-        bytes.resize(values, 0);
-        rng.fill_bytes(&mut bytes);
-        let keys = [key(CLAIMS, self.run, rng.random()), key(ORDERS, self.run, order.number)];
-        bytes.extend_from_slice(keys.as_flattened());
+        let merchant_at = EVENT_AT + self.event_bytes;
+        let mut bytes = Vec::with_capacity(merchant_at + KEY_BYTES);
+        bytes.extend(key(CLAIMS, self.run, rng.random()));
+        bytes.extend(key(ORDERS, self.run, order.number));
+        bytes.resize(merchant_at, 0);
+        rng.fill_bytes(&mut bytes[CLAIM.start..]);
         write!(bytes, "{}", order.merchant).expect("a vector grows");
-        let keys = [&keys[0], &keys[1], &bytes[values + 2 * KEY_BYTES..]];
+
+        let keys = [&bytes[CLAIM_KEY], &bytes[STATUS_KEY], &bytes[merchant_at..]];
         let partitions = keys.map(|key| self.catalog.partition_of_key(key));
         let label = Label { run: self.run, intended, partitions };
-        label.write(&mut bytes);
-
-        let mut rest = Bytes::from(bytes);
-        let [event, claim, status, claim_key, status_key] =
-            [self.event_bytes, CLAIM_BYTES, STATUS_BYTES, KEY_BYTES, KEY_BYTES]
-                .map(|length| rest.split_to(length));
+        label.write(&mut bytes[EVENT_AT..merchant_at]);
+        let fingerprints = Fingerprints {
+            claim: fingerprint(None, Some(&bytes[CLAIM])),
+            status: fingerprint(None, Some(&bytes[STATUS])),
+            event: fingerprint(Some(&bytes[merchant_at..]), Some(&bytes[EVENT_AT..merchant_at])),
+        };
         let payment = || (self.balance_key(order.merchant), rng.random_range(1..=10_000));
         Update {
             label,
-            event: Event::new(rest, event),
-            claim_key: in_table(claim_key),
-            claim,
-            status_key: in_table(status_key),
-            status,
             status_ttl: (order.state + 1 == STATES).then_some(TTL),
             payment: self.with_balance.then(payment),
+            fingerprints,
+            bytes: bytes.into(),
+            merchant_at,
         }
     }
 
@@ -126,25 +143,48 @@ impl Update {
     pub const STATUS: usize = 1;
 
     pub fn batch(&self, status: Expect) -> Batch {
-        let put_status = Change::Put { value: self.status.clone(), ttl: self.status_ttl };
-        let batch = Batch::new()
-            .expect(self.claim_key.clone(), Expect::Absent)
-            .put_with_ttl(self.claim_key.clone(), self.claim.clone(), TTL)
-            .expect(self.status_key.clone(), status)
-            .write(self.status_key.clone(), put_status)
-            .append(Name::new_static(STREAM), self.event.clone());
+        let put = |key, value, ttl| Write { key, change: Change::Put { value, ttl } };
+        let event =
+            Append { stream: Name::new_static(STREAM), partition: None, event: self.event() };
+        let batch = Batch {
+            conditions: vec![
+                Condition::Key { key: self.claim_key(), expect: Expect::Absent },
+                Condition::Key { key: self.status_key(), expect: status },
+            ],
+            writes: vec![
+                put(self.claim_key(), self.bytes.slice(CLAIM), Some(TTL)),
+                put(self.status_key(), self.status(), self.status_ttl),
+            ],
+            events: vec![event],
+            ..Batch::new()
+        };
         match &self.payment {
             Some((balance, amount)) => batch.add(balance.clone(), Add::unbounded(*amount)),
             None => batch,
         }
     }
 
-    pub fn fingerprint(&self) -> u64 {
-        fingerprint(self.event.key.as_deref(), self.event.value.as_deref())
+    pub fn claim_key(&self) -> Key {
+        in_table(self.bytes.slice(CLAIM_KEY))
+    }
+
+    pub fn status_key(&self) -> Key {
+        in_table(self.bytes.slice(STATUS_KEY))
+    }
+
+    pub fn status(&self) -> Bytes {
+        self.bytes.slice(STATUS)
+    }
+
+    fn event(&self) -> Event {
+        Event::new(
+            self.bytes.slice(self.merchant_at..),
+            self.bytes.slice(EVENT_AT..self.merchant_at),
+        )
     }
 }
 
-/// Stands for an event's key and value.
+/// Stands for an event's key and value, or for a row's value.
 pub fn fingerprint(key: Option<&[u8]>, value: Option<&[u8]>) -> u64 {
     xxh3_64_with_seed(value.unwrap_or_default(), xxh3_64(key.unwrap_or_default()))
 }
@@ -196,17 +236,20 @@ mod tests {
 
     #[test]
     fn sizes_are_the_jobs() {
-        let update = update(0);
-        assert_eq!((update.claim_key.bytes.len(), update.claim.len()), (40, 60));
-        assert_eq!((update.status.len(), update.event.value.unwrap().len()), (200, 300));
+        let Batch { writes, events, .. } = update(0).batch(Expect::Absent);
+        let sizes = [Update::CLAIM, Update::STATUS].map(|part| match &writes[part] {
+            Write { key, change: Change::Put { value, .. } } => (key.bytes.len(), value.len()),
+            other => panic!("{other:?}"),
+        });
+        assert_eq!(sizes, [(40, 60), (40, 200)]);
+        assert_eq!(events[0].event.value.as_ref().unwrap().len(), 300);
         assert_eq!(lasting_key(9).bytes.len() + lasting_value(&lasting_key(9), 0).len(), 667);
     }
 
     #[test]
     fn keys_say_what_they_are() {
-        let Update { status_key, event, .. } = update(0);
-        assert_eq!(status_key.bytes, "orders/0000000000000007/0000000000000001");
-        assert_eq!(event.key.unwrap(), "merchant-42");
+        assert_eq!(update(0).status_key().bytes, "orders/0000000000000007/0000000000000001");
+        assert_eq!(update(0).event().key.unwrap(), "merchant-42");
     }
 
     #[test]
@@ -219,7 +262,8 @@ mod tests {
 
     #[test]
     fn an_event_carries_its_label_and_shares_a_partition_with_the_balance() {
-        let Update { label, event, payment, .. } = update(0);
+        let update = update(0);
+        let (event, Update { label, payment, .. }) = (update.event(), update);
         assert_eq!(Label::read(&event.value.unwrap()), Some(label));
         let (balance, _) = payment.unwrap();
         assert_eq!(Catalog::new(512).partition_of_key(&balance.bytes), label.partitions[2]);

@@ -163,7 +163,7 @@ impl Errand {
     async fn check_claim(&mut self, sent: &Sent, claim: Option<Stored>) {
         let client = self.any_client();
         let Gateway { shared, clients, .. } = &*self.gateway;
-        audit::key(shared, &clients[client], &sent.update.claim_key, claim).await;
+        audit::key(shared, &clients[client], &sent.update.claim_key(), claim).await;
     }
 
     async fn send(&mut self, sent: &Sent) -> Outcome {
@@ -211,9 +211,10 @@ async fn read_and_commit(
     order: &Order,
     update: Update,
 ) -> Result<(Sent, Outcome), Unread> {
-    let found = client.get(update.status_key.clone()).await.map_err(|_| Unread::NoAnswer)?;
+    let key = update.status_key();
+    let found = client.get(key.clone()).await.map_err(|_| Unread::NoAnswer)?;
     let at = shared.clock.now();
-    if !shared.verifier.read(&update.status_key.bytes, order.status, found.as_ref(), at) {
+    if !shared.verifier.read(&key.bytes, order.status, found.as_ref(), at) {
         return Err(Unread::WrongAnswer);
     }
     let expect = found.map_or(Expect::Absent, |row| Expect::Version(row.version));

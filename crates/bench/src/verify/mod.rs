@@ -158,20 +158,22 @@ impl Verifier {
         if let Some(earlier) = order.status.map(|put| put.version).filter(|&was| was >= status) {
             self.flag(Violation::VersionFell { order: order.number, earlier, later: status });
         }
-        let noted = self.ledger(partition).lock().acknowledged(offset, update.fingerprint(), now);
+        let noted =
+            self.ledger(partition).lock().acknowledged(offset, update.fingerprints.event, now);
         noted.unwrap_or_else(|violation| self.flag(violation));
         if let Some((_, amount)) = update.payment {
             self.balances[order.merchant.0 as usize].fetch_add(amount, Ordering::Relaxed);
         }
         order.state += 1;
         order.offset = Some(offset);
-        order.status = Some(Stored::new(&update.status, status, update.status_ttl, sent));
-        Some(Stored::new(&update.claim, claim, Some(TTL), sent))
+        order.status =
+            Some(Stored::new(update.fingerprints.status, status, update.status_ttl, sent));
+        Some(Stored::new(update.fingerprints.claim, claim, Some(TTL), sent))
     }
 
     /// The update's outcome will never be known, so its event may turn up or not.
     pub fn unsettled(&self, update: &Update) {
-        self.ledger(partition_of(update)).lock().excuse(update.fingerprint());
+        self.ledger(partition_of(update)).lock().excuse(update.fingerprints.event);
         self.unchecked();
     }
 

@@ -46,7 +46,8 @@ impl Story {
     }
 
     fn deliver_to(&self, group: usize, update: &Update, offset: u64) {
-        let delivery = Delivery { offset: Offset(offset), fingerprint: Some(update.fingerprint()) };
+        let delivery =
+            Delivery { offset: Offset(offset), fingerprint: Some(update.fingerprints.event) };
         self.verifier.delivered(group, ONLY, delivery, NOW);
     }
 
@@ -56,7 +57,7 @@ impl Story {
 
     fn read(&self, found: Option<(&Update, u64)>, now: Instant) {
         let row = found.map(|(update, version)| Row {
-            value: update.status.clone(),
+            value: update.status(),
             version: Version(version),
             expires: update.status_ttl.map(|ttl| Timestamp(0) + ttl),
         });
