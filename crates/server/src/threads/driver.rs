@@ -24,6 +24,10 @@ use crate::node::Node;
 use crate::peer::Outbox;
 use crate::{Error, halt};
 
+/// For one of our own workers in one round. Further envelopes go as they are, and so share their
+/// values: small reads can ask for gigabytes.
+const ENCODED_BYTES_MAX: usize = 256 << 10;
+
 /// The ways to the disk, which all workers share.
 #[derive(Clone)]
 pub struct Disks {
@@ -154,7 +158,11 @@ impl Driver {
                 _ = self.statuses.remove(caller.0 as usize).send(status);
             }
             Effect::Send { to, envelope } if to == node.id => {
-                envelope.encode(&mut self.local[node.worker_of(envelope.group()).0]);
+                let worker = node.worker_of(envelope.group());
+                match &mut self.local[worker.0] {
+                    encoded if encoded.len() < ENCODED_BYTES_MAX => envelope.encode(encoded),
+                    _ => node.inbox(worker).post([Input::Peer { from: to, envelope }]),
+                }
             }
             Effect::Send { to, envelope } => self.outbox.put(to, &envelope),
             Effect::Tell { to, notice } => node.inbox(to).post([Input::Notice(notice)]),
@@ -207,7 +215,7 @@ impl Driver {
     fn hand_over(&mut self) {
         for (inbox, envelopes) in self.node.inboxes.iter().zip(&mut self.local) {
             if !envelopes.is_empty() {
-                drop(inbox.post_envelopes(self.node.id, envelopes));
+                inbox.offer_envelopes(self.node.id, envelopes);
             }
         }
         self.outbox.send();
