@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kore_commit::Plan;
 use kore_control::{ClusterMap, GroupId, Placement};
-use kore_model::{Instant, NodeId, Refusal, Resource, Response};
+use kore_model::{Instant, NodeId, PartitionId, Refusal, Resource, Response};
 use kore_partition::Stamp;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -15,7 +15,7 @@ use crate::envelope::Body;
 use crate::notice::News;
 use crate::steward::{Clock, Trust};
 use crate::wal::{Location, Wal};
-use crate::{Caller, Config, DiskState, Effect, Envelope, Intake, Notice, Now, WorkerId};
+use crate::{Caller, Config, DiskState, Effect, Envelope, Intake, Notice, Now, TICK, WorkerId};
 
 /// What a worker knows of its node and of the cluster. The steward keeps the shards' up to date.
 #[derive(Debug)]
@@ -121,6 +121,9 @@ impl Turn<'_> {
 
     /// Why this node may not begin the batch.
     pub fn lack_of_room(&self, plan: &Plan) -> Option<Refusal> {
+        if self.node.cramped.is_empty() && !self.node.disk_full {
+            return None;
+        }
         plan.adds_to().next()?;
         let near = plan.adds_to().find_map(|partition| self.shortage(partition.into()));
         let near = near.map(|(node, resource)| Refusal::NearLimit { node, resource });
@@ -172,6 +175,12 @@ impl Turn<'_> {
 }
 
 impl Metronome {
+    /// Out of step with other partitions', so that their chores do not make one long turn.
+    pub fn staggered(partition: PartitionId, now: Instant, period: Duration) -> Self {
+        let ticks = (period.as_micros() / TICK.as_micros()) as u32;
+        Self { next: now + TICK * (partition.0 % ticks) }
+    }
+
     pub fn is_due(&mut self, now: Instant, period: Duration) -> bool {
         let due = now >= self.next;
         if due {

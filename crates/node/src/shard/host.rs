@@ -15,8 +15,8 @@ use super::transfer::Transfer;
 use super::upkeep::Allowance;
 use crate::envelope::{Body, Letter};
 use crate::job::Work;
-use crate::replica::{self, Replica};
-use crate::turn::Turn;
+use crate::replica::{self, RAFT_TICK, Replica};
+use crate::turn::{Metronome, Turn};
 use crate::{Caller, ReplicaStatus};
 
 /// What arrives between two tenures is held for about as long as an election takes.
@@ -31,6 +31,7 @@ pub(super) struct Host {
     tenure: Option<Box<Tenure>>,
     held: VecDeque<(Instant, Arrival)>,
     requests: u64,
+    pub raft_ticks: Metronome,
     /// Whether the shard is to call [`Self::settle`] at the end of the turn.
     pub stirred: bool,
 }
@@ -43,15 +44,17 @@ pub(super) enum Arrival {
 
 impl Host {
     pub fn new(Replayed { ledger, log, checkpoint }: Replayed, turn: &mut Turn) -> Self {
+        let id = ledger.partition.id();
         let saved = checkpoint.map_or(0, |(index, _)| index);
         Self {
-            replica: Replica::new(ledger.partition.id().into(), log, saved, turn),
+            replica: Replica::new(id.into(), log, saved, turn),
             ledger,
             saver: Saver::new(checkpoint.map(|(_, bytes)| bytes), turn),
             transfer: None,
             tenure: None,
             held: VecDeque::new(),
             requests: 0,
+            raft_ticks: Metronome::staggered(id, turn.now.instant, RAFT_TICK),
             stirred: false,
         }
     }

@@ -47,7 +47,9 @@ pub(crate) struct Shard {
     routes: Routes,
     allowance: Allowance,
     pace: Pace,
-    raft_ticks: Metronome,
+    reviews: Metronome,
+    /// The bytes of entries that each host may keep in memory, while they keep too many in all.
+    cache_share: Option<usize>,
     /// The version of a map by which we have yet to tell the steward that all is proven.
     unreported: Option<u64>,
 }
@@ -213,7 +215,7 @@ impl Shard {
                 self.routes.lose(peer, turn.now.instant);
                 self.visit_all(|host| host.replica.lose(peer, turn));
             }
-            // The next tick stirs every host, and it acts on these then.
+            // Every host is stirred at its next Raft tick, and acts on these then.
             News::Clock(_)
             | News::Blank(_)
             | News::Joined(_)
@@ -226,26 +228,35 @@ impl Shard {
 
     fn tick(&mut self, turn: &mut Turn) {
         self.lobby.tick(turn);
-        if self.raft_ticks.is_due(turn.now.instant, RAFT_TICK) {
-            let budget = turn.node.config.log_cache_bytes;
-            let bytes: usize = self.hosts.values().map(|host| host.replica.bytes_in_memory()).sum();
-            let share = if bytes > budget { budget / self.hosts.len() } else { usize::MAX };
-            let mut allowance = Allowance::left(self.hosts.values().map(|host| &**host));
-            self.visit_all(|host| {
-                host.replica.tick(host.replica.bytes_in_memory() > share, turn);
-                true
-            });
-            // From a different host each time, or the last would never get a turn.
-            let mut hosts: Vec<_> = self.hosts.values_mut().collect();
-            let first = turn.node.rng.random_range(0..hosts.len().max(1));
-            hosts.rotate_left(first);
-            hosts.into_iter().for_each(|host| host.start_upkeep(&mut allowance, turn));
-            self.allowance = allowance;
-            let needs = self.hosts.values().map(|host| host.replica.needs_from());
-            turn.node.wal.trim(needs.chain((!self.replayed.is_empty()).then_some(0)), turn.effects);
+        if self.reviews.is_due(turn.now.instant, RAFT_TICK) {
+            self.review(turn);
         }
         self.hosts.values_mut().for_each(|host| host.pursue_transfer(&self.pace, turn));
-        self.visit_all(|host| host.tick(turn));
+        let cache_share = self.cache_share;
+        self.visit_all(|host| {
+            let is_due = host.raft_ticks.is_due(turn.now.instant, RAFT_TICK);
+            if is_due {
+                let crowded = cache_share.is_some_and(|it| host.replica.bytes_in_memory() > it);
+                host.replica.tick(crowded, turn);
+            }
+            host.tick(turn) || is_due
+        });
+    }
+
+    /// Shares out memory and the disk's time, and gives up the log that no host needs.
+    fn review(&mut self, turn: &mut Turn) {
+        let budget = turn.node.config.log_cache_bytes;
+        let bytes: usize = self.hosts.values().map(|host| host.replica.bytes_in_memory()).sum();
+        self.cache_share = (bytes > budget).then(|| budget / self.hosts.len());
+        let mut allowance = Allowance::left(self.hosts.values().map(|host| &**host));
+        // From a different host each time, or the last would never get a turn.
+        let mut hosts: Vec<_> = self.hosts.values_mut().collect();
+        let first = turn.node.rng.random_range(0..hosts.len().max(1));
+        hosts.rotate_left(first);
+        hosts.into_iter().for_each(|host| host.start_upkeep(&mut allowance, turn));
+        self.allowance = allowance;
+        let needs = self.hosts.values().map(|host| host.replica.needs_from());
+        turn.node.wal.trim(needs.chain((!self.replayed.is_empty()).then_some(0)), turn.effects);
     }
 
     /// Stirs each host for which `visit` returns true.

@@ -43,7 +43,8 @@ impl Tenure {
     pub fn new(term: u64, partition: &Partition, now: Instant) -> Self {
         let mut actions = Vec::new();
         let leader = Leader::new(term, &mut Context { now, partition, actions: &mut actions });
-        let (drafts, reads, sweeps, reports) = Default::default();
+        let sweeps = Metronome::staggered(partition.id(), now, SWEEP_PERIOD);
+        let (drafts, reads, reports) = Default::default();
         Self { term, drafts, reads, leader, actions, sweeps, reports }
     }
 
