@@ -6,10 +6,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kore_node::{Input, WorkerId};
 use mio::Events;
+use tracing::warn;
 
 use super::driver::Driver;
 use super::inbox::{Bag, Inbox, Mail};
@@ -22,6 +23,8 @@ use crate::peer::Inbound;
 const EVENTS_PER_ROUND: usize = 256;
 /// A thread whose mail waits less than this, in microseconds, has time enough for its clients.
 const DELAY_EASY: u32 = 40;
+/// Long enough for clients to notice, and well on the way to an election.
+const ROUND_SLOW: Duration = Duration::from_millis(200);
 
 pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc<Api>) {
     let (mut front, mut inbound) = (Front::new(api, inbox), Inbound::new(node.clone(), inbox));
@@ -68,6 +71,9 @@ pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc
 
         has_more =
             front.has_more() || inbound.has_more() || events.iter().count() == EVENTS_PER_ROUND;
+        if began.elapsed() > ROUND_SLOW {
+            warn!(worker = inbox.worker.0, inputs, took = ?began.elapsed(), "a round was slow");
+        }
         pace.count(began, inputs);
         if !has_more && inbox.worker != WorkerId::STEWARD {
             pace.nap(began);
