@@ -62,3 +62,5 @@ updates in flight.
 
 A run reported 10,860 updates a second of 10,000 offered, as its warm-up had left a backlog. A
 commit now counts only if it was both due and acknowledged during the measurement.
+
+What the generator costs now, and why its threads nap, is in [client-cost.md](client-cost.md).
