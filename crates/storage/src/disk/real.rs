@@ -32,8 +32,8 @@ struct Direct {
 
 #[derive(Debug)]
 struct RealFile {
-    path: String,
-    cached: fs::File,
+    path: Arc<str>,
+    cached: Arc<fs::File>,
     direct: Option<(fs::File, Direct)>,
     /// For all files but the log's.
     trickle: Option<Arc<Trickle>>,
@@ -60,7 +60,7 @@ impl RealDisk {
     }
 
     fn file(&self, path: &str, options: &OpenOptions) -> Result<RealFile> {
-        let cached = self.at(path, |full| options.open(full))?;
+        let cached = self.at(path, |full| options.open(full))?.into();
         Ok(RealFile {
             path: path.into(),
             cached,
@@ -93,10 +93,13 @@ impl Disk for RealDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<()> {
+        self.trickle.forget(from);
+        self.trickle.forget(to);
         self.at(from, |from| fs::rename(from, self.root.join(to)))
     }
 
     fn remove(&self, path: &str) -> Result<()> {
+        self.trickle.forget(path);
         self.at(path, |full| fs::remove_file(full))
     }
 
@@ -153,13 +156,14 @@ impl File for RealFile {
         }
         let file = match &self.direct {
             Some((file, direct)) if direct.allows(offset, bytes) => file,
-            _ => &self.cached,
+            _ => &*self.cached,
         };
         file.write_all_at(bytes, offset).map_err(|cause| Error::io(&self.path, cause))
     }
 
     fn sync(&self) -> Result<()> {
-        self.cached.sync_data().map_err(|cause| Error::sync(&self.path, cause))
+        self.cached.sync_data().map_err(|cause| Error::sync(&self.path, cause))?;
+        self.trickle.as_deref().map_or(Ok(()), Trickle::check)
     }
 }
 

@@ -1,51 +1,138 @@
 //! Lets events and checkpoints reach the device a little at a time.
 //!
 //! Left in the page cache, they would go down tens of megabytes at once, at a sync or when the
-//! kernel chose, and the log's flushes would wait behind them. So a node has one piece at the
-//! device at a time. This makes nothing durable: only a sync does.
+//! kernel chose, and the log's flushes would wait behind them. So a node has only a *window* of
+//! them at the device. This makes nothing durable: only a sync does.
+//!
+//! A narrow window carries one window for each trip to the device, which may be less than the node
+//! is given. So it widens for as long as there is no lull in the writing.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
 use crate::{Error, Result};
 
-/// A quarter of a millisecond of a fast disk.
-const PIECE_BYTES: usize = 256 << 10;
+const PIECE_BYTES: usize = 128 << 10;
+/// A smaller piece takes the device about as long. This also bounds the files that are kept open.
+const PIECE_COST_MIN: usize = 64 << 10;
+/// From a quarter of a millisecond of a fast disk.
+const WINDOW_BYTES: Range<usize> = 256 << 10..2 << 20;
+/// It grows by its least size in each of these.
+const WIDENING: Duration = Duration::from_millis(200);
+const LULL: Duration = Duration::from_millis(5);
 
 #[derive(Debug, Default)]
-pub struct Trickle {
-    turn: Mutex<()>,
+pub struct Trickle(Mutex<Window>);
+
+#[derive(Debug, Default)]
+struct Window {
+    /// At the device, or done and not yet asked about. Oldest first.
+    pieces: VecDeque<Piece>,
+    /// From the last lull to the last write.
+    spell: Option<Range<Instant>>,
+    /// The kernel tells of a failed write only once, so a later sync would succeed.
+    failure: Option<(Arc<str>, io::ErrorKind)>,
+}
+
+#[derive(Debug)]
+struct Piece {
+    file: Arc<File>,
+    path: Arc<str>,
+    offset: u64,
+    len: usize,
+}
+
+#[derive(Clone, Copy)]
+enum Step {
+    Begin,
+    Finish,
 }
 
 impl Trickle {
-    pub fn write(&self, file: &File, path: &str, offset: u64, bytes: &[u8]) -> Result<()> {
-        for (at, piece) in (offset..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES)) {
-            file.write_all_at(piece, at).map_err(|cause| Error::io(path, cause))?;
-            let _turn = self.turn.lock();
-            // A later sync would not report this error again.
-            write_back(file, at, piece.len()).map_err(|cause| Error::sync(path, cause))?;
+    pub fn write(
+        &self,
+        file: &Arc<File>,
+        path: &Arc<str>,
+        offset: u64,
+        bytes: &[u8],
+    ) -> Result<()> {
+        for (offset, bytes) in (offset..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES)) {
+            file.write_all_at(bytes, offset).map_err(|cause| Error::io(path, cause))?;
+            let piece = Piece { file: file.clone(), path: path.clone(), offset, len: bytes.len() };
+            self.0.lock().admit(piece)?;
         }
         Ok(())
     }
-}
 
-#[cfg(target_os = "linux")]
-#[expect(unsafe_code, reason = "no library that we use wraps this call")]
-fn write_back(file: &File, offset: u64, len: usize) -> io::Result<()> {
-    use std::os::fd::AsRawFd;
+    /// Lets go of a file that has been deleted, whose room is not free while it is open.
+    pub fn forget(&self, path: &str) {
+        self.0.lock().pieces.retain(|piece| *piece.path != *path);
+    }
 
-    let flags = libc::SYNC_FILE_RANGE_WRITE | libc::SYNC_FILE_RANGE_WAIT_AFTER;
-    // SAFETY: the call touches none of our memory, and the descriptor is open while borrowed.
-    match unsafe { libc::sync_file_range(file.as_raw_fd(), offset as i64, len as i64, flags) } {
-        0 => Ok(()),
-        _ => Err(io::Error::last_os_error()),
+    /// Fails if any piece has. No sync counts until this has been asked after it.
+    pub fn check(&self) -> Result<()> {
+        self.0.lock().check()
     }
 }
 
-#[cfg(not(target_os = "linux"))]
-fn write_back(_: &File, _: u64, _: usize) -> io::Result<()> {
-    Ok(())
+impl Window {
+    fn admit(&mut self, piece: Piece) -> Result<()> {
+        let now = Instant::now();
+        let since = self.spell.take().filter(|it| now - it.end < LULL).map_or(now, |it| it.start);
+        let steps = 1 + (now - since).div_duration_f32(WIDENING) as usize;
+        let width = WINDOW_BYTES.start.saturating_mul(steps).min(WINDOW_BYTES.end);
+        while self.pieces.iter().chain([&piece]).map(Piece::cost).sum::<usize>() > width {
+            let oldest = self.pieces.pop_front().expect("one piece always fits");
+            self.write_back(&oldest, Step::Finish);
+        }
+        self.write_back(&piece, Step::Begin);
+        self.pieces.push_back(piece);
+        self.spell = Some(since..Instant::now());
+        self.check()
+    }
+
+    fn write_back(&mut self, piece: &Piece, step: Step) {
+        if let Err(cause) = piece.write_back(step) {
+            self.failure.get_or_insert((piece.path.clone(), cause.kind()));
+        }
+    }
+
+    fn check(&self) -> Result<()> {
+        self.failure.as_ref().map_or(Ok(()), |(path, kind)| Err(Error::sync(path, (*kind).into())))
+    }
+}
+
+impl Piece {
+    fn cost(&self) -> usize {
+        self.len.max(PIECE_COST_MIN)
+    }
+
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "no library that we use wraps this call")]
+    fn write_back(&self, step: Step) -> io::Result<()> {
+        use std::os::fd::AsRawFd;
+
+        let flags = match step {
+            Step::Begin => libc::SYNC_FILE_RANGE_WRITE,
+            Step::Finish => libc::SYNC_FILE_RANGE_WAIT_AFTER,
+        };
+        let (descriptor, offset, len) = (self.file.as_raw_fd(), self.offset as _, self.len as _);
+        // SAFETY: the call touches none of our memory, and the descriptor is open while borrowed.
+        match unsafe { libc::sync_file_range(descriptor, offset, len, flags) } {
+            0 => Ok(()),
+            _ => Err(io::Error::last_os_error()),
+        }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn write_back(&self, _: Step) -> io::Result<()> {
+        Ok(())
+    }
 }

@@ -126,7 +126,11 @@ impl EventStore {
         }
         self.find_or_make(stream, partition).append(first, time, events)?;
         while self.is_over_limit() {
-            self.sweep()?;
+            // It is better that consumers read the disk than that the caller waits for it.
+            self.all().iter().for_each(|series| series.evict());
+            if self.is_over_limit() {
+                self.sweep()?;
+            }
         }
         Ok(())
     }
@@ -148,8 +152,7 @@ impl EventStore {
         }
         self.delete_removed()?;
         self.all().iter().try_for_each(|series| {
-            let evicted = series.tail.lock().evict();
-            drop(evicted);
+            series.evict();
             series.write_tail()
         })
     }

@@ -101,6 +101,12 @@ impl Series {
         Ok(())
     }
 
+    /// Frees the memory of what has been written.
+    pub fn evict(&self) {
+        let evicted = self.tail.lock().evict();
+        drop(evicted);
+    }
+
     pub fn holes(&self) -> Vec<Range<Offset>> {
         // The tail first, and the floor last: events only ever move that way.
         let (unwritten, end) = {

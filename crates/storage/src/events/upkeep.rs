@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use kore_model::{Offset, Retention, Timestamp};
 
@@ -22,6 +23,9 @@ const WRITE_BYTES: usize = 1 << 20;
 const SEGMENTS_KEPT: u32 = 8;
 /// A smaller share of a limit is not worth a file.
 const SHARE_BYTES_MIN: u64 = 64 << 10;
+/// Nor is a shorter time, unless the whole age is shorter: a file costs two syncs, and hundreds of
+/// partitions each have their own.
+const SPAN_MIN: Duration = Duration::from_secs(15);
 
 impl Series {
     /// Writes all that the tail had when it was called.
@@ -195,7 +199,7 @@ impl Series {
         let share = retention.bytes.unwrap_or(u64::MAX) / u64::from(SEGMENTS_KEPT);
         Shape {
             bytes: share.max(SHARE_BYTES_MIN).min(config.segment_bytes),
-            span: retention.age / SEGMENTS_KEPT,
+            span: (retention.age / SEGMENTS_KEPT).max(SPAN_MIN).min(retention.age),
             extent_bytes: config.extent_bytes,
         }
     }
