@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{NodeId, PartitionId, StreamId};
 use kore_node::{Caller, Effect, Envelope, Input, Now, Span, Status, Worker, WorkerId};
-use kore_storage::{Replay, WalReader};
+use kore_storage::WalReader;
 use kore_wire::Leadership;
 use slab::Slab;
 use tokio::sync::oneshot;
@@ -92,10 +93,9 @@ impl Driver {
         }
     }
 
-    pub fn replay(&mut self, chunks: Replay) {
-        for chunk in chunks {
-            let (position, chunk) = chunk.unwrap_or_else(|error| halt(error));
-            if let Err(cause) = self.worker.replay(position, &chunk, &mut self.effects) {
+    pub fn replay(&mut self, chunks: &[(u64, Bytes)]) {
+        for &(position, ref chunk) in chunks {
+            if let Err(cause) = self.worker.replay(position, chunk, &mut self.effects) {
                 halt(Error::Replay { position, cause });
             }
             self.carry_out_effects();

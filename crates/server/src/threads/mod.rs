@@ -7,6 +7,7 @@ mod flusher;
 mod gauges;
 mod history;
 mod inbox;
+mod replay;
 mod round;
 mod space;
 mod upkeep;
@@ -25,6 +26,7 @@ pub use self::gauges::Gauges;
 #[cfg(test)]
 pub use self::inbox::Bag;
 pub use self::inbox::{BUSY, Charge, Inbox, Mail, Offer};
+use self::replay::Audience;
 use self::space::Space;
 use self::upkeep::Needs;
 pub use self::upkeep::met_full_disk;
@@ -65,21 +67,23 @@ pub fn start(
 
     let disks = Disks { flusher: flusher.clone(), log: wal.reader(), needs, checkpointer };
     let replayed = Arc::new(Barrier::new(workers.len() + 1));
+    let mut audience = Audience::default();
     for (id, worker) in (0..).map(WorkerId).zip(workers) {
         let name =
             if id == WorkerId::STEWARD { "steward".into() } else { format!("shard-{}", id.0) };
         let mut driver = Driver::new(id, worker, node, disks.clone(), runtimes);
-        let (chunks, replayed) = (wal.replay(), replayed.clone());
         let (node, api) = (node.clone(), api.clone());
         let core = id.0.checked_sub(1).and_then(|shard| options.shard_cores.get(shard).copied());
+        let (lots, replayed) = (audience.join(), replayed.clone());
         spawn(&name, move || {
             machine::keep_to(core.as_slice());
             driver.load();
-            driver.replay(chunks);
+            lots.for_each(|lot| driver.replay(&lot));
             replayed.wait();
             round::run(driver, node.inbox(id), &node, api)
         })?;
     }
+    audience.read(wal.replay());
     spawn("flusher", {
         let (node, options) = (node.clone(), options.clone());
         move || flusher.run(wal, &options, &node, &space)

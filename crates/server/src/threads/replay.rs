@@ -1,0 +1,41 @@
+//! Reads the write-ahead log once at a start, for all the workers to replay side by side.
+
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
+
+use bytes::Bytes;
+use kore_storage::Replay;
+
+use crate::halt;
+
+/// Chunks go round this many bytes at a time, and the reader keeps so many lots ahead.
+const LOT_BYTES: usize = 1 << 20;
+const LOTS_AHEAD: usize = 32;
+
+/// Chunks and their positions.
+type Lot = Arc<[(u64, Bytes)]>;
+
+#[derive(Default)]
+pub struct Audience(Vec<SyncSender<Lot>>);
+
+impl Audience {
+    pub fn join(&mut self) -> impl Iterator<Item = Lot> + use<> {
+        let (sender, lots) = sync_channel(LOTS_AHEAD);
+        self.0.push(sender);
+        lots.into_iter()
+    }
+
+    pub fn read(self, replay: Replay) {
+        let mut chunks = replay.map(|chunk| chunk.unwrap_or_else(|error| halt(error))).peekable();
+        while chunks.peek().is_some() {
+            let mut bytes = 0;
+            let next = || {
+                let chunk = chunks.next_if(|_| bytes < LOT_BYTES)?;
+                bytes += chunk.1.len();
+                Some(chunk)
+            };
+            let lot: Lot = std::iter::from_fn(next).collect();
+            self.0.iter().for_each(|worker| worker.send(lot.clone()).expect("it takes them all"));
+        }
+    }
+}
