@@ -32,6 +32,8 @@ pub(crate) struct Setting {
     /// The nodes that are near a limit, this one included.
     pub cramped: BTreeMap<NodeId, Resource>,
     pub intake: Intake,
+    /// Whether this shard is fetching any checkpoint.
+    pub is_loading: bool,
     pub stopping: bool,
     /// Peers in whose place an empty disk has been seen.
     pub blank: BTreeSet<NodeId>,
@@ -65,6 +67,7 @@ impl Setting {
             disk_full: false,
             cramped: BTreeMap::new(),
             intake: Intake::default(),
+            is_loading: false,
             stopping: false,
             blank: BTreeSet::new(),
             wal: Wal::default(),

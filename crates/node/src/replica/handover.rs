@@ -28,6 +28,8 @@ pub(super) enum Fitness {
     Unfit,
     /// Its disk is full or near its limit, so it may soon serve only reads.
     Cramped,
+    /// Its shard is loading other partitions. It keeps what it leads, and is given no more.
+    Loading,
     Fit,
 }
 
@@ -54,6 +56,8 @@ impl Replica {
             Fitness::Unfit
         } else if turn.node.disk_full || turn.is_short_of(turn.id(), Resource::Disk) {
             Fitness::Cramped
+        } else if turn.node.is_loading {
+            Fitness::Loading
         } else {
             Fitness::Fit
         }
@@ -66,7 +70,7 @@ impl Replica {
         // Halfway through a joint step the map may have changed its mind, but the step must end.
         let voters = Some(&self.roster().voters).filter(|it| !it.contains(&turn.id()));
         let is_leaving = !replicas.contains(&turn.id()) || voters.is_some();
-        if !self.can_propose() || (ours == Fitness::Fit && !is_leaving) {
+        if !self.can_propose() || (ours >= Fitness::Loading && !is_leaving) {
             return;
         }
         let heirs = replicas.iter().chain(voters.into_iter().flatten());

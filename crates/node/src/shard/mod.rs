@@ -255,6 +255,7 @@ impl Shard {
         hosts.rotate_left(first);
         hosts.into_iter().for_each(|host| host.start_upkeep(&mut allowance, turn));
         self.allowance = allowance;
+        turn.node.is_loading = self.hosts.values().any(|host| host.is_loading());
         let needs = self.hosts.values().map(|host| host.replica.needs_from());
         turn.node.wal.trim(needs.chain((!self.replayed.is_empty()).then_some(0)), turn.effects);
     }

@@ -19,13 +19,15 @@ use crate::turn::Turn;
 /// after this long. Both are drawn anew each time, so that partitions do not fall due together.
 const DUE_AGE: Range<f64> = 0.25..0.5;
 const DUE_AFTER: Range<Duration> = Duration::from_secs(60)..Duration::from_secs(120);
-/// A file is written afresh once it is this many times the size of the state.
-const GROWTH_MAX: usize = 2;
+/// A file is written afresh once it is this many times the size of the state. It is drawn for each
+/// file, since partitions grow alike and would otherwise all be written again at once.
+const GROWTH_MAX: Range<f64> = 1.5..2.5;
 /// How long after serving a piece of the file we keep from replacing it.
 const LOAN: Duration = Duration::from_secs(5);
 
 pub(super) struct Saver {
     file_bytes: usize,
+    growth_max: f64,
     /// The file does not lead up to the state in memory, so it cannot be added to.
     is_void: bool,
     pass: Option<Pass>,
@@ -48,6 +50,7 @@ impl Saver {
     pub fn new(file_bytes: Option<usize>, turn: &mut Turn) -> Self {
         Self {
             file_bytes: file_bytes.unwrap_or(0),
+            growth_max: turn.node.rng.random_range(GROWTH_MAX),
             is_void: file_bytes.is_none(),
             pass: None,
             due_age: turn.node.rng.random_range(DUE_AGE),
@@ -83,8 +86,8 @@ impl Saver {
 
     pub fn begin(&mut self, partition: &mut Partition, turn: &mut Turn) {
         let slice = turn.node.config.slice_bytes;
-        let is_bloated = self.file_bytes > GROWTH_MAX * partition.census().bytes + slice;
-        self.is_void |= is_bloated && turn.now.instant >= self.lent_until;
+        let bytes_max = (self.growth_max * partition.census().bytes as f64) as usize + slice;
+        self.is_void |= self.file_bytes > bytes_max && turn.now.instant >= self.lent_until;
         self.write(
             Pass { is_fresh: false, budget: slice, unsaved: usize::MAX, sealed: None },
             partition,
@@ -98,7 +101,9 @@ impl Saver {
         let Some(index) = pass.sealed.filter(|_| !self.is_void) else {
             return self.write(pass, partition, turn);
         };
-        *self = Self { lent_until: self.lent_until, ..Self::new(Some(self.file_bytes), turn) };
+        let next = Self::new(Some(self.file_bytes), turn);
+        let growth_max = if pass.is_fresh { next.growth_max } else { self.growth_max };
+        *self = Self { lent_until: self.lent_until, growth_max, ..next };
         replica.set_saved(index);
         replica.follow_checkpoint(turn);
     }

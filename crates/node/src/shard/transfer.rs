@@ -19,6 +19,7 @@ const ASK_AGAIN: Duration = Duration::from_millis(400);
 /// How soon to ask a sender that is still making its checkpoint.
 const ASK_SOON: Duration = Duration::from_millis(40);
 const SILENCE: Duration = Duration::from_secs(2);
+const TRIES_TO_STRAND: usize = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -79,6 +80,11 @@ impl Transfer {
     pub fn new(id: PartitionId, turn: &Turn) -> Self {
         let (now, loader) = (turn.now.instant, Loader::new(id, turn.node.map.settings.id_window));
         Self { id, loader, tries: 0, sender: None, bookmark: None, heard: now, ask_at: now }
+    }
+
+    /// Whether senders keep failing it, so that there is no telling when it will end.
+    pub fn is_stranded(&self) -> bool {
+        self.tries >= TRIES_TO_STRAND && self.bookmark.is_none()
     }
 
     /// Asks for the next piece, if it is time.

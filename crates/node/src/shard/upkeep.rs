@@ -23,12 +23,17 @@ impl Allowance {
         let limit = 4 + hosts.len() / 64;
         hosts.fold(Self { saves: limit, transfers: limit }, |left, host| Self {
             saves: left.saves.saturating_sub(host.saver.is_busy().into()),
-            transfers: left.transfers.saturating_sub(host.transfer.is_some().into()),
+            transfers: left.transfers.saturating_sub(host.is_loading().into()),
         })
     }
 }
 
 impl Host {
+    /// A transfer that nobody serves takes nothing from the others.
+    pub fn is_loading(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| !transfer.is_stranded())
+    }
+
     pub fn start_upkeep(&mut self, allowance: &mut Allowance, turn: &mut Turn) {
         if self.gap().is_some() {
             self.start_transfer(allowance, turn);
