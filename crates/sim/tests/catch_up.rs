@@ -99,7 +99,10 @@ fn a_skip_keeps_what_was_acknowledged_but_not_applied() -> Judgement {
     let mut story = Story::new()?;
     let Story { leader, b, c, .. } = story;
     story.keep_entries_from(b);
-    story.write(ROWS)?;
+    story.write(ROWS - 1)?;
+    // A follower applies at its leisure, and C is to lack the last write alone.
+    story.run_until("C has applied them", |story| story.replica(c).keys as usize == ROWS - 1)?;
+    story.write(1)?;
     let node = story.world.cluster[c].node();
     story.world.cluster.network.intercept(move |Parcel { to, envelope, .. }| {
         if envelope.group() == GROUP && Some(*to) == node { Fate::Drop } else { Fate::Pass }
