@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, Catalog, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::{Cursor, ReplicaStatus};
 use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Parcel, Shape, TABLE, World};
 
@@ -122,8 +122,43 @@ fn a_skip_keeps_what_was_acknowledged_but_not_applied() -> Judgement {
     story.world.settle()
 }
 
+/// The node's log serves its other groups too, and they go on.
+#[test]
+fn a_transfer_that_nobody_serves_does_not_pin_the_log() -> Judgement {
+    let mut story = Story::of(2)?;
+    let b = story.b;
+    story.world.cluster.kill(b);
+    story.write(ROWS)?;
+    story.world.cluster.start(b);
+    story.world.cluster.network.intercept(|Parcel { envelope, .. }| {
+        let is_cut = envelope.group() == GROUP && envelope.checkpoint_piece().is_some();
+        if is_cut { Fate::Drop } else { Fate::Pass }
+    });
+    story.run_until("B has skipped", |story| story.replica(b).restoring)?;
+    story.write(3)?;
+    story.world.run_for(30 * A_MOMENT)?;
+
+    for _ in 0..5 * LOG_BYTES as usize / ROW_BYTES {
+        story.try_to_put(story.keys_on(PartitionId(1)).next().expect("there is no end of them"))?;
+        story.world.run_for(Duration::from_millis(20))?;
+    }
+    // Its own entries are in it twice for a while, and at this size headers count for much.
+    let [ours, usual] = [b, story.c].map(|host| story.log_bytes(host));
+    assert!(ours < 2 * usual, "the log has {ours} bytes, and a healthy one {usual}");
+
+    let held = story.replica(b);
+    story.world.cluster.cut_power(b);
+    story.world.cluster.start(b);
+    let kept = story.replica(b);
+    assert!(kept.restoring && kept.last_index == held.last_index);
+    story.world.cluster.network.heal();
+    story.run_until("B is whole", Story::b_is_whole)?;
+    story.b_can_stand_in()
+}
+
 struct Story {
     world: World,
+    partitions: u32,
     leader: HostId,
     b: HostId,
     c: HostId,
@@ -135,13 +170,17 @@ struct Story {
 
 impl Story {
     fn new() -> Judgement<Self> {
-        let plain = Shape::plain(3, 1);
+        Self::of(1)
+    }
+
+    fn of(partitions: u32) -> Judgement<Self> {
+        let plain = Shape::plain(3, partitions);
         let shape = Shape { log_bytes: LOG_BYTES, segment_bytes: 4096, slice_bytes: 500, ..plain };
         let mut world = World::new(shape, 0)?;
         world.run_for(10 * A_MOMENT)?;
         let leader = world.cluster.leaders(GROUP)[0];
         let [b, c] = [1, 2].map(|next| HostId((leader.0 + next) % 3));
-        Ok(Self { world, leader, b, c, writes: 0, pieces: Rc::default() })
+        Ok(Self { world, partitions, leader, b, c, writes: 0, pieces: Rc::default() })
     }
 
     fn with_b_far_behind() -> Judgement<Self> {
@@ -180,7 +219,7 @@ impl Story {
 
     fn write(&mut self, count: usize) -> Judgement {
         for _ in 0..count {
-            let response = self.try_to_put(key(self.writes))?;
+            let response = self.try_to_put(self.key(self.writes))?;
             assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
             self.writes += 1;
         }
@@ -208,7 +247,7 @@ impl Story {
 
     fn read_all(&mut self) -> Judgement {
         for row in self.writes - ROWS..self.writes {
-            match self.world.call(Request::Get(key(row)), 6 * PATIENCE)? {
+            match self.world.call(Request::Get(self.key(row)), 6 * PATIENCE)? {
                 Response::Row(Some(found)) => assert_eq!(found.value, value(row)),
                 response => panic!("row {row} is lost: {response:?}"),
             }
@@ -243,16 +282,27 @@ impl Story {
     }
 
     fn replica(&mut self, host: HostId) -> ReplicaStatus {
-        while self.world.cluster.status(host).len() < 2 {
+        while self.world.cluster.status(host).len() <= self.partitions as usize {
             self.world.step().expect("a node starts");
         }
         let mut replicas = self.world.cluster.status(host).into_iter();
         replicas.find(|replica| replica.group == GROUP).expect("every node has one")
     }
-}
 
-fn key(row: usize) -> Key {
-    Key::new(TABLE, format!("row/{}", row % ROWS))
+    fn log_bytes(&self, host: HostId) -> u64 {
+        let files = self.world.cluster[host].disk.files().into_iter();
+        files.filter(|(path, _)| path.starts_with("wal/")).map(|(_, bytes)| bytes).sum()
+    }
+
+    fn key(&self, row: usize) -> Key {
+        self.keys_on(PartitionId(0)).nth(row % ROWS).expect("there is no end of them")
+    }
+
+    fn keys_on(&self, partition: PartitionId) -> impl Iterator<Item = Key> + use<> {
+        let catalog = Catalog::new(self.partitions);
+        let keys = (0..).map(|row| Key::new(TABLE, format!("row/{row}")));
+        keys.filter(move |key| catalog.partition_of_key(&key.bytes) == partition)
+    }
 }
 
 fn value(row: usize) -> Bytes {

@@ -6,6 +6,8 @@
 //! to *skip* to the present. It then takes the live tail at once, while its host fetches the state
 //! that it skipped. So however fast the log grows, one transfer is enough.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use kore_model::NodeId;
 use kore_partition::rare;
@@ -13,7 +15,7 @@ use raft::eraftpb::{HardState, Snapshot};
 use serde::{Deserialize, Serialize};
 
 use super::lineage::Lineage;
-use super::{Replica, Roster, Tip};
+use super::{LogEntry, Replica, Roster, Tip};
 use crate::turn::Turn;
 use crate::wal::{Chunk, Location, Record, STALE};
 
@@ -110,6 +112,19 @@ impl Replica {
         }
     }
 
+    /// Keeps the entries that wait for a transfer from pinning the log, while nobody serves it. Each
+    /// time, more than their own size has gone by, so they cannot keep the disk busy themselves.
+    pub fn renew_backlog(&mut self, backlog: &VecDeque<LogEntry>, bytes: usize, turn: &mut Turn) {
+        let (first, share) =
+            (self.anchor_index() + 1, bytes as f64 / turn.node.config.log_bytes as f64);
+        let ends = backlog.front().zip(backlog.back());
+        let is_all = ends.is_some_and(|(a, z)| (a.index, z.index) == (first, self.applied()));
+        if is_all && self.is_settled() && self.age(first, turn) > KEPT + 2.0 * share {
+            rare!("entries that wait for a transfer were written again");
+            self.write_again(backlog.iter().cloned().collect(), turn);
+        }
+    }
+
     /// The committed entry at `index`, which must not have been forgotten.
     pub fn committed_tip(&self, index: u64) -> Tip {
         self.raft.store().tip_at(index).expect("the entry is still in the log")
@@ -163,12 +178,21 @@ impl Replica {
         let next_is_stale = self.age(anchored + 1, turn) > STALE;
         if next_is_stale && anchored == self.applied() {
             rare!("entries that cannot commit were written again");
-            self.drop_anchor(anchored, true, turn);
-            let tail: Vec<_> = self.raft.store().unapplied().cloned().collect();
-            tail.into_iter().for_each(|entry| _ = self.write_entry(entry, turn));
+            self.write_again(Vec::new(), turn);
         } else if (next_is_stale && covered > anchored) || turn.age(anchor) > STALE {
             self.drop_anchor(anchored.max(covered), false, turn);
         }
+    }
+
+    /// Writes anew all the entries after the anchor. Those that are `applied` have left memory.
+    fn write_again(&mut self, mut applied: Vec<LogEntry>, turn: &mut Turn) {
+        let base = self.committed_tip(self.anchor_index());
+        self.drop_anchor(base.index, true, turn);
+        applied.extend(self.raft.store().unapplied().cloned());
+        self.raft.mut_store().restart(base);
+        applied.into_iter().for_each(|entry| _ = self.write_entry(entry, turn));
+        // Replay goes by a ballot that follows the entries.
+        self.write_ballot(self.raft.store().ballot.clone(), turn);
     }
 
     /// How much of the log's budget has gone by since the entry, if we have it.

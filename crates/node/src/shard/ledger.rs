@@ -19,8 +19,8 @@ const BACKLOG_BYTES_MAX: usize = 512 << 20;
 pub(super) struct Ledger {
     pub partition: Partition,
     /// Consecutive entries, up to the last that was committed.
-    backlog: VecDeque<LogEntry>,
-    backlog_bytes: usize,
+    pub backlog: VecDeque<LogEntry>,
+    pub backlog_bytes: usize,
 }
 
 impl Ledger {

@@ -40,6 +40,9 @@ impl Host {
         } else {
             self.transfer = None;
         }
+        if self.transfer.as_ref().is_some_and(|transfer| transfer.is_stranded()) {
+            self.replica.renew_backlog(&self.ledger.backlog, self.ledger.backlog_bytes, turn);
+        }
         let partition = &mut self.ledger.partition;
         if allowance.saves > 0 && self.saver.is_due(partition, &self.replica, turn) {
             allowance.saves -= 1;
