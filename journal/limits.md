@@ -32,9 +32,13 @@ So the two now differ. Running out of memory kills, and one plea is still enough
 disk only leaves a follower behind, so the node hands over what it leads, and a batch is refused only
 when the pleas leave no majority. Replicas that grow alike still reach that point together.
 
-The price is that a lone node passes its disk limit, and may fill its file system. Having it stop
-taking entries was argued and not built, for the reason in the table: it could never apply the
-deletes that would free it, and with one other node down the partition could not even commit them.
+The price was that a lone node passed its disk limit, and could fill a file system that it shares
+with others. A limit that is not kept is worse than a copy that lags, so at 95% a follower now stops
+taking entries, with the drawback in the table: it cannot apply the deletes that would free it.
+
+One exception keeps that from jamming a cluster whose nodes all get there together. Their groups
+refuse new data by then, so a follower that has kept up goes on taking what comes. It knows that it
+has kept up with no state of its own: nothing has been committed beyond the end of its log.
 
 ## How much is kept back
 
@@ -61,7 +65,7 @@ They now go by the CPU time that a reading took.
 - The simulator tells a node that it is near its memory limit, at random, and fills disks. It does not
   model what a node uses.
 - A replica that is down counts as having room, so with one down and one near its disk limit, writes
-  go on until that disk is full.
+  go on until that one is at its limit. They then time out, deletes too, rather than be refused.
 - The planner does not look at limits when it places replicas.
 - A retry of a batch that did commit is refused like any other, so its caller cannot learn the
   outcome until there is room.

@@ -89,6 +89,8 @@ pub enum Input {
     CheckpointLost { partition: PartitionId },
     /// For every worker, whenever the disk fills up or has room again.
     DiskFull(bool),
+    /// For every worker, whenever the data directory comes to its limit or is back below it.
+    AtDiskLimit(bool),
     /// For the steward, whenever it changes: the limit that the node is near, if any.
     ShortOf(Option<Resource>),
     /// For every worker: the process is soon to end. Its groups hand over their lead, where they

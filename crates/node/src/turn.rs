@@ -29,6 +29,7 @@ pub(crate) struct Setting {
     /// The witnesses that could yet miss this run. Its replicas wait for them.
     pub unaware: Vec<NodeId>,
     pub disk_full: bool,
+    pub at_disk_limit: bool,
     /// The nodes that are near a limit, this one included.
     pub cramped: BTreeMap<NodeId, Resource>,
     pub intake: Intake,
@@ -65,6 +66,7 @@ impl Setting {
             trust: if config.disk == DiskState::New { Trust::Whole } else { Trust::None },
             unaware: Vec::new(),
             disk_full: false,
+            at_disk_limit: false,
             cramped: BTreeMap::new(),
             intake: Intake::default(),
             is_loading: false,
@@ -162,7 +164,7 @@ impl Turn<'_> {
 
     /// A node for whose sake the group may not grow. One that runs out of memory is killed, so any
     /// holder counts. One that runs out of disk only falls behind, so a majority with room will do.
-    fn shortage(&self, group: GroupId) -> Option<(NodeId, Resource)> {
+    pub fn shortage(&self, group: GroupId) -> Option<(NodeId, Resource)> {
         if let Some(node) = self.holders(group).find(|&it| self.is_short_of(it, Resource::Memory)) {
             return Some((node, Resource::Memory));
         }

@@ -74,6 +74,7 @@ impl Worker {
             // The groups have gone on without it, so whatever its disk holds is old.
             Input::Peer { from, .. } if self.node.map.is_retired(*from) => return,
             Input::DiskFull(full) => self.node.disk_full = *full,
+            Input::AtDiskLimit(is_at) => self.node.at_disk_limit = *is_at,
             Input::Stopping => self.node.stopping = true,
             Input::LogGrew { bytes, end } => self.node.wal.grew(*bytes, *end),
             Input::Notice(notice) => self.node.learn(&notice.0),

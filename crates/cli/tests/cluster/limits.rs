@@ -1,5 +1,6 @@
 //! Near a limit, only batches that add data are refused, and only until there is room.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use kore_model::{Batch, Event, Outcome, Refusal, Resource};
@@ -11,8 +12,12 @@ const KEYS_PER_BATCH: usize = 500;
 
 async fn start(limit: &str) -> Kore {
     let mut options = Kore::options(3);
-    options.flags.push(limit.into());
+    options.flags.extend(limit.split(' ').map(String::from));
     Kore::start_with(options).await
+}
+
+fn ballast(kore: &Kore, node: usize) -> PathBuf {
+    kore.nodes.data_dir(node).join("ballast")
 }
 
 /// Commits batches until one is refused for want of `resource`, and returns how many it began.
@@ -70,12 +75,10 @@ async fn dropping_a_stream_gives_disk_back() {
 
 #[tokio::test]
 async fn disks_stop_writes_only_while_a_majority_are_near_their_limits() {
-    let mut kore = start("--disk-limit=64MiB").await;
+    let mut kore = start("--disk-limit=64MiB --log-size=1MiB").await;
     kore.settle().await;
     let put = |partition| Batch::new().put(kore.key_on(partition, "more"), "data");
-    let crowd = |node| {
-        std::fs::write(kore.nodes.data_dir(node).join("ballast"), vec![1; 60 << 20]).unwrap();
-    };
+    let crowd = |node| std::fs::write(ballast(&kore, node), vec![1; 56 << 20]).unwrap();
 
     crowd(2);
     until("the crowded node leads nothing", async || {
@@ -102,4 +105,31 @@ async fn disks_stop_writes_only_while_a_majority_are_near_their_limits() {
 
     kore.nodes.kill(2);
     committed(kore.client.commit(Batch::new().put(key("again"), "its plea has lapsed")).await);
+}
+
+#[tokio::test]
+async fn a_follower_stops_at_its_disk_limit_and_catches_up_when_it_has_room() {
+    let mut kore = start("--disk-limit=64MiB").await;
+    kore.settle().await;
+    let status = async || kore.client.node_status(kore.nodes.address(2)).await.unwrap();
+    let keys = async || status().await.replicas.iter().map(|it| it.keys as usize).sum::<usize>();
+    std::fs::write(ballast(&kore, 2), vec![1; 61 << 20]).unwrap();
+    until("the crowded node leads nothing", async || {
+        let status = status().await;
+        status.disk.used > 61 << 20
+            && status.replicas.iter().all(|it| it.leader != Some(status.node))
+    })
+    .await;
+
+    for number in 0..30 {
+        let keys = (0..KEYS_PER_BATCH).map(|n| key(format!("{number}/{n}")));
+        let puts = keys.fold(Batch::new(), |batch, key| batch.put(key, &VALUE[..]));
+        committed(kore.client.commit(puts).await);
+    }
+    let disk = status().await.disk;
+    assert!(disk.used <= disk.limit, "{disk:?}");
+    assert_eq!(keys().await, 0);
+
+    std::fs::remove_file(ballast(&kore, 2)).unwrap();
+    until("it has every key", async || keys().await == 30 * KEYS_PER_BATCH).await;
 }

@@ -91,7 +91,7 @@ impl Replica {
     pub(super) fn may_stand(&self, turn: &Turn) -> bool {
         let log = &self.raft.raft_log;
         let is_synced = self.unsynced.is_empty() && log.persisted == log.last_index();
-        self.fitness(turn) >= Fitness::Cramped && is_synced && self.raft.promotable()
+        self.fitness(turn) >= Fitness::Spent && is_synced && self.raft.promotable()
     }
 
     /// The survivors stand in turn, a tick apart, until the term moves on.

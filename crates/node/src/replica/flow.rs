@@ -27,7 +27,7 @@ const COMMIT_PERIOD: Duration = Duration::from_millis(10);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Next {
     tip: Tip,
-    commit: u64,
+    pub(super) commit: u64,
     payload: Bytes,
 }
 

@@ -28,6 +28,7 @@ impl Replica {
                 || !has_room
                 || follower == self.raft.id
                 || self.reading_for.contains_key(&follower)
+                || self.handover.is_spent(node_id(follower))
             {
                 continue;
             }

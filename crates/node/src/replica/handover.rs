@@ -26,6 +26,8 @@ pub(super) enum Fitness {
     Restoring,
     /// It is on probation, its disk hangs, or its node is stopping.
     Unfit,
+    /// Its disk is at its limit, so it takes no entries that add data.
+    Spent,
     /// Its disk is full or near its limit, so it may soon serve only reads.
     Cramped,
     /// Its shard is loading other partitions. It keeps what it leads, and is given no more.
@@ -46,6 +48,10 @@ impl Handover {
     pub fn hear(&mut self, peer: NodeId, fitness: Fitness) {
         self.peers.insert(peer, (fitness, self.ticks));
     }
+
+    pub fn is_spent(&self, peer: NodeId) -> bool {
+        matches!(self.peers.get(&peer), Some((Fitness::Spent, _)))
+    }
 }
 
 impl Replica {
@@ -54,6 +60,8 @@ impl Replica {
             Fitness::Restoring
         } else if !self.is_proven() || turn.is_stalled() || turn.node.stopping {
             Fitness::Unfit
+        } else if turn.node.at_disk_limit {
+            Fitness::Spent
         } else if turn.node.disk_full || turn.is_short_of(turn.id(), Resource::Disk) {
             Fitness::Cramped
         } else if turn.node.is_loading {
@@ -102,6 +110,6 @@ impl Replica {
         let is_ready = self.handover.ticks - heard <= CHECK_TICKS
             && self.roster().voters.contains(&peer)
             && self.is_caught_up(peer);
-        (is_ready && fitness >= Fitness::Cramped).then_some(fitness)
+        (is_ready && fitness >= Fitness::Spent).then_some(fitness)
     }
 }

@@ -90,10 +90,12 @@ pub(super) fn is_answer(kind: MessageType) -> bool {
 }
 
 impl Message {
-    pub fn is_append(&self) -> bool {
+    /// If it is an append, how far its leader had committed.
+    pub fn append_commit(&self) -> Option<u64> {
         match self {
-            Self::Raft(message) => message.kind == Kind::Append,
-            other => matches!(other, Self::Next(_)),
+            Self::Raft(message) => (message.kind == Kind::Append).then_some(message.commit),
+            Self::Next(next) => Some(next.commit),
+            _ => None,
         }
     }
 

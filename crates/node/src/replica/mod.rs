@@ -240,7 +240,7 @@ impl Replica {
                 return rare!("a replica on probation denied a short log its vote");
             }
             MessageType::MsgTimeoutNow
-                if self.fitness(turn) < Fitness::Cramped || self.is_skipping() =>
+                if self.fitness(turn) < Fitness::Spent || self.is_skipping() =>
             {
                 return;
             }

@@ -44,6 +44,14 @@ impl Replica {
         }
     }
 
+    /// Whether to take entries from a leader that has got to `commit`. At its disk's limit a
+    /// follower falls behind. But if it has kept up with a group that refuses new data, what comes
+    /// is deletes and elections, and they may need it.
+    pub fn has_room(&self, commit: u64, turn: &Turn) -> bool {
+        !turn.node.at_disk_limit
+            || (turn.shortage(self.group).is_some() && commit <= self.tip().index)
+    }
+
     /// Whether Raft has nothing to write or to send, so that the log that we store is its whole log.
     pub(super) fn is_calm(&self) -> bool {
         let unstable = &self.raft.raft_log.unstable;

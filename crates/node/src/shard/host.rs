@@ -68,7 +68,9 @@ impl Host {
     ) {
         let must_wait = match message.skip() {
             Some(summary) => !self.prepare_to_skip(summary, allowance, turn),
-            None => message.is_append() && self.ledger.is_swamped(),
+            None => message.append_commit().is_some_and(|commit| {
+                self.ledger.is_swamped() || !self.replica.has_room(commit, turn)
+            }),
         };
         if !must_wait {
             self.replica.receive(from, message, turn);

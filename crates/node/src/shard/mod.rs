@@ -151,6 +151,7 @@ impl Shard {
             | Input::Link { .. }
             | Input::LogGrew { .. }
             | Input::DiskFull(_)
+            | Input::AtDiskLimit(_)
             | Input::ShortOf(_)
             | Input::Stopping
             | Input::TrustDisk => {}

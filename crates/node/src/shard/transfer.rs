@@ -90,7 +90,7 @@ impl Transfer {
     /// Asks for the next piece, if it is time.
     pub fn ask(&mut self, reach: Tip, leader: Option<NodeId>, pace: &Pace, turn: &mut Turn) {
         let now = turn.now.instant;
-        if now < pace.clear_at {
+        if now < pace.clear_at || turn.node.at_disk_limit {
             // The silence is ours.
             return self.heard = now;
         }

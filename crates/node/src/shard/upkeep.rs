@@ -60,7 +60,7 @@ impl Host {
         turn: &Turn,
     ) -> bool {
         let has_backlog = self.gap().is_some_and(|index| index < self.replica.applied());
-        if !self.replica.salvage(summary) || has_backlog {
+        if !self.replica.salvage(summary) || has_backlog || turn.node.at_disk_limit {
             return false;
         }
         if self.replica.saved() < self.ledger.partition.index() {

@@ -126,7 +126,10 @@ impl Steward {
                 News::Proven { shard, map_version } => self.proven[shard.0 - 1] = Some(map_version),
                 _ => unreachable!("all other news comes from the steward"),
             },
-            Input::DiskFull(_) | Input::Stopping | Input::LogGrew { .. } => {}
+            Input::DiskFull(_)
+            | Input::AtDiskLimit(_)
+            | Input::Stopping
+            | Input::LogGrew { .. } => {}
             Input::Saved { .. } | Input::CheckpointRead { .. } | Input::CheckpointLost { .. } => {
                 unreachable!("the control group has no checkpoint")
             }

@@ -38,7 +38,9 @@ impl Api {
     async fn fill(&self, mut hole: Hole, seconds_per_byte: f64) -> Option<()> {
         let mut cursor = Cursor::at_hole(&self.node.view.map(), &hole)?;
         // The last of the disk is for the write-ahead log.
-        while !hole.offsets.is_empty() && !self.node.is_disk_full.load(Relaxed) {
+        let is_full =
+            || self.node.is_disk_full.load(Relaxed) || self.node.gauges.read().at_disk_limit;
+        while !hole.offsets.is_empty() && !is_full() {
             let (start, began) = (hole.offsets.start, Instant::now());
             cursor.at = Start::Offset(start);
             // Most of a damaged segment can still be read here.

@@ -18,6 +18,9 @@ use crate::node::Node;
 /// Percentages of a limit. The gap keeps the node from changing its mind at every reading.
 const NEAR: u64 = 85;
 const CLEAR: u64 = 80;
+/// The same for being *at* the disk's limit. What is left is for checkpoints of what the log holds.
+const AT: u64 = 95;
+const BELOW: u64 = 90;
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 /// Counting a large directory takes a while, and may have no more than a hundredth of a core.
 /// It is not paced by the clock, or one stall would blind the gauge for a hundred times as long.
@@ -30,6 +33,7 @@ pub struct Gauges(Mutex<Readings>);
 pub struct Readings {
     pub memory: Gauge,
     pub disk: Gauge,
+    pub at_disk_limit: bool,
 }
 
 impl Gauges {
@@ -39,6 +43,16 @@ impl Gauges {
 }
 
 impl Readings {
+    fn note_disk(&mut self, node: &Node, used: u64, limit: u64) {
+        let is_at = used > limit / 100 * if self.at_disk_limit { BELOW } else { AT };
+        match (std::mem::replace(&mut self.at_disk_limit, is_at), is_at) {
+            (false, true) => warn!(used, limit, "at the disk limit, so its replicas fall behind"),
+            (true, false) => info!(used, limit, "below the disk limit again"),
+            _ => return,
+        }
+        node.inboxes.iter().for_each(|inbox| inbox.post([Input::AtDiskLimit(is_at)]));
+    }
+
     fn short_of(self) -> Option<Resource> {
         let memory = self.memory.is_near.then_some(Resource::Memory);
         memory.or(self.disk.is_near.then_some(Resource::Disk))
@@ -60,6 +74,9 @@ fn thread_cpu() -> Duration {
 fn record(node: &Node, resource: Resource, used: u64, limit: u64) {
     // Held while posting, so that the steward hears the changes in order.
     let mut readings = node.gauges.0.lock();
+    if resource == Resource::Disk {
+        readings.note_disk(node, used, limit);
+    }
     let gauge = match resource {
         Resource::Memory => &mut readings.memory,
         Resource::Disk => &mut readings.disk,

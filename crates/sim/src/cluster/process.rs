@@ -115,6 +115,14 @@ impl Cluster {
         }
     }
 
+    /// The process comes to its disk limit, or is below it again. The next process starts below.
+    pub fn set_at_disk_limit(&mut self, host: HostId, is_at: bool) {
+        if matches!(self[host].life, Life::Running(_)) {
+            let workers = self.running(host).workers();
+            workers.for_each(|worker| self.post(host, worker, Input::AtDiskLimit(is_at)));
+        }
+    }
+
     /// The process comes near a limit, or clear of it. The next process starts clear.
     pub fn set_short_of(&mut self, host: HostId, resource: Option<Resource>) {
         if matches!(self[host].life, Life::Running(_)) {

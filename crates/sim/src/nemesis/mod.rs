@@ -317,6 +317,14 @@ impl Nemesis {
                 cluster[victim].disk.set_full(true);
                 self.undo(span, move |cluster| cluster[victim].disk.set_full(false));
             }
+            Fault::NearLimit if self.chance.percent(50) => {
+                cluster.set_short_of(victim, Some(Resource::Disk));
+                cluster.set_at_disk_limit(victim, true);
+                self.undo(span, move |cluster| {
+                    cluster.set_at_disk_limit(victim, false);
+                    cluster.set_short_of(victim, None);
+                });
+            }
             Fault::NearLimit => {
                 cluster.set_short_of(victim, Some(Resource::Memory));
                 self.undo(span, move |cluster| cluster.set_short_of(victim, None));

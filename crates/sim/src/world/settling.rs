@@ -91,6 +91,7 @@ impl World {
             host.disk.set_full(false);
             host.disk.resume();
             cluster.set_short_of(id, None);
+            cluster.set_at_disk_limit(id, false);
             cluster.resume(id);
             cluster.start(id);
         }
