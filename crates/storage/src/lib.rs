@@ -18,4 +18,4 @@ pub use checkpoints::{Checkpoints, Place};
 pub use disk::{Disk, File, MemoryDisk, RealDisk};
 pub use error::{Error, Result};
 pub use events::{Absent, EventStore, EventStoreConfig, Fetched, Hole, Lookup};
-pub use wal::{Health, Preparer, Replay, Wal, WalConfig, WalReader};
+pub use wal::{Flush, Health, Preparer, Replay, Wal, WalConfig, WalReader};

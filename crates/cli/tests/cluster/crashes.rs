@@ -1,6 +1,9 @@
 //! Nodes die under load. Nothing acknowledged is lost, and no batch is torn or applied twice.
 
+use std::time::Duration;
+
 use kore_client::Start;
+use kore_local::Options;
 use kore_model::{Event, Retention};
 
 use crate::support::Kore;
@@ -32,7 +35,17 @@ async fn each_of_five_nodes_is_killed_in_turn() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn all_nodes_are_killed_at_once_again_and_again() {
-    let mut kore = Kore::start(3).await;
+    kill_all_again_and_again(Kore::options(3)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn all_nodes_are_killed_while_their_flushes_overlap() {
+    let fsync_delay = Some(Duration::from_millis(4));
+    kill_all_again_and_again(Options { fsync_delay, ..Kore::options(3) }).await;
+}
+
+async fn kill_all_again_and_again(options: Options) {
+    let mut kore = Kore::start_with(options).await;
     let load = Load::start(&kore).await;
     for _ in 0..4 {
         load.advance().await;

@@ -17,7 +17,7 @@ use tracing::warn;
 
 use super::Runtimes;
 use super::checkpointer::{Checkpointer, Task};
-use super::flusher::Flusher;
+use super::chunks::Chunks;
 use super::upkeep::{Needs, met_full_disk};
 use crate::api::{Replies, ReplyTo};
 use crate::founding::Misfit;
@@ -32,7 +32,7 @@ const ENCODED_BYTES_MAX: usize = 256 << 10;
 /// The ways to the disk, which all workers share.
 #[derive(Clone)]
 pub struct Disks {
-    pub flusher: Arc<Flusher>,
+    pub chunks: Arc<Chunks>,
     pub log: WalReader,
     pub needs: Arc<Needs>,
     pub checkpointer: Arc<Checkpointer>,
@@ -166,7 +166,7 @@ impl Driver {
             }
             Effect::Send { to, envelope } => self.outbox.put(to, &envelope),
             Effect::Tell { to, notice } => node.inbox(to).post([Input::Notice(notice)]),
-            Effect::Write(chunk) => self.disks.flusher.write(self.id, chunk),
+            Effect::Write(chunk) => self.disks.chunks.write(self.id, chunk),
             Effect::Read { group, ticket, spans } => self.read(group, ticket, spans),
             Effect::Trim { before } => self.disks.needs.set(self.id, before),
             Effect::Save { partition, fresh, blocks, seal } => {
@@ -199,7 +199,7 @@ impl Driver {
             Effect::Leader { group, leader, term } => {
                 node.view.set_leader(Leadership { group, leader, term });
             }
-            Effect::Repaired => self.disks.flusher.forget_damage(),
+            Effect::Repaired => self.disks.chunks.forget_damage(),
         }
     }
 

@@ -1,105 +1,183 @@
 //! Group commit: whatever the workers write during one sync goes to disk with the next.
 //!
-//! - A worker hears `Written` in the order of its writes, and only once the sync is done and the
-//!   witnesses have been told of it.
+//! On a slow disk, waiting for that sync to end would add half again to each. So there several
+//! flushes are under way at once, evenly spaced, each on a thread of its own.
+//!
+//! - A worker hears `Written` in the order of its writes, and only once that sync and all before
+//!   it are done and the witnesses have been told of it.
 //! - A full disk is waited out. Any other failure stops the node.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use kore_node::{Input, WorkerId};
-use kore_storage::{Error, Wal};
-use parking_lot::{Condvar, Mutex};
+use kore_storage::{Error, Flush, Wal};
 
+use super::chunks::{Chunks, Taken};
 use super::space::{Shortage, Space};
+use super::spawn;
 use super::upkeep::met_full_disk;
 use crate::args::Options;
 use crate::halt;
 use crate::node::Node;
 use crate::pace::Servant;
 
-/// Most of a second at full load. Beyond it the disk has hung, and workers wait for it.
-const QUEUED_BYTES_MAX: usize = 128 << 20;
+/// How many flushes may be under way at once.
+const SYNCERS: u64 = 4;
+/// A disk that is faster gains less from overlap than the hand-overs cost.
+const SLOW: Duration = Duration::from_millis(1);
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
 
-#[derive(Default)]
 pub struct Flusher {
-    queue: Mutex<Queue>,
-    arrived: Condvar,
-    emptied: Condvar,
+    wal: Wal,
+    chunks: Arc<Chunks>,
+    node: Arc<Node>,
+    device: Device,
+    syncers: Vec<SyncSender<Task>>,
+    /// How many flushes have begun and finished, and those that are synced ahead of their turn.
+    begun: u64,
+    finished: u64,
+    synced: BTreeMap<u64, Task>,
+    last_began: Instant,
+    usual_sync: Duration,
+    /// How much growth the workers have been told of, and how much more is worth telling.
+    told: Option<u64>,
+    growth_step: u64,
+    by_worker: Vec<Vec<Input>>,
 }
 
-#[derive(Default)]
-struct Queue {
-    chunks: Vec<Bytes>,
+/// One flush, on its way through a syncer and back.
+pub struct Task {
+    number: u64,
+    flush: Flush,
     writers: Vec<WorkerId>,
-    bytes: usize,
     repaired: bool,
+    took: Duration,
+}
+
+#[derive(Clone)]
+struct Device {
+    space: Arc<Space>,
+    delay: Duration,
 }
 
 impl Flusher {
-    pub fn write(&self, writer: WorkerId, chunk: Bytes) {
-        let mut queue = self.queue.lock();
-        self.emptied.wait_while(&mut queue, |queue| queue.bytes > QUEUED_BYTES_MAX);
-        queue.bytes += chunk.len();
-        queue.chunks.push(chunk);
-        queue.writers.push(writer);
-        drop(queue);
-        self.arrived.notify_one();
+    pub fn start(
+        wal: Wal,
+        chunks: Arc<Chunks>,
+        node: Arc<Node>,
+        space: Arc<Space>,
+        options: &Options,
+    ) -> Result<(), crate::Error> {
+        let device = Device { space, delay: options.fsync_delay };
+        let start_syncer = |_| {
+            let ((syncer, tasks), device, chunks) =
+                (sync_channel(1), device.clone(), chunks.clone());
+            let work = move || tasks.iter().for_each(|task| chunks.give_back(device.sync(task)));
+            spawn("syncer", work).map(|()| syncer)
+        };
+        let flusher = Self {
+            syncers: (0..SYNCERS).map(start_syncer).collect::<Result<_, _>>()?,
+            by_worker: node.inboxes.iter().map(|_| Vec::new()).collect(),
+            wal,
+            chunks,
+            node,
+            device,
+            begun: 0,
+            finished: 0,
+            synced: BTreeMap::new(),
+            last_began: Instant::now(),
+            usual_sync: Duration::ZERO,
+            told: None,
+            growth_step: options.log_bytes / 256,
+        };
+        spawn("flusher", || flusher.run())
     }
 
-    /// Takes effect after all that has been written so far.
-    pub fn forget_damage(&self) {
-        self.queue.lock().repaired = true;
-        self.arrived.notify_one();
-    }
-
-    pub fn run(&self, mut wal: Wal, options: &Options, node: &Node, space: &Space) {
-        let mut told = None;
-        let mut by_worker: Vec<Vec<Input>> = node.inboxes.iter().map(|_| Vec::new()).collect();
+    fn run(mut self) {
         loop {
-            let Queue { chunks, writers, repaired, .. } = self.take();
-            let positions = flush(&mut wal, &chunks, space);
-            sleep(options.fsync_delay);
-            positions.last().into_iter().for_each(|&last| node.witnesses.tell(last));
-            for (writer, position) in writers.into_iter().zip(positions) {
-                by_worker[writer.0].push(Input::Written { position });
-            }
-            if told.is_none_or(|told| wal.grown() - told >= options.log_bytes / 256) {
-                let bytes = wal.grown() - told.replace(wal.grown()).unwrap_or(0);
-                by_worker
-                    .iter_mut()
-                    .for_each(|it| it.push(Input::LogGrew { bytes, end: wal.end() }));
-            }
-            for (inbox, written) in node.inboxes.iter().zip(&mut by_worker) {
-                if !written.is_empty() {
-                    inbox.post(written.drain(..));
+            match self.chunks.take(self.next_beginning()) {
+                Taken::Synced(task) => self.finish_in_turn(*task),
+                Taken::Chunks { chunks, writers, repaired } => {
+                    let (number, took) = (self.begun, Duration::ZERO);
+                    (self.begun, self.last_began) = (number + 1, Instant::now());
+                    let flush = self.device.persist(|| self.wal.begin(&chunks));
+                    self.dispatch(Task { number, flush, writers, repaired, took });
                 }
             }
+        }
+    }
+
+    /// `None` if another flush must finish first.
+    fn next_beginning(&self) -> Option<Instant> {
+        match self.begun - self.finished {
+            0 => Some(self.last_began),
+            under_way if under_way == SYNCERS || !self.wal.may_begin() => None,
+            _ => Some(self.last_began + self.usual_sync / SYNCERS as u32),
+        }
+    }
+
+    fn dispatch(&mut self, task: Task) {
+        if self.usual_sync < SLOW && task.number == self.finished {
+            self.finish_in_turn(self.device.sync(task));
             Servant::Flusher.nap();
-            while repaired && met_full_disk(wal.forget_damage()) {
+        } else {
+            self.syncers[(task.number % SYNCERS) as usize].send(task).expect("syncers never end");
+        }
+    }
+
+    fn finish_in_turn(&mut self, task: Task) {
+        self.usual_sync = (self.usual_sync * 7 + task.took) / 8;
+        self.synced.insert(task.number, task);
+        while let Some(Task { flush, writers, repaired, .. }) = self.synced.remove(&self.finished) {
+            self.finished += 1;
+            let positions = self.wal.finish(flush);
+            self.device.space.report(Shortage::Log, false);
+            self.tell(writers, positions);
+            while repaired && met_full_disk(self.wal.forget_damage()) {
                 sleep(PAUSE_WHEN_FULL);
             }
         }
     }
 
-    fn take(&self) -> Queue {
-        let mut queue = self.queue.lock();
-        self.arrived.wait_while(&mut queue, |queue| queue.chunks.is_empty() && !queue.repaired);
-        self.emptied.notify_all();
-        std::mem::take(&mut queue)
+    fn tell(&mut self, writers: Vec<WorkerId>, positions: Vec<u64>) {
+        positions.last().into_iter().for_each(|&last| self.node.witnesses.tell(last));
+        for (writer, position) in writers.into_iter().zip(positions) {
+            self.by_worker[writer.0].push(Input::Written { position });
+        }
+        let (grown, end) = (self.wal.grown(), self.wal.end());
+        if self.told.is_none_or(|told| grown - told >= self.growth_step) {
+            let bytes = grown - self.told.replace(grown).unwrap_or(0);
+            self.by_worker.iter_mut().for_each(|it| it.push(Input::LogGrew { bytes, end }));
+        }
+        for (inbox, inputs) in self.node.inboxes.iter().zip(&mut self.by_worker) {
+            if !inputs.is_empty() {
+                inbox.post(inputs.drain(..));
+            }
+        }
     }
 }
 
-fn flush(wal: &mut Wal, chunks: &[Bytes], space: &Space) -> Vec<u64> {
-    loop {
-        let flushed = wal.flush(chunks);
-        space.report(Shortage::Log, matches!(flushed, Err(Error::Full)));
-        match flushed {
-            Ok(positions) => return positions,
-            Err(Error::Full) => sleep(PAUSE_WHEN_FULL),
-            Err(error) => halt(error),
+impl Device {
+    fn sync(&self, mut task: Task) -> Task {
+        let began = Instant::now();
+        self.persist(|| task.flush.carry_out());
+        sleep(self.delay);
+        Task { took: began.elapsed(), ..task }
+    }
+
+    /// Tries until the disk has room.
+    fn persist<T>(&self, mut attempt: impl FnMut() -> Result<T, Error>) -> T {
+        loop {
+            match attempt() {
+                Ok(done) => return done,
+                Err(Error::Full) => self.space.report(Shortage::Log, true),
+                Err(error) => halt(error),
+            }
+            sleep(PAUSE_WHEN_FULL);
         }
     }
 }

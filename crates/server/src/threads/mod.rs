@@ -2,6 +2,7 @@
 //! a few for checkpoints and for upkeep. They run until the process ends.
 
 mod checkpointer;
+mod chunks;
 mod driver;
 mod flusher;
 mod gauges;
@@ -20,6 +21,7 @@ use kore_storage::Wal;
 use tokio::runtime::Handle;
 
 use self::checkpointer::Checkpointer;
+use self::chunks::Chunks;
 use self::driver::{Disks, Driver};
 use self::flusher::Flusher;
 pub use self::gauges::Gauges;
@@ -51,7 +53,7 @@ pub fn start(
     runtimes: &Runtimes,
     options: &Options,
 ) -> Result<(), Error> {
-    let flusher = Arc::new(Flusher::default());
+    let chunks = Arc::new(Chunks::default());
     let space = Arc::new(Space::new(node.clone()));
     let needs = Arc::new(Needs::new(workers.len()));
     let checkpointer = Arc::new(Checkpointer::start(node, &space)?);
@@ -65,7 +67,7 @@ pub fn start(
         move || upkeep::sweep_events(&node.events, &space)
     })?;
 
-    let disks = Disks { flusher: flusher.clone(), log: wal.reader(), needs, checkpointer };
+    let disks = Disks { chunks: chunks.clone(), log: wal.reader(), needs, checkpointer };
     let replayed = Arc::new(Barrier::new(workers.len() + 1));
     let mut audience = Audience::default();
     for (id, worker) in (0..).map(WorkerId).zip(workers) {
@@ -84,10 +86,7 @@ pub fn start(
         })?;
     }
     audience.read(wal.replay());
-    spawn("flusher", {
-        let (node, options) = (node.clone(), options.clone());
-        move || flusher.run(wal, &options, &node, &space)
-    })?;
+    Flusher::start(wal, chunks, node.clone(), space, options)?;
     replayed.wait();
     spawn("memory-gauge", {
         let (node, limit) = (node.clone(), options.memory_limit);

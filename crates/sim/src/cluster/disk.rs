@@ -151,14 +151,21 @@ impl Cluster {
         Ok(())
     }
 
-    /// The flush under way gets no further than a few steps, which may be all that it needs.
+    /// The flush under way gets no further than a few steps, which may be all that it needs. The
+    /// chunks that have come since may be in a flush that overlaps it, and gets there first.
     pub(super) fn interrupt_flush(&mut self, host: HostId, log: &mut Log) {
-        if let Some(count) = log.flushing {
-            let anywhere = self.chance.within(0..20);
-            let steps = self.chance.pick(&[0, 1, 1, 1, 2, anywhere]);
-            self[host].disk.halt_after(steps);
-            let _nobody_hears = log.wal.flush(&log.chunks[..count]);
+        let Some(count) = log.flushing else { return };
+        let overlaps = self.chance.percent(50);
+        let anywhere = self.chance.within(0..20);
+        let steps = self.chance.pick(&[0, 1, 1, 1, 2, anywhere]);
+        let for_overlap = if overlaps { self.chance.pick(&[0, 2]) } else { 0 };
+        self[host].disk.halt_after(steps + for_overlap);
+        let (first, second) = log.chunks.split_at(count);
+        let Ok(mut first) = log.wal.begin(first) else { return };
+        if overlaps && log.wal.may_begin() {
+            let _nobody_hears = log.wal.begin(second).and_then(|mut second| second.carry_out());
         }
+        let _nobody_hears = first.carry_out();
     }
 
     fn report_growth(&mut self, host: HostId) {

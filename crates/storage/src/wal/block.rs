@@ -1,7 +1,7 @@
 //! The log's unit: 512 bytes that can be verified alone.
 //!
 //! ```text
-//! payload 496 | flush's first block 4 | flush's blocks 4 | flush's digest 4 | checksum 4
+//! payload 492 | first block 4 | blocks 4 | synced 4 | digest 4 | checksum 4
 //! ```
 //!
 //! - The checksum covers the block's address, so a block is valid in one place only.
@@ -12,7 +12,7 @@ use bytes::{Buf, BufMut};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub const BLOCK_BYTES: usize = 512;
-pub const PAYLOAD_BYTES: usize = 496;
+pub const PAYLOAD_BYTES: usize = 492;
 const CHECKED_BYTES: usize = BLOCK_BYTES - 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,6 +26,8 @@ pub struct Address {
 pub struct Stamp {
     pub first: u32,
     pub blocks: u32,
+    /// All before this block was synced when it began: `first`, unless flushes overlapped.
+    pub synced: u32,
     /// Of this flush's payloads and of all before them.
     pub digest: u32,
 }
@@ -58,6 +60,7 @@ impl Stamp {
         let mut trailer = &mut block[PAYLOAD_BYTES..];
         trailer.put_u32_le(self.first);
         trailer.put_u32_le(self.blocks);
+        trailer.put_u32_le(self.synced);
         trailer.put_u32_le(self.digest);
         let checksum = checksum(address, hash, block);
         block[CHECKED_BYTES..].copy_from_slice(&checksum.to_le_bytes());
@@ -67,7 +70,8 @@ impl Stamp {
     pub fn verify(address: Address, block: &[u8]) -> Option<Self> {
         let mut trailer = block.get(PAYLOAD_BYTES..BLOCK_BYTES)?;
         let (first, blocks) = (trailer.get_u32_le(), trailer.get_u32_le());
-        let stamp = Self { first, blocks, digest: trailer.get_u32_le() };
+        let stamp =
+            Self { first, blocks, synced: trailer.get_u32_le(), digest: trailer.get_u32_le() };
         (blocks != 0 && trailer.get_u32_le() == checksum(address, hash(block), block))
             .then_some(stamp)
     }

@@ -1,13 +1,15 @@
 //! The write-ahead log: one for each node, holding opaque chunks for all its workers.
 //!
-//! - When [`Wal::flush`] returns, its chunks survive any crash.
-//! - A crash keeps or loses a flush whole, and only the last can be lost.
+//! - Once a flush is finished, its chunks survive any crash. Several may be under way at once, in
+//!   one segment, and they finish in order.
+//! - A crash keeps or loses a flush whole, and keeps none that follows a lost one.
 //! - A flush starts on a fresh sector, so it never puts synced data at risk.
 //! - Whatever else happens to the files, what is replayed is a prefix of what was flushed and
 //!   not trimmed.
 
 mod block;
 mod flush;
+mod layout;
 mod manifest;
 mod reader;
 mod recovery;
@@ -20,12 +22,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use self::block::BLOCK_BYTES;
+pub use self::flush::Flush;
+use self::flush::Lane;
 pub use self::reader::{Replay, WalReader};
 use self::scan::{Cursor, Scan};
-use self::segment::Segment;
 pub use self::supply::Preparer;
 use self::supply::Supply;
-use crate::disk::Aligned;
 use crate::{Disk, Result};
 
 /// The buffer of a flush larger than this is not kept for the next.
@@ -46,7 +48,7 @@ impl Default for WalConfig {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Health {
-    /// Nothing shows that synced data was lost. Damage to the last flush alone looks like a crash,
+    /// Nothing shows that synced data was lost. Damage to the last flushes looks like a crash,
     /// and an old copy of the whole directory looks like any other.
     Intact,
     /// Synced data was lost, and the log holds what came before it. It works as usual, and stays
@@ -57,16 +59,18 @@ pub enum Health {
 #[derive(Debug)]
 pub struct Wal {
     supply: Arc<Supply>,
+    /// After the last flush that is finished, and after the last that has begun.
     tail: Cursor,
-    /// The segment of the last flush.
-    segment: Option<Segment>,
-    buffer: Aligned,
+    head: Cursor,
+    /// The segment of the last flush that began.
+    segment: Option<u32>,
+    lanes: Vec<Lane>,
     grown: u64,
 }
 
 impl Wal {
     /// The most that the chunks of one flush may add up to, counting four more bytes for each.
-    pub const FLUSH_BYTES_MAX: usize = flush::FLUSH_BYTES_MAX;
+    pub const FLUSH_BYTES_MAX: usize = layout::FLUSH_BYTES_MAX;
 
     /// Creates the log, or verifies all of it and recovers it.
     pub fn open(disk: Arc<dyn Disk>, config: WalConfig) -> Result<Self> {
@@ -79,7 +83,7 @@ impl Wal {
             openings,
             tail.next.segment,
         ));
-        Ok(Self { supply, tail, segment: None, buffer: Aligned::default(), grown: 0 })
+        Ok(Self { supply, tail, head: tail, segment: None, lanes: Vec::new(), grown: 0 })
     }
 
     pub fn health(&self) -> Health {
@@ -99,7 +103,7 @@ impl Wal {
         Replay::new(Scan::new(self.supply.disk.clone(), &self.supply.manifest()), self.tail.next)
     }
 
-    /// Every chunk so far lies before this position, and every later one at or after it.
+    /// Every finished chunk lies before this position, and every later one at or after it.
     pub fn end(&self) -> u64 {
         self.tail.next.position()
     }
@@ -117,7 +121,7 @@ impl Wal {
         Preparer(self.supply.clone())
     }
 
-    /// Appends the chunks with one write and one sync. Returns their positions, which only rise.
+    /// Begins a flush, carries it out and finishes it, while no other is under way.
     ///
     /// After [`crate::Error::Full`], flush the same chunks again, with or without more after
     /// them. After any other error the log is poisoned, and the node must stop.
@@ -125,29 +129,55 @@ impl Wal {
         if chunks.is_empty() {
             return Ok(Vec::new());
         }
-        self.supply.clone().guard(|| self.write_and_sync(chunks))
+        let mut flush = self.begin(chunks)?;
+        flush.carry_out().inspect_err(|_| self.head = self.tail)?;
+        Ok(self.finish(flush))
     }
 
-    fn write_and_sync(&mut self, chunks: &[Bytes]) -> Result<Vec<u64>> {
-        let Cursor { next: start, digest } = self.tail;
-        let segment = match &mut self.segment {
-            Some(segment) if segment.header.number == start.segment => segment,
-            other => other.insert(self.supply.take(start.segment)?),
-        };
-        let len = flush::measure(start, chunks, self.supply.disk.sector_bytes()) * BLOCK_BYTES;
-        let mut outsized = Aligned::default();
-        let blocks =
-            if len > BUFFER_BYTES_KEPT { &mut outsized } else { &mut self.buffer }.get(len);
-        let (stamp, positions) = flush::encode(start, digest, chunks, blocks);
+    /// The first flush in a segment must wait for all those in the one before.
+    pub fn may_begin(&self) -> bool {
+        self.head.next.segment == self.tail.next.segment
+    }
 
-        segment.file.write_at(start.offset(), blocks)?;
-        segment.file.sync()?;
-        let next = segment.next_after(start.plus(stamp.blocks));
-        self.tail = Cursor { next, digest: stamp.digest };
+    /// Gives the chunks their place. After [`crate::Error::Full`], nothing has begun.
+    pub fn begin(&mut self, chunks: &[Bytes]) -> Result<Flush> {
+        assert!(self.may_begin(), "flushes overlap only within a segment");
+        let (supply, start) = (self.supply.clone(), self.head.next);
+        let mut lane = supply.guard(|| self.lane(start.segment))?;
+        let len = layout::measure(start, chunks, supply.disk.sector_bytes()) * BLOCK_BYTES;
+        let (stamp, positions) =
+            layout::encode(self.head, self.tail.next.block, chunks, lane.buffer.get(len));
+        let next = lane.segment.next_after(start.plus(stamp.blocks));
+        self.head = Cursor { next, digest: stamp.digest };
+        Ok(Flush { supply, lane, start, len, end: self.head, positions, is_synced: false })
+    }
+
+    /// Takes the oldest flush under way, once it is carried out. Returns its chunks' positions,
+    /// which only rise.
+    pub fn finish(&mut self, flush: Flush) -> Vec<u64> {
+        let Flush { lane, start, len, end, positions, is_synced, .. } = flush;
+        assert!(is_synced && start == self.tail.next, "flushes finish in order, once synced");
+        self.tail = end;
         self.grown += len as u64;
-        if next.segment != start.segment {
-            self.supply.note_opening(self.tail);
+        if end.next.segment != start.segment {
+            self.supply.note_opening(end);
         }
-        Ok(positions)
+        self.lanes.extend((len <= BUFFER_BYTES_KEPT).then_some(lane));
+        positions
+    }
+
+    fn lane(&mut self, number: u32) -> Result<Lane> {
+        let buffer = match self.lanes.pop() {
+            Some(lane) if lane.segment.header.number == number => return Ok(lane),
+            stale => stale.map(|lane| lane.buffer).unwrap_or_default(),
+        };
+        if self.segment == Some(number) {
+            return Ok(Lane { segment: self.supply.reopen(number)?, buffer });
+        }
+        // Or a lane that is seldom needed would keep a trimmed segment's room from being freed.
+        self.lanes.clear();
+        let segment = self.supply.take(number)?;
+        self.segment = Some(number);
+        Ok(Lane { segment, buffer })
     }
 }

@@ -6,7 +6,7 @@ use std::vec;
 use bytes::Bytes;
 
 use super::block::{Address, BLOCK_BYTES, PAYLOAD_BYTES, Stamp};
-use super::flush::Placed;
+use super::layout::Placed;
 use super::scan::Scan;
 use super::segment;
 use crate::{Disk, Error, File, Result};

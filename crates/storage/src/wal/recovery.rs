@@ -1,10 +1,13 @@
 //! Finds where the log ends, and tells a torn tail from damage.
 //!
-//! A flush begins only when the one before it is synced. So if reading stops at some place, and a
-//! block of a *later* flush is found beyond it, then synced data has been lost: that is damage. So
-//! is a segment that is missing, short or misnamed. Anything else is what a crash leaves of the
-//! last flush. Those remains need no cleaning: they name a flush that starts at or before the
-//! tail, and the tail only moves on.
+//! Each block says how far the log was synced when its flush began. So if reading stops at some
+//! place, and a block beyond it says that the log was synced *further*, then synced data has been
+//! lost: that is damage. So is a segment that is missing, short or misnamed. Anything else is what
+//! a crash leaves of the flushes that were under way. Those remains never come to look like damage,
+//! as the tail only moves on.
+//!
+//! A whole flush may be among them, an *orphan* behind one that was torn. It would be read after
+//! all if the same chunks were flushed again in that one's place, so its first sector is blanked.
 //!
 //! A crash during recovery leaves a log that recovers to the same prefix, and is still damaged.
 
@@ -47,7 +50,14 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(Manifest, Openings, Cursor)> {
     }
 
     let tail = scan.cursor.next;
-    if is_damaged_from(&**disk, tail, manifest.segments.end)? {
+    if let Some(orphans) = orphans_unless_damaged(&**disk, tail, manifest.segments.end)? {
+        blank(&**disk, tail.segment, &orphans)?;
+        if saved.is_none() {
+            manifest.write(&**disk)?;
+        } else if saved.as_ref() != Some(&manifest) {
+            unless_full(manifest.write(&**disk))?;
+        }
+    } else {
         manifest.damaged = true;
         manifest.write(&**disk)?;
         let kept = Segment::open(&**disk, tail.segment)?;
@@ -55,10 +65,6 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(Manifest, Openings, Cursor)> {
         set_aside_unlisted(&**disk, &manifest)?;
         kept.map_or(Ok(()), |segment| cut(&**disk, &segment, tail))?;
         manifest.write(&**disk)?;
-    } else if saved.is_none() {
-        manifest.write(&**disk)?;
-    } else if saved.as_ref() != Some(&manifest) {
-        unless_full(manifest.write(&**disk))?;
     }
     Ok((manifest, openings, scan.cursor))
 }
@@ -71,14 +77,32 @@ pub fn delete_remains(disk: &dyn Disk) -> Result<()> {
     disk.sync_directory(DIRECTORY)
 }
 
-fn is_damaged_from(disk: &dyn Disk, tail: Address, end: u32) -> Result<bool> {
+/// Where the orphans begin. `None` if the log is damaged.
+fn orphans_unless_damaged(
+    disk: &dyn Disk,
+    tail: Address,
+    end: u32,
+) -> Result<Option<Vec<Address>>> {
+    let (mut orphans, mut synced) = (Vec::new(), tail);
     for number in tail.segment..end {
-        let Some(mut blocks) = Blocks::open(disk, number)? else { return Ok(true) };
-        if blocks.is_short() || blocks.has_flush_after(tail, tail.max(segment::start(number)))? {
-            return Ok(true);
-        }
+        let Some(mut blocks) = Blocks::open(disk, number)?.filter(|it| !it.is_short()) else {
+            return Ok(None);
+        };
+        blocks.survey(tail.max(segment::start(number)), |address, stamp| {
+            synced = synced.max(Address { block: stamp.synced, ..address });
+            orphans.extend((address.block == stamp.first && address > tail).then_some(address));
+        })?;
     }
-    Ok(false)
+    Ok((synced == tail).then_some(orphans))
+}
+
+/// It syncs even if there are none, since an earlier recovery may have died just before its sync.
+fn blank(disk: &dyn Disk, number: u32, orphans: &[Address]) -> Result<()> {
+    let Some(Segment { file, .. }) = Segment::open(disk, number)? else { return Ok(()) };
+    for start in orphans.iter().map(|orphan| orphan.offset()) {
+        segment::write_zeroes(&*file, start..start + disk.sector_bytes() as u64)?;
+    }
+    file.sync()
 }
 
 /// Blanks the segment from the tail on, once a copy is safe.

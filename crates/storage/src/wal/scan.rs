@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::block::{Address, BLOCK_BYTES, PAYLOAD_BYTES, Stamp};
-use super::flush::{self, Placed};
+use super::layout::{self, Placed};
 use super::manifest::Manifest;
 use super::segment::{self, PIECE_BYTES, Segment};
 use crate::{Disk, Result};
@@ -47,7 +47,7 @@ impl Scan {
         }
         let Some(blocks) = &mut self.blocks else { return Ok(None) };
         let Some((stamp, payloads)) = blocks.join(start)? else { return Ok(None) };
-        let chunks = flush::decode(start, stamp, digest, payloads.into());
+        let chunks = layout::decode(start, stamp, digest, payloads.into());
         if chunks.is_some() {
             let next = blocks.segment.next_after(start.plus(stamp.blocks));
             self.cursor = Cursor { next, digest: stamp.digest };
@@ -66,15 +66,13 @@ impl Blocks {
         self.size < self.segment.header.size
     }
 
-    /// Whether any block from `from` on was written by a flush that starts after `tail`.
-    pub fn has_flush_after(&mut self, tail: Address, from: Address) -> Result<bool> {
+    /// Shows each valid block from `from` on.
+    pub fn survey(&mut self, from: Address, mut see: impl FnMut(Address, Stamp)) -> Result<()> {
         for block in from.block..(self.size / BLOCK_BYTES as u64) as u32 {
-            let found = self.get(Address { block, ..from })?;
-            if found.is_some_and(|(stamp, _)| Address { block: stamp.first, ..from } > tail) {
-                return Ok(true);
-            }
+            let address = Address { block, ..from };
+            self.get(address)?.into_iter().for_each(|(stamp, _)| see(address, stamp));
         }
-        Ok(false)
+        Ok(())
     }
 
     /// The stamp and the joined payloads of the flush at `start`, if all its blocks are there.

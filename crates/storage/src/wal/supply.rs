@@ -140,6 +140,11 @@ impl Supply {
             self.install(&mut manifest, DRAFT, &*file)?;
         }
         self.unused.store(number + 1, SeqCst);
+        self.reopen(number)
+    }
+
+    /// Opens once more a segment that has been taken. It waits for no preparer.
+    pub fn reopen(&self, number: u32) -> Result<Segment> {
         let damaged = || Error::Corrupt { path: segment::path(number), at: 0 };
         Segment::open(&*self.disk, number)?.ok_or_else(damaged)
     }

@@ -10,4 +10,5 @@ mod real_disk;
 mod wal_crashes;
 mod wal_damage;
 mod wal_errors;
+mod wal_overlap;
 mod wal_trimming;

@@ -1,0 +1,77 @@
+//! What waits for the flusher: the workers' chunks, and flushes that its syncers are done with.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use kore_node::WorkerId;
+use parking_lot::{Condvar, Mutex};
+
+use super::flusher::Task;
+
+/// Most of a second at full load. Beyond it the disk has hung, and workers wait for it.
+const BYTES_MAX: usize = 128 << 20;
+
+#[derive(Default)]
+pub struct Chunks {
+    waiting: Mutex<Waiting>,
+    arrived: Condvar,
+    emptied: Condvar,
+}
+
+#[derive(Default)]
+struct Waiting {
+    chunks: Vec<Bytes>,
+    writers: Vec<WorkerId>,
+    bytes: usize,
+    repaired: bool,
+    synced: Vec<Task>,
+}
+
+pub enum Taken {
+    Synced(Box<Task>),
+    Chunks { chunks: Vec<Bytes>, writers: Vec<WorkerId>, repaired: bool },
+}
+
+impl Chunks {
+    pub fn write(&self, writer: WorkerId, chunk: Bytes) {
+        let mut waiting = self.waiting.lock();
+        self.emptied.wait_while(&mut waiting, |waiting| waiting.bytes > BYTES_MAX);
+        let is_first = waiting.chunks.is_empty();
+        waiting.bytes += chunk.len();
+        waiting.chunks.push(chunk);
+        waiting.writers.push(writer);
+        drop(waiting);
+        if is_first {
+            self.arrived.notify_one();
+        }
+    }
+
+    /// Takes effect after all that has been written so far.
+    pub fn forget_damage(&self) {
+        self.waiting.lock().repaired = true;
+        self.arrived.notify_one();
+    }
+
+    pub fn give_back(&self, task: Task) {
+        self.waiting.lock().synced.push(task);
+        self.arrived.notify_one();
+    }
+
+    /// Waits for a flush to be given back, or for chunks, which it takes only once they are `due`.
+    pub fn take(&self, due: Option<Instant>) -> Taken {
+        let mut waiting = self.waiting.lock();
+        loop {
+            if let Some(task) = waiting.synced.pop() {
+                return Taken::Synced(task.into());
+            }
+            match due.filter(|_| !waiting.chunks.is_empty() || waiting.repaired) {
+                None => self.arrived.wait(&mut waiting),
+                Some(due) if Instant::now() < due => _ = self.arrived.wait_until(&mut waiting, due),
+                Some(_) => break,
+            }
+        }
+        self.emptied.notify_all();
+        let Waiting { chunks, writers, repaired, .. } = std::mem::take(&mut *waiting);
+        Taken::Chunks { chunks, writers, repaired }
+    }
+}
