@@ -11,6 +11,8 @@ use crate::hostile::Hostile;
 use crate::rig::{EPOCH, Rig, STREAM};
 
 pub fn run(bytes: &[u8]) {
+    let inquiry = kore_wire::codec::decode_inquiry(bytes.to_vec().into()).ok();
+    assert_eq!(inquiry, decode::<pb::Call>(bytes).map(Into::into), "the two readers differ");
     let calls = [
         decode::<pb::Call>(bytes),
         decode::<pb::BatchRequest>(bytes).map(Into::into),

@@ -27,6 +27,14 @@ pub struct Call<R = Request> {
     pub request: R,
 }
 
+/// Whatever comes down a pipeline. Each kind gets an answer with its number.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Inquiry {
+    Call(Call),
+    Describe { number: u64, known_version: u64 },
+    Invalid { number: u64, why: Invalid },
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Answer {
     pub number: u64,
@@ -80,6 +88,18 @@ impl TryFrom<pb::Call> for Call {
             call::Request::Describe(_) => required(None, "a request for a leader")?,
         };
         Ok(Self { number, options: options.into(), request })
+    }
+}
+
+impl From<pb::Call> for Inquiry {
+    fn from(call: pb::Call) -> Self {
+        let number = call.number;
+        match call.request {
+            Some(call::Request::Describe(pb::DescribeRequest { known_version })) => {
+                Self::Describe { number, known_version }
+            }
+            _ => call.try_into().map_or_else(|why| Self::Invalid { number, why }, Self::Call),
+        }
     }
 }
 

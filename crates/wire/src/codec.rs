@@ -14,10 +14,12 @@ use tonic::Status;
 use tonic::codec::{BufferSettings, DecodeBuf};
 use tonic_prost::ProstEncoder;
 
-use crate::pb;
+use crate::{Inquiry, parse, pb};
 
 /// Well above any request that is within its limits, so that one a little over is told which.
 const ELEMENTS_MAX: usize = 2 * (limits::BATCH_PARTS + limits::BATCH_HEADERS);
+/// A message that is no longer has no room for too many.
+const SHORT_BYTES: usize = 2 * ELEMENTS_MAX;
 
 /// The numbers of a message's fields that are lists, or lead to lists.
 struct Lists(&'static [(u32, Lists)]);
@@ -32,14 +34,21 @@ pub struct Decoder<In>(PhantomData<In>);
 
 /// Decodes a message as the other end of a connection would.
 pub fn decode<M: Message + Default + 'static>(bytes: Bytes) -> Result<M, Status> {
-    // A shorter one has no room for too many.
-    if bytes.len() > 2 * ELEMENTS_MAX {
+    if bytes.len() > SHORT_BYTES {
         let elements = Lists::of::<M>().count(&bytes);
         if elements.ok_or_else(|| Status::internal("the message is malformed"))? > ELEMENTS_MAX {
             return Err(Status::out_of_range(format!("the request has over {ELEMENTS_MAX} parts")));
         }
     }
     M::decode(bytes).map_err(|error| Status::internal(error.to_string()))
+}
+
+/// The same as decoding a [`pb::Call`] and translating it, but as a rule much cheaper.
+pub fn decode_inquiry(bytes: Bytes) -> Result<Inquiry, Status> {
+    match (bytes.len() <= SHORT_BYTES).then(|| parse::call(&bytes)).flatten() {
+        Some(call) => Ok(Inquiry::Call(call)),
+        None => decode::<pb::Call>(bytes).map(Inquiry::from),
+    }
 }
 
 impl Lists {

@@ -1,16 +1,18 @@
-//! Writes a call as Protobuf straight from the model, with no generated message in between.
+//! Writes calls and answers as Protobuf straight from the model, with no generated message between.
 //!
 //! Making one would take the request apart or copy it, and a client keeps its request to retry.
-//! The numbers here are those of `proto/`. A test reads every kind of call back with the generated
-//! code.
+//! The numbers here are those of `proto/`. A test reads every kind of call and answer back with the
+//! generated code.
 
 use kore_model::{
-    Append, Batch, Change, Condition, Event, Expect, Key, MintedId, Request, RequestId, Write,
+    Append, Batch, Change, Condition, Event, Expect, Key, MintedId, Receipt, Request, RequestId,
+    Response, Row, Write, Written,
 };
+use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
 
 use crate::field::millis;
-use crate::{Options, pb};
+use crate::{Answer, Options, pb};
 
 /// Appends the fields of one message to a buffer.
 struct Fields<'a>(&'a mut Vec<u8>);
@@ -28,6 +30,48 @@ pub fn call(number: u64, options: Options, request: &Request, out: &mut Vec<u8>)
     };
 }
 
+/// Appends a [`pb::Answer`]. The rarer kinds are left to the generated code.
+pub fn answer(answer: Answer, out: &mut Vec<u8>) {
+    let mut fields = Fields(out);
+    match (&answer.minted, &answer.response) {
+        (None, Response::Verdict(Ok(receipt))) => {
+            fields.varint(1, answer.number).message(3, |it| it.receipt(receipt));
+        }
+        (None, Response::Row(row)) => _ = fields.varint(1, answer.number).lookup(5, row),
+        _ => pb::Answer::from(answer).encode_raw(out),
+    }
+}
+
+/// The parts of an answer.
+impl Fields<'_> {
+    fn receipt(&mut self, Receipt { reads, writes, events }: &Receipt) -> &mut Self {
+        self.each(reads, |it, row| it.lookup(1, row))
+            .each(writes, |it, &written| it.message(2, |it| it.written(written)))
+            .each(events, |it, at| {
+                it.message(3, |it| it.varint(1, at.partition.0).varint(2, at.offset.0))
+            })
+    }
+
+    fn lookup(&mut self, number: u32, row: &Option<Row>) -> &mut Self {
+        self.message(number, |it| it.each(row, |it, row| it.message(1, |it| it.row(row))))
+    }
+
+    fn row(&mut self, Row { value, version, expires }: &Row) -> &mut Self {
+        self.bytes(1, value).varint(2, version.0).each(expires, |it, time| it.varint(3, time.0))
+    }
+
+    fn written(&mut self, written: Written) -> &mut Self {
+        match written {
+            Written::Version(version) => self.varint(1, version.0),
+            Written::Counter { version, value } => {
+                self.message(2, |it| it.varint(1, version.0).signed(2, value))
+            }
+            Written::Added => self.unit(3),
+        }
+    }
+}
+
+/// The parts of a call.
 impl Fields<'_> {
     fn batch(
         &mut self,

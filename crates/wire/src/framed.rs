@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio_util::codec::{Decoder, Encoder, FramedRead, FramedWrite};
 
-use crate::{Call, MESSAGE_BYTES_MAX, emit, pb};
+use crate::{Answer, Call, MESSAGE_BYTES_MAX, emit, pb};
 
 /// Its first byte tells it from HTTP/2 and from a peer.
 pub const MAGIC: [u8; 6] = *b"\0kore1";
@@ -40,6 +40,10 @@ pub fn put_call(call: &Call<impl Borrow<Request>>, out: &mut Vec<u8>) {
 pub fn put_describe(known_version: u64, out: &mut Vec<u8>) {
     let request = Some(pb::call::Request::Describe(pb::DescribeRequest { known_version }));
     put_message(&pb::Call { request, ..Default::default() }, out);
+}
+
+pub fn put_answer(answer: Answer, out: &mut Vec<u8>) {
+    put(out, |out| emit::answer(answer, out));
 }
 
 pub fn put_message(message: &impl Message, out: &mut Vec<u8>) {

@@ -14,6 +14,7 @@ pub mod framed;
 mod map;
 mod outcome;
 mod page;
+mod parse;
 mod refusal;
 mod stream;
 
@@ -23,7 +24,7 @@ pub mod pb {
     tonic::include_proto!("kore.v1");
 }
 
-pub use call::{Answer, Call, DEFAULT_TIMEOUT, Options};
+pub use call::{Answer, Call, DEFAULT_TIMEOUT, Inquiry, Options};
 pub use cluster::{Amend, Description, Gauge, Leadership, NodeStatus, ReplicaStatus};
 pub use page::{Page, PageRecords};
 pub use stream::{Fetch, KEEP_ALIVE, Position, Push, Start, Stop, Subscription};

@@ -197,6 +197,33 @@ fn a_call_written_straight_from_the_model_is_read_by_the_generated_code() {
     }
 }
 
+#[test]
+fn an_answer_written_straight_from_the_model_is_read_by_the_generated_code() {
+    for answer in answers().into_iter().flat_map(|it| [Answer { minted: None, ..it.clone() }, it]) {
+        let mut bytes = Vec::new();
+        framed::put_answer(answer.clone(), &mut bytes);
+        let message = framed::take(&mut &bytes[..]).unwrap().unwrap();
+        assert_eq!(decode::<pb::Answer, _>(message), Some(answer));
+    }
+}
+
+#[test]
+fn a_call_read_straight_into_the_model_is_what_the_generated_code_reads_whatever_the_damage() {
+    let compare = |bytes: &[u8]| {
+        let expected = pb::Call::decode(bytes).ok().map(Inquiry::from);
+        assert_eq!(codec::decode_inquiry(bytes.to_vec().into()).ok(), expected, "{bytes:?}");
+    };
+    for whole in calls().into_iter().map(encode::<pb::Call, _>) {
+        compare(&whole.repeat(2));
+        for at in 0..whole.len() {
+            compare(&whole[..=at]);
+            for byte in 0..=u8::MAX {
+                compare(&[&whole[..at], &[byte], &whole[at + 1..]].concat());
+            }
+        }
+    }
+}
+
 /// A join at a member's address retires that member.
 #[test]
 fn no_client_can_ask_for_a_join_or_fill_the_control_log() {

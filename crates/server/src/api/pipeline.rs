@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use kore_model::{Instant, Refusal, Response};
 use kore_node::Job;
-use kore_wire::{Call, pb};
+use kore_wire::{Call, Inquiry};
 
 use super::replies::{Due, Outlet, ReplyTo};
 use super::{Api, Room, may_be_new_name};
@@ -24,19 +24,21 @@ impl Api {
     /// Sees to it that the call is answered, or returns the job to offer to its worker.
     pub(super) fn begin(
         self: &Arc<Self>,
-        call: pb::Call,
+        inquiry: Inquiry,
         charge: Charge,
         unanswered: usize,
         now: Instant,
         outlet: Outlet,
     ) -> Option<Offer> {
-        let number = call.number;
-        if let Some(pb::call::Request::Describe(asked)) = call.request {
-            outlet.deliver(Due::Description { number, known_version: asked.known_version });
-            return None;
-        }
-        let route =
-            if unanswered < UNANSWERED_MAX { self.route(call, charge, now) } else { Err(BUSY) };
+        let (number, route) = match inquiry {
+            Inquiry::Call(call) if unanswered >= UNANSWERED_MAX => (call.number, Err(BUSY)),
+            Inquiry::Call(call) => (call.number, self.route(call, charge, now)),
+            Inquiry::Invalid { number, why } => (number, Err(why.into())),
+            Inquiry::Describe { number, known_version } => {
+                outlet.deliver(Due::Description { number, known_version });
+                return None;
+            }
+        };
         match route {
             Ok(Route::Worker { job, deadline }) => {
                 let reply_to = ReplyTo::Pipeline { outlet, number };
@@ -52,8 +54,7 @@ impl Api {
         None
     }
 
-    fn route(&self, call: pb::Call, charge: Charge, now: Instant) -> Result<Route, Refusal> {
-        let call = Call::try_from(call)?;
+    fn route(&self, call: Call, charge: Charge, now: Instant) -> Result<Route, Refusal> {
         if call.options.direct {
             match Job::new(&self.node.view.glance(), &call.request) {
                 Ok(job) => return Ok(Route::Worker { job, deadline: now + call.options.timeout }),

@@ -51,7 +51,7 @@ impl PipelineStream {
 
     fn begin(&mut self, call: pb::Call) {
         let (charge, outlet) = (Charge::of(call.encoded_len()), Outlet::Stream(self.dues.clone()));
-        let offer = self.api.begin(call, charge, self.unanswered, clock::instant(), outlet);
+        let offer = self.api.begin(call.into(), charge, self.unanswered, clock::instant(), outlet);
         if let Some(offer) = offer {
             self.api.node.inbox_of(&offer.job).offer([offer]);
         }

@@ -11,7 +11,7 @@ use std::io::{self, ErrorKind, Read, Write};
 
 use bytes::{Buf, Bytes};
 use kore_wire::framed::{self, MAGIC};
-use kore_wire::{codec, pb};
+use kore_wire::{Inquiry, codec};
 use mio::event::Event;
 use mio::net::TcpStream;
 
@@ -93,7 +93,7 @@ impl Connection {
     pub fn read(
         &mut self,
         buffer: &mut [u8],
-        begin: impl FnMut(pb::Call, Charge, usize),
+        begin: impl FnMut(Inquiry, Charge, usize),
     ) -> io::Result<()> {
         if !self.is_readable || self.is_behind() || self.phase == Phase::Draining {
             return Ok(());
@@ -136,7 +136,10 @@ impl Connection {
             && buffer.len() < SMALL_BYTES
             && let Some(due) = self.dues.pop_front().or_else(|| fresh.next())
         {
-            framed::put_message(&due.into_answer(&api.node), buffer);
+            match due {
+                Due::Answer(answer) => framed::put_answer(answer, buffer),
+                other => framed::put_message(&other.into_answer(&api.node), buffer),
+            }
             self.unanswered -= 1;
         }
         if let rest @ [_, ..] = &buffer[self.send(buffer)?..] {
@@ -145,7 +148,7 @@ impl Connection {
         }
         self.dues.extend(fresh);
         if self.dues.is_empty() {
-            self.dues.shrink_to_fit();
+            self.dues = VecDeque::new();
         }
         Ok(())
     }
@@ -158,7 +161,7 @@ impl Connection {
     fn take_calls<'a>(
         &mut self,
         mut bytes: &'a [u8],
-        mut begin: impl FnMut(pb::Call, Charge, usize),
+        mut begin: impl FnMut(Inquiry, Charge, usize),
     ) -> io::Result<&'a [u8]> {
         if self.phase == Phase::Greeting {
             match bytes.split_off(..MAGIC.len()) {
@@ -168,8 +171,8 @@ impl Connection {
             }
         }
         while let Some(message) = framed::take(&mut bytes)? {
-            let call = codec::decode(Bytes::copy_from_slice(message)).map_err(io::Error::other)?;
-            begin(call, Charge::of(message.len()), self.unanswered);
+            let inquiry = codec::decode_inquiry(Bytes::copy_from_slice(message));
+            begin(inquiry.map_err(io::Error::other)?, Charge::of(message.len()), self.unanswered);
             self.unanswered += 1;
         }
         Ok(bytes)

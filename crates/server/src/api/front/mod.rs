@@ -12,7 +12,6 @@ mod connection;
 use std::io;
 use std::sync::Arc;
 
-use kore_wire::pb;
 use mio::event::Event;
 use mio::{Interest, Token};
 use slotmap::{Key, KeyData, SlotMap};
@@ -23,7 +22,7 @@ use self::connection::State;
 use super::Api;
 use super::replies::{Due, Outlet};
 use crate::clock;
-use crate::threads::{Charge, Inbox, Mail, Offer};
+use crate::threads::{Inbox, Mail, Offer};
 
 /// A few hundred small calls, or a millisecond or two of work.
 const READ_BYTES: usize = 32 << 10;
@@ -97,9 +96,9 @@ impl Front {
             let Self { api, inbox, offers, incoming, outgoing, .. } = self;
             let id = self.ready[nth];
             let Some(connection) = self.connections.get_mut(id) else { continue };
-            let begin = |call: pb::Call, charge: Charge, unanswered| {
+            let begin = |inquiry, charge, unanswered| {
                 let outlet = Outlet::Front(inbox, id);
-                if let Some(offer) = api.begin(call, charge, unanswered, now, outlet) {
+                if let Some(offer) = api.begin(inquiry, charge, unanswered, now, outlet) {
                     offers[api.node.worker_of(offer.job.group()).0].push(offer);
                 }
             };

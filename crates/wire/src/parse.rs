@@ -1,0 +1,207 @@
+//! Reads a call straight into the model, with no generated message in between.
+//!
+//! It knows only the usual form: sound, with each field once and in order, and none unknown.
+//! Anything else is left to the generated code, which says what it means or what is wrong with it.
+//! So whatever is read here must be what that code would read, and a fuzzer compares the two.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_model::{
+    Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, MintedId, Name, Offset,
+    PartitionId, Request, RequestId, StreamPartition, Version, Write,
+};
+use prost::encoding::{WireType, decode_varint};
+
+use crate::{Call, pb};
+
+/// What is left of one message. A field that is not as expected stays, and so fails the message.
+struct Fields<'a> {
+    whole: &'a Bytes,
+    rest: &'a [u8],
+}
+
+/// `None` unless it is a [`pb::Call`] to a leader, in the usual form.
+pub fn call(whole: &Bytes) -> Option<Call> {
+    let mut call = Fields { whole, rest: whole };
+    let number = call.number(1);
+    let options = call.message(2, |it| {
+        Some(pb::Options { timeout_ms: it.number(1) as u32, direct: it.number(2) != 0 })
+    });
+    let request = (call.message(3, Fields::batch).map(Request::Batch))
+        .or_else(|| call.message(4, Fields::key).map(Request::Get))
+        .or_else(|| call.message(5, Fields::end_offset))?;
+    call.rest.is_empty().then(|| Call { number, options: options.into(), request })
+}
+
+impl Fields<'_> {
+    fn batch(&mut self) -> Option<Batch> {
+        Some(Batch {
+            id: self.message(1, Self::id),
+            home: self.varint(2).map(|home| PartitionId(home as u32)),
+            conditions: self.list(3, Self::condition),
+            reads: self.list(4, Self::key),
+            writes: self.list(5, Self::write),
+            events: self.list(6, Self::append),
+        })
+    }
+
+    fn end_offset(&mut self) -> Option<Request> {
+        Some(Request::EndOffset { stream: self.name(1)?, partition: self.partition(2) })
+    }
+
+    fn id(&mut self) -> Option<RequestId> {
+        let minted = self.message(1, |it| Some(MintedId(it.fixed(1) << 64 | it.fixed(2))));
+        minted.map(RequestId::Minted).or_else(|| {
+            self.message(2, |it| {
+                let name = it.bytes(1).unwrap_or_default();
+                Some(RequestId::Chosen { name, keep: Duration::from_millis(it.number(2)) })
+            })
+        })
+    }
+
+    fn key(&mut self) -> Option<Key> {
+        Some(Key { table: self.name(1)?, bytes: self.bytes(2)? })
+    }
+
+    fn condition(&mut self) -> Option<Condition> {
+        let of_key = |it: &mut Self| {
+            Some(Condition::Key { key: it.message(1, Self::key)?, expect: it.expect()? })
+        };
+        self.message(1, of_key).or_else(|| {
+            self.message(2, |it| {
+                let (stream, partition) = (it.name(1)?, it.partition(2));
+                Some(Condition::NextOffset { stream, partition, offset: Offset(it.number(3)) })
+            })
+        })
+    }
+
+    fn expect(&mut self) -> Option<Expect> {
+        (self.message(2, |_| Some(Expect::Absent)))
+            .or_else(|| self.message(3, |_| Some(Expect::Present)))
+            .or_else(|| self.varint(4).map(Version).map(Expect::Version))
+            .or_else(|| self.bytes(5).map(Expect::Value))
+    }
+
+    fn write(&mut self) -> Option<Write> {
+        let key = self.message(1, Self::key)?;
+        let change = (self.message(2, Self::put))
+            .or_else(|| self.message(3, |_| Some(Change::Delete)))
+            .or_else(|| self.message(4, Self::add))?;
+        Some(Write { key, change })
+    }
+
+    fn put(&mut self) -> Option<Change> {
+        let value = self.bytes(1).unwrap_or_default();
+        Some(Change::Put { value, ttl: self.varint(2).map(Duration::from_millis) })
+    }
+
+    fn add(&mut self) -> Option<Change> {
+        let delta = self.signed(1).unwrap_or(0);
+        Some(Change::Add(Add { delta, floor: self.signed(2), ceiling: self.signed(3) }))
+    }
+
+    fn append(&mut self) -> Option<Append> {
+        Some(Append {
+            stream: self.name(1)?,
+            partition: self.varint(2).map(|partition| StreamPartition(partition as u32)),
+            event: self.message(3, Self::event)?,
+        })
+    }
+
+    fn event(&mut self) -> Option<Event> {
+        let header = |it: &mut Self| Some(Header { name: it.name(1)?.into(), value: it.bytes(2) });
+        Some(Event { key: self.bytes(1), value: self.bytes(2), headers: self.list(3, header) })
+    }
+
+    fn partition(&mut self, number: u8) -> StreamPartition {
+        StreamPartition(self.number(number) as u32)
+    }
+}
+
+/// Protobuf's own forms.
+impl<'a> Fields<'a> {
+    fn field<T>(
+        &mut self,
+        number: u8,
+        kind: WireType,
+        read: impl FnOnce(&mut &'a [u8]) -> Option<T>,
+    ) -> Option<T> {
+        let mut rest = self.rest.strip_prefix(&[number << 3 | kind as u8])?;
+        let value = read(&mut rest)?;
+        self.rest = rest;
+        Some(value)
+    }
+
+    fn varint(&mut self, number: u8) -> Option<u64> {
+        self.field(number, WireType::Varint, |rest| decode_varint(rest).ok())
+    }
+
+    /// For one that is zero if left out.
+    fn number(&mut self, number: u8) -> u64 {
+        self.varint(number).unwrap_or(0)
+    }
+
+    fn signed(&mut self, number: u8) -> Option<i64> {
+        self.varint(number).map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
+    }
+
+    fn fixed(&mut self, number: u8) -> u128 {
+        let bytes =
+            self.field(number, WireType::SixtyFourBit, |it| it.split_off(..8)?.first_chunk());
+        bytes.map_or(0, |&bytes| u64::from_le_bytes(bytes).into())
+    }
+
+    fn delimited<T>(&mut self, number: u8, read: impl FnOnce(&'a [u8]) -> Option<T>) -> Option<T> {
+        self.field(number, WireType::LengthDelimited, |rest| {
+            let len = decode_varint(rest).ok()?.try_into().ok()?;
+            read(rest.split_off(..len)?)
+        })
+    }
+
+    fn bytes(&mut self, number: u8) -> Option<Bytes> {
+        self.delimited(number, Some).map(|bytes| self.whole.slice_ref(bytes))
+    }
+
+    fn name(&mut self, number: u8) -> Option<Name> {
+        self.delimited(number, |bytes| str::from_utf8(bytes).ok().map(Name::new))
+    }
+
+    fn message<T>(&mut self, number: u8, read: impl FnOnce(&mut Self) -> Option<T>) -> Option<T> {
+        let whole = self.whole;
+        self.delimited(number, |rest| {
+            let mut inner = Self { whole, rest };
+            read(&mut inner).filter(|_| inner.rest.is_empty())
+        })
+    }
+
+    fn list<T>(&mut self, number: u8, read: impl Fn(&mut Self) -> Option<T>) -> Vec<T> {
+        std::iter::from_fn(|| self.message(number, &read)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use prost::Message;
+
+    use super::*;
+    use crate::{DEFAULT_TIMEOUT, Options, emit};
+
+    #[test]
+    fn both_our_writer_and_the_generated_one_use_the_usual_form() {
+        let key = Key::new("orders", "7");
+        let batch = Batch::new()
+            .with_id(RequestId::Minted(MintedId(u128::MAX / 3)))
+            .expect(key.clone(), Expect::Absent)
+            .put_with_ttl(key.clone(), "paid", DEFAULT_TIMEOUT)
+            .append("payments", Event::new("merchant", vec![7; 300]));
+        for request in [Request::Batch(batch), Request::Get(key)] {
+            let (options, mut ours) = (Options { timeout: DEFAULT_TIMEOUT, direct: true }, vec![]);
+            emit::call(1, options, &request, &mut ours);
+            let sent = Call { number: 1, options, request };
+            for bytes in [ours, pb::Call::from(sent.clone()).encode_to_vec()] {
+                assert_eq!(call(&bytes.into()).as_ref(), Some(&sent));
+            }
+        }
+    }
+}
