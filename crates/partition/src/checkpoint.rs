@@ -22,8 +22,10 @@ use crate::request_ids::UnsavedId;
 use crate::table::{RowRef, Table, Unsaved};
 use crate::{Attempt, Collection, Partition, Position, Record, Stamp, Unordered};
 
-/// A block is closed once it is this large.
-const BLOCK_BYTES: usize = 256 << 10;
+/// A block is closed once it is this large. So only a large item makes it outgrow its room.
+const BLOCK_BYTES: usize = BLOCK_ROOM - (4 << 10);
+/// Small enough for the allocator to use again for other things.
+const BLOCK_ROOM: usize = 64 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Item<'a> {
@@ -68,7 +70,7 @@ impl Slice {
     /// Returns the item's size.
     fn push(&mut self, item: &Item) -> usize {
         if self.blocks.last().is_none_or(|block| block.len() >= BLOCK_BYTES) {
-            self.blocks.push(Vec::new());
+            self.blocks.push(Vec::with_capacity(BLOCK_ROOM));
         }
         let block = self.blocks.last_mut().expect("there is a block with room");
         let before = block.len();

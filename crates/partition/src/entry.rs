@@ -34,8 +34,8 @@ impl Draft {
     }
 
     pub fn seal(mut self, Stamp { earliest, latest }: Stamp) -> Vec<u8> {
-        let stamp = [earliest.0, latest.0].map(u64::to_le_bytes);
-        self.0[..STAMP_BYTES].copy_from_slice(stamp.as_flattened());
+        let stamp = u128::from(latest.0) << 64 | u128::from(earliest.0);
+        self.0[..STAMP_BYTES].copy_from_slice(&stamp.to_le_bytes());
         self.0
     }
 }
@@ -54,8 +54,10 @@ impl Partition {
         entry: &Bytes,
         mut observe: impl FnMut(Output, &Self),
     ) -> postcard::Result<()> {
-        let (stamp, mut rest) = postcard::take_from_bytes::<[[u8; 8]; 2]>(entry)?;
-        let [earliest, latest] = stamp.map(|time| Timestamp(u64::from_le_bytes(time)));
+        let (stamp, mut rest) =
+            entry.split_first_chunk().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        let stamp = u128::from_le_bytes(*stamp);
+        let (earliest, latest) = (Timestamp(stamp as u64), Timestamp((stamp >> 64) as u64));
         let earliest = earliest.max(self.stamp.earliest);
         self.stamp = Stamp { earliest, latest: latest.max(earliest) };
         self.pass(term);

@@ -33,14 +33,16 @@ impl Partition {
         if let Some(repeat) = share.id.and_then(|id| self.repeat(&id)) {
             return Err(repeat.into());
         }
-        if share.parts.iter().any(|(_, part)| self.dropped.contains(&part.collection())) {
+        if !self.dropped.is_empty()
+            && share.parts().any(|(_, part)| self.dropped.contains(&part.collection()))
+        {
             rare!("a batch met a dropped table or stream");
             return Err(Rejection::Dropped.into());
         }
         let (mut results, mut read_bytes) = (Results::default(), 0);
-        for &(number, ref part) in &share.parts {
+        for (number, part) in share.parts() {
             let failed = |found| Rejection::ConditionFailed { condition: number, found };
-            match *part {
+            match part {
                 Part::Expect(key, expect) => self.check(key, expect).map_err(failed)?,
                 Part::NextOffset(stream, expected) if self.next_offset(stream) != expected => {
                     return Err(failed(Found::NextOffset(self.next_offset(stream))).into());
@@ -132,8 +134,8 @@ impl Partition {
         out: &mut Outputs,
     ) -> Results {
         let (mut writes, mut placed) = (evaluated.writes(), Results::default());
-        for &(number, ref part) in &share.parts {
-            match *part {
+        for (number, part) in share.parts() {
+            match part {
                 Part::Write(key, change) => {
                     let version = match writes.next().expect("each write was evaluated") {
                         Written::Version(version) | Written::Counter { version, .. } => version,
@@ -141,7 +143,7 @@ impl Partition {
                     };
                     self.write(key, change, version);
                 }
-                Part::Event(stream, partition, ref event) => {
+                Part::Event(stream, partition, event) => {
                     let offset = self.publish(stream, event.keep(share.within), out);
                     placed.push(number, Yield::Event(Placed { partition, offset }));
                 }

@@ -31,12 +31,11 @@ impl Partition {
             self.release(attempt);
             return Ruling::Repeat(repeat);
         }
-        let locks = share.locks();
-        match self.turn(attempt, priority, &locks) {
+        match self.turn(attempt, priority, share) {
             Turn::Go => {}
             Turn::Die => return Ruling::Conflict,
             Turn::Wait => {
-                let intent = self.enqueue(attempt, priority, share, &locks);
+                let intent = self.enqueue(attempt, priority, share);
                 self.intents.put(attempt, intent);
                 return Ruling::Queued;
             }
@@ -55,7 +54,7 @@ impl Partition {
                     let intent = match self.intents.take(attempt) {
                         // A reservation has a position that a late abort could still name.
                         Some(reserved) => Intent { position: self.advance(), ..reserved },
-                        None => self.enqueue(attempt, priority, share, &locks),
+                        None => self.enqueue(attempt, priority, share),
                     };
                     self.keep_closed(attempt, intent, Results::default());
                     own.merge(&placed);

@@ -61,7 +61,9 @@ impl Intents {
     }
 
     pub fn put(&mut self, attempt: Attempt, intent: Intent) {
-        self.queued.extend(matches!(intent.state, State::Queued).then_some(attempt));
+        if matches!(intent.state, State::Queued) {
+            self.queued.insert(attempt);
+        }
         let old = self.all.insert(attempt, intent);
         assert!(old.is_none(), "{attempt} has one intent here at a time");
     }
@@ -73,27 +75,28 @@ impl Intents {
 }
 
 impl Partition {
-    pub(crate) fn turn(&self, attempt: Attempt, priority: Priority, locks: &[Lock]) -> Turn {
+    pub(crate) fn turn(&self, attempt: Attempt, priority: Priority, share: &ShareRef) -> Turn {
         let mut turn = Turn::Go;
-        for blocker in locks.iter().flat_map(|&lock| self.locks.blockers(attempt, lock)) {
-            // An equal is an earlier attempt of the same batch, already given up.
-            if self.intents.all[&blocker].priority < priority {
-                return Turn::Die;
+        for lock in share.locks() {
+            for blocker in self.locks.blockers(attempt, lock) {
+                // An equal is an earlier attempt of the same batch, already given up.
+                if self.intents.all[&blocker].priority < priority {
+                    return Turn::Die;
+                }
+                turn = Turn::Wait;
             }
-            turn = Turn::Wait;
         }
         turn
     }
 
-    /// Makes an intent, at the back of the queue for each of its share's `locks`.
+    /// Makes an intent, at the back of each of its queues.
     pub(crate) fn enqueue(
         &mut self,
         attempt: Attempt,
         priority: Priority,
         share: &ShareRef,
-        locks: &[Lock],
     ) -> Intent {
-        locks.iter().for_each(|&lock| self.locks.enqueue(attempt, lock));
+        share.locks().for_each(|lock| self.locks.enqueue(attempt, lock));
         let (position, since) = (self.advance(), self.stamp.earliest);
         Intent { position, since, priority, share: share.keep(), state: State::Queued }
     }
@@ -101,18 +104,18 @@ impl Partition {
     /// Once the share is applied, opens all but what it put or deleted, and its ID.
     pub(crate) fn keep_closed(&mut self, attempt: Attempt, intent: Intent, placed: Results) {
         let locks = intent.share.open().locks();
-        self.unlock(attempt, locks.iter().filter(|lock| lock.mode != Mode::Replace));
+        self.unlock(attempt, locks.filter(|lock| lock.mode != Mode::Replace));
         self.intents.put(attempt, Intent { state: State::Placed(placed), ..intent });
     }
 
     pub(crate) fn release(&mut self, attempt: Attempt) {
         if let Some(intent) = self.intents.take(attempt) {
-            self.unlock(attempt, &intent.share.open().locks());
+            self.unlock(attempt, intent.share.open().locks());
         }
     }
 
-    pub(crate) fn unlock<'a>(&mut self, by: Attempt, locks: impl IntoIterator<Item = &'a Lock>) {
-        for &lock in locks {
+    pub(crate) fn unlock(&mut self, by: Attempt, locks: impl IntoIterator<Item = Lock>) {
+        for lock in locks {
             self.locks.release(by, lock);
             if self.has_queue() {
                 let left = self.locks.queue(lock.target).iter().map(|(other, _)| *other);
@@ -126,7 +129,7 @@ impl Partition {
         while let Some(attempt) = self.stirred.pop_first() {
             let is_clear = |intent: &&Intent| {
                 intent.state == State::Queued
-                    && self.turn(attempt, intent.priority, &intent.share.open().locks()) == Turn::Go
+                    && self.turn(attempt, intent.priority, &intent.share.open()) == Turn::Go
             };
             if self.intents.get(attempt).filter(is_clear).is_none() {
                 continue;

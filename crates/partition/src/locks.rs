@@ -6,13 +6,13 @@
 use std::cmp::Reverse;
 
 use hashbrown::HashMap;
+use hashbrown::hash_map::Entry;
 use kore_model::StreamId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::part::ChangeRef;
-use crate::share::ShareRef;
 use crate::{Attempt, IdShare, KeyRef, Part, Unordered};
 
 /// The hash of what is locked. A collision only makes two batches take turns.
@@ -37,6 +37,9 @@ pub(crate) struct Lock {
     pub mode: Mode,
 }
 
+/// A target, a mode and the delta of an add.
+pub(crate) type PackedLock = [u8; 17];
+
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Locks {
     queues: Unordered<HashMap<Target, Queue>>,
@@ -55,6 +58,19 @@ impl Target {
 }
 
 impl Lock {
+    /// Those of a share: each once, and no other for what it replaces, since that lock excludes
+    /// all and is held the longest.
+    pub fn all<'a>(
+        id: Option<IdShare>,
+        parts: impl Iterator<Item = &'a Part<'a>>,
+    ) -> SmallVec<[Self; 4]> {
+        let mut locks = SmallVec::<[_; 4]>::from_iter(id.map(Self::of_id));
+        locks.extend(parts.map(Self::of_part));
+        locks.sort_unstable_by_key(|lock| (lock.target, Reverse(lock.mode)));
+        locks.dedup_by(|it, kept| it == kept || *kept == Self { mode: Mode::Replace, ..*it });
+        locks
+    }
+
     pub fn of_id(id: IdShare) -> Self {
         Self { target: Target(xxh3_64_with_seed(&id.digest, u64::MAX)), mode: Mode::Replace }
     }
@@ -67,6 +83,30 @@ impl Lock {
             Part::Event(stream, ..) => (Target::stream(stream), Mode::Add(0)),
         };
         Self { target, mode }
+    }
+
+    pub fn pack(self) -> PackedLock {
+        let (mode, delta) = match self.mode {
+            Mode::Read => (0, 0),
+            Mode::Add(delta) => (1, delta),
+            Mode::Update => (2, 0),
+            Mode::Replace => (3, 0),
+        };
+        let mut packed = [mode; _];
+        packed[..8].copy_from_slice(&self.target.0.to_le_bytes());
+        packed[9..].copy_from_slice(&delta.to_le_bytes());
+        packed
+    }
+
+    pub fn unpack(packed: &PackedLock) -> Self {
+        let word = |at: usize| *packed[at..].first_chunk().expect("it is within the lock");
+        let mode = match packed[8] {
+            0 => Mode::Read,
+            1 => Mode::Add(i64::from_le_bytes(word(9))),
+            2 => Mode::Update,
+            _ => Mode::Replace,
+        };
+        Self { target: Target(u64::from_le_bytes(word(0))), mode }
     }
 }
 
@@ -81,19 +121,6 @@ impl Mode {
 
     fn conflicts_with(self, other: Self) -> bool {
         !matches!((self, other), (Self::Read, Self::Read) | (Self::Add(_), Self::Add(_)))
-    }
-}
-
-impl ShareRef<'_> {
-    /// Each once, and no other for what the share replaces: that lock excludes all, for longest.
-    pub fn locks(&self) -> SmallVec<[Lock; 4]> {
-        let mut locks = SmallVec::<[_; 4]>::from_iter(self.id.map(Lock::of_id));
-        locks.extend(self.parts.iter().map(|(_, part)| Lock::of_part(part)));
-        locks.sort_unstable_by_key(|lock| (lock.target, Reverse(lock.mode)));
-        locks.dedup_by(|it, kept| {
-            it == kept || *kept == Lock { target: it.target, mode: Mode::Replace }
-        });
-        locks
     }
 }
 
@@ -127,10 +154,12 @@ impl Locks {
     }
 
     pub fn release(&mut self, attempt: Attempt, lock: Lock) {
-        if let Some(queue) = self.queues.get_mut(&lock.target) {
-            queue.retain(|claim| *claim != (attempt, lock.mode));
-            if queue.is_empty() {
-                self.queues.remove(&lock.target);
+        if let Entry::Occupied(mut queue) = self.queues.entry(lock.target) {
+            if queue.get().iter().all(|claim| *claim == (attempt, lock.mode)) {
+                queue.remove();
+                self.queues.trim();
+            } else {
+                queue.get_mut().retain(|claim| *claim != (attempt, lock.mode));
             }
         }
     }

@@ -30,12 +30,11 @@ impl Partition {
         if let Some(repeat) = share.id.and_then(|id| self.repeat(&id)) {
             return Some(Vote::Repeat(repeat));
         }
-        let locks = share.locks();
-        let turn = self.turn(attempt, priority, &locks);
+        let turn = self.turn(attempt, priority, share);
         if turn == Turn::Die {
             return Some(Vote::Conflict);
         }
-        let intent = self.enqueue(attempt, priority, share, &locks);
+        let intent = self.enqueue(attempt, priority, share);
         if turn == Turn::Wait {
             self.intents.put(attempt, intent);
             return None;
@@ -58,11 +57,11 @@ impl Partition {
             Vote::Yes { .. } => {}
             Vote::No { position: Some(_), .. } => {
                 let id = share.id.map(Lock::of_id);
-                self.unlock(attempt, share.locks().iter().filter(|&&lock| Some(lock) != id));
+                self.unlock(attempt, share.locks().filter(|&lock| Some(lock) != id));
                 intent.share = Share::id_alone(share.id);
             }
             _ => {
-                self.unlock(attempt, &share.locks());
+                self.unlock(attempt, share.locks());
                 return vote;
             }
         }
@@ -90,7 +89,7 @@ impl Partition {
         match decision {
             Decision::Abort => {
                 assert!(!matches!(intent.state, State::Placed(_)), "{attempt} had committed");
-                self.unlock(attempt, &share.locks());
+                self.unlock(attempt, share.locks());
                 None
             }
             Decision::Place => {
@@ -121,7 +120,7 @@ impl Partition {
 
     /// Unlocks the share, and keeps the verdict if it has the request ID.
     pub(crate) fn settle(&mut self, attempt: Attempt, share: &ShareRef, verdict: Option<&Verdict>) {
-        self.unlock(attempt, &share.locks());
+        self.unlock(attempt, share.locks());
         if let Some(id) = &share.id {
             let verdict = verdict.expect("the ID's partition is told the verdict");
             self.request_ids.remember(id, verdict, self.stamp);

@@ -174,7 +174,7 @@ impl Partition {
     pub(crate) fn drop_collection(&mut self, collection: Collection, out: &mut Outputs) {
         self.dropped.insert(collection);
         let mut shares = self.intents.all.values().map(|intent| intent.share.open());
-        if shares.any(|share| share.parts.iter().any(|(_, part)| part.collection() == collection)) {
+        if shares.any(|share| share.parts().any(|(_, part)| part.collection() == collection)) {
             rare!("a drop waited for intents");
             return;
         }

@@ -19,6 +19,8 @@ use smallvec::SmallVec;
 use crate::{IdLifetime, IdShare, Stamp, Unordered};
 
 const COHORT_MILLIS: u64 = 250;
+/// Enough for the verdict of a batch of a few parts.
+const INLINE_BYTES: usize = 24;
 
 /// Why a batch is not run.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -66,11 +68,15 @@ struct Cohort {
 
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct Answer {
+    #[serde(with = "serde_bytes")]
     digest: Digest,
+    #[serde(with = "serde_bytes")]
     fingerprint: [u8; 8],
-    /// Encoded, and inline for a batch of a few parts.
-    verdict: SmallVec<[u8; 24]>,
+    verdict: Packed,
 }
+
+/// A verdict, encoded.
+type Packed = SmallVec<[u8; INLINE_BYTES]>;
 
 /// What a checkpoint lacks.
 #[derive(Debug, Serialize, Deserialize)]
@@ -134,7 +140,7 @@ impl RequestIds {
             }
             IdLifetime::Chosen { keep } => (Due::after(stamp.latest + keep), stamp.latest, true),
         };
-        let verdict = postcard::to_extend(verdict, SmallVec::new()).expect("memory has no limit");
+        let verdict = pack(verdict);
         let answer = Answer { digest: id.digest, fingerprint: id.fingerprint, verdict };
         let cohort = self.insert(due, until, is_chosen, answer);
         if cohort.saved + 1 == cohort.answers.len() {
@@ -256,5 +262,14 @@ impl RequestIds {
             self.chosen.shrink_to(4 * self.chosen.len());
         }
         Some(cohort)
+    }
+}
+
+/// With no room to spare, for it is kept as long as its ID.
+fn pack(verdict: &Verdict) -> Packed {
+    let mut inline = [0; INLINE_BYTES];
+    match postcard::to_slice(verdict, &mut inline).map(|packed| packed.len()) {
+        Ok(len) => Packed::from_buf_and_len(inline, len),
+        Err(_) => Packed::from_slice(&postcard::to_stdvec(verdict).expect("memory has no limit")),
     }
 }

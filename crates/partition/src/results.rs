@@ -17,7 +17,7 @@ pub(crate) enum Yield {
 
 impl Results {
     pub fn merge(&mut self, other: &Self) {
-        self.0.extend(other.0.iter().cloned());
+        other.0.iter().for_each(|result| self.0.push(result.clone()));
     }
 
     pub fn read_bytes(&self) -> usize {
@@ -38,7 +38,8 @@ impl Results {
 
     /// `all` has the result of each of the batch's parts, once.
     pub(crate) fn receipt(all: &[&Self]) -> Receipt {
-        let mut results = SmallVec::<[_; 8]>::from_iter(all.iter().flat_map(|it| &it.0));
+        let mut results = SmallVec::<[_; 8]>::new();
+        all.iter().flat_map(|it| &it.0).for_each(|result| results.push(result));
         results.sort_unstable_by_key(|(number, _)| *number);
         let mut receipt = Receipt::default();
         for (_, result) in results {

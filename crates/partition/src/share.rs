@@ -1,9 +1,14 @@
 //! A share: the parts of one batch that fall on one partition.
 //!
 //! A share is encoded once, by the thread that plans its batch. Letters and entries carry the
-//! bytes as they are, and a replica reads them where they lie. They are a [`Head`], and then each
-//! [`Part`] with its number among the batch's parts of that kind: conditions first, then reads,
-//! writes and events.
+//! bytes as they are, and a replica reads them where they lie:
+//!
+//! ```text
+//! head | number of locks | locks | parts
+//! ```
+//!
+//! Each [`Part`] has its number among the batch's parts of that kind. Conditions come first, then
+//! reads, writes and events.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -11,9 +16,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::{Timestamp, limits};
 use serde::{Deserialize, Deserializer, Serialize, de};
-use smallvec::SmallVec;
 
 use crate::Part;
+use crate::locks::{Lock, PackedLock};
 
 /// Its bytes are always sound: they were encoded here, or checked as they arrived.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
@@ -29,8 +34,10 @@ pub struct Head {
 /// The request ID, which the batch writes like any key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct IdShare {
+    #[serde(with = "serde_bytes")]
     pub digest: [u8; 16],
     /// Of the batch's body, to tell a retry from a reuse.
+    #[serde(with = "serde_bytes")]
     pub fingerprint: [u8; 8],
     pub lifetime: IdLifetime,
 }
@@ -45,7 +52,8 @@ pub enum IdLifetime {
 pub(crate) struct ShareRef<'a> {
     pub id: Option<IdShare>,
     pub read_bytes_max: usize,
-    pub parts: SmallVec<[(u32, Part<'a>); 2]>,
+    locks: &'a [PackedLock],
+    parts: &'a [u8],
     bytes: &'a [u8],
     /// What `bytes` is a slice of.
     pub within: &'a Bytes,
@@ -55,11 +63,13 @@ impl Head {
     /// Appends a share to `out`, and says where it is.
     pub fn encode<'a>(
         &self,
-        parts: impl IntoIterator<Item = &'a (u32, Part<'a>)>,
+        parts: impl IntoIterator<Item = &'a (u32, Part<'a>)> + Clone,
         out: &mut Vec<u8>,
     ) -> Range<usize> {
         let start = out.len();
-        crate::encode(self, out);
+        let locks = Lock::all(self.id, parts.clone().into_iter().map(|(_, part)| part));
+        crate::encode(&(self, locks.len()), out);
+        locks.iter().for_each(|lock| out.extend_from_slice(&lock.pack()));
         parts.into_iter().for_each(|part| crate::encode(part, out));
         start..out.len()
     }
@@ -99,22 +109,39 @@ impl Share {
 impl<'de> Deserialize<'de> for Share {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes = Bytes::deserialize(deserializer)?;
-        ShareRef::open(&bytes, &bytes).map_err(de::Error::custom)?;
+        ShareRef::open(&bytes, &bytes).and_then(|it| it.check()).map_err(de::Error::custom)?;
         Ok(Self(bytes))
     }
 }
 
 impl<'a> ShareRef<'a> {
     pub fn open(bytes: &'a [u8], within: &'a Bytes) -> postcard::Result<Self> {
-        let (head, mut rest) = postcard::take_from_bytes::<Head>(bytes)?;
+        let ((head, locks), rest) = postcard::take_from_bytes::<(Head, usize)>(bytes)?;
+        let locks =
+            rest.as_chunks().0.get(..locks).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
         let (id, read_bytes_max) = (head.id, head.read_bytes_max());
-        let mut share = Self { id, read_bytes_max, parts: SmallVec::new(), bytes, within };
-        while !rest.is_empty() {
+        Ok(Self { id, read_bytes_max, locks, parts: &rest[size_of_val(locks)..], bytes, within })
+    }
+
+    pub fn locks(&self) -> impl Iterator<Item = Lock> + use<'a> {
+        self.locks.iter().map(Lock::unpack)
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = (u32, Part<'a>)> + use<'a> {
+        let mut rest = self.parts;
+        std::iter::from_fn(move || {
             let part;
-            (part, rest) = postcard::take_from_bytes(rest)?;
-            share.parts.push(part);
+            (part, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(part)
+        })
+    }
+
+    fn check(&self) -> postcard::Result<()> {
+        let mut rest = self.parts;
+        while !rest.is_empty() {
+            rest = postcard::take_from_bytes::<(u32, Part)>(rest)?.1;
         }
-        Ok(share)
+        Ok(())
     }
 
     /// Copies nothing, and so keeps all that the share lies within.

@@ -12,12 +12,16 @@ use hashbrown::HashMap;
 pub struct Unordered<T>(T);
 
 impl<K: Copy + Ord + Hash, V> Unordered<HashMap<K, V>> {
-    /// Gives back the room that a burst took, once it is well over.
     pub fn remove(&mut self, key: &K) -> Option<V> {
+        self.trim();
+        self.0.remove(key)
+    }
+
+    /// Gives back the room that a burst took, once it is well over.
+    pub fn trim(&mut self) {
         if self.len() <= self.capacity() / 64 && self.capacity() >= 64 {
             self.0.shrink_to(8 * self.0.len());
         }
-        self.0.remove(key)
     }
 
     /// For whatever the order would show in.

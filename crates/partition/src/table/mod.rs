@@ -149,9 +149,7 @@ impl Table {
 
     fn find(&self, key: &[u8]) -> Option<Found> {
         let hash = KeyHash::of(key, &self.hasher);
-        self.index
-            .find(hash.wide(), |it| it.0 == hash && self.shelves.get(it.1).key == key)
-            .copied()
+        self.index.find(hash.wide(), |it| it.0 == hash && self.shelves.key(it.1) == key).copied()
     }
 
     fn expired(
@@ -163,12 +161,12 @@ impl Table {
             let is_it = |it: &Found| it.0 == hash && self.shelves.get(it.1).version == version;
             *self.index.find(hash.wide(), is_it).expect("an expiry has a row")
         });
-        rows.filter(move |(_, place)| may_go(self.shelves.get(*place).key))
+        rows.filter(move |(_, place)| may_go(self.shelves.key(*place)))
     }
 
     fn insert(&mut self, row: RowRef) -> Place {
         let hash = KeyHash::of(row.key, &self.hasher);
-        let is_it = |it: &Found| it.0 == hash && self.shelves.get(it.1).key == row.key;
+        let is_it = |it: &Found| it.0 == hash && self.shelves.key(it.1) == row.key;
         let place = match self.index.entry(hash.wide(), is_it, |(hash, _)| hash.wide()) {
             Entry::Occupied(entry) => {
                 let (_, place) = entry.into_mut();
@@ -190,7 +188,7 @@ impl Table {
     fn bury(&mut self, found @ (_, place): Found) {
         if self.shelves.is_saved(place) {
             self.tombstones.starts.push(self.tombstones.keys.len());
-            self.tombstones.keys.extend_from_slice(self.shelves.get(place).key);
+            self.tombstones.keys.extend_from_slice(self.shelves.key(place));
         }
         self.remove(found);
     }

@@ -26,6 +26,10 @@ impl<'a> RowRef<'a> {
         postcard::from_bytes(bytes).expect("a row was packed here")
     }
 
+    pub(super) fn unpack_key(bytes: &'a [u8]) -> &'a [u8] {
+        postcard::from_bytes(bytes).expect("a row was packed here")
+    }
+
     pub(super) fn packed_len(&self) -> usize {
         postcard::serialize_with_flavor(self, Size::default()).expect("counting cannot fail")
     }

@@ -83,6 +83,11 @@ impl Shelves {
         RowRef::unpack(self.pages[page].slot(slot))
     }
 
+    pub fn key(&self, place: Place) -> &[u8] {
+        let (page, slot) = place.split();
+        RowRef::unpack_key(self.pages[page].slot(slot))
+    }
+
     pub fn read(&self, place: Place) -> Row {
         let (page, slot) = place.split();
         self.pages[page].read(slot)
@@ -154,7 +159,7 @@ impl Shelves {
                 for from in ones(old.used) {
                     let (page, slot) = shelf.fill(&self.pages, class);
                     self.pages[page].adopt(slot, &old, from);
-                    let key = RowRef::unpack(old.slot(from)).key;
+                    let key = RowRef::unpack_key(old.slot(from));
                     moved(key, Place::new(number, from), Place::new(page, slot));
                 }
             }
