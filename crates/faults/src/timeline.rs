@@ -1,6 +1,6 @@
 //! Draws a history: what was answered in each moment, how fast, and under which fault.
 
-use kore_chart::{Band, Chart, Line, Panel, Scale};
+use kore_chart::{Axis, Band, Chart, Line, Panel, Scale};
 use kore_check::History;
 use kore_check::record::{Answer, Call, Micros, Request};
 
@@ -62,10 +62,10 @@ pub fn draw(history: &History) -> String {
         .map(|it| band(it.from, it.until, "#e69f00", Some(it.what.to_string())));
     let outages = history.outages.iter().map(|it| band(it.from, it.until, "#c00", None));
     let chart = Chart {
-        seconds: seconds(start + step * moments.len() as u64),
+        axis: Axis::Seconds(0.0..seconds(start + step * moments.len() as u64)),
         panels: vec![
-            Panel { title: "calls a second", scale: Scale::Logarithmic(1..=4), lines: throughput },
-            Panel { title: "ms to commit", scale: Scale::Logarithmic(-1..=4), lines: latency },
+            Panel::new("calls a second", Scale::Logarithmic(1..=4), throughput),
+            Panel::new("ms to commit", Scale::Logarithmic(-1..=4), latency),
         ],
         bands: faults.chain(outages).collect(),
         caption: "Amber: a fault, until its recovery. Red: some partition had no majority.".into(),

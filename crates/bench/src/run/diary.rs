@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_chart::{Chart, Line, Panel, Scale};
+use kore_chart::{Axis, Chart, Line, Panel, Scale};
 use kore_client::Client;
 use kore_model::Instant;
 use parking_lot::Mutex;
@@ -72,18 +72,19 @@ pub fn draw(samples: &[Sample], caption: String) -> Chart {
         let lines = (1..).zip(&addresses).map(|(number, &address)| {
             line(&format!("node {number}"), &|it| Some(figure(it.nodes.get(address)?) as f64))
         });
-        Panel { title, scale: Scale::Linear, lines: lines.collect() }
+        Panel::new(title, Scale::Linear, lines.collect())
     };
     let lines = vec![
         line("median", &|sample| Some(sample.p50_ms?.0)),
         line("99th percentile", &|sample| Some(sample.p99_ms?.0)),
     ];
+    let seconds = samples.last().map_or(PERIOD.as_secs(), |sample| sample.second);
     Chart {
-        seconds: samples.last().map_or(PERIOD.as_secs(), |sample| sample.second) as f64,
+        axis: Axis::Seconds(0.0..seconds as f64),
         panels: vec![
             by_node("memory, MiB", |it| it.rss_mb),
             by_node("disk, MiB", |it| it.disk_mb),
-            Panel { title: "ms for an update", scale: Scale::Logarithmic(-1..=4), lines },
+            Panel::new("ms for an update", Scale::Logarithmic(-1..=4), lines),
         ],
         bands: Vec::new(),
         caption,
