@@ -1,8 +1,9 @@
 //! Every chore of Kore's developers. CI runs the same commands, so a local pass means something.
 //!
 //! A chore is one file with an `Args` and its `run`. Chores call `cargo` instead of linking
-//! Kore's crates, so that this one builds in seconds, and even when they do not.
+//! the server's crates, so that this one builds in seconds, and even when they do not.
 
+mod compare;
 mod faults;
 mod figures;
 mod fuzz;
@@ -23,6 +24,7 @@ use xshell::Shell;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask", about = "Chores for Kore's developers")]
 enum Chore {
+    Compare(compare::Args),
     Faults(faults::Args),
     Fuzz(fuzz::Args),
     Mutants(mutants::Args),
@@ -43,6 +45,7 @@ fn run() -> Result<()> {
     let sh = Shell::new()?;
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
     match Chore::parse() {
+        Chore::Compare(args) => args.run(&sh),
         Chore::Faults(args) => args.run(&sh),
         Chore::Fuzz(args) => args.run(&sh),
         Chore::Mutants(args) => args.run(&sh),

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
-use crate::{faults, tidy, tools};
+use crate::{compare, faults, tidy, tools};
 
 /// Check format, tidiness, lints, docs, tests and faults, as CI does
 #[derive(clap::Args)]
@@ -22,6 +22,7 @@ impl Args {
             .env("RUSTDOCFLAGS", "-D warnings")
             .run()?;
         cmd!(sh, "cargo test --locked --workspace --no-fail-fast").run()?;
+        compare::test(sh)?;
         faults::briefly(sh)?;
         eprintln!("All checks passed.");
         Ok(())

@@ -1,6 +1,6 @@
 //! Gets the programs that the chores run.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
@@ -18,6 +18,14 @@ pub fn go(sh: &Shell) -> Result<()> {
         return Ok(());
     }
     debian(sh, &["golang-go"]).context("install Go 1.16 or later")
+}
+
+/// Builds a package that the module has or requires, and says where the program is.
+pub fn go_build(sh: &Shell, module: &str, package: &str, program: &Path) -> Result<PathBuf> {
+    go(sh)?;
+    let program = sh.current_dir().join(program);
+    cmd!(sh, "go -C {module} build -o {program} {package}").run()?;
+    Ok(program)
 }
 
 /// For cuts and wrong clocks. Without them the fault suite goes on, and says what it left out.
@@ -44,7 +52,7 @@ pub fn cargo_fuzz(sh: &Shell) -> Result<()> {
     Ok(())
 }
 
-fn debian(sh: &Shell, packages: &[&str]) -> Result<()> {
+pub fn debian(sh: &Shell, packages: &[&str]) -> Result<()> {
     // Never asks for a password: a chore that hangs is worse than one that says what is missing.
     let sudo = if cmd!(sh, "id -u").read()? == "0" { &[][..] } else { &["sudo", "-n"] };
     cmd!(sh, "env {sudo...} apt-get update -qq").run()?;

@@ -1,0 +1,70 @@
+//! The systems that are compared, and where each comes from.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde::Deserialize;
+use xshell::{Shell, cmd};
+
+use super::HOME;
+use crate::tools;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "kebab-case")]
+pub enum System {
+    Kore,
+    Postgres,
+    Etcd,
+    Kafka,
+    KafkaNoFsync,
+}
+
+impl System {
+    pub fn title(self) -> &'static str {
+        match self {
+            Self::Kore => "Kore",
+            Self::Postgres => "PostgreSQL",
+            Self::Etcd => "etcd",
+            Self::Kafka => "Kafka",
+            Self::KafkaNoFsync => "Kafka without fsync",
+        }
+    }
+
+    /// Gives the path that the harness wants. It takes a moment if all is there already.
+    pub fn install(self, sh: &Shell) -> Result<PathBuf> {
+        let home = sh.current_dir().join(HOME);
+        match self {
+            Self::Kore => tools::kore(sh),
+            Self::Postgres => postgres(sh),
+            Self::Etcd => {
+                tools::go_build(sh, "compare", "go.etcd.io/etcd/server/v3", &home.join("etcd"))
+            }
+            Self::Kafka | Self::KafkaNoFsync => kafka(sh, home.join("kafka")),
+        }
+    }
+}
+
+/// The newest that Debian's packages have put here.
+fn postgres(sh: &Shell) -> Result<PathBuf> {
+    let newest = || {
+        let versions = sh.read_dir("/usr/lib/postgresql").ok()?.into_iter();
+        versions.map(|version| version.join("bin")).filter(|bin| bin.join("initdb").exists()).max()
+    };
+    if newest().is_none() {
+        tools::debian(sh, &["postgresql"])?;
+    }
+    newest().context("install PostgreSQL 14 or later")
+}
+
+fn kafka(sh: &Shell, jars: PathBuf) -> Result<PathBuf> {
+    if cmd!(sh, "mvn --version").ignore_stderr().read().is_err() {
+        tools::debian(sh, &["maven"]).context("install Maven, and Java 17 or later")?;
+    }
+    // Or two versions of a jar would be on the class path, after an upgrade.
+    sh.remove_path(&jars)?;
+    let maven = cmd!(sh, "mvn -q -B -f compare/kafka dependency:copy-dependencies");
+    let fetched =
+        maven.arg(format!("-DoutputDirectory={}", jars.display())).ignore_status().output()?;
+    ensure!(fetched.status.success(), "fetch Kafka:\n{}", String::from_utf8_lossy(&fetched.stdout));
+    Ok(jars)
+}
