@@ -38,10 +38,22 @@ only on the word of the node that leads, and that node claims to lead only once 
 entry of its own term. With no leader, a request for a name that no map has is refused as
 unavailable.
 
+## Three smaller wrong answers
+
+These were known from reading, and mended later.
+
+- **A partition could serve a table, and commit to it, after its drop was acknowledged,** and for as
+  long as its leader's map stayed old. The acknowledgement now waits until the name is free
+  (`a_drop_is_acknowledged_only_once_no_partition_serves_the_table`). So a drop cannot be confirmed
+  while a partition has no majority. We took that over an answer that may be false.
+- **A deposed control leader could deny a newer name,** and so could any node that was cut off, to a
+  caller without the library. A denial now follows an amendment that changes nothing, whose answer
+  gives the latest version. A roll call would spare the entry, but this path is rare and was there.
+- **A replica that slept through the remaking of a stream could serve a fetch from the old one.** The
+  Rust client now names the stream by number in fetches, as it did in tails.
+
 ## What is left
 
-- For a moment after a drop is acknowledged, a partition may still serve the old table, and commit
-  to it. Such a batch counts as having come just before the drop.
-- A control leader that has been deposed and does not know it yet can deny a newer name.
-- A replica that slept through the remaking of a stream can serve a fetch from the old one, until
-  the map reaches it. The Rust client's tails name the stream by number, and cannot be misled.
+A fetch that gives no number, or an old one, can still be served from the old stream by such a replica.
+Closing that would put the control group on the path of every fetch, or keep a name reserved for as
+long as any node is down.

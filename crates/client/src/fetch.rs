@@ -37,8 +37,10 @@ impl Client {
         let mut patience = PATIENCE;
         loop {
             let group = carrier(&self.map(), fetch)?.into();
+            // A replica that is behind may still know the name for a stream that was dropped.
+            let stream_id = fetch.stream_id.or(Some(self.map().catalog.stream(&fetch.stream)?.id));
             for node in self.driver.with(|dispatcher| dispatcher.replicas(group)) {
-                let asked = self.fetch_from(node, fetch.clone());
+                let asked = self.fetch_from(node, Fetch { stream_id, ..fetch.clone() });
                 match timeout(fetch.wait.saturating_add(patience), asked).await {
                     Ok(Some(Ok(page))) => return Ok(page),
                     Ok(Some(Err(Refusal::Invalid(Invalid::UnknownStream(_))))) => {}

@@ -21,6 +21,8 @@ const NAME_NOT_YET_FREE: Refusal = Refusal::Busy { retry_after: Duration::from_m
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Amendment {
+    /// Changes nothing. Its answer shows how new a map must be to have all earlier amendments.
+    Nothing,
     /// Admits a data directory. A member at the same address has lost its disk: it is retired,
     /// and the newcomer inherits its place in every group.
     Join {
@@ -68,6 +70,15 @@ pub struct Proposal {
     pub amendment: Amendment,
 }
 
+impl Amendment {
+    pub fn dropped_name(&self) -> Option<&Name> {
+        match self {
+            Self::DropTable { name } | Self::DropStream { name } => Some(name),
+            _ => None,
+        }
+    }
+}
+
 impl ClusterMap {
     /// On an error the map is unchanged.
     pub fn amend(&mut self, proposal: Proposal) -> Result<(), Refusal> {
@@ -75,6 +86,7 @@ impl ClusterMap {
             return Ok(());
         }
         match proposal.amendment {
+            Amendment::Nothing => return Ok(()),
             Amendment::Join { disk, address, rack } => {
                 self.join(Member::new(disk, address, rack))?
             }
@@ -116,6 +128,11 @@ impl ClusterMap {
         Ok(())
     }
 
+    /// Whether some partition may still serve a table or stream that had this name.
+    pub fn is_dropping(&self, name: &Name) -> bool {
+        self.dropping.values().any(|dropped| dropped == name)
+    }
+
     fn create_stream(
         &mut self,
         name: Name,
@@ -142,7 +159,7 @@ impl ClusterMap {
         if taken {
             return Err(Invalid::AlreadyExists(name.clone()).into());
         }
-        if self.dropping.values().any(|dropped| dropped == name) {
+        if self.is_dropping(name) {
             return Err(NAME_NOT_YET_FREE);
         }
         let names =

@@ -124,6 +124,7 @@ impl From<Amend> for pb::AmendRequest {
     fn from(Amend { proposal, options }: Amend) -> Self {
         use amend_request::{Amendment as Kind, ChooseVoters, CreateStream, SetStanding};
         let amendment = match proposal.amendment {
+            Amendment::Nothing => Kind::Nothing(pb::Unit {}),
             Amendment::SetStanding { node, standing } => Kind::SetStanding(SetStanding {
                 node: node.0,
                 standing: pb::Standing::from(standing).into(),
@@ -156,6 +157,7 @@ impl TryFrom<pb::AmendRequest> for Amend {
         limits::at_most("an amendment's size in bytes", request.encoded_len(), AMENDMENT_BYTES)?;
         use amend_request::{Amendment as Kind, CreateStream};
         let amendment = match required(request.amendment, "the amendment")? {
+            Kind::Nothing(_) => Amendment::Nothing,
             Kind::SetStanding(set) => {
                 Amendment::SetStanding { node: NodeId(set.node), standing: standing(set.standing)? }
             }

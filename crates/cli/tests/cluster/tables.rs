@@ -120,7 +120,7 @@ async fn a_table_made_again_is_empty_and_its_neighbour_is_untouched() {
 
     admin.drop_table(TABLE).await.unwrap();
     let unknown = Err(Invalid::UnknownTable(TABLE.into()).into());
-    until("every node knows", async || kore.client.get(key("k")).await == unknown).await;
+    assert_eq!(kore.client.get(key("k")).await, unknown);
     admin.create_table(TABLE).await.unwrap();
     assert_eq!(kore.value(&key("k")).await, None);
     assert_eq!(kore.value(&neighbour).await.unwrap(), "refund");

@@ -12,7 +12,7 @@ use kore_model::{
     Batch, Doubt, Instant, Invalid, MintedId, NodeId, Refusal, Request, RequestId, Response,
     Timestamp, limits,
 };
-use kore_wire::{Amend, Call, Description, Leadership};
+use kore_wire::{Amend, Call, Description};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -204,14 +204,12 @@ impl<W> Dispatcher<W> {
         }
         let asked = self.surveys.close(node);
         self.router.hear(now, node);
-        let leads = |it: &Leadership| it.group == GroupId::Control && it.leader == Some(node);
-        let is_latest = description.leaders.iter().any(leads);
         self.router.learn(description);
         // While the control group has no leader, any node's map is the best there is.
         let is_best = self.router.leader(GroupId::Control).is_none_or(|leader| leader == node);
         let is_served = |stage| matches!(stage, Stage::Refreshing(since) if asked >= Some(since));
         for mut call in self.take_calls(|stage| is_best && is_served(stage)) {
-            let response = call.errand.refreshed(now, self.router.map(), is_latest, &mut self.rng);
+            let response = call.errand.refreshed(now, self.router.map(), &mut self.rng);
             self.proceed(now, call, response, effects);
         }
         self.review(now, effects);
@@ -294,7 +292,10 @@ impl<W> Dispatcher<W> {
         answer: Response,
         effects: &mut Vec<Effect<W>>,
     ) {
-        let response = call.errand.answer(now, answer, &mut self.budget, &mut self.rng);
+        let mut response = call.errand.answer(now, answer, &mut self.budget, &mut self.rng);
+        if call.errand.is_content_with(self.map()) {
+            response = call.errand.refreshed(now, self.router.map(), &mut self.rng);
+        }
         self.proceed(now, call, response, effects);
     }
 
@@ -330,7 +331,7 @@ impl<W> Dispatcher<W> {
         };
         let Some(node) = self.locate(group) else { return self.surveys.next_round() };
         let (number, options) = (self.last_number, errand.send(now, node, group));
-        effects.extend(match errand.task.clone() {
+        effects.extend(match errand.message() {
             Task::Request(request) => {
                 Some(Effect::Call { node, call: Call { number, options, request } })
             }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use kore_control::{ClusterMap, GroupId};
+use kore_control::{Amendment, ClusterMap, GroupId, Proposal};
 use kore_model::{Catalog, Doubt, Instant, Invalid, NodeId, Refusal, Response};
 use kore_wire::Options;
 use rand::Rng;
@@ -23,6 +23,16 @@ pub struct Errand {
     last_retry: Instant,
     doubt: Option<Doubt>,
     refusal: Option<Refusal>,
+    latest: Latest,
+}
+
+/// What it knows of the latest map. Any node's may lack a new name, even that of one that believes
+/// that it leads the control group, so a name is denied only on the word of that group's log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Latest {
+    Unasked,
+    Asking { token: u64 },
+    Version(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,15 +58,35 @@ impl Errand {
             last_retry: now + (timeout - timeout / 8),
             doubt: None,
             refusal: None,
+            latest: Latest::Unasked,
         }
     }
 
     /// Worked out afresh for each attempt, as a stream may have been made anew elsewhere.
     pub fn group(&self, catalog: &Catalog) -> Result<GroupId, Invalid> {
         match &self.task {
-            Task::Request(request) => catalog.route(request).map(Into::into),
-            Task::Amend(_) | Task::Refresh => Ok(GroupId::Control),
+            Task::Request(request) if !self.is_asking() => catalog.route(request).map(Into::into),
+            _ => Ok(GroupId::Control),
         }
+    }
+
+    /// What to send: the task itself, or a question about a name that it needs.
+    pub fn message(&self) -> Task {
+        match self.latest {
+            Latest::Asking { token } => {
+                Task::Amend(Proposal { token, amendment: Amendment::Nothing })
+            }
+            Latest::Unasked | Latest::Version(_) => self.task.clone(),
+        }
+    }
+
+    /// Whether it has learned that no newer map than this one is needed.
+    pub fn is_content_with(&self, map: &ClusterMap) -> bool {
+        matches!(self.latest, Latest::Version(latest) if map.version >= latest)
+    }
+
+    fn is_asking(&self) -> bool {
+        matches!(self.latest, Latest::Asking { .. })
     }
 
     /// The node gets less time than is left, so that its refusal can arrive before the deadline.
@@ -77,6 +107,10 @@ impl Errand {
     ) -> Option<Response> {
         // A change of leader adds no load to one that struggles, so following it is free.
         let (is_free, at_least) = match &response {
+            &Response::Changed { map_version } if self.is_asking() => {
+                (self.latest, self.stage) = (Latest::Version(map_version), Stage::Refreshing(now));
+                return None;
+            }
             Response::Refused(Refusal::NotLeader { .. })
             | Response::Unknown(Doubt::Interrupted) => (true, Duration::ZERO),
             Response::Refused(Refusal::Invalid(invalid)) => return self.invalid(now, invalid),
@@ -85,6 +119,7 @@ impl Errand {
             _ => return Some(response),
         };
         match response {
+            _ if self.is_asking() => {}
             Response::Unknown(doubt) => self.doubt = Some(doubt),
             Response::Refused(refusal) => self.refusal = Some(refusal),
             _ => {}
@@ -109,14 +144,10 @@ impl Errand {
     }
 
     /// Takes the fresh map that it waited for. Returns the call's response if it is over.
-    ///
-    /// Only the control group's leader has the latest map. Any other may lack a name that was
-    /// acknowledged a moment before the last leader died.
     pub fn refreshed(
         &mut self,
         now: Instant,
         map: &ClusterMap,
-        is_latest: bool,
         rng: &mut impl Rng,
     ) -> Option<Response> {
         if self.task == Task::Refresh {
@@ -129,9 +160,18 @@ impl Errand {
             _ => None,
         };
         let missing = missing.or_else(|| self.group(catalog).err());
-        if missing.is_some() && !is_latest {
-            self.stage = Stage::Refreshing(now);
-            return None;
+        match self.latest {
+            _ if missing.is_none() => self.latest = Latest::Unasked,
+            _ if self.is_content_with(map) => {}
+            Latest::Version(_) => {
+                self.stage = Stage::Refreshing(now);
+                return None;
+            }
+            Latest::Unasked | Latest::Asking { .. } => {
+                (self.latest, self.stage) =
+                    (Latest::Asking { token: rng.random() }, Stage::Ready(now));
+                return None;
+            }
         }
         let pause = self.attempts.checked_sub(1).map(|round| backoff(round, rng));
         self.stage = Stage::Ready(now + pause.unwrap_or_default());
@@ -141,6 +181,7 @@ impl Errand {
     /// The response at the deadline.
     pub fn expire(&self, catalog: &Catalog) -> Response {
         match self.stage {
+            _ if self.is_asking() => self.failure(None),
             Stage::Sent { .. } => Response::Unknown(Doubt::TimedOut),
             Stage::Ready(_) => self.failure(self.group(catalog).ok()),
             Stage::Refreshing(_) => self.failure(None),

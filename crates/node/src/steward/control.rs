@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kore_control::{Amendment, ClusterMap, GroupId, Proposal};
-use kore_model::{Collection, Doubt, Instant, PartitionId, Refusal, Response};
+use kore_model::{Collection, Doubt, Instant, Name, PartitionId, Refusal, Response};
 use rand::Rng;
 
 use crate::replica::{Log, LogEntry, Replica};
@@ -33,6 +33,9 @@ struct Waiting {
     token: u64,
     caller: Caller,
     deadline: Instant,
+    /// A drop is acknowledged only once no partition can serve this name any more.
+    dropped: Option<Name>,
+    is_applied: bool,
 }
 
 impl Control {
@@ -93,7 +96,14 @@ impl Control {
         match &mut self.replica {
             Some(replica) if replica.can_propose() && self.waiting.len() < WAITING_MAX => {
                 propose(replica, &proposal, turn);
-                self.waiting.push_back(Waiting { token: proposal.token, caller, deadline });
+                let (token, dropped) = (proposal.token, proposal.amendment.dropped_name().cloned());
+                self.waiting.push_back(Waiting {
+                    token,
+                    caller,
+                    deadline,
+                    dropped,
+                    is_applied: false,
+                });
             }
             Some(replica) if replica.is_leader() => turn.refuse(caller, BUSY),
             other => {
@@ -131,18 +141,35 @@ impl Control {
                 let Some((token, result)) = self.apply(&entry).expect("a leader wrote it") else {
                     continue;
                 };
-                let response = match result {
-                    Ok(()) => Response::Changed { map_version: self.map.version },
-                    Err(refusal) => Response::Refused(refusal),
-                };
-                self.answer(|waiting| waiting.token == token, &response, &mut replies);
+                let is_theirs = |waiting: &Waiting| waiting.token == token;
+                match result {
+                    Ok(()) => self.waiting.iter_mut().for_each(|it| it.is_applied |= is_theirs(it)),
+                    Err(refusal) => {
+                        let is_refused = |it: &Waiting| is_theirs(it) && !it.is_applied;
+                        answer(
+                            &mut self.waiting,
+                            is_refused,
+                            &Response::Refused(refusal),
+                            &mut replies,
+                        );
+                    }
+                }
             }
             self.share_state();
         }
+        let lingers = |name: &Name| self.map.is_formed() && self.map.is_dropping(name);
+        let done = Response::Changed { map_version: self.map.version };
+        let is_done = |it: &Waiting| it.is_applied && !it.dropped.as_ref().is_some_and(lingers);
+        answer(&mut self.waiting, is_done, &done, &mut replies);
         let (now, leads) =
             (turn.now.instant, self.replica.as_ref().is_some_and(Replica::is_leader));
-        self.answer(|_| !leads, &Response::Unknown(Doubt::Interrupted), &mut replies);
-        self.answer(|it| it.deadline <= now, &Response::Unknown(Doubt::TimedOut), &mut replies);
+        answer(&mut self.waiting, |_| !leads, &Response::Unknown(Doubt::Interrupted), &mut replies);
+        answer(
+            &mut self.waiting,
+            |it| it.deadline <= now,
+            &Response::Unknown(Doubt::TimedOut),
+            &mut replies,
+        );
         replies
     }
 
@@ -169,17 +196,16 @@ impl Control {
         }
         Ok(())
     }
+}
 
-    fn answer(
-        &mut self,
-        chosen: impl Fn(&Waiting) -> bool,
-        response: &Response,
-        replies: &mut Vec<(Caller, Response)>,
-    ) {
-        let answered = self.waiting.iter().filter(|waiting| chosen(waiting));
-        replies.extend(answered.map(|waiting| (waiting.caller, response.clone())));
-        self.waiting.retain(|waiting| !chosen(waiting));
-    }
+fn answer(
+    waiting: &mut VecDeque<Waiting>,
+    chosen: impl Fn(&Waiting) -> bool,
+    response: &Response,
+    replies: &mut Vec<(Caller, Response)>,
+) {
+    replies.extend(waiting.iter().filter(|it| chosen(it)).map(|it| (it.caller, response.clone())));
+    waiting.retain(|it| !chosen(it));
 }
 
 fn propose(replica: &mut Replica, proposal: &Proposal, turn: &mut Turn) {

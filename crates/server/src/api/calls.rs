@@ -6,7 +6,8 @@ use kore_model::{Batch, MintedId, Refusal, Request, RequestId, Response, Timesta
 use kore_node::Job;
 use kore_wire::{Amend, Answer, Call, Options};
 
-use super::{Api, NEW_NAME_PATIENCE, Room};
+use super::names::NEW_NAME_PATIENCE;
+use super::{Api, Room};
 use crate::clock;
 
 impl Api {
@@ -30,12 +31,12 @@ impl Api {
             && !direct
             && !batch.is_read_only()
         {
-            let home = self.look_up(patience(), |map| map.catalog.home(batch)).await?;
+            let home = self.look_up(patience(), direct, |map| map.catalog.home(batch)).await?;
             *minted =
                 Some(RequestId::Minted(MintedId::new(self.mint_time(), home, rand::random())));
             batch.id.clone_from(minted);
         }
-        let job = self.look_up(patience(), |map| Job::new(map, request)).await?;
+        let job = self.look_up(patience(), direct, |map| Job::new(map, request)).await?;
         Ok(match self.node.run(job, room.charge, deadline).await {
             Response::Refused(Refusal::NotLeader { .. }) if !direct => {
                 self.forwarder().call(request.clone(), deadline - clock::instant()).await

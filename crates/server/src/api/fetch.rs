@@ -6,9 +6,10 @@ use kore_model::{PartitionId, Refusal};
 use kore_wire::{Fetch, Page};
 use tokio::time::{Instant, timeout_at};
 
+use super::Api;
 use super::feed::find_stream;
+use super::names::LOOK_UP_PATIENCE;
 use super::pages::Cursor;
-use super::{Api, NEW_NAME_PATIENCE};
 
 impl Api {
     pub(super) async fn fetch(&self, fetch: Fetch) -> Result<Page, Refusal> {
@@ -17,7 +18,7 @@ impl Api {
             find_stream(map, &fetch.stream, fetch.stream_id)?;
             Cursor::new(map, &fetch.stream, fetch.from)
         };
-        let mut cursor = self.look_up(NEW_NAME_PATIENCE, find).await?;
+        let mut cursor = self.look_up(LOOK_UP_PATIENCE, fetch.direct, find).await?;
         let partition = Some(cursor.carrier);
         if !node.has_replica(&node.view.map(), cursor.carrier.into()) {
             if fetch.direct {

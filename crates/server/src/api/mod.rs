@@ -8,6 +8,7 @@ mod feed;
 mod fetch;
 mod front;
 mod mender;
+mod names;
 mod pages;
 mod pipeline;
 mod replies;
@@ -17,18 +18,15 @@ mod tail;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 use kore_client::Client;
-use kore_control::ClusterMap;
-use kore_model::{Invalid, Refusal};
+use kore_model::Refusal;
 use kore_wire::MESSAGE_BYTES_MAX;
 use kore_wire::pb::kore_server::KoreServer;
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{Instant, timeout_at};
 use tonic::codegen::http::Response;
 use tonic::transport::Server;
 use tower::util::MapResponseLayer;
@@ -49,8 +47,6 @@ const SUBSCRIPTIONS_MAX: usize = 4096;
 const STREAMS_MAX: u32 = 1024;
 /// Beyond this, the door waits.
 const ARRIVALS_MAX: usize = 1024;
-/// How long a name that was just created may take to reach this node.
-const NEW_NAME_PATIENCE: Duration = Duration::from_millis(500);
 
 pub struct Api {
     node: Arc<Node>,
@@ -132,27 +128,4 @@ impl Api {
             stale => stale.insert((map.version, Client::builder().with_map(map))).1.clone(),
         }
     }
-
-    /// Looks names up in the map, and in any newer one that comes soon if they are not in it.
-    async fn look_up<T>(
-        &self,
-        patience: Duration,
-        find: impl Fn(&Arc<ClusterMap>) -> Result<T, Invalid>,
-    ) -> Result<T, Invalid> {
-        let give_up = Instant::now() + patience.min(NEW_NAME_PATIENCE);
-        let mut map = self.node.view.map();
-        loop {
-            match find(&map) {
-                Err(invalid) if may_be_new_name(&invalid) => {
-                    let newer = timeout_at(give_up, self.node.view.map_after(map.version));
-                    map = newer.await.map_err(|_| invalid)?;
-                }
-                found => return found,
-            }
-        }
-    }
-}
-
-fn may_be_new_name(invalid: &Invalid) -> bool {
-    matches!(invalid, Invalid::UnknownTable(_) | Invalid::UnknownStream(_))
 }

@@ -8,8 +8,9 @@ use kore_model::{Instant, Refusal, Response};
 use kore_node::Job;
 use kore_wire::{Call, Inquiry};
 
+use super::names::may_be_new_name;
 use super::replies::{Due, Outlet, ReplyTo};
-use super::{Api, Room, may_be_new_name};
+use super::{Api, Room};
 use crate::threads::{BUSY, Charge, Offer};
 
 /// More are refused. Not reading them would let one stuck partition hold up calls to the rest.

@@ -10,10 +10,11 @@ use kore_wire::{KEEP_ALIVE, Page, Position, Push, Stop, Subscription};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
+use super::Api;
 use super::feed::{Feed, find_stream};
 use super::fetch::refusal;
+use super::names::LOOK_UP_PATIENCE;
 use super::pages::Cursor;
-use super::{Api, NEW_NAME_PATIENCE};
 use crate::threads::BUSY;
 
 type Pushes = BoxStream<'static, Push>;
@@ -26,9 +27,9 @@ impl Api {
             return stream::iter([stop_all(&from, BUSY)]).boxed();
         };
         let find = |map: &Arc<_>| find_stream(map, &name, stream_id).map(|id| (id, map.clone()));
-        let (id, map) = match self.look_up(NEW_NAME_PATIENCE, find).await {
+        let (id, map) = match self.look_up(LOOK_UP_PATIENCE, direct, find).await {
             Ok(found) => found,
-            Err(invalid) => return stream::iter([stop_all(&from, invalid.into())]).boxed(),
+            Err(refusal) => return stream::iter([stop_all(&from, refusal)]).boxed(),
         };
         let (mut cursors, mut elsewhere, mut stops) = (Vec::new(), Vec::new(), Vec::new());
         for position in from {

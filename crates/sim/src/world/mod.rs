@@ -72,8 +72,7 @@ impl World {
             chance,
         };
         for amendment in Workload::names(settings.partitions) {
-            let call = world.begin_amendment(0, amendment, PATIENCE);
-            let response = world.finish(call)?;
+            let response = world.amend(amendment, PATIENCE)?;
             require!(matches!(response, Response::Changed { .. }), "no names: {response:?}");
         }
         world.expect("every node has the names", |world| {
@@ -174,6 +173,11 @@ impl World {
     pub fn send_copy(&mut self, host: HostId, operation: OperationId, timeout: Duration) {
         self.history.called(operation);
         self.admit(host, operation, timeout, None);
+    }
+
+    pub fn amend(&mut self, change: Amendment, timeout: Duration) -> Judgement<Response> {
+        let call = self.begin_amendment(0, change, timeout);
+        self.finish(call)
     }
 
     pub fn begin_amendment(

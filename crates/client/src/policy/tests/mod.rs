@@ -70,7 +70,14 @@ impl Story {
         for effect in effects {
             match effect {
                 Effect::Call { node, call } => self.sent.push((node, call)),
-                Effect::Amend { .. } => panic!("no story makes amendments"),
+                Effect::Amend { node, number, amend } => {
+                    assert_eq!(amend.proposal.amendment, Amendment::Nothing);
+                    let term = self.beliefs.values().map(|&(_, term)| term).max();
+                    if self.beliefs.get(&node).copied() == term.map(|term| (Some(node), term)) {
+                        let response = Response::Changed { map_version: self.map.version };
+                        self.step(Input::Answered { node, number, response });
+                    }
+                }
                 Effect::Hangup(node) => self.hangups.push(node),
                 Effect::Survey { node, .. } => {
                     if let Some(description) = self.description(node) {

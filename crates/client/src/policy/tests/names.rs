@@ -1,4 +1,4 @@
-//! A name is called unknown only on the word of the control group's leader.
+//! A name is called unknown only on the word of the control group's log.
 
 use kore_model::{Event, Invalid, Retention};
 
@@ -34,6 +34,15 @@ fn a_stream_is_not_denied_while_the_control_group_has_no_leader() {
     story.elect(B, 2);
     story.wait_ms(1000);
     assert_eq!(story.response(call), Some(refused(Invalid::UnknownStream("payments".into()))));
+}
+
+#[test]
+fn a_leader_that_does_not_know_that_it_is_deposed_denies_nothing() {
+    let mut story = Story::new();
+    story.beliefs.extend([B, C].map(|node| (node, (None, 2))));
+    let call = story.commit(append());
+    story.wait_ms(1000);
+    assert_eq!(story.response(call), None);
 }
 
 #[test]

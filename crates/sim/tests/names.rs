@@ -1,0 +1,31 @@
+//! A leader that has not heard of a drop goes on serving the table. So nobody is told of the drop
+//! until that can no longer happen.
+
+use std::time::Duration;
+
+use kore_control::{Amendment, GroupId};
+use kore_model::{PartitionId, Response};
+use kore_sim::{Fate, Judgement, PATIENCE, Shape, World};
+
+#[test]
+fn a_drop_is_acknowledged_only_once_no_partition_serves_the_table() -> Judgement {
+    let mut world = World::new(Shape { founders: 3, ..Shape::plain(4, 4) }, 0)?;
+    assert!(is_done(world.amend(Amendment::CreateTable { name: "t".into() }, PATIENCE)?));
+    world.run_for(Duration::from_secs(2))?;
+    let deaf = world.cluster.leaders(PartitionId(3).into())[0];
+    let node = world.cluster[deaf].node();
+    world.cluster.network.intercept(move |parcel| {
+        let is_news = parcel.envelope.group() == GroupId::Control && Some(parcel.to) == node;
+        if is_news { Fate::Drop } else { Fate::Pass }
+    });
+
+    let drop = Amendment::DropTable { name: "t".into() };
+    assert!(!is_done(world.amend(drop, Duration::from_secs(2))?));
+    world.cluster.network.heal();
+    assert!(is_done(world.amend(Amendment::CreateTable { name: "t".into() }, PATIENCE)?));
+    world.settle()
+}
+
+fn is_done(response: Response) -> bool {
+    matches!(response, Response::Changed { .. })
+}
