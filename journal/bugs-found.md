@@ -157,6 +157,11 @@ now counts the padding (`a_record_is_as_old_after_a_restart_as_before`).
 much as the whole reserve, but nothing is reused while the disk is low. They are now deleted then
 (`a_disk_that_is_short_of_room_gets_back_what_was_kept_for_reuse` tests the deleting alone).
 
+**A damaged entry stopped the leader that read it back for a follower,** and nothing else looked at
+the log until a restart gave up all that followed the damage. Rewriting the one record was ruled out,
+as flushes are chained by their digests. Instead a failed read, or the new scrub, makes the whole log
+count as old, so that the usual checkpoints and trimming get rid of it (`sim/tests/damaged_log.rs`).
+
 ## Found along the way
 
 **A node that was still joining was never asked for a checkpoint.** It answers as empty under its new

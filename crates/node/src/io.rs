@@ -69,11 +69,14 @@ pub enum Input {
     Link { peer: NodeId, link: Link },
     /// The chunk of this worker's oldest unanswered [`Effect::Write`] is synced, at `position`.
     Written { position: u64 },
-    /// The bytes of each span of an [`Effect::Read`].
+    /// The bytes of each span of an [`Effect::Read`], or none if any could not be read.
     Read { group: GroupId, ticket: u64, spans: Vec<Bytes> },
     /// For every worker, at the start and whenever the write-ahead log has grown by a small
     /// part of its budget: by `bytes`, to `end`. Any chunk of this worker's that lies before
     /// `end` has already been reported as [`Input::Written`].
+    ///
+    /// A log that is found damaged counts as having grown by its whole budget. All that it holds is
+    /// then old, and is saved or written again from memory.
     LogGrew { bytes: u64, end: u64 },
     /// The partition's [`Effect::Save`] is done.
     Saved { partition: PartitionId },
@@ -152,7 +155,7 @@ pub enum Effect {
     /// Append this chunk to the node's write-ahead log, and sync it. A crash keeps or loses a
     /// chunk whole, and keeps none that follows a lost one. A node that cannot sync must stop.
     Write(Bytes),
-    /// Read these spans of the write-ahead log. A node that cannot must stop.
+    /// Read these spans of the write-ahead log. If that fails, the log is damaged.
     Read {
         group: GroupId,
         ticket: u64,

@@ -21,6 +21,7 @@ pub struct Shape {
     pub log_cache_bytes: usize,
     pub log_bytes: u64,
     pub slice_bytes: usize,
+    pub scrubs_log: bool,
     /// Whether one node's wall clock may go wrong.
     pub wrong_clock: bool,
     /// Whether jobs seem to have queued for their shards, which are then throttled.
@@ -44,6 +45,7 @@ impl Shape {
             log_cache_bytes: 1 << 20,
             log_bytes: 1 << 30,
             slice_bytes: 256 << 10,
+            scrubs_log: false,
             wrong_clock: false,
             is_crowded: false,
             churns: false,
@@ -72,6 +74,7 @@ impl Shape {
             // An idle node fills the least of these in a few seconds.
             log_bytes: chance.pick(&[16 << 10, 64 << 10, 64 << 10, 256 << 10, 1 << 20, 1 << 30]),
             slice_bytes: chance.pick(&[60, 200, 1000, 256 << 10]),
+            scrubs_log: chance.percent(50),
             // It takes two sound clocks to outvote a wrong one.
             wrong_clock: nodes >= 3 && chance.percent(30),
             is_crowded: chance.percent(10),

@@ -24,7 +24,7 @@ impl Replica {
             let has_room = !progress.is_paused() && progress.ins.count() < READS_IN_FLIGHT;
             let on_disk = progress.next_idx..log.first_in_memory();
             if on_disk.is_empty()
-                || on_disk.start < log.first()
+                || on_disk.start < log.first().max(self.readable_from)
                 || !has_room
                 || follower == self.raft.id
                 || self.reading_for.contains_key(&follower)
@@ -55,10 +55,17 @@ impl Replica {
         if self.reading_for.remove(&follower).is_none() {
             return;
         }
+        if spans.is_empty() {
+            // They will be gone after the next checkpoint, and then the follower skips.
+            rare!("old entries could not be read back");
+            return self.readable_from = self.raft.store().first_in_memory();
+        }
         let entries = spans.iter().map(|span| match read_record(span) {
             Ok((group, Record::Entry(entry))) if group == self.group => entry.into(),
-            // After a restart the damage is found, and repaired from peers.
-            other => panic!("the write-ahead log is damaged: {:?}", other.map(|(group, _)| group)),
+            // Storage has verified the bytes, so the fault is in where we looked.
+            other => {
+                panic!("no entry is where it was written: {:?}", other.map(|(group, _)| group))
+            }
         });
         self.raft.mut_store().borrowed = Some(entries.collect());
         if self.is_leader() && self.raft.prs().get(follower).is_some() {

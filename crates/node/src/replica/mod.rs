@@ -55,6 +55,8 @@ pub(crate) struct Replica {
     commits: Metronome,
     /// The followers for which old entries are being read, and `needs_from` when that began.
     reading_for: BTreeMap<u64, u64>,
+    /// Entries before this one may lie in a damaged part of the write-ahead log.
+    readable_from: u64,
     restoring_peers: BTreeSet<NodeId>,
     saved: u64,
     needs_from: u64,
@@ -107,6 +109,7 @@ impl Replica {
             unsynced: VecDeque::new(),
             commits: Metronome::default(),
             reading_for: BTreeMap::new(),
+            readable_from: 0,
             restoring_peers: BTreeSet::new(),
             saved,
             needs_from: 0,

@@ -15,10 +15,10 @@ use slab::Slab;
 use tokio::sync::oneshot;
 use tracing::warn;
 
-use super::Runtimes;
 use super::checkpointer::{Checkpointer, Task};
 use super::chunks::Chunks;
 use super::upkeep::{Needs, met_full_disk};
+use super::{Runtimes, log_scrub};
 use crate::api::{Replies, ReplyTo};
 use crate::founding::Misfit;
 use crate::node::Node;
@@ -207,7 +207,7 @@ impl Driver {
         let (id, node, log) = (self.id, self.node.clone(), self.disks.log.clone());
         self.runtimes.peers.spawn_blocking(move || {
             let spans = log.read(spans.iter().map(|span| (span.position, span.len)));
-            let spans = spans.unwrap_or_else(|error| halt(error));
+            let spans = spans.inspect_err(log_scrub::report).unwrap_or_default();
             node.inbox(id).post([Input::Read { group, ticket, spans }]);
         });
     }

@@ -43,9 +43,9 @@ pub struct Flusher {
     synced: BTreeMap<u64, Task>,
     last_began: Instant,
     usual_sync: Duration,
-    /// How much growth the workers have been told of, and how much more is worth telling.
+    /// How much growth the workers have been told of, and the size that the log is kept to.
     told: Option<u64>,
-    growth_step: u64,
+    log_bytes: u64,
     by_worker: Vec<Vec<Input>>,
 }
 
@@ -92,7 +92,7 @@ impl Flusher {
             last_began: Instant::now(),
             usual_sync: Duration::ZERO,
             told: None,
-            growth_step: options.log_bytes / 256,
+            log_bytes: options.log_bytes,
         };
         spawn("flusher", || flusher.run())
     }
@@ -148,9 +148,10 @@ impl Flusher {
         for (writer, position) in writers.into_iter().zip(positions) {
             self.by_worker[writer.0].push(Input::Written { position });
         }
-        let (grown, end) = (self.wal.grown(), self.wal.end());
-        if self.told.is_none_or(|told| grown - told >= self.growth_step) {
+        let (grown, end, has_decayed) = (self.wal.grown(), self.wal.end(), self.wal.has_decayed());
+        if has_decayed || self.told.is_none_or(|told| grown - told >= self.log_bytes / 256) {
             let bytes = grown - self.told.replace(grown).unwrap_or(0);
+            let bytes = if has_decayed { self.log_bytes } else { bytes };
             self.by_worker.iter_mut().for_each(|it| it.push(Input::LogGrew { bytes, end }));
         }
         for (inbox, inputs) in self.node.inboxes.iter().zip(&mut self.by_worker) {

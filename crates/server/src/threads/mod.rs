@@ -8,6 +8,7 @@ mod flusher;
 mod gauges;
 mod history;
 mod inbox;
+mod log_scrub;
 mod replay;
 mod round;
 mod space;
@@ -62,6 +63,8 @@ pub fn start(
         let (preparer, dir, space) = (wal.preparer(), options.data_dir.clone(), space.clone());
         move || upkeep::tend_log(&preparer, &needs, &dir, &space)
     })?;
+    let log = wal.reader();
+    spawn("log-scrubber", move || log_scrub::run(&log))?;
     spawn("sweeper", {
         let (node, space) = (node.clone(), space.clone());
         move || upkeep::sweep_events(&node.events, &space)

@@ -82,14 +82,21 @@ impl Cluster {
 
     pub(super) fn read(&mut self, host: HostId, group: GroupId, ticket: u64, spans: &[Span]) {
         let delay = self.sync_time(host);
-        let process = self.running(host);
-        match process.log.wal.reader().read(spans.iter().map(|span| (span.position, span.len))) {
-            Ok(spans) => {
-                let input = Box::new(Input::Read { group, ticket, spans });
-                let due = Due::Input(host, process.incarnation, process.worker_of(group), input);
-                self.agenda.after(delay, due);
-            }
-            Err(error) => self.halt(host, &error),
+        let log = self.running(host).log.wal.reader();
+        let spans = log.read(spans.iter().map(|span| (span.position, span.len)));
+        let spans = spans
+            .inspect_err(|error| info!("{host} cannot read back: {error}"))
+            .unwrap_or_default();
+        let (process, input) = (self.running(host), Box::new(Input::Read { group, ticket, spans }));
+        let due = Due::Input(host, process.incarnation, process.worker_of(group), input);
+        self.agenda.after(delay, due);
+    }
+
+    /// One pass of what a node does in the background.
+    pub fn scrub_log(&mut self, host: HostId) {
+        let log = self.running(host).log.wal.reader();
+        if let Some(error) = log.scrub().find_map(Result::err) {
+            info!("{host} finds its log damaged: {error}");
         }
     }
 
@@ -169,11 +176,13 @@ impl Cluster {
     }
 
     fn report_growth(&mut self, host: HostId) {
-        let step = self.shape.log_bytes / 16;
+        let budget = self.shape.log_bytes;
         let process = self.running(host);
         let (grown, end) = (process.log.wal.grown(), process.log.wal.end());
-        if process.log.told.is_none_or(|told| grown - told >= step) {
+        let has_decayed = process.log.wal.has_decayed();
+        if has_decayed || process.log.told.is_none_or(|told| grown - told >= budget / 16) {
             let bytes = grown - process.log.told.replace(grown).unwrap_or(0);
+            let bytes = if has_decayed { budget } else { bytes };
             process
                 .workers()
                 .for_each(|worker| self.post(host, worker, Input::LogGrew { bytes, end }));

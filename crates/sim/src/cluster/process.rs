@@ -294,6 +294,9 @@ impl Cluster {
                 Effect::Time(time) => {
                     self.mend(host);
                     self.scrub(host);
+                    if self.shape.scrubs_log && self.chance.percent(20) {
+                        self.scrub_log(host);
+                    }
                     let truth = wall_clock(self.now()) + SKEW;
                     assert!(time <= truth, "{host} says that {time} has come, at {truth}");
                 }

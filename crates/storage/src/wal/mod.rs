@@ -18,6 +18,7 @@ mod segment;
 mod supply;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 
@@ -76,13 +77,8 @@ impl Wal {
     pub fn open(disk: Arc<dyn Disk>, config: WalConfig) -> Result<Self> {
         assert!((1..=1 << 30).contains(&config.segment_bytes), "{config:?} is out of range");
         let (manifest, openings, tail) = recovery::recover(&disk)?;
-        let supply = Arc::new(Supply::new(
-            disk,
-            config.segment_bytes,
-            manifest,
-            openings,
-            tail.next.segment,
-        ));
+        let supply =
+            Arc::new(Supply::new(disk, config.segment_bytes, manifest, openings, tail.next));
         Ok(Self { supply, tail, head: tail, segment: None, lanes: Vec::new(), grown: 0 })
     }
 
@@ -113,8 +109,13 @@ impl Wal {
         self.grown
     }
 
+    /// Whether a [`WalReader`] has failed since this was last asked.
+    pub fn has_decayed(&mut self) -> bool {
+        self.supply.has_decayed.swap(false, SeqCst)
+    }
+
     pub fn reader(&self) -> WalReader {
-        WalReader { disk: self.supply.disk.clone() }
+        WalReader(self.supply.clone())
     }
 
     pub fn preparer(&self) -> Preparer {
@@ -158,6 +159,7 @@ impl Wal {
         let Flush { lane, start, len, end, positions, is_synced, .. } = flush;
         assert!(is_synced && start == self.tail.next, "flushes finish in order, once synced");
         self.tail = end;
+        self.supply.end.store(end.next.position(), SeqCst);
         self.grown += len as u64;
         if end.next.segment != start.segment {
             self.supply.note_opening(end);

@@ -1,6 +1,7 @@
 //! Reads back what has been flushed, on any thread. Every byte given out has been verified.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::vec;
 
 use bytes::Bytes;
@@ -9,13 +10,12 @@ use super::block::{Address, BLOCK_BYTES, PAYLOAD_BYTES, Stamp};
 use super::layout::Placed;
 use super::scan::Scan;
 use super::segment;
-use crate::{Disk, Error, File, Result};
+use super::supply::Supply;
+use crate::{Error, File, Result};
 
 /// Holds no file open between calls.
 #[derive(Clone, Debug)]
-pub struct WalReader {
-    pub(super) disk: Arc<dyn Disk>,
-}
+pub struct WalReader(pub(super) Arc<Supply>);
 
 /// Each chunk of the log and its position, in order. Ends after its first error.
 #[derive(Debug)]
@@ -33,13 +33,28 @@ impl WalReader {
             let (start, skip) = Address::of(position);
             let file = match open.take() {
                 Some((number, file)) if number == start.segment => file,
-                _ => self.disk.open(&segment::path(start.segment))?,
+                _ => self.0.disk.open(&segment::path(start.segment))?,
             };
             let bytes = read_span(&*file, start, skip, len as usize);
             open = Some((start.segment, file));
             bytes
         };
-        spans.into_iter().map(read).collect()
+        self.note(spans.into_iter().map(read).collect())
+    }
+
+    /// Reads the log as a restart would, and gives the size of each chunk. It ends after an error,
+    /// and without one if trimming overtakes it.
+    pub fn scrub(&self) -> impl Iterator<Item = Result<usize>> {
+        let scan = Scan::new(self.0.disk.clone(), &self.0.manifest());
+        let mut replay = Replay::new(scan, Address::of(self.0.end.load(SeqCst)).0);
+        std::iter::from_fn(move || match replay.next()? {
+            Err(_) if replay.scan.cursor.next.segment < self.0.manifest().segments.start => None,
+            read => Some(self.note(read).map(|(_, chunk)| chunk.len())),
+        })
+    }
+
+    fn note<T>(&self, read: Result<T>) -> Result<T> {
+        read.inspect_err(|_| self.0.has_decayed.store(true, SeqCst))
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 
@@ -37,6 +37,9 @@ pub struct Supply {
     spare: Mutex<()>,
     /// The first segment that the log has not begun to use.
     unused: AtomicU32,
+    /// The position before which all is synced.
+    pub end: AtomicU64,
+    pub has_decayed: AtomicBool,
     poisoned: AtomicBool,
 }
 
@@ -106,9 +109,9 @@ impl Supply {
         segment_bytes: u64,
         manifest: Manifest,
         openings: Openings,
-        tail: u32,
+        tail: Address,
     ) -> Self {
-        let unused = manifest.segments.end.min(tail + 1);
+        let unused = manifest.segments.end.min(tail.segment + 1);
         Self {
             disk,
             segment_bytes: segment_bytes.next_multiple_of(HEADER_BYTES as u64)
@@ -117,6 +120,8 @@ impl Supply {
             openings: Mutex::new(openings),
             spare: Mutex::new(()),
             unused: AtomicU32::new(unused),
+            end: AtomicU64::new(tail.position()),
+            has_decayed: AtomicBool::new(false),
             poisoned: AtomicBool::new(false),
         }
     }
