@@ -124,8 +124,9 @@ for an intent that was gone. The test has such a key, and showed the lock left b
 
 **A partition without a majority could stop sound ones.** Batches that waited for its vote stayed at
 their home until their deadlines. At 5,000 a second they filled its 8,192 places in under two seconds,
-and it then refused every batch. They now get half the room (a588d6c). Batches that wait for one locked
-key can still fill it, at about 1,600 a second with a five-second deadline; that is argued, not run.
+and it then refused every batch. They now get half the room (a588d6c). Batches that waited for one key,
+locked by a batch whose home had no majority, did the same. They now get a quarter, and the youngest
+beyond that are refused (`batches_that_wait_for_a_locked_key_leave_room_for_the_rest`). So do gets.
 
 ## By reading
 

@@ -102,6 +102,7 @@ impl<C> Coordinator<C> {
     }
 
     pub fn tick(&mut self, cx: &mut Context<C>) {
+        self.thin_out(cx);
         let (now, mut moved) = (cx.now, Vec::new());
         self.silent.clear();
         for (&sequence, run) in &mut self.runs {
@@ -121,6 +122,28 @@ impl<C> Coordinator<C> {
         }
         for (sequence, next) in moved {
             self.follow(sequence, next, cx);
+        }
+    }
+
+    /// Batches that wait for locks may have a quarter of the room, or one key that an outage holds
+    /// would close this home to all. The oldest stay, so a contended key still has its winners.
+    fn thin_out(&mut self, cx: &mut Context<C>) {
+        let is_crowd = |runs, bytes| runs >= RUNS_MAX / 4 || bytes >= BYTES_MAX / 4;
+        if !is_crowd(self.runs.len(), self.bytes) {
+            return;
+        }
+        let mut waiting: Vec<_> = self.runs.values().filter(|run| run.waits_for_lock()).collect();
+        waiting.sort_unstable_by_key(|run| run.priority);
+        let (mut bytes, mut turned_away) = (0, Vec::new());
+        for (older, run) in waiting.into_iter().enumerate() {
+            if is_crowd(older, bytes) {
+                run.give_up(cx);
+                turned_away.push(run.attempt.sequence);
+            }
+            bytes += run.plan.bytes + run.read_bytes;
+        }
+        for sequence in turned_away {
+            self.follow(sequence, Next::Answer(BUSY), cx);
         }
     }
 

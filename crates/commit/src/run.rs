@@ -32,7 +32,7 @@ pub(crate) struct Run<C> {
     pub attempt: Attempt,
     /// Of the values in this attempt's votes.
     pub read_bytes: usize,
-    priority: Priority,
+    pub priority: Priority,
     stage: Stage,
     /// Of this attempt: one for each share away from home.
     votes: SmallVec<[Option<Vote>; 2]>,
@@ -90,6 +90,11 @@ impl<C> Run<C> {
     /// Whether its Decide has committed, or may.
     pub fn is_irrevocable(&self) -> bool {
         matches!(self.stage, Stage::Deciding | Stage::Placing)
+    }
+
+    /// Whether it has met another batch's lock, and can still be given up.
+    pub fn waits_for_lock(&self) -> bool {
+        matches!(self.stage, Stage::Queued { .. }) || (self.conflicts > 0 && !self.is_irrevocable())
     }
 
     pub fn is_resting(&self) -> bool {

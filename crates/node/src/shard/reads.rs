@@ -11,6 +11,7 @@ use kore_commit::Plan;
 use kore_model::{Instant, Invalid, Refusal, Response};
 use kore_partition::{Lookup, Partition, Position, rare};
 
+use super::tenure::BUSY;
 use crate::Caller;
 use crate::job::Query;
 use crate::replica::Replica;
@@ -78,7 +79,7 @@ impl Reads {
             let (_, reads) = self.confirmed.pop_front().expect("it is there");
             self.waiting.extend(reads.into_iter().map(|read| (partition.position(), read)));
         }
-        let mut locking = Vec::new();
+        let (mut locking, mut blocked) = (Vec::new(), 0);
         self.waiting.retain(|(began, Read { caller, query, deadline })| {
             let (lookup, dropped): (_, fn(_) -> _) = match query {
                 Query::Row(_, key) => {
@@ -98,8 +99,13 @@ impl Reads {
                     rare!("a get met pending adds, and locked");
                     locking.push((*caller, Plan::read(partition.id(), key.clone()), *deadline));
                 }
+                // Or one key that an outage holds would leave no room to read the others.
+                (Lookup::Wait | Lookup::Lock, _) if blocked == READS_MAX / 4 => {
+                    turn.refuse(*caller, BUSY);
+                }
                 (Lookup::Wait | Lookup::Lock, _) => {
                     rare!("a read waited for an intent");
+                    blocked += 1;
                     return true;
                 }
             }
