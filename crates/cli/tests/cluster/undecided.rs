@@ -3,11 +3,10 @@
 //! Its home is partition 0, on nodes 0, 1 and 2. It also has a key and an event on partition 3,
 //! which is on nodes 3, 4 and 0 and so keeps a majority throughout.
 
-use std::future::ready;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
-use kore_client::{Delivery, Start};
+use kore_client::Start;
 use kore_local::Cluster;
 use kore_model::{Batch, Key, Offset, Outcome, PartitionId, RequestId, Response};
 use kore_wire::{Answer, pb};
@@ -22,20 +21,21 @@ struct Stuck {
     away: Key,
     /// What its keys and events hold.
     value: String,
-    /// How many events of earlier rounds partition 3 has.
-    earlier: Offset,
+    /// How many rounds were lost before it. Each left one event on each of the two partitions.
+    earlier: u64,
 }
 
 impl Stuck {
     /// Freezes home's followers, and gives its leader the batch before it has missed them. A busy
     /// machine can lose that race, and then it starts over. Nobody stays to retry the batch.
     ///
-    /// A lost round may commit, as a follower takes a moment to freeze.
+    /// A lost round may have committed or not, as a follower takes a moment to freeze. So it is
+    /// sent again, and must then show exactly once.
     async fn new(kore: &mut Kore) -> Self {
         for round in 0..20 {
             kore.settle().await;
             kore.drain().await;
-            let (stuck, mut leader) = (Self::plan(kore, round).await, kore.plain(0).await);
+            let (stuck, mut leader) = (Self::plan(kore, round), kore.plain(0).await);
             let options = Some(kore_wire::Options { timeout: PATIENCE, direct: true }.into());
             let request = pb::BatchRequest { batch: Some(stuck.batch.clone().into()), options };
             set_followers(&mut kore.nodes, Cluster::freeze);
@@ -47,11 +47,13 @@ impl Stuck {
                 return stuck;
             }
             set_followers(&mut kore.nodes, Cluster::thaw);
+            kore.settle().await;
+            stuck.assert_commits_once(kore).await;
         }
         panic!("no batch was caught between its two phases");
     }
 
-    async fn plan(kore: &Kore, round: u32) -> Self {
+    fn plan(kore: &Kore, round: u64) -> Self {
         let value = format!("stuck{round}");
         let (at_home, away) = (kore.key_on(0, &value), kore.key_on(3, &value));
         let batch = Batch::new()
@@ -60,12 +62,7 @@ impl Stuck {
             .put(away.clone(), value.clone())
             .append(STREAM, kore.event_on(0, &value))
             .append(STREAM, kore.event_on(3, &value));
-        Self { batch, at_home, away, value, earlier: kore.end(3).await }
-    }
-
-    fn is_leftover(&self, delivery: &Delivery) -> bool {
-        let value = delivery.record.event.value.as_ref();
-        value.is_some_and(|value| value.starts_with(b"stuck") && *value != self.value)
+        Self { batch, at_home, away, value, earlier: round }
     }
 
     /// How often each of its four parts shows.
@@ -82,8 +79,19 @@ impl Stuck {
         until("its intent is settled", async || kore.replica(3, 3).await.intents == 0).await;
         let parts = self.parts(kore).await;
         assert!(parts == [0; 4] || parts == [1; 4], "it is torn: {parts:?}");
+        self.assert_commits_once(kore).await;
+    }
+
+    async fn assert_commits_once(self, kore: &Kore) {
         committed(kore.client.commit(self.batch.clone()).await);
         assert_eq!(self.parts(kore).await, [1; 4]);
+        // Nor has an abandoned attempt of any round left an event.
+        for partition in [0, 3] {
+            let mut values = kore.values(partition).await;
+            values.retain(|value| value.starts_with(b"stuck"));
+            let rounds: Vec<_> = (0..=self.earlier).map(|round| format!("stuck{round}")).collect();
+            assert_eq!(values, rounds);
+        }
     }
 }
 
@@ -97,9 +105,14 @@ async fn it_delays_no_other_event_and_is_settled_after_its_coordinator_dies() {
     let mut kore = Kore::start(5).await;
     let stuck = Stuck::new(&mut kore).await;
 
-    let tail = kore.client.tail(STREAM, Start::OLDEST).await.unwrap();
-    // Each round that committed left an event on two partitions.
-    let mut tail = tail.filter(|it| ready(!it.as_ref().is_ok_and(|it| stuck.is_leftover(it))));
+    let mut tail = kore.client.tail(STREAM, Start::OLDEST).await.unwrap();
+    let mut leftovers: Vec<_> =
+        (0..2 * stuck.earlier).map(|it| format!("stuck{}", it / 2)).collect();
+    while !leftovers.is_empty() {
+        let value = soon(tail.next()).await.unwrap().unwrap().record.event.value.unwrap();
+        let expected = leftovers.iter().position(|leftover| value == *leftover);
+        leftovers.remove(expected.unwrap_or_else(|| panic!("{value:?} was delivered")));
+    }
     let began = Instant::now();
     let mut next = 0;
     while next < 20 || began.elapsed() < BRIEFLY {
@@ -109,7 +122,7 @@ async fn it_delays_no_other_event_and_is_settled_after_its_coordinator_dies() {
         // At home on the stuck batch's partition, and staged there behind its event, by turns.
         batch.home = Some(PartitionId(3 + next as u32 % 2));
         let receipt = committed(kore.client.commit(batch.append(STREAM, event.clone())).await);
-        assert_eq!(receipt.events[0].offset, Offset(stuck.earlier.0 + next));
+        assert_eq!(receipt.events[0].offset, Offset(stuck.earlier + next));
         assert_eq!(soon(tail.next()).await.unwrap().unwrap().record.event, event);
         next += 1;
     }
