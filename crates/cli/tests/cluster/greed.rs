@@ -4,7 +4,7 @@ use futures::future::join_all;
 use futures::{SinkExt, stream};
 use kore_client::{Fetch, Start};
 use kore_model::{
-    Batch, Doubt, Expect, Found, Outcome, PartitionId, Rejection, Request, RequestId, Response,
+    Batch, Expect, Found, Outcome, PartitionId, Refusal, Rejection, Request, RequestId, Response,
     StreamPartition, limits,
 };
 use kore_wire::{Answer, Call, MESSAGE_BYTES_MAX, Options, framed, pb};
@@ -48,9 +48,8 @@ async fn flood(kore: &Kore, request: Request, copies: u64) {
         refused += u64::from(matches!(answer.response, Response::Refused(_)));
         match answer.response {
             Response::Row(_) | Response::Verdict(Ok(_)) => {}
-            // Which refusal it gets, and whether a slow disk deposes its leader, depends on speeds.
-            Response::Refused(refusal) => assert!(refusal.is_retryable(), "{refusal}"),
-            other => assert_eq!(other, Response::Unknown(Doubt::Interrupted)),
+            Response::Refused(Refusal::Busy { .. }) => {}
+            other => panic!("{other:?}"),
         }
     }
     assert!(refused < copies, "a node that takes nothing holds nothing");

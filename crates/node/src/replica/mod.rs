@@ -166,7 +166,7 @@ impl Replica {
 
     /// Due every [`RAFT_TICK`]. When `crowded`, followers that lag are left to the disk.
     pub fn tick(&mut self, crowded: bool, turn: &mut Turn) {
-        if turn.is_stalled() && self.is_leader() {
+        if turn.is_stalled() && self.is_leader() && self.roster().electors().count() > 1 {
             rare!("a leader stood down for its hung disk");
             let term = self.raft.term;
             self.raft.become_follower(term, INVALID_ID);
