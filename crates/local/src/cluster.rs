@@ -139,6 +139,7 @@ impl Cluster {
 
     /// SIGTERM, as for a planned stop. Kills the node if it outlasts the cluster's patience.
     pub fn stop(&mut self, node: usize) -> Option<ExitStatus> {
+        self.processes[node].as_mut()?.await_loading();
         self.signal(node, Signal::TERM);
         self.await_end(node)
     }
@@ -177,11 +178,6 @@ impl Cluster {
         let cannot_run = Error::io("run", command.get_program().to_owned());
         self.processes[node] = Some(Process::spawn(command).map_err(cannot_run)?);
         Ok(())
-    }
-
-    /// Whether the node's present run has seen a leader for every partition that it holds.
-    pub fn is_ready(&self, node: usize) -> bool {
-        self.processes[node].as_ref().is_some_and(Process::is_ready)
     }
 
     /// Waits until each node that has not been killed has, in its present run, seen a leader for

@@ -5,9 +5,12 @@ use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
-use std::thread;
+use std::time::{Duration, Instant};
+use std::{fs, thread};
 
 use rustix::process::{Pid, Signal, kill_process};
+
+const LOADING_MAX: Duration = Duration::from_secs(5);
 
 /// Dropping it kills the node, and waits until it has gone.
 #[derive(Debug)]
@@ -48,6 +51,24 @@ impl Process {
 
     pub fn exit_status(&mut self) -> Option<ExitStatus> {
         self.child.try_wait().ok().flatten()
+    }
+
+    /// No program can catch SIGTERM before it has been loaded. Waits until this one does, but for
+    /// no longer than loading could take.
+    pub fn await_loading(&mut self) {
+        let (status, give_up) =
+            (format!("/proc/{}/status", self.pid()), Instant::now() + LOADING_MAX);
+        let is_deaf = || {
+            let status = fs::read_to_string(&status).ok()?;
+            let caught = status.lines().find_map(|line| line.strip_prefix("SigCgt:"))?;
+            Some(
+                u64::from_str_radix(caught.trim(), 16).ok()? >> (Signal::TERM.as_raw() - 1) & 1
+                    == 0,
+            )
+        };
+        while is_deaf() == Some(true) && self.exit_status().is_none() && Instant::now() < give_up {
+            thread::sleep(Duration::from_millis(1));
+        }
     }
 
     pub fn signal(&mut self, signal: Signal) {

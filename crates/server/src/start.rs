@@ -11,6 +11,7 @@ use kore_storage::{
 };
 use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
 use crate::api::Api;
@@ -45,10 +46,23 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     let options = args.resolve()?;
     halt_on_panic();
     machine::keep_to(&options.other_cores);
-    let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
+    let peers = runtime("kore-peers", 1, || {})?;
+    let signal =
+        peers.block_on(async { signal(SignalKind::terminate()) }).map_err(Error::Signal)?;
     let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
     let clients = runtime("kore-clients", threads, || Servant::Clients.nap())?;
-    let peers = runtime("kore-peers", 1, || {})?;
+    let runtimes = Runtimes { clients: clients.handle().clone(), peers: peers.handle().clone() };
+    let starting = peers.spawn_blocking(move || start(&options, &runtimes));
+    let stopped = peers.block_on(stopping::on_signal(signal, starting));
+    // Peers take an orderly end of our connections for proof that the process has ended.
+    std::mem::forget((clients, peers));
+    stopped
+}
+
+/// It may wait for ever to join a cluster.
+fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
+    let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
+    let peers = &runtimes.peers;
     let listening = peers.block_on(listen(&options.listen));
     let cannot_listen = |cause| Error::Listen { address: options.listen.clone(), cause };
     let listener = listening.map_err(cannot_listen)?;
@@ -70,13 +84,13 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
             peers.spawn(door.clone().accept(listener));
             let fit = peers.block_on(joining::check_fit(&door.presence(), &membership.map));
             fit.map_err(Error::Misfit)?;
-            (membership, Wal::open(disk.clone(), wal_config(&options))?)
+            (membership, Wal::open(disk.clone(), wal_config(options))?)
         }
         None => {
-            let wal = open_empty_log(&disk, &options)?;
+            let wal = open_empty_log(&disk, options)?;
             identity.save(&*disk)?;
             peers.spawn(door.clone().accept(listener));
-            (peers.block_on(join(&door, &*disk, &options))?, wal)
+            (peers.block_on(join(&door, &*disk, options))?, wal)
         }
     };
     info!(node = %id, cluster = %map.cluster, %address, "starting");
@@ -97,10 +111,9 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     let events = EventStore::open(disk, EventStoreConfig::default())?;
     let node =
         Arc::new(Node::new(&config, map.clone(), events, checkpoints).map_err(Error::Thread)?);
-    let runtimes = Runtimes { clients: clients.handle().clone(), peers: peers.handle().clone() };
     let api = Api::new(node.clone(), runtimes.clients.clone());
     let began = Instant::now();
-    threads::start(&node, &api, Worker::all(&config, map), wal, &runtimes, &options)?;
+    threads::start(&node, &api, Worker::all(&config, map), wal, runtimes, options)?;
     info!(took = ?began.elapsed(), "replayed the log");
     // History is the less urgent part of catching up.
     door.open(node.clone(), api.open(options.catch_up_bytes_per_second / 2));
@@ -108,11 +121,7 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     runtimes.clients.spawn(node.bells.clone().ring());
     runtimes.clients.spawn(planning::run(node.clone()));
     runtimes.peers.spawn(announce_when_ready(node.clone(), address));
-
-    let stopped = peers.block_on(stopping::on_signal(&node)).map_err(Error::Signal);
-    // Peers take an orderly end of our connections for proof that the process has ended.
-    std::mem::forget((clients, peers));
-    stopped
+    Ok(node)
 }
 
 async fn announce_when_ready(node: Arc<Node>, address: String) {

@@ -1,14 +1,16 @@
 //! A planned stop. It only spares callers a wait for elections: a node must survive `kill -9`
 //! anyway, so nothing is saved or closed.
 
-use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kore_node::Input;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::Signal;
+use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use crate::Error;
 use crate::node::Node;
 
 /// For groups whose other replicas are down, behind or stopping too.
@@ -17,9 +19,23 @@ const POLL: Duration = Duration::from_millis(10);
 /// For the last answers and redirections to reach their callers.
 const FAREWELL: Duration = Duration::from_millis(200);
 
-/// Waits for SIGTERM, and returns once other nodes lead in this one's place.
-pub async fn on_signal(node: &Node) -> io::Result<()> {
-    signal(SignalKind::terminate())?.recv().await;
+/// Waits for SIGTERM, and returns once other nodes lead in this one's place. One that is still
+/// starting leads nothing.
+pub async fn on_signal(
+    mut signal: Signal,
+    starting: JoinHandle<Result<Arc<Node>, Error>>,
+) -> Result<(), Error> {
+    let node = tokio::select! {
+        biased;
+        node = starting => node.expect("a panic ends the process")?,
+        _ = signal.recv() => return Ok(()),
+    };
+    signal.recv().await;
+    hand_over(&node).await;
+    Ok(())
+}
+
+async fn hand_over(node: &Node) {
     info!("handing over the lead, in order to stop");
     node.inboxes.iter().for_each(|inbox| inbox.post([Input::Stopping]));
     let handover = async {
@@ -32,7 +48,6 @@ pub async fn on_signal(node: &Node) -> io::Result<()> {
         Err(_) => warn!(groups = groups_to_hand_over(node), "no replica took the lead in time"),
     }
     sleep(FAREWELL).await;
-    Ok(())
 }
 
 fn groups_to_hand_over(node: &Node) -> usize {

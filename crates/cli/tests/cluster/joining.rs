@@ -37,6 +37,13 @@ async fn partitions_are_placed_when_the_last_expected_node_joins() {
     assert!(founders.check().and(fourth.check()).is_ok());
 }
 
+#[test]
+fn a_node_that_has_yet_to_find_its_cluster_stops_in_good_order() {
+    let flags = vec!["--seeds=127.0.0.1:1".into()];
+    let mut lonely = Cluster::launch(Options { flags, ..Kore::options(1) }).unwrap();
+    assert!(lonely.stop(0).unwrap().success());
+}
+
 #[tokio::test]
 async fn a_node_that_joins_a_formed_cluster_takes_any_request() {
     let kore = Kore::start(5).await;

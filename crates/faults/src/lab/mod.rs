@@ -8,9 +8,7 @@ pub mod disk;
 mod health;
 
 use std::collections::BTreeSet;
-use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
-use std::process::ExitStatus;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -18,7 +16,6 @@ use kore_check::record::{Record, Spell};
 use kore_local::{Cluster, Options, network};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use rustix::process::Signal;
 use tokio::time::sleep;
 use xshell::{Shell, cmd};
 
@@ -120,13 +117,8 @@ impl Lab {
             return self.kill(node);
         }
         say!(self, "  stop node{}", node + 1);
-        // A node that has only just started leads nothing, and has yet to listen for the signal.
-        let is_starting = !self.cluster.is_ready(node);
         let status = self.cluster.stop(node);
-        let is_orderly = |end: ExitStatus| {
-            end.success() || (is_starting && end.signal() == Some(Signal::TERM.as_raw()))
-        };
-        ensure!(status.is_some_and(is_orderly), "the stop ended with {status:?}");
+        ensure!(status.is_some_and(|end| end.success()), "the stop ended with {status:?}");
         Ok(())
     }
 
