@@ -15,8 +15,10 @@
 mod coordinator;
 mod delivery;
 mod leader;
+mod lineup;
 mod message;
 mod plan;
+mod recovery;
 mod run;
 mod voter;
 
