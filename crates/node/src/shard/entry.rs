@@ -35,7 +35,6 @@ impl Drafts {
         let can_wait = matches!(
             command,
             Command::Resolve { decision: Decision::Commit(None), .. }
-                | Command::Conclude { can_wait: true, .. }
                 | Command::Forget(_)
                 | Command::Expire
         );
