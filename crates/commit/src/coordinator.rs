@@ -9,7 +9,6 @@ use hashbrown::HashMap;
 use kore_model::{Doubt, Instant, NodeId, PartitionId, Refusal, Response, Timestamp};
 use kore_partition::{Attempt, IdShare, Priority, Ruling, Unordered, Vote, rare};
 
-use crate::lineup::Lineup;
 use crate::run::{Next, Run, answer_to};
 use crate::{Context, Plan};
 
@@ -31,7 +30,6 @@ pub(crate) struct Coordinator<C> {
     bytes: usize,
     /// The partitions whose votes were overdue at the last tick.
     silent: BTreeSet<PartitionId>,
-    pub lineup: Lineup,
 }
 
 /// A request ID's digest and fingerprint, which every true copy of a batch shares.
@@ -43,8 +41,8 @@ fn body(id: &IdShare) -> Body {
 
 impl<C> Coordinator<C> {
     pub fn new(term: u64) -> Self {
-        let (runs, sequences, silent, lineup) = Default::default();
-        Self { term, last_sequence: 0, runs, sequences, bytes: 0, silent, lineup }
+        let (runs, sequences, silent) = Default::default();
+        Self { term, last_sequence: 0, runs, sequences, bytes: 0, silent }
     }
 
     pub fn is_running(&self, attempt: Attempt) -> bool {
@@ -103,23 +101,6 @@ impl<C> Coordinator<C> {
         }
     }
 
-    /// Concludes the ready batches with events that need wait no longer.
-    pub fn advance(&mut self, cx: &mut Context<C>) {
-        while cx.partition.term() == self.term
-            && let Some((attempt, is_turn)) = self.lineup.next(cx.now)
-        {
-            let run = self.runs.get_mut(&attempt.sequence).expect("a ready batch stays");
-            let is_certain = is_turn && !self.lineup.is_upset();
-            run.conclude(is_certain.then_some(&self.lineup), cx);
-            if is_turn {
-                self.lineup.go_ahead(attempt, run.plan.own.clone());
-            } else {
-                rare!("a staged batch was overtaken");
-                self.lineup.upset(attempt);
-            }
-        }
-    }
-
     pub fn tick(&mut self, cx: &mut Context<C>) {
         let (now, mut moved) = (cx.now, Vec::new());
         self.silent.clear();
@@ -127,12 +108,7 @@ impl<C> Coordinator<C> {
             self.silent.extend(run.overdue(now));
             if !run.is_irrevocable() && run.callers.iter().all(|(_, deadline)| *deadline <= now) {
                 run.give_up(cx);
-                let response = if run.has_staged() {
-                    Response::Unknown(Doubt::TimedOut)
-                } else {
-                    Response::Refused(run.hindrance())
-                };
-                moved.push((sequence, Next::Answer(response)));
+                moved.push((sequence, Next::Answer(Response::Refused(run.hindrance()))));
                 continue;
             }
             while let Some(late) = run.callers.iter().position(|(_, deadline)| *deadline <= now) {
@@ -150,7 +126,7 @@ impl<C> Coordinator<C> {
 
     pub fn resign(self, leader: Option<NodeId>, cx: &mut Context<C>) {
         for run in self.runs.into_values() {
-            let response = if run.is_irrevocable() || run.has_staged() {
+            let response = if run.is_irrevocable() {
                 rare!("a leader resigned with a batch in its log");
                 Response::Unknown(Doubt::Interrupted)
             } else {
@@ -171,7 +147,7 @@ impl<C> Coordinator<C> {
     }
 
     fn begin(&mut self, mut run: Box<Run<C>>, attempt: Attempt, cx: &mut Context<C>) {
-        run.begin(attempt, &mut self.lineup, cx);
+        run.begin(attempt, cx);
         self.sequences.extend(run.plan.id.map(|id| (body(&id), attempt.sequence)));
         self.runs.insert(attempt.sequence, run);
     }
@@ -180,14 +156,6 @@ impl<C> Coordinator<C> {
         let mut take = || self.runs.remove(&sequence).expect("the run has just moved");
         match next {
             Next::Continue => {}
-            Next::Conclude => {
-                let run = self.runs.get_mut(&sequence).expect("the run has just moved");
-                if run.plan.own.events.is_empty() {
-                    run.conclude((cx.partition.term() == self.term).then_some(&self.lineup), cx);
-                } else {
-                    self.lineup.make_ready(run.attempt);
-                }
-            }
             Next::Retry => {
                 let mut run = take();
                 self.bytes -= std::mem::take(&mut run.read_bytes);

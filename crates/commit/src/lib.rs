@@ -15,10 +15,8 @@
 mod coordinator;
 mod delivery;
 mod leader;
-mod lineup;
 mod message;
 mod plan;
-mod recovery;
 mod run;
 mod voter;
 

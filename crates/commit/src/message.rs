@@ -4,10 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{Instant, PartitionId, Response};
-use kore_partition::{
-    Ack, Attempt, Command, Conclusion, Decision, Partition, Position, Priority, Results, Share,
-    Vote,
-};
+use kore_partition::{Ack, Attempt, Command, Decision, Partition, Position, Priority, Share, Vote};
 use serde::{Deserialize, Serialize};
 
 /// Any of these may be lost, late or repeated.
@@ -33,19 +30,6 @@ pub enum Message {
     },
     /// Asks home what became of an old intent. The answer, if there is one yet, is a Resolve.
     Inquire {
-        attempt: Attempt,
-        position: Position,
-    },
-    /// Asks a participant how it voted on a batch that an earlier leader left staged.
-    Poll {
-        attempt: Attempt,
-    },
-    Polled {
-        attempt: Attempt,
-        yes: Option<(Position, Results)>,
-    },
-    /// Frees a contended batch's keys a round before its Resolve would.
-    Release {
         attempt: Attempt,
         position: Position,
     },
@@ -79,10 +63,6 @@ pub struct Context<'a, C> {
 impl<C> Context<'_, C> {
     pub(crate) fn propose(&mut self, command: Command) {
         self.actions.push(Action::Propose(command));
-    }
-
-    pub(crate) fn conclude(&mut self, attempt: Attempt, conclusion: Conclusion) {
-        self.propose(Command::Conclude { attempt, conclusion, can_wait: false });
     }
 
     pub(crate) fn send(&mut self, to: PartitionId, message: Message) {

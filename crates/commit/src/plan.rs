@@ -98,14 +98,6 @@ impl Plan {
         shares.filter_map(move |(partition, share)| adds(share).then_some(partition))
     }
 
-    /// Whether it may commit in parallel. Any other batch is decided at home, after the votes.
-    pub(crate) fn can_stage(&self) -> bool {
-        self.own.id.is_some()
-            && self.own.read_limit.is_none()
-            && !self.away.is_empty()
-            && self.away.iter().all(|(_, share)| share.events.is_empty())
-    }
-
     pub fn id(&self) -> Option<&IdShare> {
         self.id.as_ref()
     }

@@ -8,13 +8,11 @@ use std::time::Duration;
 
 use kore_model::{Doubt, Instant, Invalid, PartitionId, Refusal, Rejection, Response};
 use kore_partition::{
-    Attempt, Command, Conclusion, Decide, Decision, Participant, Priority, Repeat, Results, Ruling,
-    Vote, rare,
+    Attempt, Command, Decide, Decision, Participant, Priority, Repeat, Results, Ruling, Vote, rare,
 };
 use smallvec::SmallVec;
 
 use crate::coordinator::BUSY;
-use crate::lineup::Lineup;
 use crate::message::Reminder;
 use crate::{Action, Context, Message, Plan};
 
@@ -40,8 +38,6 @@ pub(crate) struct Run<C> {
     /// It failed to vote last time. It is asked alone, so that an outage there locks nothing
     /// elsewhere.
     suspect: Option<PartitionId>,
-    /// An attempt of it was staged, so a later leader may yet commit it.
-    has_staged: bool,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -49,19 +45,12 @@ enum Stage {
     Resting {
         until: Instant,
     },
-    /// One vote for each share away from home, and then home's own if the attempt is staged.
+    /// One vote for each share away from home.
     Voting {
         votes: Vec<Option<Vote>>,
         reminder: Reminder,
         until: Instant,
     },
-    /// Staged, and committed by its votes. It waits for its turn to be concluded.
-    Ready {
-        away: Results,
-        participants: Vec<Participant>,
-    },
-    /// The Conclude is in the log.
-    Concluding,
     /// The Decide is in the log.
     Deciding(Decide),
     /// The Decide did nothing but queue for home's locks.
@@ -80,8 +69,6 @@ pub(crate) enum Next {
     /// Its attempt has been given up, and it needs a new one now.
     Retry,
     Answer(Response),
-    /// It has committed, and is to be concluded.
-    Conclude,
 }
 
 impl<C> Run<C> {
@@ -96,46 +83,24 @@ impl<C> Run<C> {
             conflicts: 0,
             timeouts: 0,
             suspect: None,
-            has_staged: false,
         }
     }
 
     /// Whether its Decide has committed, or may.
     pub fn is_irrevocable(&self) -> bool {
-        matches!(
-            self.stage,
-            Stage::Deciding(_) | Stage::Placing | Stage::Ready { .. } | Stage::Concluding
-        )
-    }
-
-    pub fn has_staged(&self) -> bool {
-        self.has_staged
-    }
-
-    fn is_staging(&self) -> bool {
-        matches!(&self.stage, Stage::Voting { votes, .. } if votes.len() > self.plan.away.len())
+        matches!(self.stage, Stage::Deciding(_) | Stage::Placing)
     }
 
     pub fn is_resting(&self) -> bool {
         matches!(self.stage, Stage::Resting { .. })
     }
 
-    pub fn begin(&mut self, attempt: Attempt, lineup: &mut Lineup, cx: &mut Context<C>) {
+    pub fn begin(&mut self, attempt: Attempt, cx: &mut Context<C>) {
         self.attempt = attempt;
         if self.plan.away.is_empty() {
             return self.decide(Vec::new(), cx);
         }
-        let is_staged = self.plan.can_stage() && self.suspect.is_none();
-        if is_staged {
-            self.has_staged = true;
-            let (priority, share) = (self.priority, Arc::clone(&self.plan.own));
-            let participants = self.plan.away.iter().map(|(partition, _)| *partition).collect();
-            cx.propose(Command::Stage { attempt, priority, share, participants });
-            if !self.plan.own.events.is_empty() {
-                lineup.join(attempt, self.conflicts > 0, cx.now);
-            }
-        }
-        let votes = vec![None; self.plan.away.len() + usize::from(is_staged)];
+        let votes = vec![None; self.plan.away.len()];
         let (reminder, until) = (Reminder::new(cx.now), cx.now + self.patience());
         self.stage = Stage::Voting { votes, reminder, until };
         self.ask(false, cx);
@@ -149,17 +114,13 @@ impl<C> Run<C> {
         room: usize,
         cx: &mut Context<C>,
     ) -> Next {
-        let (patience, is_staged) = (self.patience(), self.is_staging());
+        let patience = self.patience();
         let Stage::Voting { votes, until, .. } = &mut self.stage else { return Next::Continue };
         let voter = self.plan.away.binary_search_by_key(&from, |(partition, _)| *partition);
-        let is_home = is_staged && from == self.plan.home;
-        let voter = if is_home { Some(votes.len() - 1) } else { voter.ok() };
-        let Some(voter) = voter.filter(|&at| votes[at].is_none()) else {
+        let Some(voter) = voter.ok().filter(|&at| votes[at].is_none()) else {
             return Next::Continue;
         };
-        if let Vote::Yes { position, ref results } = vote
-            && !is_staged
-        {
+        if let Vote::Yes { position, ref results } = vote {
             let (read, (_, share)) = (results.read_bytes(), &self.plan.away[voter]);
             if self.read_bytes + read > share.read_bytes_max() {
                 let position = share.id.map(|_| position);
@@ -173,12 +134,7 @@ impl<C> Run<C> {
         }
         let slot = &mut votes[voter];
         match vote {
-            Vote::Conflict => {
-                if is_staged && !is_home {
-                    cx.conclude(self.attempt, Conclusion::Abort);
-                }
-                return self.conflict(cx);
-            }
+            Vote::Conflict => return self.conflict(cx),
             Vote::Repeat(repeat) => return self.repeated(repeat, cx),
             Vote::Yes { .. } | Vote::No { .. } => *slot = Some(vote),
         }
@@ -186,40 +142,12 @@ impl<C> Run<C> {
         if votes.iter().all(Option::is_some) {
             let votes = votes.drain(..).flatten().collect();
             self.suspect = None;
-            if is_staged {
-                return self.tally(votes, cx);
-            }
             self.decide(votes, cx);
         } else if self.suspect.take().is_some() {
             *until = cx.now + patience;
             self.ask(false, cx);
         }
         Next::Continue
-    }
-
-    /// Logs that a ready batch has committed. If its offsets are certain, it is answered now.
-    pub fn conclude(&mut self, lineup: Option<&Lineup>, cx: &mut Context<C>) {
-        let Stage::Ready { away, participants } =
-            std::mem::replace(&mut self.stage, Stage::Concluding)
-        else {
-            unreachable!("only a ready batch is concluded");
-        };
-        let (attempt, is_contended) = (self.attempt, self.conflicts > 0);
-        if let Some(lineup) = lineup {
-            rare!("a batch was answered before it was concluded");
-            let receipt =
-                cx.partition.foretell(attempt, away.clone(), |it| lineup.events_ahead(it));
-            let responses = std::iter::repeat_n(Response::Verdict(Ok(receipt)), self.callers.len());
-            for ((caller, _), response) in self.callers.drain(..).zip(responses) {
-                cx.reply(caller, response);
-            }
-            for it in participants.iter().filter(|_| is_contended) {
-                cx.send(it.partition, Message::Release { attempt, position: it.position });
-            }
-        }
-        let conclusion = Conclusion::Commit { away, participants };
-        let can_wait = lineup.is_some() && !is_contended;
-        cx.propose(Command::Conclude { attempt, conclusion, can_wait });
     }
 
     pub fn ruled(&mut self, ruling: Ruling, cx: &mut Context<C>) -> Next {
@@ -243,8 +171,7 @@ impl<C> Run<C> {
     }
 
     pub fn tick(&mut self, cx: &mut Context<C>) -> Next {
-        let holds_keys_elsewhere =
-            self.is_staging() || (self.suspect.is_none() && self.plan.away.len() > 1);
+        let holds_keys_elsewhere = self.suspect.is_none() && self.plan.away.len() > 1;
         match &self.stage {
             Stage::Resting { until } if cx.now >= *until => return Next::Retry,
             Stage::Voting { until, .. } if cx.now >= *until && holds_keys_elsewhere => {
@@ -288,9 +215,6 @@ impl<C> Run<C> {
         if matches!(self.stage, Stage::Queued { .. }) {
             cx.send(self.plan.home, self.abort());
         }
-        if self.is_staging() {
-            cx.conclude(self.attempt, Conclusion::Abort);
-        }
         if !self.is_resting() {
             self.abort_away(|_| true, cx);
         }
@@ -305,27 +229,6 @@ impl<C> Run<C> {
                 cx.actions.push(Action::Send { to: *to, message, again });
             }
         }
-    }
-
-    fn tally(&mut self, votes: Vec<Vote>, cx: &mut Context<C>) -> Next {
-        let (mut away, mut participants) = (Results::default(), Vec::new());
-        for (voter, vote) in votes.into_iter().enumerate() {
-            match (vote, self.plan.away.get(voter)) {
-                (Vote::No { rejection, .. }, _) => {
-                    cx.conclude(self.attempt, Conclusion::Reject(rejection));
-                    self.abort_away(|_| true, cx);
-                    self.stage = Stage::Concluding;
-                    return Next::Continue;
-                }
-                (Vote::Yes { position, results }, Some(&(partition, _))) => {
-                    away.merge(results);
-                    participants.push(Participant::plain(partition, position));
-                }
-                _ => {}
-            }
-        }
-        self.stage = Stage::Ready { away, participants };
-        Next::Conclude
     }
 
     fn decide(&mut self, votes: Vec<Vote>, cx: &mut Context<C>) {

@@ -44,7 +44,6 @@ struct Seal {
     tables: BTreeSet<TableId>,
     next_offsets: BTreeMap<StreamId, Offset>,
     dropped: BTreeSet<Collection>,
-    fences: BTreeMap<PartitionId, u64>,
 }
 
 #[derive(Debug, Default)]
@@ -132,7 +131,6 @@ impl Partition {
             tables: self.tables.keys().copied().collect(),
             next_offsets: self.next_offsets.clone(),
             dropped: self.dropped.clone(),
-            fences: self.fences.clone(),
         });
         intents.chain(claims).chain(records).chain([seal]).for_each(|item| _ = slice.push(&item));
         slice.is_sealed = true;
@@ -188,7 +186,6 @@ impl Loader {
         (partition.index, partition.term) = (seal.index, seal.term);
         (partition.stamp, partition.position) = (seal.stamp, seal.position);
         (partition.next_offsets, partition.dropped) = (seal.next_offsets, seal.dropped);
-        partition.fences = seal.fences;
         partition.intents = take(&mut self.intents);
         partition.locks = take(&mut self.locks);
         partition.records = take(&mut self.records);

@@ -64,19 +64,6 @@ pub enum Command {
     /// Away from home: settle the intent made at `position`. An attempt that can never commit is
     /// aborted with none, wherever its intent was made.
     Resolve { attempt: Attempt, position: Option<Position>, decision: Decision },
-    /// At home, while the others prepare: lock home's share, check it, vote, and name the others.
-    Stage {
-        attempt: Attempt,
-        priority: Priority,
-        share: Arc<Share>,
-        participants: Vec<PartitionId>,
-    },
-    /// At home: make explicit what became of a staged batch. It `can_wait` if nobody waits for it.
-    Conclude { attempt: Attempt, conclusion: Conclusion, can_wait: bool },
-    /// Away from home: tell a later leader of the attempt's vote, and shut out the attempt's term.
-    Poll { attempt: Attempt },
-    /// Away from home: the batch has committed, though home may not have logged that yet.
-    Release { attempt: Attempt, position: Position },
     /// At home: every participant has applied these records.
     Forget(Vec<Attempt>),
     /// Delete rows and request IDs whose time has come.
@@ -94,13 +81,6 @@ pub struct Decide {
     pub tally: Result<Results, Rejection>,
     /// Those that hold an intent for the attempt.
     pub participants: Vec<Participant>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Conclusion {
-    Commit { away: Results, participants: Vec<Participant> },
-    Reject(Rejection),
-    Abort,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -99,12 +99,6 @@ impl Partition {
     /// Whether other adds are pending on the key, and some of them with ours would overflow it.
     fn could_overflow(&self, attempt: Attempt, key: &RowKey, current: i64, delta: i64) -> bool {
         let queue = self.locks.queue(Target::row(key.table, &key.bytes)).iter();
-        // Nearly always all of them together are far from it, whoever has voted.
-        let size = |mode: &Mode| if let Mode::Add(it) = mode { it.unsigned_abs() } else { 0 };
-        let sizes = queue.clone().map(|(_, mode)| size(mode)).chain([delta.unsigned_abs()]);
-        if sizes.fold(current.unsigned_abs(), u64::saturating_add) <= i64::MAX as u64 {
-            return false;
-        }
         let mut pending = queue
             .filter(|(other, _)| *other != attempt && self.standing_vote(*other).is_some())
             .filter_map(|(_, mode)| if let Mode::Add(delta) = mode { Some(*delta) } else { None })

@@ -69,8 +69,7 @@ impl Partition {
         if let Some(id) = &share.id {
             self.request_ids.remember(id, &verdict, self.stamp);
         }
-        self.record(attempt, participants, &verdict);
-        Ruling::Verdict(verdict)
+        self.record(attempt, participants, verdict)
     }
 
     /// Does nothing the second time.
@@ -81,19 +80,19 @@ impl Partition {
         results.merge(placed);
         let verdict = Ok(results.into_receipt());
         self.settle(attempt, Some(&verdict));
-        self.record(attempt, participants, &verdict);
-        Some(Ruling::Verdict(verdict))
+        Some(self.record(attempt, participants, verdict))
     }
 
-    pub(crate) fn record(
+    fn record(
         &mut self,
         attempt: Attempt,
         participants: Vec<Participant>,
-        verdict: &Verdict,
-    ) {
-        let record = Record::settling(participants, verdict);
+        verdict: Verdict,
+    ) -> Ruling {
+        let record = Record::settling(participants, &verdict);
         if !record.participants.is_empty() {
             self.records.insert(attempt, record);
         }
+        Ruling::Verdict(verdict)
     }
 }

@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use kore_model::{PartitionId, Timestamp};
+use kore_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::locks::{Lock, Mode};
@@ -20,8 +20,6 @@ pub(crate) struct Intent {
     pub priority: Priority,
     pub share: Arc<Share>,
     pub state: State,
-    /// Empty, unless this is home's own intent and so the staging record.
-    pub participants: Vec<PartitionId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,8 +32,6 @@ pub(crate) enum State {
     Voted(Vote),
     /// Applied, with these offsets. It holds only what must stay closed.
     Placed(Results),
-    /// Applied and unlocked before home logged the commit. Only the vote is left.
-    Released(Vote),
 }
 
 /// What a share may do about the locks that it needs.
@@ -66,14 +62,7 @@ impl Partition {
     pub(crate) fn enqueue(&mut self, attempt: Attempt, priority: Priority, share: Arc<Share>) {
         share.locks().for_each(|lock| self.locks.enqueue(attempt, lock));
         let (position, since) = (self.advance(), self.stamp.earliest);
-        let intent = Intent {
-            position,
-            since,
-            priority,
-            share,
-            state: State::Queued,
-            participants: Vec::new(),
-        };
+        let intent = Intent { position, since, priority, share, state: State::Queued };
         let old = self.intents.insert(attempt, intent);
         assert!(old.is_none(), "{attempt} has one intent here at a time");
     }
@@ -94,9 +83,7 @@ impl Partition {
 
     pub(crate) fn unlock(&mut self, attempt: Attempt, locks: impl Iterator<Item = Lock>) {
         for lock in locks {
-            let left = self.locks.release(attempt, lock).iter();
-            let left =
-                left.filter(|(_, mode)| mode.conflicts_with(lock.mode)).map(|(other, _)| *other);
+            let left = self.locks.release(attempt, lock).iter().map(|(other, _)| *other);
             let queued = |other: &Attempt| {
                 self.intents.get(other).is_some_and(|intent| intent.state == State::Queued)
             };
@@ -112,7 +99,7 @@ impl Partition {
             if intent.state != State::Queued || !clear {
                 continue;
             }
-            if attempt.home == self.id && intent.participants.is_empty() {
+            if attempt.home == self.id {
                 rare!("a queued home entry got its locks");
                 self.intent_mut(attempt).state = State::Reserved;
                 out.push(Output::Ruled { attempt, ruling: Ruling::Reserved });
@@ -129,10 +116,9 @@ impl Partition {
 
     /// The intents made by `position` that wait for word from their home.
     pub fn unsettled(&self, by: Position) -> impl Iterator<Item = (Attempt, Position)> {
-        // Home's own closed share is opened by its record's Complete or Conclude, not by a Resolve.
+        // Home's own closed share is opened by its record's Complete, not by a Resolve.
         let by_record = |attempt: &Attempt, intent: &Intent| {
-            attempt.home == self.id
-                && (matches!(intent.state, State::Placed(_)) || !intent.participants.is_empty())
+            attempt.home == self.id && matches!(intent.state, State::Placed(_))
         };
         self.intents
             .iter()

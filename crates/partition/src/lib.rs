@@ -18,12 +18,11 @@ mod record;
 mod request_ids;
 mod results;
 mod share;
-mod staging;
 mod table;
 mod unordered;
 
 pub use checkpoint::{Loader, Slice};
-pub use command::{Attempt, Command, Conclusion, Decide, Decision, Position, Priority, Stamp};
+pub use command::{Attempt, Command, Decide, Decision, Position, Priority, Stamp};
 pub use kore_model::Collection;
 pub use lookup::Lookup;
 pub use output::{Ack, Output, Ruling, Vote};
@@ -32,7 +31,6 @@ pub use record::{Participant, Record};
 pub use request_ids::Repeat;
 pub use results::Results;
 pub use share::{Check, IdLifetime, IdShare, RowKey, Share, StagedEvent};
-pub use staging::Staged;
 pub use unordered::Unordered;
 
 /// Notes that a path was taken which few runs reach. The simulator counts these, so that one it

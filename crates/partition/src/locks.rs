@@ -55,7 +55,7 @@ impl Target {
 }
 
 impl Mode {
-    pub fn conflicts_with(self, other: Self) -> bool {
+    fn conflicts_with(self, other: Self) -> bool {
         !matches!((self, other), (Self::Read, Self::Read) | (Self::Add(_), Self::Add(_)))
     }
 }

@@ -7,7 +7,7 @@ use crate::{Attempt, Position, Repeat, Results};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
-    /// Of a Prepare or a Stage. With no vote it is queued for locks, and votes when it gets them.
+    /// Of a Prepare. With no vote it is queued for locks, and votes when it gets them.
     Prepared {
         attempt: Attempt,
         vote: Option<Vote>,
@@ -21,16 +21,6 @@ pub enum Output {
     Resolved {
         attempt: Attempt,
         ack: Option<Ack>,
-    },
-    /// Of a Conclude. An abort has no verdict.
-    Concluded {
-        attempt: Attempt,
-        verdict: Option<Verdict>,
-    },
-    /// Of a Poll.
-    Polled {
-        attempt: Attempt,
-        yes: Option<(Position, Results)>,
     },
     Published {
         stream: StreamId,

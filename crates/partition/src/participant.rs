@@ -29,10 +29,6 @@ impl Partition {
         if self.has_intent(attempt) {
             return self.standing_vote(attempt).cloned();
         }
-        if self.is_fenced(attempt) {
-            rare!("a prepare came after its poll");
-            return Some(Vote::Conflict);
-        }
         if let Some(repeat) = share.id.and_then(|id| self.repeat(&id)) {
             return Some(Vote::Repeat(repeat));
         }
@@ -78,10 +74,6 @@ impl Partition {
         decision: Decision,
         out: &mut Vec<Output>,
     ) -> Option<Ack> {
-        // Its leader gave the attempt up without logging that, and a later one may commit it.
-        if position.is_none() && self.is_fenced(attempt) {
-            return None;
-        }
         let ours = |at: &Position| position.is_none_or(|position| position == *at);
         if self.intents.get(&attempt).map(|intent| intent.position).filter(ours).is_none() {
             rare!("a resolve found its intent gone");
@@ -91,10 +83,7 @@ impl Partition {
         match decision {
             Decision::Abort => {
                 let state = self.release(attempt).map(|intent| intent.state);
-                assert!(
-                    !matches!(state, Some(State::Placed(_) | State::Released(_))),
-                    "{attempt} had committed"
-                );
+                assert!(!matches!(state, Some(State::Placed(_))), "{attempt} had committed");
                 None
             }
             Decision::Place => {
@@ -123,7 +112,6 @@ impl Partition {
                 self.perform(&share, &results, out)
             }
             State::Placed(placed) => placed,
-            State::Released(_) => Results::default(),
             state => panic!("{attempt} committed without our vote: {state:?}"),
         }
     }

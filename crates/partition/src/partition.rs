@@ -36,8 +36,6 @@ pub struct Partition {
     /// Queued intents that the current command may have made way for.
     pub(crate) stirred: BTreeSet<Attempt>,
     pub(crate) records: BTreeMap<Attempt, Record>,
-    /// For each home that has polled us, the last of its terms that may no longer prepare or abort.
-    pub(crate) fences: BTreeMap<PartitionId, u64>,
 }
 
 /// How much a partition holds.
@@ -68,7 +66,6 @@ impl Partition {
             locks: Locks::default(),
             stirred: BTreeSet::new(),
             records: BTreeMap::new(),
-            fences: BTreeMap::new(),
         }
     }
 
@@ -100,18 +97,6 @@ impl Partition {
                 let ack = self.resolve(attempt, position, decision, out);
                 out.push(Output::Resolved { attempt, ack });
             }
-            Command::Stage { attempt, priority, share, participants } => {
-                let vote = self.stage(attempt, priority, share, participants);
-                out.push(Output::Prepared { attempt, vote });
-            }
-            Command::Conclude { attempt, conclusion, .. } => {
-                let verdict = self.conclude(attempt, conclusion, out);
-                out.push(Output::Concluded { attempt, verdict });
-            }
-            Command::Poll { attempt } => {
-                out.push(Output::Polled { attempt, yes: self.poll(attempt) })
-            }
-            Command::Release { attempt, position } => self.release_early(attempt, position, out),
             Command::Forget(attempts) => {
                 attempts.iter().for_each(|attempt| drop(self.records.remove(attempt)));
             }

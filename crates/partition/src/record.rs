@@ -30,13 +30,6 @@ pub(crate) enum Phase {
     Settling(Option<Verdict>),
 }
 
-impl Participant {
-    /// With neither the request ID nor events.
-    pub fn plain(partition: PartitionId, position: Position) -> Self {
-        Self { partition, position, has_id: false, has_events: false }
-    }
-}
-
 impl Record {
     pub(crate) fn settling(mut participants: Vec<Participant>, verdict: &Verdict) -> Self {
         participants.retain(|participant| verdict.is_ok() || participant.has_id);

@@ -61,22 +61,6 @@ fn one_key_with_events_elsewhere() {
 }
 
 #[test]
-fn two_staged_batches_on_one_stream() {
-    Scenario::new(2, 1)
-        .send(0, 0, "put a@1 paid, emit first@0")
-        .send(0, 0, "put b@1 paid, emit second@0")
-        .check();
-}
-
-#[test]
-fn a_staged_batch_and_a_lone_event() {
-    Scenario::new(2, 2)
-        .send(0, 0, "put a@1 paid, emit first@0")
-        .send(0, 0, "emit second@0")
-        .check();
-}
-
-#[test]
 fn write_skew() {
     Scenario::new(2, 0)
         .send(0, 0, "if bob@1 absent, put ann@0 off")

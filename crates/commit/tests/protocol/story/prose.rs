@@ -25,9 +25,6 @@ impl fmt::Display for Letter {
             Message::Resolve { attempt, decision, .. } => (resolve(decision), attempt),
             Message::Ack { attempt, ack: Ack::Placed(_) } => ("ack placed", attempt),
             Message::Ack { attempt, ack: Ack::Settled } => ("ack settled", attempt),
-            Message::Poll { attempt } => ("poll", attempt),
-            Message::Polled { attempt, .. } => ("polled", attempt),
-            Message::Release { attempt, .. } => ("release", attempt),
             Message::Inquire { attempt, .. } => ("inquire", attempt),
         };
         write!(f, "p{} → p{} {what} {attempt}", self.from, self.to)
@@ -41,10 +38,6 @@ pub fn command(command: &Command) -> String {
         Command::Complete { attempt, .. } => format!("complete {attempt}"),
         Command::Resolve { attempt, decision, .. } => format!("{} {attempt}", resolve(decision)),
         Command::Forget(attempts) => format!("forget {}", list(attempts)),
-        Command::Stage { attempt, .. } => format!("stage {attempt}"),
-        Command::Conclude { attempt, .. } => format!("conclude {attempt}"),
-        Command::Poll { attempt } => format!("poll {attempt}"),
-        Command::Release { attempt, .. } => format!("release {attempt}"),
         Command::Expire => "expire".into(),
         Command::Drop(_) => "drop".into(),
     }
