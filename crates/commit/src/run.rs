@@ -100,14 +100,6 @@ impl<C> Run<C> {
         if self.plan.away.is_empty() {
             return self.decide(Vec::new(), cx);
         }
-        // The Decide commits only if we still led when we looked, and it hears the ID first.
-        if self.plan.own.id.is_some()
-            && let Some(rejection) = cx.partition.doom(&self.plan.own)
-        {
-            let (priority, share) = (self.priority, Arc::new(self.plan.own.id_alone()));
-            let (tally, participants) = (Err(rejection), Vec::new());
-            return self.propose(Decide { attempt, priority, share, tally, participants }, cx);
-        }
         let votes = vec![None; self.plan.away.len()];
         let (reminder, until) = (Reminder::new(cx.now), cx.now + self.patience());
         self.stage = Stage::Voting { votes, reminder, until };
@@ -265,11 +257,7 @@ impl<C> Run<C> {
         }
         let (tally, share) = match refusal {
             None => (Ok(results), Arc::clone(&self.plan.own)),
-            Some(rejection) => {
-                // This attempt can no longer commit, so its keys need not wait for the log.
-                self.abort_away(|has_id| !has_id, cx);
-                (Err(rejection), Arc::new(self.plan.own.id_alone()))
-            }
+            Some(rejection) => (Err(rejection), Arc::new(self.plan.own.id_alone())),
         };
         let (attempt, priority) = (self.attempt, self.priority);
         self.propose(Decide { attempt, priority, share, tally, participants }, cx);

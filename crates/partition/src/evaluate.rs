@@ -54,17 +54,6 @@ impl Partition {
         Ok(results)
     }
 
-    /// A condition on a row that fails now, whatever becomes of the intents here.
-    pub fn doom(&self, share: &Share) -> Option<Rejection> {
-        share.conditions.iter().find_map(|&(condition, ref check)| {
-            let Check::Row(key, _) = check else { return None };
-            let found = self.check(check).err()?;
-            let is_settled =
-                self.pending_writes(Target::row(key.table, &key.bytes)).next().is_none();
-            is_settled.then_some(Rejection::ConditionFailed { condition, found })
-        })
-    }
-
     fn check(&self, check: &Check) -> Result<(), Found> {
         match check {
             Check::NextOffset(stream, expected) => {

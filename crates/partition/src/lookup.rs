@@ -47,7 +47,7 @@ impl Partition {
     }
 
     /// The writes to `target` that have been voted for, and not yet applied.
-    pub(crate) fn pending_writes(&self, target: Target) -> impl Iterator<Item = (Position, Mode)> {
+    fn pending_writes(&self, target: Target) -> impl Iterator<Item = (Position, Mode)> {
         let queue = self.locks.queue(target).iter();
         queue
             .filter(|(attempt, mode)| *mode != Mode::Read && self.standing_vote(*attempt).is_some())
