@@ -13,7 +13,7 @@ answers:
 
 ## Options
 
-Only the last was built. The others are argued, not measured.
+The last was built, and later parallel commit. The others are argued, not measured.
 
 | option | flushes before the reply | entries on the hot log | locks the hot key | why not |
 |---|--:|--:|---|---|
@@ -25,8 +25,8 @@ Only the last was built. The others are argued, not measured.
 
 In commit at home, the partition of the batch's first event goes last. The others lock and vote;
 then one command in home's log checks home's own share, applies it, gives its events offsets and
-is the transaction record. Parallel commit saves a flush, and is the rival to build and measure
-when speed is the work in hand.
+is the transaction record. Parallel commit saves a flush, and was built and measured as the
+rival: [parallel-commit.md](parallel-commit.md) says why it was not kept.
 
 ## Choices inside it
 
