@@ -68,6 +68,11 @@ rather than four, and a closed loop, which hides stalls. With a hot balance the 
 Both agree with the earlier trials. We did not find out why a disk that syncs in 0.15 ms costs a
 transaction 17 ms more.
 
+**With the leader killed**, once each, writes paused for 0.38 s on PostgreSQL at 20,000 a second, 0.65 s
+on etcd at 8,000, and 6.3 s on Kafka without fsync at 2,000. Kafka's two remaining brokers then kept
+pace, but gained nothing on their backlog within the trial. On a busy machine its pause was 2.7 to
+5.1 s in five trials, and a dead writer held its consumers for 10.3 and 10.5 s.
+
 ## Smaller choices
 
 - **Logical decoding, not polling,** feeds PostgreSQL's relay. A poller by sequence number must wait
