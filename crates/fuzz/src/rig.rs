@@ -62,7 +62,7 @@ pub fn workers(id: NodeId, nodes: u32, incarnation: Incarnation, disk: DiskState
         // So that a few batches bring on a checkpoint.
         log_bytes: 4 << 10,
         slice_bytes: 256 << 10,
-        jobs_per_second_min: 2000,
+        jobs_per_turn: 128,
         transfer_bytes_per_second: 1 << 20,
     };
     Worker::all(&config, first_map(nodes))
@@ -180,8 +180,7 @@ impl Rig {
         let (caller, deadline) = (Caller(self.callers), self.now.instant + TIMEOUT);
         self.unanswered.insert(caller);
         let worker = WorkerId::of(job.group(), SHARDS);
-        let arrived = self.now.instant;
-        self.mail.push_back((node, worker, Input::Job { caller, job, arrived, deadline }));
+        self.mail.push_back((node, worker, Input::Job { caller, job, deadline }));
     }
 
     fn tell_all(&mut self, node: usize, input: impl Fn() -> Input) {

@@ -27,8 +27,8 @@ pub struct Config {
     pub log_bytes: u64,
     /// How much of a checkpoint is made, or sent, at a time. 256 KiB takes well under 1 ms.
     pub slice_bytes: usize,
-    /// However long jobs wait for a shard, it starts this many a second.
-    pub jobs_per_second_min: u32,
+    /// How many of clients' jobs a shard starts in one turn. The rest wait for the next.
+    pub jobs_per_turn: usize,
     /// The most that the node receives of peers' checkpoints.
     pub transfer_bytes_per_second: u64,
 }

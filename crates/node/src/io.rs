@@ -57,9 +57,8 @@ pub enum Input {
     Start,
     /// Due every [`crate::TICK`]. Late ticks are dropped, not made up for.
     Tick,
-    /// Gets exactly one [`Effect::Reply`], soon after the deadline at the latest. It `arrived`
-    /// when it was left for the worker.
-    Job { caller: Caller, job: Job, arrived: Instant, deadline: Instant },
+    /// Gets exactly one [`Effect::Reply`], soon after the deadline at the latest.
+    Job { caller: Caller, job: Job, deadline: Instant },
     /// Gets one [`Effect::Status`] at once.
     Status { caller: Caller },
     /// For the worker that [`WorkerId::of`] gives for the envelope's group. The sender may be a

@@ -27,8 +27,8 @@ use crate::{Error, ServeArgs, joining, machine, planning, stopping};
 /// For all shards together: a second or so at full load. Less under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
 const SLICE_BYTES: usize = 256 << 10;
-/// A tenth of what a shard does with a slow core, so that it is not throttled for a busy machine.
-const JOBS_PER_SECOND_MIN: u32 = 2000;
+/// More than arrive in a turn below capacity. With what they ask of peers, a few milliseconds.
+const JOBS_PER_TURN: usize = 128;
 /// Room for every client to reconnect at once.
 const ACCEPT_BACKLOG: u32 = 4096;
 /// For each runtime's reads of the disk. Further reads wait their turn.
@@ -104,7 +104,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
         log_cache_bytes: LOG_CACHE_BYTES.min(options.memory_limit as usize / 16) / options.shards,
         log_bytes: options.log_bytes,
         slice_bytes: SLICE_BYTES,
-        jobs_per_second_min: JOBS_PER_SECOND_MIN,
+        jobs_per_turn: JOBS_PER_TURN,
         transfer_bytes_per_second: options.catch_up_bytes_per_second,
     };
     let checkpoints = Checkpoints::open(disk.clone())?;

@@ -22,10 +22,9 @@ pub struct Shape {
     pub log_bytes: u64,
     pub slice_bytes: usize,
     pub scrubs_log: bool,
+    pub jobs_per_turn: usize,
     /// Whether one node's wall clock may go wrong.
     pub wrong_clock: bool,
-    /// Whether jobs seem to have queued for their shards, which are then throttled.
-    pub is_crowded: bool,
     /// Whether nodes come and go, and the planner runs.
     pub churns: bool,
     /// Machines that are off until the operator adds them.
@@ -46,8 +45,8 @@ impl Shape {
             log_bytes: 1 << 30,
             slice_bytes: 256 << 10,
             scrubs_log: false,
+            jobs_per_turn: 128,
             wrong_clock: false,
-            is_crowded: false,
             churns: false,
             spares: 0,
             racks: 1,
@@ -77,7 +76,7 @@ impl Shape {
             scrubs_log: chance.percent(50),
             // It takes two sound clocks to outvote a wrong one.
             wrong_clock: nodes >= 3 && chance.percent(30),
-            is_crowded: chance.percent(10),
+            jobs_per_turn: chance.pick(&[1, 2, 128, 128]),
             ..Self::plain(nodes, settings.partitions)
         }
     }

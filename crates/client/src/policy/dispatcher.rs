@@ -19,6 +19,7 @@ use rand::{Rng, SeedableRng};
 use super::backoff::Budget;
 use super::errand::{Errand, Stage};
 use super::router::Router;
+use super::shedding::Shedding;
 use super::surveys::Surveys;
 use super::{Counts, Effect, Input, Task};
 
@@ -44,6 +45,7 @@ pub struct Dispatcher<W> {
     router: Router,
     surveys: Surveys,
     budget: Budget,
+    shedding: Shedding,
     next_review: Option<Instant>,
     /// The end of the last stall. Silence before this is not held against any node.
     awake_since: Instant,
@@ -65,6 +67,7 @@ impl<W> Dispatcher<W> {
             router: Router::new(map),
             surveys: Surveys::default(),
             budget: Budget::full(),
+            shedding: Shedding::default(),
             next_review: None,
             awake_since: Instant(0),
             counts: Counts::default(),
@@ -77,6 +80,10 @@ impl<W> Dispatcher<W> {
             Input::Submit { waiter, mut task, timeout, wall } => {
                 let refusal = self.admit(&mut task, wall).err();
                 let call = Box::new(Pending { waiter, errand: Errand::new(now, task, timeout) });
+                let refusal = refusal.or_else(|| self.shed(now, &call.errand));
+                if refusal.is_none() {
+                    self.budget.earn();
+                }
                 self.proceed(now, call, refusal.map(Response::Refused), effects);
             }
             Input::Answered { node, number, response } => {
@@ -161,7 +168,6 @@ impl<W> Dispatcher<W> {
         if self.calls.len() >= CALLS_MAX {
             return Err(Refusal::Busy { retry_after: SILENCE });
         }
-        self.budget.earn();
         if let Task::Request(request) = task {
             check(request)?;
             if let Request::Batch(batch @ Batch { id: None, .. }) = Arc::make_mut(request)
@@ -171,6 +177,14 @@ impl<W> Dispatcher<W> {
             }
         }
         Ok(())
+    }
+
+    fn shed(&mut self, now: Instant, errand: &Errand) -> Option<Refusal> {
+        self.shedding.is_on(now).then_some(())?;
+        let group = errand.group(&self.map().catalog).ok()?;
+        let (kind, _) = errand.kind(self.router.leader(group)?, group)?;
+        let is_shed = self.shedding.sheds(kind, &mut self.rng);
+        is_shed.then_some(Refusal::Busy { retry_after: SILENCE })
     }
 
     fn answered(
@@ -292,9 +306,21 @@ impl<W> Dispatcher<W> {
         answer: Response,
         effects: &mut Vec<Effect<W>>,
     ) {
+        let sent = call.errand.stage;
         let mut response = call.errand.answer(now, answer, &mut self.budget, &mut self.rng);
         if call.errand.is_content_with(self.map()) {
             response = call.errand.refreshed(now, self.router.map(), &mut self.rng);
+        }
+        if let Stage::Sent { node, group, .. } = sent
+            && let Some((kind, partition)) = call.errand.kind(node, group)
+        {
+            match response {
+                Some(Response::Refused(Refusal::Busy { .. })) => {
+                    self.shedding.refused(now, kind, partition);
+                }
+                Some(_) => self.shedding.served(kind),
+                None => {}
+            }
         }
         self.proceed(now, call, response, effects);
     }

@@ -6,12 +6,15 @@
 use std::time::Duration;
 
 use kore_control::{Amendment, ClusterMap, GroupId, Proposal};
-use kore_model::{Catalog, Doubt, Instant, Invalid, NodeId, Refusal, Response};
+use kore_model::{
+    Catalog, Doubt, Instant, Invalid, NodeId, PartitionId, Refusal, Request, Response,
+};
 use kore_wire::Options;
 use rand::Rng;
 
 use super::Task;
 use super::backoff::{Budget, backoff};
+use super::shedding::Kind;
 
 #[derive(Debug)]
 pub struct Errand {
@@ -87,6 +90,15 @@ impl Errand {
 
     fn is_asking(&self) -> bool {
         matches!(self.latest, Latest::Asking { .. })
+    }
+
+    /// What it would count as, were it sent there.
+    pub fn kind(&self, node: NodeId, group: GroupId) -> Option<(Kind, PartitionId)> {
+        let (Task::Request(request), partition) = (&self.task, group.partition()?) else {
+            return None;
+        };
+        let is_batch = matches!(**request, Request::Batch(_));
+        Some((if is_batch { Kind::BatchFor(partition) } else { Kind::ReadAt(node) }, partition))
     }
 
     /// The node gets less time than is left, so that its refusal can arrive before the deadline.

@@ -14,6 +14,7 @@ mod dispatcher;
 mod errand;
 mod io;
 mod router;
+mod shedding;
 mod subscriptions;
 mod surveys;
 #[cfg(test)]

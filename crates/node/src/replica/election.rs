@@ -15,8 +15,9 @@ use crate::turn::Turn;
 /// Raft's unit of time.
 pub(crate) const RAFT_TICK: Duration = Duration::from_millis(50);
 pub(super) const HEARTBEAT_TICKS: usize = 2;
-/// Silence for 0.6 to 1 s starts an election.
+/// After 0.6 s of silence the followers stand in turn. If that fails, chance parts them.
 pub(super) const ELECTION_TICKS: Range<usize> = 12..20;
+const TIMEOUT_TICKS: Range<usize> = ELECTION_TICKS.start + 3..ELECTION_TICKS.end;
 /// How often a leader checks on its followers.
 pub(super) const CHECK_TICKS: usize = 2 * HEARTBEAT_TICKS;
 
@@ -34,14 +35,16 @@ pub(super) struct Election {
 #[derive(Clone, Copy, Debug)]
 struct Hurry {
     term: u64,
-    /// The leader that died. With none, only the preferred replica hurries.
+    /// The leader that is gone. With none, only the preferred replica hurries.
     lost: Option<NodeId>,
+    /// Its process has ended, so whatever still comes from it is old.
+    is_dead: bool,
     ticks: usize,
 }
 
 impl Election {
     pub fn hurry_if_preferred(&mut self, term: u64) {
-        self.hurry = Some(Hurry { term, lost: None, ticks: 0 });
+        self.hurry = Some(Hurry { term, lost: None, is_dead: false, ticks: 0 });
     }
 }
 
@@ -52,7 +55,7 @@ impl Replica {
         if led {
             rare!("a follower saw its leader's process end");
             let term = self.raft.term;
-            self.election.hurry = Some(Hurry { term, lost: Some(peer), ticks: 0 });
+            self.election.hurry = Some(Hurry { term, lost: Some(peer), is_dead: true, ticks: 0 });
             self.hurry(turn);
         }
         led
@@ -72,11 +75,17 @@ impl Replica {
             return;
         }
         self.election.benchmark = self.raft.raft_log.committed;
+        if self.leader().is_some() && self.raft.election_elapsed >= ELECTION_TICKS.start {
+            rare!("a follower gave up on a silent leader");
+            let (term, lost) = (self.raft.term, self.leader());
+            self.election.hurry = Some(Hurry { term, lost, is_dead: false, ticks: 0 });
+            self.raft.leader_id = INVALID_ID;
+        }
         self.hurry(turn);
         let may_stand = self.may_stand(turn);
         let raft = &mut self.raft;
         if raft.election_elapsed == 0 || self.election.timeout == 0 {
-            self.election.timeout = turn.node.rng.random_range(ELECTION_TICKS);
+            self.election.timeout = turn.node.rng.random_range(TIMEOUT_TICKS);
         }
         if may_stand {
             raft.set_randomized_election_timeout(self.election.timeout);
@@ -97,7 +106,8 @@ impl Replica {
     /// The survivors stand in turn, a tick apart, until the term moves on.
     fn hurry(&mut self, turn: &Turn) {
         let Some(hurry) = self.election.hurry.take() else { return };
-        let leads_still = self.leader().is_some_and(|leader| Some(leader) != hurry.lost);
+        let leads_still =
+            self.leader().is_some_and(|leader| !hurry.is_dead || Some(leader) != hurry.lost);
         if hurry.term != self.raft.term || hurry.ticks > ELECTION_TICKS.start || leads_still {
             return;
         }

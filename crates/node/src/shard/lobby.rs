@@ -1,39 +1,50 @@
-//! Where clients' jobs wait while the shard is [throttled](super::throttle). Nothing has been done
-//! for them yet, so waiting costs only their memory, and refusing them wastes nothing.
+//! Where clients' jobs wait when there are more than one turn should start.
 //!
-//! Each partition has a line for reads and one for batches, and the lines take turns. So a hot
-//! partition waits behind itself. And clients that read before they write are held up at the read,
-//! since only those who got past it come back with a batch.
+//! A turn does all that its peers ask, since that work is half done, and starts only so many jobs.
+//! So however much is offered, turns stay short and what has begun gets finished. Nothing has been
+//! done for the jobs that wait here, and refusing them wastes nothing.
+//!
+//! - Each partition has a line for reads and one for batches, and the lines take turns. So a hot
+//!   partition waits behind itself. And clients that read before they write are held up at the
+//!   read, since only those who got past it come back with a batch.
+//! - A burst, or the backlog from a stall or a failover, is left to drain. Only a crowd that stays
+//!   is refused.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::ops::Range;
 use std::time::Duration;
 
 use kore_model::{Instant, PartitionId};
 use kore_partition::rare;
 
 use super::tenure::BUSY;
-use super::throttle::Throttle;
 use crate::Caller;
 use crate::job::Work;
 use crate::turn::Turn;
 
-/// The backlog from a failover is gone within this long. What lasts longer is overload.
+/// A job that has waited this long is part of a crowd. It is well short of the silence at which a
+/// client doubts a node.
+const LONG_WAIT: Duration = Duration::from_millis(100);
+/// A crowd that lasts longer is no backlog, but overload.
 const BACKLOG_LASTS: Duration = Duration::from_secs(3);
-/// The longest wait under overload. It is short of the silence at which a client doubts a node.
-const OVERLOAD_WAIT: Duration = Duration::from_millis(100);
-/// No disk takes this long over one sync, so any more is spent in a queue.
-const SYNC_MAX: Duration = Duration::from_millis(100);
+/// A crowd that is back within this long never left.
+const LULL: Duration = Duration::from_secs(1);
+/// No disk takes this long over one sync. It has a queue, and batches had better wait here.
+const SYNC_MAX: Duration = Duration::from_millis(200);
 /// About a second of the hottest partition that we expect. Half of it is taken for overload.
 const BYTES_MAX: usize = 64 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Lobby {
-    throttle: Throttle,
     /// None is empty.
-    lines: BTreeMap<Line, VecDeque<Visitor>>,
+    lines: BTreeMap<Line, VecDeque<(Instant, Visitor)>>,
     last_served: Line,
     bytes: usize,
+    /// In this turn.
+    started: usize,
+    /// From when the present crowd was first seen to when it was last.
+    crowd: Option<Range<Instant>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,62 +57,81 @@ struct Line {
 pub(super) struct Visitor {
     pub caller: Caller,
     pub work: Work,
-    pub arrived: Instant,
     pub deadline: Instant,
 }
 
 impl Lobby {
     /// Gives the visitor back if it may start at once.
     pub fn enter(&mut self, to: PartitionId, visitor: Visitor, turn: &mut Turn) -> Option<Visitor> {
-        let now = turn.now.instant;
-        let for_disk = turn.node.wal.backlog(now).saturating_sub(SYNC_MAX);
-        self.throttle.note_arrival(for_disk.max(now - visitor.arrived));
-        if self.lines.is_empty() && self.throttle.may_start(now) {
+        let line = Line { partition: to, is_read: matches!(visitor.work, Work::Read(_)) };
+        if self.lines.is_empty() && self.has_room(turn) && line.can_move(turn) {
+            self.started += 1;
             return Some(visitor);
         }
-        if self.bytes >= BYTES_MAX {
+        if self.bytes < BYTES_MAX {
+            rare!("a job waited in the lobby");
+            self.bytes += visitor.work.bytes();
+            self.lines.entry(line).or_default().push_back((turn.now.instant, visitor));
+        } else {
             turn.refuse(visitor.caller, BUSY);
-            return None;
         }
-        rare!("a job waited in the lobby");
-        self.bytes += visitor.work.bytes();
-        let line = Line { partition: to, is_read: matches!(visitor.work, Work::Read(_)) };
-        self.lines.entry(line).or_default().push_back(visitor);
         None
     }
 
-    /// The next visitor whose turn has come.
-    pub fn call_next(&mut self, now: Instant) -> Option<(PartitionId, Visitor)> {
-        let mut after = self.lines.range((Excluded(self.last_served), Unbounded));
-        let (&line, _) = after.next().or(self.lines.first_key_value())?;
-        self.throttle.may_start(now).then_some(())?;
-        let visitors = self.lines.get_mut(&line)?;
-        let visitor = visitors.pop_front()?;
+    /// The next visitor that may start. Call it at the end of each turn, until there is none.
+    pub fn call_next(&mut self, turn: &Turn) -> Option<(PartitionId, Visitor)> {
+        let Some(line) = self.next_line(turn) else {
+            self.started = 0;
+            return None;
+        };
+        let visitors = self.lines.get_mut(&line).expect("it was just found");
+        let (_, visitor) = visitors.pop_front().expect("no line is empty");
         if visitors.is_empty() {
             self.lines.remove(&line);
         }
-        (self.last_served, self.bytes) = (line, self.bytes - visitor.work.bytes());
+        (self.last_served, self.started) = (line, self.started + 1);
+        self.bytes -= visitor.work.bytes();
         Some((line.partition, visitor))
     }
 
-    /// Refuses those who have waited too long.
+    /// Refuses those who are out of time, and under overload those who have waited long.
     pub fn tick(&mut self, turn: &mut Turn) {
         let now = turn.now.instant;
-        self.throttle.adjust(now, turn.node.config.jobs_per_second_min.into());
-        let is_overloaded =
-            self.throttle.engaged_for(now) > BACKLOG_LASTS || self.bytes > BYTES_MAX / 2;
+        let has_waited = |since: Instant| now - since > LONG_WAIT;
+        self.crowd.take_if(|crowd| now - crowd.end > LULL);
+        if self.lines.values().any(|visitors| has_waited(visitors[0].0)) {
+            self.crowd.get_or_insert(now..now).end = now;
+        }
+        let is_overloaded = self.bytes > BYTES_MAX / 2
+            || self.crowd.as_ref().is_some_and(|crowd| crowd.end - crowd.start > BACKLOG_LASTS);
         self.lines.retain(|_, visitors| {
-            visitors.retain(|visitor| {
-                let stays = now < visitor.deadline
-                    && !(is_overloaded && now - visitor.arrived > OVERLOAD_WAIT);
-                if !stays {
+            visitors.retain(|&(since, ref visitor)| {
+                let must_go = now >= visitor.deadline || (is_overloaded && has_waited(since));
+                if must_go {
                     rare!("a job was turned out of the lobby");
                     self.bytes -= visitor.work.bytes();
                     turn.refuse(visitor.caller, BUSY);
                 }
-                stays
+                !must_go
             });
             !visitors.is_empty()
         });
+    }
+
+    fn next_line(&self, turn: &Turn) -> Option<Line> {
+        self.has_room(turn).then_some(())?;
+        let after = self.lines.range((Excluded(self.last_served), Unbounded));
+        let lines = after.chain(self.lines.range(..=self.last_served));
+        lines.map(|(&line, _)| line).find(|line| line.can_move(turn))
+    }
+
+    fn has_room(&self, turn: &Turn) -> bool {
+        self.started < turn.node.config.jobs_per_turn
+    }
+}
+
+impl Line {
+    fn can_move(self, turn: &Turn) -> bool {
+        self.is_read || turn.node.wal.backlog(turn.now.instant) <= SYNC_MAX
     }
 }

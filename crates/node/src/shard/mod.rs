@@ -8,7 +8,6 @@ mod reads;
 mod routes;
 mod saver;
 mod tenure;
-mod throttle;
 mod transfer;
 mod upkeep;
 
@@ -115,9 +114,9 @@ impl Shard {
     pub fn step(&mut self, input: Input, turn: &mut Turn) {
         match input {
             Input::Tick => self.tick(turn),
-            Input::Job { caller, job, arrived, deadline } => {
+            Input::Job { caller, job, deadline } => {
                 let id = job.group().partition().expect("a shard's jobs are for partitions");
-                let visitor = Visitor { caller, work: job.work, arrived, deadline };
+                let visitor = Visitor { caller, work: job.work, deadline };
                 // Whoever has come to the wrong node is told so at once.
                 let leads = self.hosts.get(&id).is_some_and(|host| host.replica.is_leader());
                 let due = if leads { self.lobby.enter(id, visitor, turn) } else { Some(visitor) };
@@ -159,7 +158,7 @@ impl Shard {
     }
 
     pub fn finish(&mut self, turn: &mut Turn) {
-        while let Some((id, visitor)) = self.lobby.call_next(turn.now.instant) {
+        while let Some((id, visitor)) = self.lobby.call_next(turn) {
             self.start(id, visitor, turn);
         }
         for id in self.stirred.drain(..) {
@@ -176,7 +175,7 @@ impl Shard {
     }
 
     fn start(&mut self, id: PartitionId, visitor: Visitor, turn: &mut Turn) {
-        let Visitor { caller, work, deadline, .. } = visitor;
+        let Visitor { caller, work, deadline } = visitor;
         let Some(host) = stir(&mut self.hosts, &mut self.stirred, id.into()) else {
             let leader = self.routes.choose(id, false, turn).filter(|leader| *leader != turn.id());
             return turn.refuse(caller, Refusal::NotLeader { partition: Some(id), leader });

@@ -94,7 +94,7 @@ impl Steward {
                 self.take_up(map, turn);
             }
             Input::Tick => self.tick(turn),
-            Input::Job { caller, job, deadline, .. } => match job.work {
+            Input::Job { caller, job, deadline } => match job.work {
                 Work::Amend(proposal) => self.control.submit(caller, proposal, deadline, turn),
                 Work::Batch(_) | Work::Read(_) => unreachable!("these are for a shard"),
             },

@@ -40,7 +40,7 @@ fn config(id: u32) -> Config {
         log_cache_bytes: 0,
         log_bytes: 1,
         slice_bytes: 1,
-        jobs_per_second_min: 1,
+        jobs_per_turn: 1,
         transfer_bytes_per_second: 1,
     }
 }

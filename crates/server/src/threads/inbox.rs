@@ -16,7 +16,6 @@ use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, oneshot};
 
 use crate::api::{Connection, ConnectionId, Due, ReplyTo};
-use crate::clock;
 use crate::peer::Incoming;
 
 /// About 4,000 small jobs, which is tens of milliseconds of a worker's time.
@@ -49,7 +48,6 @@ pub enum Mail {
     Input(Input),
     Job {
         job: Job,
-        arrived: Instant,
         deadline: Instant,
         reply_to: ReplyTo,
     },
@@ -140,13 +138,13 @@ impl Inbox {
 
     /// Those for which there is no room are refused at once.
     pub fn offer(&self, offers: impl IntoIterator<Item = Offer>) {
-        let (mut offers, arrived) = (offers.into_iter(), clock::instant());
+        let mut offers = offers.into_iter();
         self.add(|waiting| {
             while waiting.job_bytes <= JOB_BYTES_MAX
                 && let Some(Offer { job, charge, deadline, reply_to }) = offers.next()
             {
                 waiting.job_bytes += charge.0;
-                waiting.bag.mail.push(Mail::Job { job, arrived, deadline, reply_to });
+                waiting.bag.mail.push(Mail::Job { job, deadline, reply_to });
             }
         });
         offers.for_each(|offer| offer.reply_to.deliver(Response::Refused(BUSY)));

@@ -45,9 +45,9 @@ pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc
         for mail in bag.mail.drain(..) {
             match mail {
                 Mail::Input(input) => driver.step(now, input),
-                Mail::Job { job, arrived, deadline, reply_to } => {
+                Mail::Job { job, deadline, reply_to } => {
                     let caller = driver.name(reply_to);
-                    driver.step(now, Input::Job { caller, job, arrived, deadline });
+                    driver.step(now, Input::Job { caller, job, deadline });
                 }
                 Mail::Status(to) => driver.report(now, to),
                 Mail::Envelopes { from, len } => {

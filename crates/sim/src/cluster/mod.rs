@@ -20,7 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterId, ClusterMap, DiskId, GroupId, Member};
-use kore_model::{Event, Instant, NodeId, Offset, PartitionId, Response, StreamId, Timestamp};
+use kore_model::{Event, NodeId, Offset, PartitionId, Response, StreamId, Timestamp};
 use kore_node::{Caller, DiskState, Incarnation, Input, Job, WorkerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -179,12 +179,9 @@ impl Cluster {
     /// Gives a job to the host's process, which must be running.
     pub(crate) fn submit(&mut self, host: HostId, job: Job, timeout: Duration) -> Caller {
         self.last_caller.0 += 1;
-        let (caller, now) = (self.last_caller, self.clocks(host).instant);
-        // Simulated work takes no time, so a crowd has to be feigned.
-        let queued = if self.shape.is_crowded { 10_000 } else { 0 };
-        let (arrived, deadline) = (Instant(now.0.saturating_sub(queued)), now + timeout);
+        let (caller, deadline) = (self.last_caller, self.clocks(host).instant + timeout);
         let worker = self.running(host).worker_of(job.group());
-        self.post(host, worker, Input::Job { caller, job, arrived, deadline });
+        self.post(host, worker, Input::Job { caller, job, deadline });
         caller
     }
 

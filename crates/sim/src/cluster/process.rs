@@ -164,7 +164,7 @@ impl Cluster {
             log_cache_bytes: self.shape.log_cache_bytes,
             log_bytes: self.shape.log_bytes,
             slice_bytes: self.shape.slice_bytes,
-            jobs_per_second_min: 20,
+            jobs_per_turn: self.shape.jobs_per_turn,
             transfer_bytes_per_second: self.chance.pick(&[100 << 10, 100 << 20]),
         };
         log.needs = vec![0; config.shards + 1];

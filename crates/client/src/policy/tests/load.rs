@@ -59,7 +59,7 @@ fn a_busy_leader_is_left_alone_for_as_long_as_it_asks() {
 }
 
 #[test]
-fn a_leader_that_refuses_everything_sees_a_tenth_more_calls() {
+fn a_leader_that_refuses_everything_sees_few_calls() {
     let (mut story, mut answered) = (Story::new(), 0);
     for millis in 0..20_000 {
         if millis < 10_000 {
@@ -73,8 +73,35 @@ fn a_leader_that_refuses_everything_sees_a_tenth_more_calls() {
     }
     let counts = story.dispatcher.counts();
     assert_eq!((counts.batches, counts.batch_attempts), (10_000, story.sent.len() as u64));
-    assert!((10_900..=11_050).contains(&counts.batch_attempts), "{counts:?}");
-    assert!(story.finished.values().all(|(_, response)| *response == busy(0)));
+    assert!((1000..=1400).contains(&counts.batch_attempts), "{counts:?}");
+    let is_busy = |it: &Response| matches!(it, Response::Refused(Refusal::Busy { .. }));
+    assert!(story.finished.values().all(|(_, response)| is_busy(response)));
+
+    story.put();
+    assert_eq!(story.sent.len(), answered + 1, "the overload is forgotten");
+}
+
+/// Makes a get each millisecond, and returns how many were sent. Those that `is_hot` picks are
+/// refused.
+fn gets_sent(is_hot: impl Fn(PartitionId) -> bool) -> usize {
+    let (mut story, mut answered) = (Story::new(), 0);
+    for number in 0..6000 {
+        story.submit(Request::Get(Key::new("orders", format!("{number}"))).into());
+        story.wait_ms(1);
+        while let Some((_, call)) = story.sent.get(answered) {
+            let Request::Get(key) = &*call.request else { unreachable!() };
+            let is_refused = is_hot(story.map.catalog.partition_of_key(&key.bytes));
+            story.answer_copy(answered, if is_refused { busy(0) } else { Response::Row(None) });
+            answered += 1;
+        }
+    }
+    answered
+}
+
+#[test]
+fn reads_are_shed_for_a_busy_node_but_not_for_one_hot_partition() {
+    assert!(gets_sent(|_| true) < 1000);
+    assert!(gets_sent(|partition| partition == P0) >= 6000);
 }
 
 #[test]

@@ -1,0 +1,61 @@
+//! Refuses calls on the spot that an overloaded node would only have refused later.
+//!
+//! A refusal over the network costs both ends a good part of what the call would have. So for each
+//! call that ends busy, a few more of its kind are turned away unsent, until a node refuses only one
+//! in six of those that it gets. Nothing is shed until a caller has been refused anyway.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kore_model::{Instant, NodeId, PartitionId};
+use rand::Rng;
+
+/// Percentage points, for a call that ends busy. One that is served takes off one.
+const RISE: u32 = 5;
+/// The rest go through, to find out when the node is well again.
+const PERCENT_MAX: u32 = 90;
+/// With no refusal for this long, the overload is over.
+const MEMORY: Duration = Duration::from_secs(2);
+
+/// Calls that share a fate. A client has too few reads to judge each partition's apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    ReadAt(NodeId),
+    BatchFor(PartitionId),
+}
+
+#[derive(Debug, Default)]
+pub struct Shedding(BTreeMap<Kind, Strain>);
+
+#[derive(Clone, Copy, Debug)]
+struct Strain {
+    percent: u32,
+    /// The last refusal.
+    at: Instant,
+    by: PartitionId,
+}
+
+impl Shedding {
+    /// Whether any call might be shed. Nearly always, none is.
+    pub fn is_on(&mut self, now: Instant) -> bool {
+        self.0.retain(|_, strain| now - strain.at < MEMORY);
+        !self.0.is_empty()
+    }
+
+    pub fn sheds(&self, kind: Kind, rng: &mut impl Rng) -> bool {
+        self.0.get(&kind).is_some_and(|strain| rng.random_ratio(strain.percent, 100))
+    }
+
+    pub fn served(&mut self, kind: Kind) {
+        if let Some(strain) = self.0.get_mut(&kind) {
+            strain.percent = strain.percent.saturating_sub(1);
+        }
+    }
+
+    pub fn refused(&mut self, now: Instant, kind: Kind, by: PartitionId) {
+        let strain = self.0.entry(kind).or_insert(Strain { percent: 0, at: now, by });
+        // One hot partition must not cost its neighbours their reads.
+        let rise = if matches!(kind, Kind::ReadAt(_)) && strain.by == by { 0 } else { RISE };
+        *strain = Strain { percent: PERCENT_MAX.min(strain.percent + rise), at: now, by };
+    }
+}
