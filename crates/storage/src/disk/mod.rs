@@ -45,6 +45,9 @@ pub trait Disk: Debug + Send + Sync {
     fn list(&self, directory: &str) -> Result<Vec<String>>;
 
     fn sync_directory(&self, directory: &str) -> Result<()>;
+
+    /// While it holds, other writes may go faster at some cost to the log's flushes.
+    fn set_hurry(&self, _is_hurried: bool) {}
 }
 
 pub trait File: Debug + Send + Sync {

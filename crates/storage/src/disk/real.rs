@@ -126,6 +126,10 @@ impl Disk for RealDisk {
         let opened = self.at(directory, |full| fs::File::open(full))?;
         opened.sync_all().map_err(|cause| Error::sync(directory, cause))
     }
+
+    fn set_hurry(&self, is_hurried: bool) {
+        self.trickle.set_wide(is_hurried);
+    }
 }
 
 impl File for RealFile {

@@ -4,16 +4,15 @@
 //! kernel chose, and the log's flushes would wait behind them. So a node has only a *window* of
 //! them at the device. This makes nothing durable: only a sync does.
 //!
-//! A narrow window carries one window for each trip to the device, which may be less than the node
-//! is given. So it widens for as long as there is no lull in the writing.
+//! One window for each trip to the device may be less than the node is given. Checkpoints can wait,
+//! and events cannot, so the window is wide while those are piling up.
 
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
@@ -22,21 +21,20 @@ use crate::{Error, Result};
 const PIECE_BYTES: usize = 128 << 10;
 /// A smaller piece takes the device about as long. This also bounds the files that are kept open.
 const PIECE_COST_MIN: usize = 64 << 10;
-/// From a quarter of a millisecond of a fast disk.
-const WINDOW_BYTES: Range<usize> = 256 << 10..2 << 20;
-/// It grows by its least size in each of these.
-const WIDENING: Duration = Duration::from_millis(200);
-const LULL: Duration = Duration::from_millis(5);
+/// A quarter of a millisecond of a fast disk.
+const NARROW_BYTES: usize = 256 << 10;
+const WIDE_BYTES: usize = 2 << 20;
 
 #[derive(Debug, Default)]
-pub struct Trickle(Mutex<Window>);
+pub struct Trickle {
+    window: Mutex<Window>,
+    is_wide: AtomicBool,
+}
 
 #[derive(Debug, Default)]
 struct Window {
     /// At the device, or done and not yet asked about. Oldest first.
     pieces: VecDeque<Piece>,
-    /// From the last lull to the last write.
-    spell: Option<Range<Instant>>,
     /// The kernel tells of a failed write only once, so a later sync would succeed.
     failure: Option<(Arc<str>, io::ErrorKind)>,
 }
@@ -66,35 +64,35 @@ impl Trickle {
         for (offset, bytes) in (offset..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES)) {
             file.write_all_at(bytes, offset).map_err(|cause| Error::io(path, cause))?;
             let piece = Piece { file: file.clone(), path: path.clone(), offset, len: bytes.len() };
-            self.0.lock().admit(piece)?;
+            let width = if self.is_wide.load(Relaxed) { WIDE_BYTES } else { NARROW_BYTES };
+            self.window.lock().admit(piece, width)?;
         }
         Ok(())
     }
 
+    pub fn set_wide(&self, is_wide: bool) {
+        self.is_wide.store(is_wide, Relaxed);
+    }
+
     /// Lets go of a file that has been deleted, whose room is not free while it is open.
     pub fn forget(&self, path: &str) {
-        self.0.lock().pieces.retain(|piece| *piece.path != *path);
+        self.window.lock().pieces.retain(|piece| *piece.path != *path);
     }
 
     /// Fails if any piece has. No sync counts until this has been asked after it.
     pub fn check(&self) -> Result<()> {
-        self.0.lock().check()
+        self.window.lock().check()
     }
 }
 
 impl Window {
-    fn admit(&mut self, piece: Piece) -> Result<()> {
-        let now = Instant::now();
-        let since = self.spell.take().filter(|it| now - it.end < LULL).map_or(now, |it| it.start);
-        let steps = 1 + (now - since).div_duration_f32(WIDENING) as usize;
-        let width = WINDOW_BYTES.start.saturating_mul(steps).min(WINDOW_BYTES.end);
+    fn admit(&mut self, piece: Piece, width: usize) -> Result<()> {
         while self.pieces.iter().chain([&piece]).map(Piece::cost).sum::<usize>() > width {
             let oldest = self.pieces.pop_front().expect("one piece always fits");
             self.write_back(&oldest, Step::Finish);
         }
         self.write_back(&piece, Step::Begin);
         self.pieces.push_back(piece);
-        self.spell = Some(since..Instant::now());
         self.check()
     }
 

@@ -146,15 +146,21 @@ impl EventStore {
     /// few milliseconds from a thread that can wait for the disk. After an error, call it again.
     pub fn sweep(&self) -> Result<()> {
         let _sweeping = self.sweeping.lock();
-        let due = self.usage.unwritten.load(Relaxed) > self.directory.config.memory_bytes / 4;
+        let Directory { disk, config, .. } = &*self.directory;
+        let unwritten = || self.usage.unwritten.load(Relaxed);
+        let due = unwritten() > config.memory_bytes / 4;
         if !due && !self.is_over_limit() {
             return Ok(());
         }
         self.delete_removed()?;
-        self.all().iter().try_for_each(|series| {
+        let swept = self.all().iter().try_for_each(|series| {
+            // With more than made the sweep due, it is losing ground.
+            disk.set_hurry(unwritten() > config.memory_bytes / 3);
             series.evict();
             series.write_tail()
-        })
+        });
+        disk.set_hurry(false);
+        swept
     }
 
     /// Makes durable every event that has been appended to this stream partition.
