@@ -91,6 +91,9 @@ impl Steward {
             Input::Start => {
                 let map = self.next_map.take().expect("a node starts with a map");
                 self.inheritance.start(&map, turn);
+                // Ahead of all that a shard writes, so no run adds to a log under another's mark.
+                self.mark(turn);
+                turn.node.wal.seal(turn.now.instant, turn.effects);
                 self.take_up(map, turn);
             }
             Input::Tick => self.tick(turn),
