@@ -39,6 +39,7 @@ pub const RARE_PATHS: &[&str] = &[
     "an inquiry was answered",
     "damage left a log without its anchor",
     "entries that cannot commit were written again",
+    "old entries could not be read back",
     "old entries were read back for a follower",
     "pending adds could overflow",
     "the log recognised a repeated request ID",
