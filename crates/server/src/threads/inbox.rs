@@ -67,8 +67,6 @@ pub struct Bag {
     pub mail: Vec<Mail>,
     /// Still encoded: memory that one thread allocates and another frees is dear to both.
     pub envelopes: Vec<u8>,
-    /// For the clients that this thread serves.
-    pub dues: Vec<(ConnectionId, Due)>,
 }
 
 /// Aligned, so that posting to one does not take another's lock out of the cache.
@@ -88,6 +86,8 @@ pub struct Inbox {
 #[derive(Default)]
 struct Waiting {
     bag: Bag,
+    /// For the clients that this thread serves.
+    dues: Vec<(ConnectionId, Due)>,
     job_bytes: usize,
     is_asleep: bool,
 }
@@ -109,7 +109,7 @@ impl Inbox {
     }
 
     pub fn post_dues(&self, dues: impl IntoIterator<Item = (ConnectionId, Due)>) {
-        self.add(|waiting| waiting.bag.dues.extend(dues));
+        self.add(|waiting| waiting.dues.extend(dues));
     }
 
     /// Empties `envelopes` at once. Whoever can wait for room should then await the result.
@@ -159,8 +159,8 @@ impl Inbox {
     /// Gathers what the sockets have to tell. With nothing there or here, it waits until `until`.
     pub fn wait(&self, events: &mut Events, until: Option<time::Instant>) {
         let until = until.filter(|_| {
-            let Waiting { bag, is_asleep, .. } = &mut *self.waiting.lock();
-            *is_asleep = bag.mail.is_empty() && bag.dues.is_empty();
+            let Waiting { bag, dues, is_asleep, .. } = &mut *self.waiting.lock();
+            *is_asleep = bag.mail.is_empty() && dues.is_empty();
             *is_asleep
         });
         let timeout = until.map_or(Duration::ZERO, |until| until - time::Instant::now());
@@ -170,6 +170,10 @@ impl Inbox {
         if until.is_some() {
             self.waiting.lock().is_asleep = false;
         }
+    }
+
+    pub fn take_dues(&self, empty: &mut Vec<(ConnectionId, Due)>) {
+        std::mem::swap(&mut self.waiting.lock().dues, empty);
     }
 
     /// Swaps all the mail into `empty`.

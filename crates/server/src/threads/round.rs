@@ -31,12 +31,14 @@ pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc
     let (mut events, mut bag) = (Events::with_capacity(EVENTS_PER_ROUND), Bag::default());
     let (mut pace, mut next_tick) = (Pace::start(), clock::next_tick());
     driver.step(clock::now(), Input::Start);
-    let mut has_more = true;
+    let (mut dues, mut has_more) = (Vec::new(), true);
     loop {
         inbox.wait(&mut events, (!has_more).then_some(next_tick));
         let began = Instant::now();
         events.iter().filter(|event| !inbound.note(event)).for_each(|event| front.note(event));
         let mut inputs = front.take_calls();
+        inbox.take_dues(&mut dues);
+        front.answer(&mut dues);
         inbound.read();
 
         inbox.take(&mut bag);
@@ -67,7 +69,6 @@ pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc
             front.shed_to(idler(inbox, node));
         }
         driver.finish(now);
-        front.answer(&mut bag.dues);
 
         has_more =
             front.has_more() || inbound.has_more() || events.iter().count() == EVENTS_PER_ROUND;
