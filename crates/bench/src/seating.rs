@@ -12,8 +12,8 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 const CORES_MIN: usize = 15;
 /// What the main job asks of the shards, and of flushes, consumers and all else that is not a
 /// gateway. In percent.
-const FOR_SHARDS: usize = 68;
-const FOR_OTHERS: usize = 10;
+const FOR_SHARDS: usize = 60;
+const FOR_OTHERS: usize = 13;
 
 /// Read once, before any thread has been kept to fewer.
 static CORES: LazyLock<Vec<usize>> = LazyLock::new(|| {
