@@ -44,7 +44,7 @@ reads its clients' and peers' sockets, drives its worker and writes the answers
   where its replicas' messages are wanted. That takes a thread out of each of six hops. A letter
   between leaders is passed on from there.
 - **Balance.** Partitions do not move between shards: their places in the log are the worker's
-  own. Clients' connections do, two each tick, from a thread whose rounds are long to the one whose
+  own. Clients' connections do, a few each tick, from a thread whose rounds are long to the one whose
   rounds are shortest. Sockets are about a third of the work, which is enough to make up for the hot
   merchant. The busiest shard was at 80% when the mean was 71%. Before, it was 95% against 55%.
 - **Pinning is asked for**, by `--shard-cores`. A node cannot know who else is on its machine, and
@@ -54,6 +54,11 @@ reads its clients' and peers' sockets, drives its worker and writes the answers
 Considered and not built: many small workers that move between threads. It would give a hot
 partition a thread to itself, but the flusher's answers must stay in order across a move, and each
 worker scans the whole log at a restart.
+
+Two more things were tried at 110,000 a second, in single runs on a machine that was not quite
+quiet. Seven shards a node (`9d6b71e`) left three cores for the flushers and everything else, and a
+flusher then waited for a core longer than it ran. Spinning through a nap, rather than sleeping, made
+every figure worse: these cores are probably the two halves of 16 real ones.
 
 ## What it costs
 

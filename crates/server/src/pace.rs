@@ -10,7 +10,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 /// An update passes through a dozen rounds, one after another.
-const PERIOD_MAX: Duration = Duration::from_micros(150);
+const PERIOD_MAX: Duration = Duration::from_micros(200);
 /// The inputs a second at which a worker's rounds are that far apart. Below it they are closer.
 const BUSY_RATE: f64 = 100_000.0;
 /// A shorter nap costs as much as the wake-up that it saves.
@@ -80,8 +80,8 @@ impl Servant {
     /// The more often an update passes through a thread, the less it may nap.
     pub fn nap(self) {
         let tenths = match self {
-            Self::Clients => 8,
-            Self::Flusher => 6,
+            Self::Clients => 6,
+            Self::Flusher => 3,
         };
         nap(Duration::from_micros(SHARDS_PERIOD.load(Relaxed)) * tenths / 10);
     }

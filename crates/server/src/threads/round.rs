@@ -22,7 +22,9 @@ use crate::peer::Inbound;
 
 const EVENTS_PER_ROUND: usize = 256;
 /// A thread whose mail waits less than this, in microseconds, has time enough for its clients.
-const DELAY_EASY: u32 = 40;
+const DELAY_EASY: u32 = 30;
+/// Connections given away at one tick. Enough to be rid of them all in a fraction of a second.
+const SHED_MAX: u32 = 16;
 /// Long enough for clients to notice, and well on the way to an election.
 const ROUND_SLOW: Duration = Duration::from_millis(200);
 
@@ -82,9 +84,11 @@ pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc
     }
 }
 
-/// The shard with the most time to spare, if it has a good deal more than we do.
-fn idler(ours: &Inbox, node: &Node) -> Option<&'static Inbox> {
+/// The shard with the most time to spare, if it has a good deal more than we do, and how many
+/// connections to give it.
+fn idler(ours: &Inbox, node: &Node) -> Option<(&'static Inbox, u32)> {
     let delay = |inbox: &Inbox| inbox.delay.load(Relaxed);
     let idlest = node.shards().iter().min_by_key(|inbox| delay(inbox))?;
-    (delay(ours) > DELAY_EASY.max(delay(idlest) * 5 / 4)).then_some(idlest)
+    let (ours, theirs) = (delay(ours), delay(idlest).max(DELAY_EASY));
+    (ours > theirs * 5 / 4).then_some((idlest, (2 * ours / theirs).min(SHED_MAX)))
 }

@@ -26,8 +26,6 @@ use crate::threads::{Inbox, Mail, Offer};
 
 /// A few hundred small calls, or a millisecond or two of work.
 const READ_BYTES: usize = 32 << 10;
-/// How many connections are given away at a time. Enough to be rid of them all in a few seconds.
-const SHED_AT_ONCE: usize = 2;
 
 slotmap::new_key_type! {
     /// Among one front's connections. An answer that comes too late finds no other in its place.
@@ -38,7 +36,7 @@ pub struct Front {
     api: Arc<Api>,
     inbox: &'static Inbox,
     /// Where the next connections to fall idle are to go, and how many.
-    shedding: Option<(&'static Inbox, usize)>,
+    shedding: Option<(&'static Inbox, u32)>,
     connections: SlotMap<ConnectionId, Connection>,
     /// Those that can go on with no word from their sockets.
     ready: Vec<ConnectionId>,
@@ -70,9 +68,9 @@ impl Front {
         self.review(id, registered);
     }
 
-    /// Gives a few connections to a thread that has more time for them, or stops doing so.
-    pub fn shed_to(&mut self, idler: Option<&'static Inbox>) {
-        self.shedding = idler.map(|to| (to, SHED_AT_ONCE));
+    /// Gives so many connections to a thread that has more time for them, or stops doing so.
+    pub fn shed_to(&mut self, idler: Option<(&'static Inbox, u32)>) {
+        self.shedding = idler;
     }
 
     pub fn note(&mut self, event: &Event) {
