@@ -47,6 +47,8 @@ impl Demo {
             groups: 2,
             preload: 0,
             uniform: false,
+            hot_moves: None,
+            burst: 1,
             hot_balance: true,
             event_bytes: 300,
             seed: rand::random::<u32>().into(),

@@ -67,6 +67,14 @@ pub struct Orders {
     /// Make all merchants alike, rather than give one 30% of the updates
     #[arg(long)]
     uniform: bool,
+    /// Make another merchant the hot one this often
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    #[arg(conflicts_with_all = ["uniform", "fault"])]
+    hot_moves: Option<Duration>,
+    /// Offer this many times the rate for a tenth of each second
+    #[arg(long, value_name = "TIMES", default_value_t = 1, conflicts_with = "find_capacity")]
+    #[arg(value_parser = value_parser!(u32).range(1..=100))]
+    burst: u32,
     /// Also add to the merchant's balance in each batch
     #[arg(long)]
     hot_balance: bool,
@@ -129,6 +137,8 @@ impl Orders {
             groups: self.groups,
             preload: self.preload,
             uniform: self.uniform,
+            hot_moves: self.hot_moves,
+            burst: self.burst,
             hot_balance: self.hot_balance,
             event_bytes: self.event_bytes,
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),

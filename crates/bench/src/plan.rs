@@ -25,6 +25,9 @@ pub struct Plan {
     pub groups: usize,
     pub preload: u64,
     pub uniform: bool,
+    pub hot_moves: Option<Duration>,
+    /// The rate is this many times higher for a tenth of each second.
+    pub burst: u32,
     pub hot_balance: bool,
     pub event_bytes: usize,
     /// For the arrivals.

@@ -70,6 +70,8 @@ pub struct Setting {
     pub groups: usize,
     pub preload: u64,
     pub uniform: bool,
+    pub hot_moves_s: Option<f64>,
+    pub burst: u32,
     pub hot_balance: bool,
     pub event_bytes: usize,
     pub fault: Option<Fault>,

@@ -1,6 +1,8 @@
 //! When updates arrive, and for which merchants.
 
 use derive_more::Display;
+use std::time::Duration;
+
 use kore_model::Instant;
 use rand::Rng;
 use rand_distr::{Exp1, Zipf};
@@ -9,6 +11,9 @@ use rand_distr::{Exp1, Zipf};
 pub const MERCHANTS: u32 = 100_001;
 const HOT_SHARE: f64 = 0.3;
 const ZIPF_EXPONENT: f64 = 0.99;
+/// A burst opens each second, and lasts this long.
+const BURST_US: f64 = 100_000.0;
+const SECOND_US: f64 = 1e6;
 
 /// Its name is the key of its events.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq)]
@@ -22,18 +27,25 @@ impl Merchant {
 #[derive(Clone, Copy, Debug)]
 pub enum Merchants {
     Skewed(Zipf<f64>),
+    /// The same, but another merchant is the hot one after each such span.
+    Moving(Zipf<f64>, Duration),
     Uniform,
 }
 
 impl Merchants {
-    pub fn skewed() -> Self {
-        Self::Skewed(Zipf::new((MERCHANTS - 1).into(), ZIPF_EXPONENT).expect("both are positive"))
+    pub fn skewed(moves_every: Option<Duration>) -> Self {
+        let rest = Zipf::new((MERCHANTS - 1).into(), ZIPF_EXPONENT).expect("both are positive");
+        moves_every.map_or(Self::Skewed(rest), |span| Self::Moving(rest, span))
     }
 
-    pub fn draw(&self, rng: &mut impl Rng) -> Merchant {
+    pub fn draw(&self, now: Instant, rng: &mut impl Rng) -> Merchant {
         match self {
             Self::Skewed(_) if rng.random_bool(HOT_SHARE) => Merchant::HOT,
-            Self::Skewed(rest) => Merchant(rng.sample(rest) as u32),
+            Self::Moving(_, span) if rng.random_bool(HOT_SHARE) => {
+                let moves = (now - Instant(0)).div_duration_f64(*span) as u32;
+                Merchant(MERCHANTS - 1 - moves % MERCHANTS)
+            }
+            Self::Skewed(rest) | Self::Moving(rest, _) => Merchant(rng.sample(rest) as u32),
             Self::Uniform => Merchant(rng.random_range(0..MERCHANTS)),
         }
     }
@@ -44,12 +56,15 @@ impl Merchants {
 pub struct Arrivals<R> {
     rng: R,
     mean_gap_us: f64,
+    /// How many times the rate is multiplied during a burst.
+    burst: f64,
+    /// On a clock that runs that much faster during bursts.
     last_us: f64,
 }
 
 impl<R: Rng> Arrivals<R> {
-    pub fn new(per_second: f64, rng: R) -> Self {
-        Self { rng, mean_gap_us: 1e6 / per_second, last_us: 0.0 }
+    pub fn new(per_second: f64, burst: u32, rng: R) -> Self {
+        Self { rng, mean_gap_us: 1e6 / per_second, burst: burst.into(), last_us: 0.0 }
     }
 }
 
@@ -58,7 +73,10 @@ impl<R: Rng> Iterator for Arrivals<R> {
 
     fn next(&mut self) -> Option<Instant> {
         self.last_us += self.mean_gap_us * self.rng.sample::<f64, _>(Exp1);
-        Some(Instant(self.last_us as u64))
+        let second = SECOND_US + (self.burst - 1.0) * BURST_US;
+        let (seconds, rest) = (self.last_us.div_euclid(second), self.last_us.rem_euclid(second));
+        let in_burst = rest.min(self.burst * BURST_US);
+        Some(Instant((seconds * SECOND_US + in_burst / self.burst + (rest - in_burst)) as u64))
     }
 }
 
@@ -72,7 +90,7 @@ mod tests {
     #[test]
     fn arrivals_keep_the_rate_and_are_as_bursty_as_poisson() {
         let mut per_ms = vec![0.0_f64; 10_000];
-        let arrivals = Arrivals::new(50_000.0, SmallRng::seed_from_u64(1));
+        let arrivals = Arrivals::new(50_000.0, 1, SmallRng::seed_from_u64(1));
         for at in arrivals.take_while(|at| at.0 < 10_000_000) {
             per_ms[at.0 as usize / 1000] += 1.0;
         }
@@ -83,10 +101,23 @@ mod tests {
     }
 
     #[test]
+    fn a_burst_multiplies_the_rate_for_a_tenth_of_each_second() {
+        let mut per_tenth = [0; 10];
+        let arrivals = Arrivals::new(10_000.0, 4, SmallRng::seed_from_u64(1));
+        for at in arrivals.take_while(|at| at.0 < 10_000_000) {
+            per_tenth[at.0 as usize / 100_000 % 10] += 1;
+        }
+        assert_eq!(
+            per_tenth.map(|count| (count + 500) / 1000),
+            [40, 10, 10, 10, 10, 10, 10, 10, 10, 10]
+        );
+    }
+
+    #[test]
     fn one_merchant_takes_three_tenths_and_the_rest_fall_off_by_rank() {
-        let (merchants, mut rng) = (Merchants::skewed(), SmallRng::seed_from_u64(1));
+        let (merchants, mut rng) = (Merchants::skewed(None), SmallRng::seed_from_u64(1));
         let mut counts = vec![0.0_f64; MERCHANTS as usize];
-        (0..1_000_000).for_each(|_| counts[merchants.draw(&mut rng).0 as usize] += 1.0);
+        (0..1_000_000).for_each(|_| counts[merchants.draw(Instant(0), &mut rng).0 as usize] += 1.0);
         assert!((counts[0] / 1e6 - HOT_SHARE).abs() < 0.005);
         assert!((counts[1] / counts[10] - 10_f64.powf(ZIPF_EXPONENT)).abs() < 0.5);
     }

@@ -45,9 +45,9 @@ impl Gateway {
 
     /// Returns once the arrivals are over, and all that they started has ended.
     pub async fn offer(self: Arc<Self>, per_second: f64, mut rng: SmallRng) -> io::Result<()> {
-        let Shared { clock, measured, stopped, .. } = &*self.shared;
+        let Shared { clock, measured, stopped, burst, .. } = &*self.shared;
         let pacer = Pacer::new(*clock)?;
-        let arrivals = Arrivals::new(per_second, SmallRng::from_rng(&mut rng));
+        let arrivals = Arrivals::new(per_second, *burst, SmallRng::from_rng(&mut rng));
         let (mut finished, mut next_read_back) = (Vec::new(), Instant(0));
         for due in
             arrivals.take_while(|&due| due < measured.end && !stopped.load(Ordering::Relaxed))
@@ -81,7 +81,7 @@ impl Gateway {
             match shared.waiting[self.number].lock().pop_ready(intended) {
                 Some(order) if order.is_finished() => finished.push(order),
                 Some(order) => break order,
-                None => break Order::new(shared.merchants.draw(rng), intended, rng),
+                None => break Order::new(shared.merchants.draw(intended, rng), intended, rng),
             }
         };
         tokio::spawn(self.errand(rng).update(order, intended));

@@ -20,6 +20,7 @@ pub struct Shared {
     pub clock: Clock,
     pub measured: Range<Instant>,
     pub merchants: Merchants,
+    pub burst: u32,
     pub payloads: Payloads,
     pub verifier: Verifier,
     pub saboteur: Saboteur,
@@ -40,7 +41,12 @@ impl Shared {
     pub fn new(plan: &Plan, catalog: Catalog, starts: &[Offset], gateways: usize) -> Self {
         Self {
             measured: Instant(0) + plan.warm_up..Instant(0) + plan.length(),
-            merchants: if plan.uniform { Merchants::Uniform } else { Merchants::skewed() },
+            merchants: if plan.uniform {
+                Merchants::Uniform
+            } else {
+                Merchants::skewed(plan.hot_moves)
+            },
+            burst: plan.burst,
             verifier: Verifier::new(starts, plan.groups),
             saboteur: Saboteur::new(plan.plant),
             waiting: (0..gateways).map(|_| Mutex::default()).collect(),

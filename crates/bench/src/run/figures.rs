@@ -90,6 +90,8 @@ impl Run<'_> {
             groups: plan.groups,
             preload: plan.preload,
             uniform: plan.uniform,
+            hot_moves_s: plan.hot_moves.map(|span| span.as_secs_f64()),
+            burst: plan.burst,
             hot_balance: plan.hot_balance,
             event_bytes: plan.event_bytes,
             fault: plan.fault,
