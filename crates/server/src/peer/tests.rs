@@ -104,15 +104,17 @@ fn take(node: &Node, bag: &mut Bag, give_up: Instant) {
 /// The next link event, and how many envelopes came before it.
 fn next_link(node: &Node) -> (usize, Link) {
     let (give_up, mut envelopes) = (Instant::now() + Duration::from_secs(60), 0);
-    let mut heartbeat_bytes = Vec::new();
-    heartbeat().encode(&mut heartbeat_bytes);
     while Instant::now() < give_up {
         let mut bag = Bag::default();
         take(node, &mut bag, give_up);
+        let mut rest = &bag.envelopes[..];
         for mail in bag.mail {
             match mail {
                 Mail::Input(Input::Link { link, .. }) => return (envelopes, link),
-                Mail::Envelopes { len, .. } => envelopes += len / heartbeat_bytes.len(),
+                Mail::Envelopes { len, .. } => {
+                    let mut theirs = rest.split_off(..len).unwrap();
+                    envelopes += std::iter::from_fn(|| Envelope::take(&mut theirs).ok()).count();
+                }
                 _ => {}
             }
         }
