@@ -80,7 +80,9 @@ alternate runs of 8 s, the 99th percentile went from 16, 383 and 69 ms to 6.8, 9
 of runs at 46,000 showed no gain (37 before, 64 after). Fewer flushes would treat the cause, and
 would help a small machine too. That was not tried.
 
-## What is left
+## What was left
+
+[cores.md](cores.md) goes on from here.
 
 - The profile is still flat, and bound by cache misses. The generator takes another 100 µs for each
   update from the same cores. Three times the rate needs fewer hand-overs and entries for an update,

@@ -10,7 +10,8 @@ one rule: **hand over once a round, never once a request.**
 
 Most of what follows is argued and not measured. The 32-core machine had a load average of 70 to 130
 from other work throughout, so no figure here says anything about capacity.
-[rounds.md](rounds.md) has the measurements that followed, and what they changed.
+[rounds.md](rounds.md) and [cores.md](cores.md) have the measurements that followed. They overturned
+several of these choices: a shard now serves sockets itself.
 
 ## What was chosen
 
