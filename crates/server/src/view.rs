@@ -3,7 +3,8 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use arc_swap::{ArcSwap, Guard};
 use kore_control::{ClusterMap, GroupId};
@@ -16,13 +17,14 @@ pub struct View {
     map: ArcSwap<ClusterMap>,
     map_changed: Notify,
     leaders: RwLock<BTreeMap<GroupId, Leadership>>,
+    changes: AtomicU64,
     time: AtomicU64,
 }
 
 impl View {
     pub fn new(map: ClusterMap) -> Self {
-        let (map_changed, leaders, time) = Default::default();
-        Self { map: ArcSwap::from_pointee(map), map_changed, leaders, time }
+        let (map_changed, leaders, changes, time) = Default::default();
+        Self { map: ArcSwap::from_pointee(map), map_changed, leaders, changes, time }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -36,6 +38,7 @@ impl View {
 
     pub fn set_map(&self, map: Arc<ClusterMap>) {
         self.map.rcu(|old| if map.version > old.version { map.clone() } else { old.clone() });
+        self.changes.fetch_add(1, Release);
         self.map_changed.notify_waiters();
     }
 
@@ -69,5 +72,11 @@ impl View {
 
     pub fn set_leader(&self, leadership: Leadership) {
         self.leaders.write().insert(leadership.group, leadership);
+        self.changes.fetch_add(1, Release);
+    }
+
+    /// It rises after each change to the map or to a leader.
+    pub fn changes(&self) -> u64 {
+        self.changes.load(Acquire)
     }
 }

@@ -36,6 +36,8 @@ pub struct Feed {
     lacking: VecDeque<usize>,
     loans: JoinSet<Loan>,
     next_review: Instant,
+    /// The view's count of changes at the last review.
+    reviewed: Option<u64>,
 }
 
 struct Followed {
@@ -67,6 +69,7 @@ impl Feed {
             lacking: VecDeque::new(),
             loans: JoinSet::new(),
             next_review: Instant::now(),
+            reviewed: None,
         }
     }
 
@@ -104,6 +107,10 @@ impl Feed {
     /// Stops what should be served here no longer. Until then a former leader still has events.
     fn review(&mut self, stops: &mut Vec<Stop>) {
         self.next_review = Instant::now() + KEEP_ALIVE;
+        let changes = self.api.node.view.changes();
+        if self.reviewed.replace(changes) == Some(changes) {
+            return;
+        }
         let (node, map) = (&self.api.node, self.api.node.view.map());
         let dropped = find_stream(&map, &self.name, Some(self.stream)).err();
         for slot in &mut self.followed {
