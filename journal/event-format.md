@@ -47,4 +47,7 @@ We expected the checksum to dominate an append, and tried `crc-fast` in place of
 473, 500 and 143 ns in the three rows, which is no better; decoding took 171, 187 and 131. That did not
 seem worth a second checksum library.
 
+An append no longer has a buffer of its own, and the checksum did matter in a real node:
+see [tails.md](tails.md).
+
 Durability, holes and retention came later, and are in [history.md](history.md).

@@ -70,6 +70,8 @@ closing record and no extra sync, and a chunk of any size fits.
 with one log running, the first pass took 0.5 to 2.0 s from disk, and the second 0.2 to 0.4 s from the
 page cache. A log larger than memory is read from disk twice.
 
+How many logs a node should have, and flushes that overlap, are in [flushes.md](flushes.md).
+
 ## How it is tested
 
 On the memory disk, where a small flush costs 0.27 µs with 64 KiB segments and 1.9 µs with 4 KiB ones.
