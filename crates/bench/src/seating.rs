@@ -10,8 +10,8 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// With fewer cores the shares below cannot be met, and the scheduler does better.
 const CORES_MIN: usize = 15;
-/// What the main job asks of the shards, and of flushes, consumers and all else that is not a
-/// gateway. In percent.
+/// What the main job asks of the shards, and at least of flushes, consumers and all else that is
+/// not a gateway. In percent.
 const FOR_SHARDS: usize = 60;
 const FOR_OTHERS: usize = 13;
 
@@ -31,9 +31,9 @@ pub struct Seating {
 }
 
 impl Seating {
-    /// `shards` is for each node, if it has been chosen.
-    pub fn new(nodes: usize, shards: Option<usize>) -> Self {
-        Self::share(&CORES, nodes, shards).unwrap_or_default()
+    /// `shards` is for each node, if it has been chosen. There are seats for at most `gateways`.
+    pub fn new(nodes: usize, shards: Option<usize>, gateways: usize) -> Self {
+        Self::share(&CORES, nodes, shards, gateways).unwrap_or_default()
     }
 
     /// For each node's `kore serve`.
@@ -48,12 +48,18 @@ impl Seating {
             .collect()
     }
 
-    fn share(cores: &[usize], nodes: usize, shards: Option<usize>) -> Option<Self> {
+    fn share(
+        cores: &[usize],
+        nodes: usize,
+        shards: Option<usize>,
+        gateways: usize,
+    ) -> Option<Self> {
         let percent = |share: usize, among: usize| (cores.len() * share / among + 50) / 100;
         let each = shards.unwrap_or(percent(FOR_SHARDS, nodes));
         let (shards, rest) = cores.split_at_checked(each * nodes)?;
-        let (others, gateways) = rest.split_at_checked(percent(FOR_OTHERS, 1))?;
-        (cores.len() >= CORES_MIN && each > 0 && !gateways.is_empty()).then(|| Self {
+        let free = rest.len().checked_sub(percent(FOR_OTHERS, 1)).filter(|&free| free > 0)?;
+        let (others, gateways) = rest.split_at(rest.len() - gateways.min(free));
+        (cores.len() >= CORES_MIN && each > 0).then(|| Self {
             shards: shards.chunks(each).map(Vec::from).collect(),
             gateways: gateways.into(),
             others: others.into(),
@@ -75,10 +81,10 @@ mod tests {
     #[test]
     fn every_core_has_one_use_or_nobody_has_a_seat() {
         let cores: Vec<_> = (0..31).collect();
-        let Seating { shards, gateways, others } = Seating::share(&cores, 3, None).unwrap();
+        let Seating { shards, gateways, others } = Seating::share(&cores, 3, None, 99).unwrap();
         assert_eq!([shards.concat(), others, gateways].concat(), cores);
-        assert_eq!(Seating::share(&cores[..8], 3, None), None);
-        assert_eq!(Seating::share(&cores, 40, None), None);
-        assert_eq!(Seating::share(&cores, 3, Some(10)), None);
+        assert_eq!(Seating::share(&cores[..8], 3, None, 1), None);
+        assert_eq!(Seating::share(&cores, 40, None, 1), None);
+        assert_eq!(Seating::share(&cores, 3, Some(10), 1), None);
     }
 }

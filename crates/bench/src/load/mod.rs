@@ -77,6 +77,11 @@ impl Attempts {
 }
 
 impl Load {
+    /// How many threads its clients should have.
+    pub fn gateways(plan: &Plan) -> usize {
+        plan.threads.unwrap_or_else(|| GATEWAYS.lanes_for(plan.rate))
+    }
+
     /// Connects every client and consumer, and only then starts the clock and the arrivals.
     pub async fn start(
         plan: &Plan,
@@ -91,7 +96,7 @@ impl Load {
             return Err(Error::TooFewFiles { needed, limit });
         }
         let seats = if seating.gateways.is_empty() { usize::MAX } else { seating.gateways.len() };
-        let threads = plan.threads.unwrap_or_else(|| GATEWAYS.lanes_for(plan.rate).min(seats));
+        let threads = plan.threads.unwrap_or(Self::gateways(plan).min(seats));
         let seats = seating.gateways.chunks(1).cycle();
         let writers = GATEWAYS.open(threads.min(plan.clients), plan.rate, seats)?;
         let deliveries = plan.rate * plan.groups as u64;

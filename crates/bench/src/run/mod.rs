@@ -66,7 +66,8 @@ async fn run_to_end(plan: &Plan) -> Result<Report, Error> {
         Place::Servers(seeds) => run_on(seeds, None, plan, progress).await,
         Place::Local(local) => {
             let keep_for = testbed::fit(local, plan, progress)?;
-            let (testbed, plan) = (Testbed::start(local)?, &Plan { keep_for, ..plan.clone() });
+            let testbed = Testbed::start(local, Load::gateways(plan))?;
+            let plan = &Plan { keep_for, ..plan.clone() };
             let seeds = testbed.cluster.lock().addresses();
             let report = run_on(&seeds, Some(&testbed), plan, progress).await;
             // A node's death explains more than whatever followed from it.

@@ -48,7 +48,8 @@ pub fn fit(local: &Local, plan: &Plan, progress: &Progress) -> Result<Option<Dur
 }
 
 impl Testbed {
-    pub fn start(local: &Local) -> Result<Self, Error> {
+    /// It leaves cores free for so many of the generator's threads, if it can.
+    pub fn start(local: &Local, gateways: usize) -> Result<Self, Error> {
         let Local { nodes, partitions, fsync_delay, shards, .. } = *local;
         let dir = TempDir::with_prefix_in("kore-bench-", &local.parent)?;
         let sync_time = disk::sync_time(dir.path())?;
@@ -57,7 +58,7 @@ impl Testbed {
         let log_size = format!("--log-size={}", local.log_size.as_u64());
         let flags = local.flags.iter().cloned().chain([log_size]).collect();
         let hosts = if network::is_enclosed() { network::build(nodes)? } else { Vec::new() };
-        let seating = Seating::new(nodes, shards);
+        let seating = Seating::new(nodes, shards, gateways);
         let (shards, own_flags) =
             (seating.shards.first().map(Vec::len).or(shards), seating.flags());
         let options = Options {

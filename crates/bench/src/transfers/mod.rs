@@ -91,7 +91,7 @@ impl Transfers {
 
     async fn measure(self) -> Result<Summary, Error> {
         let mix = Mix { legs: self.mix.legs.min(self.mix.accounts), ..self.mix };
-        let testbed = Testbed::start(&self.nodes.local(self.local))?;
+        let testbed = Testbed::start(&self.nodes.local(self.local), 0)?;
         let seeds = testbed.cluster.lock().addresses();
         let client = &Client::connect(&seeds).await.map_err(Error::cannot("reach the cluster"))?;
         let books = Arc::new(Books::new(mix.accounts, mix.value_bytes));
