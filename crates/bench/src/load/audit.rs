@@ -20,8 +20,9 @@ const AT_ONCE: usize = 1024;
 const PRELOADED_READ: u64 = 10_000;
 
 /// Every update that times out leaves a check to be retried. Unbounded, those retries would
-/// outgrow the job itself, and keep a cluster that stumbled once from ever getting up.
-static RETRIES: Semaphore = Semaphore::const_new(1024);
+/// outgrow the job itself, and keep a cluster that stumbled once from ever getting up. Under
+/// overload each waits a tenth of a second, and with far fewer the checks would fall ever behind.
+static RETRIES: Semaphore = Semaphore::const_new(16_384);
 
 pub async fn key(shared: &Shared, client: &Client, key: &Key, put: Option<Stored>) {
     match patiently(|| client.get(key.clone())).await {
