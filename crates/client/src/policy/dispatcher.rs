@@ -355,7 +355,10 @@ impl<W> Dispatcher<W> {
             errand.stage = Stage::Refreshing(now);
             return self.seek_map(now);
         };
-        let Some(node) = self.locate(group) else { return self.surveys.next_round() };
+        let Some(node) = self.locate(group) else {
+            errand.is_displaced = true;
+            return self.surveys.next_round();
+        };
         let (number, options) = (self.last_number, errand.send(now, node, group));
         effects.extend(match errand.message() {
             Task::Request(request) => {

@@ -22,6 +22,9 @@ pub struct Errand {
     pub stage: Stage,
     pub deadline: Instant,
     pub attempts: u32,
+    /// It has been without a leader. Such a backlog is finite, so it may wait out a new leader that
+    /// is busy with the rest of it, and leave the budget to the calls that come after.
+    pub is_displaced: bool,
     /// A retry after this would likely be cut short, and so turn a refusal into a doubt.
     last_retry: Instant,
     doubt: Option<Doubt>,
@@ -58,6 +61,7 @@ impl Errand {
             task,
             deadline: now + timeout,
             attempts: 0,
+            is_displaced: false,
             last_retry: now + (timeout - timeout / 8),
             doubt: None,
             refusal: None,
@@ -136,9 +140,10 @@ impl Errand {
             Response::Refused(refusal) => self.refusal = Some(refusal),
             _ => {}
         }
+        self.is_displaced |= is_free;
         let is_prompt = is_free && self.attempts == 1;
         let at = if is_prompt { now } else { now + at_least + backoff(self.attempts - 1, rng) };
-        let is_affordable = at < self.last_retry && (is_free || budget.spend());
+        let is_affordable = at < self.last_retry && (self.is_displaced || budget.spend());
         let failure = (!is_affordable).then(|| self.failure(self.sent_to()));
         self.stage = Stage::Ready(at);
         failure

@@ -32,8 +32,9 @@ const BACKLOG_LASTS: Duration = Duration::from_secs(3);
 const LULL: Duration = Duration::from_secs(1);
 /// No disk takes this long over one sync. It has a queue, and batches had better wait here.
 const SYNC_MAX: Duration = Duration::from_millis(200);
-/// About a second of the hottest partition that we expect. Half of it is taken for overload.
-const BYTES_MAX: usize = 64 << 20;
+/// Three quarters are about a second of the hottest partition that we expect. The rest is kept for
+/// those who have nobody ahead of them.
+const BYTES_MAX: usize = 128 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Lobby {
@@ -68,7 +69,8 @@ impl Lobby {
             self.started += 1;
             return Some(visitor);
         }
-        if self.bytes < BYTES_MAX {
+        let room = if self.lines.contains_key(&line) { BYTES_MAX / 4 * 3 } else { BYTES_MAX };
+        if self.bytes < room {
             rare!("a job waited in the lobby");
             self.bytes += visitor.work.bytes();
             self.lines.entry(line).or_default().push_back((turn.now.instant, visitor));
@@ -102,8 +104,8 @@ impl Lobby {
         if self.lines.values().any(|visitors| has_waited(visitors[0].0)) {
             self.crowd.get_or_insert(now..now).end = now;
         }
-        let is_overloaded = self.bytes > BYTES_MAX / 2
-            || self.crowd.as_ref().is_some_and(|crowd| crowd.end - crowd.start > BACKLOG_LASTS);
+        let is_overloaded =
+            self.crowd.as_ref().is_some_and(|crowd| crowd.end - crowd.start > BACKLOG_LASTS);
         self.lines.retain(|_, visitors| {
             visitors.retain(|&(since, ref visitor)| {
                 let must_go = now >= visitor.deadline || (is_overloaded && has_waited(since));

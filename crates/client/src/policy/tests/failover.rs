@@ -38,6 +38,18 @@ fn a_backlog_waits_for_the_election_and_is_then_sent_once() {
 }
 
 #[test]
+fn a_backlog_waits_out_a_new_leader_that_is_busy() {
+    let mut story = Story::new();
+    story.kill(A);
+    (0..1000).for_each(|_| _ = story.put());
+    story.elect(B, 2);
+    story.wait_ms(200);
+    (0..1000).for_each(|copy| story.answer_copy(copy, busy(20)));
+    story.wait_ms(100);
+    assert_eq!((story.finished.len(), story.sent.len()), (0, 2000));
+}
+
+#[test]
 fn a_frozen_leader_is_left_soon_after_it_is_replaced() {
     let mut story = Story::new();
     story.freeze(A);
