@@ -66,7 +66,7 @@ impl<R: Fn(Report)> Answers<R> {
     }
 }
 
-pub fn translate(answer: pb::Answer) -> Result<Report, kore_model::Invalid> {
+fn translate(answer: pb::Answer) -> Result<Report, kore_model::Invalid> {
     if let Some(pb::answer::Response::Description(description)) = answer.response {
         return Ok(Report::Described(maps::share((*description).try_into()?)));
     }

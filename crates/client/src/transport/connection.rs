@@ -41,13 +41,6 @@ impl Connection {
         Ok(pushes.map(move |push| self.translate(push)))
     }
 
-    pub async fn pipeline(
-        mut self,
-        calls: impl Stream<Item = pb::Call> + Send + 'static,
-    ) -> Option<tonic::Streaming<pb::Answer>> {
-        self.grpc.pipeline(calls).await.map(tonic::Response::into_inner).ok()
-    }
-
     pub async fn fetch(mut self, fetch: Fetch) -> Result<Result<Page, Refusal>, Error> {
         let response = self.grpc.fetch(pb::FetchRequest::from(fetch)).await;
         self.translate(Ok(self.received(response)?))

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kore_model::{Instant, Refusal, Request, Response};
 use kore_wire::framed::MAGIC;
-use kore_wire::{Amend, Call, Description, pb};
+use kore_wire::{Amend, Call, Description};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -39,8 +39,6 @@ pub enum Report {
 pub struct Link {
     grpc: Grpc,
     outbox: Arc<Outbox>,
-    /// In place of the outbox, if `KORE_GRPC_PIPELINE` is set: for comparing the two.
-    stream: Option<mpsc::Sender<pb::Call>>,
     amendments: mpsc::Sender<(u64, Amend)>,
     _task: Child,
 }
@@ -55,29 +53,6 @@ impl Link {
         let grpc = async move { Connection::open(&address).await.ok() }.boxed().shared();
         let outbox = Arc::new(Outbox::default());
         let (for_amendments, for_backlog) = (grpc.clone(), outbox.clone());
-        if std::env::var_os("KORE_GRPC_PIPELINE").is_some() {
-            let (stream, mut calls) = mpsc::channel(1 << 14);
-            let task = Child::spawn(async move {
-                let Some(connection) = for_amendments.clone().await else {
-                    return report(Report::Unreachable);
-                };
-                let broken = report.clone();
-                let _reading = Child::spawn(async move {
-                    let calls = futures::stream::poll_fn(move |context| calls.poll_recv(context));
-                    if let Some(mut stream) = connection.pipeline(calls).await {
-                        while let Some(Ok(Ok(answer))) =
-                            stream.next().await.map(|it| it.map(answers::translate))
-                        {
-                            broken(answer);
-                        }
-                    }
-                    broken(Report::Broken);
-                });
-                make_amendments(for_amendments, queued_amendments, &report).await;
-                report(Report::Broken);
-            });
-            return Self { grpc, outbox, stream: Some(stream), amendments, _task: task };
-        }
         let task = Child::spawn(async move {
             let Ok(socket) = dial.await else { return report(Report::Unreachable) };
             let (reader, writer) = socket.into_split();
@@ -90,7 +65,7 @@ impl Link {
             }
             report(Report::Broken);
         });
-        Self { grpc, outbox, stream: None, amendments, _task: task }
+        Self { grpc, outbox, amendments, _task: task }
     }
 
     /// For questions that the dispatcher has no part in.
@@ -101,11 +76,6 @@ impl Link {
     /// Like the two below, returns a report at once if the queue is full.
     pub fn call(&self, now: Instant, call: Call<Arc<Request>>) -> Option<Report> {
         let number = call.number;
-        if let Some(stream) = &self.stream {
-            let call =
-                Call { number, options: call.options, request: Request::clone(&call.request) };
-            return stream.try_send(call.into()).err().map(|_| busy(number));
-        }
         self.outbox.post(now, Message::Call(call)).err().map(|_| busy(number))
     }
 
@@ -114,11 +84,6 @@ impl Link {
     }
 
     pub fn survey(&self, now: Instant, known_version: u64) -> Option<Report> {
-        if let Some(stream) = &self.stream {
-            let request = Some(pb::call::Request::Describe(pb::DescribeRequest { known_version }));
-            let call = pb::Call { request, ..Default::default() };
-            return stream.try_send(call).err().map(|_| Report::Broken);
-        }
         self.outbox.post(now, Message::Survey { known_version }).err().map(|_| Report::Broken)
     }
 }
