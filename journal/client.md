@@ -63,4 +63,4 @@ used no CPU that could be measured.
 The framed pipeline was then tried in the real server, but the machine was too busy to tell: at 4,000
 updates a second the server's CPU for one update ran from 334 to 792 µs with gRPC and from 400 to
 546 without, over three runs each. Only peak memory fell clearly, from 240-275 MB to 162-174.
-It was later timed on a quiet machine, and kept: see [rounds.md](rounds.md).
+It was later timed on a quiet machine, and kept: see [pipeline-transport.md](pipeline-transport.md).
