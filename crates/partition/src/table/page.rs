@@ -1,4 +1,4 @@
-//! Up to 64 rows of nearly one size, and all that is known of each, in one line of the cache.
+//! Up to 64 rows of nearly one size, with what a checkpoint needs to know of each.
 //!
 //! Small rows lie side by side, and a reader gets a copy. A large one is an allocation of its own
 //! that never changes, so that a thousand answers with its value cost no more than one.
