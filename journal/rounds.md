@@ -87,4 +87,4 @@ would help a small machine too. That was not tried.
 - The profile is still flat, and bound by cache misses. The generator takes another 100 µs for each
   update from the same cores. Three times the rate needs fewer hand-overs and entries for an update,
   and tuning will not get there.
-- Overload is not shed early enough: past capacity, latency climbs to seconds.
+- Overload was not shed early enough: see [overload.md](overload.md).
