@@ -11,13 +11,20 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A label that ends with this gets a payload large enough to fill a disk quickly.
 pub const BULKY: char = '*';
+/// With this, it gets anything from a few bytes to more than a node reads from a socket at once.
+pub const UNEVEN: char = '~';
 const BULKY_WORDS: u64 = 32 << 10;
 const WORDS_MAX: u64 = 32;
 const SEPARATOR: u8 = b'|';
 
 pub fn value(label: &str) -> Bytes {
     let word = |n| xxh3_64_with_seed(label.as_bytes(), n);
-    let words = if label.ends_with(BULKY) { BULKY_WORDS } else { 1 + word(0) % WORDS_MAX };
+    let words = match label.chars().next_back() {
+        Some(BULKY) => BULKY_WORDS,
+        // Each size is half as likely as the one before, and four times as large.
+        Some(UNEVEN) => 1 + word(0) % (2 << (2 * word(1).trailing_zeros().min(6))),
+        _ => 1 + word(0) % WORDS_MAX,
+    };
     let filler = (1..=words).flat_map(|n| word(n).to_le_bytes());
     label.bytes().chain([SEPARATOR]).chain(filler).collect()
 }

@@ -89,6 +89,11 @@ impl Cluster {
         self.processes[node].take()?.exit_status()
     }
 
+    /// A change to the flags holds for each node from its next start.
+    pub fn options_mut(&mut self) -> &mut Options {
+        &mut self.options
+    }
+
     pub fn nodes(&self) -> usize {
         self.hosts.len()
     }

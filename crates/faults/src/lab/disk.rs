@@ -85,6 +85,10 @@ impl LogEnd {
         Ok(Self { bytes: fs::read(&path)?, path })
     }
 
+    pub fn put_back(self) -> Result<()> {
+        Ok(fs::write(self.path, self.bytes)?)
+    }
+
     /// Flips a bit of the last byte to be written since `earlier`, and says which.
     pub fn flip_last(self, earlier: &Self, rng: &mut impl Rng) -> Result<String> {
         let before = if earlier.path == self.path { &earlier.bytes[..] } else { &[] };

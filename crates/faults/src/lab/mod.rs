@@ -14,8 +14,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use kore_check::record::{Record, Spell};
 use kore_local::{Cluster, Options, network};
-use rand::SeedableRng;
 use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
 use xshell::{Shell, cmd};
 
@@ -100,6 +100,11 @@ impl Lab {
 
     pub fn has_clocks(&self) -> bool {
         self.clocks.is_some()
+    }
+
+    /// For nodes that start from now on.
+    pub fn options(&mut self) -> &mut Options {
+        self.cluster.options_mut()
     }
 
     pub fn kill(&mut self, node: usize) -> Result<()> {
@@ -230,6 +235,15 @@ impl Lab {
         let what = LogEnd::look(&dir)?.flip_last(&earlier, &mut self.rng)?;
         say!(self, "  {what}");
         Ok(())
+    }
+
+    /// Kills the node, and puts its log back as it was a moment before. That leaves no trace.
+    pub async fn undo_last_writes(&mut self, node: usize) -> Result<()> {
+        let earlier = LogEnd::look(&self.cluster.data_dir(node))?;
+        sleep(self.rng.random_range(Duration::ZERO..ONSET / 4)).await;
+        self.kill(node)?;
+        say!(self, "  undo the last writes of node{}", node + 1);
+        earlier.put_back()
     }
 
     pub fn fill_disk(&mut self, node: usize) -> Result<()> {

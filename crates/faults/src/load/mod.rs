@@ -26,6 +26,7 @@ const BEAT: Duration = Duration::from_millis(2);
 
 pub struct Load {
     pub clients: Arc<Clients>,
+    rate: u32,
     stage: Stage,
     consumers: Consumers,
     _pacer: JoinSet<()>,
@@ -66,7 +67,18 @@ impl Load {
         let stage = Stage { clients: clients.clone(), places, ending: watch::Sender::new(false) };
         let mut pacer = JoinSet::new();
         pacer.spawn(pace(stage.clone(), rate, seed));
-        Self { clients, consumers: Consumers::start(&stage), stage, _pacer: pacer }
+        Self { clients, rate, consumers: Consumers::start(&stage), stage, _pacer: pacer }
+    }
+
+    /// Starts two seconds' worth of actors at one instant, however many are at work already.
+    pub fn surge(&self, rng: &mut impl Rng) {
+        for _ in 0..2 * self.rate {
+            let mut actor = self.stage.actor(rng);
+            tokio::spawn(async move {
+                workloads::any(actor.fork()).await;
+                workloads::write_widely(&mut actor).await;
+            });
+        }
     }
 
     /// Starts no more actors, and waits for those at work. The consumers go on.

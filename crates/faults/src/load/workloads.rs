@@ -2,6 +2,7 @@
 //!
 //! A workload gives up with `None` when a read that it needs goes unanswered.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kore_model::{Add, Batch, Condition, Expect, Key, Row, StreamPartition};
@@ -12,6 +13,7 @@ use crate::payload;
 
 const ACCOUNTS: u64 = 6;
 const MERCHANTS: u64 = 200;
+const WIDE_KEYS: u64 = 8192;
 
 pub async fn any(mut actor: Actor) {
     let actor = &mut actor;
@@ -162,6 +164,27 @@ async fn use_registers(actor: &mut Actor) -> Option<()> {
     let written = batch.writes.last().map(|write| write.key.clone());
     actor.commit(batch).await;
     actor.get(&written?).await.map(drop)
+}
+
+/// Many parts of many sizes, over keys that stay, so that rows grow, shrink and leave holes.
+pub async fn write_widely(actor: &mut Actor) -> Option<()> {
+    let width = 1 << actor.below(6);
+    let numbers: BTreeSet<u64> = (0..width).map(|_| actor.below(WIDE_KEYS)).collect();
+    let keys: Vec<Key> = numbers.iter().map(|n| actor.key(format!("wide/{n}"))).collect();
+    let mut batch = Batch::new();
+    for key in keys.iter().cloned() {
+        let label = format!("{}{}", actor.clients.label(), payload::UNEVEN);
+        batch = match actor.chance(15) {
+            true => batch.delete(key),
+            false => batch.put(key, payload::value(&label)),
+        };
+        if actor.chance(25) {
+            let event = payload::event(&format!("w{}", actor.below(MERCHANTS)), &label);
+            batch = batch.append(actor.clients.names.payments.clone(), event);
+        }
+    }
+    actor.commit(batch).await;
+    actor.get_many(&keys).await.map(drop)
 }
 
 /// Polls one key of a batch as it commits, and asks for another part the moment that it shows.

@@ -1,7 +1,9 @@
 //! The stories of harm. Each starts on a sound cluster, and is followed by healing.
 //!
-//! They stay inside the promise: one node at most has forgotten anything, and a copy of a disk is
-//! more than a second older than the end of its node. Inside that, anything goes.
+//! They stay inside the promise: one node at most has forgotten anything. Inside that, anything
+//! goes.
+
+mod strain;
 
 use std::time::Duration;
 
@@ -58,8 +60,20 @@ pub enum Scenario {
     LastWriteTrap,
     /// Commit through A and B while C hears only A; flip A's last bit, kill B, start A
     LaggingWitnessTrap,
+    /// The same, with A's last writes undone and no trace left
+    LostTailTrap,
     /// Fill the disk of one node, or of all
     FullDisk,
+    /// Start one node with less room than it already takes, and then kill another
+    DiskLimit,
+    /// Slow every disk so that flushes overlap, and then play a storm or a trap
+    SlowDisks,
+    /// Send crowds with wide batches, and take a node away in the middle of each
+    Surge,
+    /// Slow every disk until it cannot keep up, and send crowds
+    Overload,
+    /// Start the nodes in turn with other numbers of shards, while crowds come
+    Reshard,
     /// Set one node's clock seconds to days off
     WrongClock,
     /// The same with another node away, so that the wrong clock may not be outvoted
@@ -73,6 +87,7 @@ enum Amnesia {
     Empty,
     Damaged(Damage),
     LastWrite,
+    Tail,
 }
 
 impl Scenario {
@@ -87,6 +102,8 @@ impl Scenario {
             | Self::PartialCut
             | Self::Loss
             | Self::LaggingWitnessTrap
+            | Self::LostTailTrap
+            | Self::SlowDisks
             | Self::FullDisk => lab.is_enclosed,
             Self::WrongClock | Self::TwoClocks => lab.has_clocks(),
             _ => true,
@@ -95,8 +112,14 @@ impl Scenario {
 
     /// Leaves the cluster healed, serving and caught up.
     pub async fn play(self, lab: &mut Lab) -> Result<()> {
-        self.harm(lab).await?;
+        let usual = lab.options().clone();
+        let harmed = self.harm(lab).await;
+        *lab.options() = usual;
+        harmed?;
         lab.heal()?;
+        if matches!(self, Self::DiskLimit | Self::SlowDisks | Self::Overload | Self::Reshard) {
+            restart_in_turn(lab).await?;
+        }
         lab.expect_service().await?;
         lab.expect_recovery().await
     }
@@ -150,8 +173,16 @@ impl Scenario {
             Self::LastWriteTrap => {
                 return trap(lab, [a, b, c], Amnesia::LastWrite).await;
             }
-            Self::LaggingWitnessTrap => return lagging_witness(lab, [a, b, c]).await,
+            Self::LaggingWitnessTrap => {
+                return lagging_witness(lab, [a, b, c], Amnesia::LastWrite).await;
+            }
+            Self::LostTailTrap => return lagging_witness(lab, [a, b, c], Amnesia::Tail).await,
             Self::FullDisk => return fill_disks(lab, a).await,
+            Self::DiskLimit => return strain::limit_disk(lab, [a, b]).await,
+            Self::SlowDisks => return strain::overlap_flushes(lab, [a, b, c]).await,
+            Self::Surge => return strain::surge(lab).await,
+            Self::Overload => return strain::overload(lab, a).await,
+            Self::Reshard => strain::reshard(lab).await?,
             Self::WrongClock => {
                 wrong_clock(lab, a).await?;
                 if lab.rng.random() {
@@ -227,10 +258,15 @@ async fn forget(lab: &mut Lab, node: usize, amnesia: Amnesia) -> Result<()> {
     }
     lab.expect_service().await?;
     pause(lab, 1100, 3000).await?;
+    strike(lab, node, amnesia).await
+}
+
+async fn strike(lab: &mut Lab, node: usize, amnesia: Amnesia) -> Result<()> {
     match amnesia {
         Amnesia::Old => lab.restore_disk(node),
         Amnesia::Empty => lab.empty_disk(node),
         Amnesia::LastWrite => lab.damage_last_write(node).await,
+        Amnesia::Tail => lab.undo_last_writes(node).await,
         Amnesia::Damaged(damage) => {
             if lab.rng.random_ratio(3, 4) {
                 lab.kill(node)?;
@@ -280,11 +316,11 @@ async fn trap(lab: &mut Lab, [a, b, c]: [usize; 3], amnesia: Amnesia) -> Result<
 }
 
 /// C can vouch for A's last heartbeat, but has none of what A then acknowledged to B.
-async fn lagging_witness(lab: &mut Lab, [a, b, c]: [usize; 3]) -> Result<()> {
+async fn lagging_witness(lab: &mut Lab, [a, b, c]: [usize; 3], amnesia: Amnesia) -> Result<()> {
     lab.cut(b, c)?;
     lab.cut(c, b)?;
     pause(lab, 1000, 3000).await?;
-    lab.damage_last_write(a).await?;
+    strike(lab, a, amnesia).await?;
     lab.kill(b)?;
     lab.revive(a)?;
     pause(lab, 6000, 8000).await

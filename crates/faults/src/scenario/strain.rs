@@ -1,0 +1,80 @@
+//! Harm to a cluster that is short of room or of time, which takes paths that one at ease never does.
+//!
+//! These may change the nodes' flags. [`super::Scenario::play`] puts them back.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use rand::Rng;
+
+use super::{Amnesia, cast, lagging_witness, pause, pick, restart_in_turn, storm, take_away, trap};
+use crate::lab::{Lab, say};
+
+/// The others must go on without the node, and it must not count as a copy of what it never took.
+pub async fn limit_disk(lab: &mut Lab, [full, other]: [usize; 2]) -> Result<()> {
+    lab.options().own_flags = vec![Vec::new(); lab.nodes()];
+    lab.options().own_flags[full].push("--disk-limit=1MiB".into());
+    lab.kill(full)?;
+    lab.revive(full)?;
+    pause(lab, 2000, 4000).await?;
+    lab.expect_service().await?;
+    lab.kill(other)?;
+    pause(lab, 1000, 2000).await
+}
+
+async fn slow_disks(lab: &mut Lab, least_ms: u64, most_ms: u64) -> Result<()> {
+    let delay = Duration::from_millis(lab.rng.random_range(least_ms..=most_ms));
+    say!(lab, "  add {delay:?} to each sync");
+    lab.options().fsync_delay = Some(delay);
+    restart_in_turn(lab).await
+}
+
+pub async fn overlap_flushes(lab: &mut Lab, cast: [usize; 3]) -> Result<()> {
+    slow_disks(lab, 3, 20).await?;
+    lab.expect_service().await?;
+    lab.expect_recovery().await?;
+    let amnesia = pick(lab, &[Amnesia::LastWrite, Amnesia::Tail]);
+    match lab.rng.random_range(0..3) {
+        0 => storm(lab).await,
+        1 => trap(lab, cast, amnesia).await,
+        _ => lagging_witness(lab, cast, amnesia).await,
+    }
+}
+
+pub async fn surge(lab: &mut Lab) -> Result<()> {
+    for _ in 0..3 {
+        let [node, ..] = cast(lab);
+        lab.load.surge(&mut lab.rng);
+        pause(lab, 10, 300).await?;
+        take_away(lab, node)?;
+        pause(lab, 200, 1500).await?;
+        lab.heal()?;
+        lab.expect_service().await?;
+    }
+    Ok(())
+}
+
+/// A disk is the one part that can be overloaded alike on any machine. It lasts until nodes refuse
+/// and clients shed, and then a node goes, so that refusals meet calls that are in doubt.
+pub async fn overload(lab: &mut Lab, node: usize) -> Result<()> {
+    slow_disks(lab, 250, 300).await?;
+    for _ in 0..3 {
+        lab.load.surge(&mut lab.rng);
+        pause(lab, 2500, 3500).await?;
+    }
+    take_away(lab, node)?;
+    pause(lab, 1000, 3000).await
+}
+
+pub async fn reshard(lab: &mut Lab) -> Result<()> {
+    for node in 0..lab.nodes() {
+        let shards = lab.rng.random_range(1..=5);
+        say!(lab, "  give node{} {shards} shards", node + 1);
+        lab.options().shards = Some(shards);
+        lab.kill(node)?;
+        lab.revive(node)?;
+        lab.load.surge(&mut lab.rng);
+        lab.expect_service().await?;
+    }
+    Ok(())
+}
