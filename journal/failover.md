@@ -9,8 +9,8 @@ longest pause was always the top of that range: 953 and 961 ms at `46e5adf`.
 Chance is there to keep followers from standing together, and taking turns does that too. So after
 0.6 s of silence they now do as they would for a death (`55ea5c3`). The pause is about 660 ms, and no
 leader is doubted any sooner than before. A shorter silence was not tried: it would buy the rest with
-elections in a cluster that is only busy. There were none in short runs up to capacity, and 53 in
-one run at twice that ([overload.md](overload.md)).
+elections in a cluster that is only busy. There were none in short runs up to capacity, and 53 and 3 in
+two longer ones at twice that ([overload.md](overload.md)).
 
 ## Measured
 

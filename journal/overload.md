@@ -41,6 +41,7 @@ taking fewer turns, and below capacity it costs a comparison. It was not run on 
 | 32 | 260,000 | 107,200 | 0 | the same build |
 | 128 | 230,000 | 124,700 | 0 | `7fabb53`, 15 s; capacity was about 110,000; 1.7 GB a node |
 | 128 | 230,000 | 92,100 | 53 | `6ee95a3`, 28 s; 1.8 GB a node |
+| 128 | 230,000 | 112,300 | 3 | `dddd488`, 28 s, traced; 2.1 GB a node; other tests were running |
 
 The first row is not explained. The disk was nearly full and gigabytes were being deleted from it,
 and sockets were then read by threads whose queues no shard could see. It did not come back once
@@ -61,7 +62,9 @@ shards read their own sockets. 32 jobs did a little better under overload and wo
 
 ## What is left
 
-- The longest run committed the least, and had elections. No run lasted a minute.
+- The two longest runs committed less, and terms rose in both. The count includes handovers, and
+  the cause was not found: in the traced run no turn took over 58 ms, nor any sync over 85. The
+  generator's threads were full and the shards were not. No run lasted a minute.
 - Those who are served under overload wait long: the median was 0.5 to 1.6 s.
 - A shard that is swamped by its peers alone cannot make them admit less. On three nodes all shards
   carry much the same, and no uneven cluster was tried.
