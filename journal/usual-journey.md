@@ -34,5 +34,9 @@ flatters that a little. At 50,000, all the servers' CPU went from 340 µs to 312
 was less than we had hoped: much of what had looked like Raft's cost was the first touch of a cold
 partition, and moved to whatever touched it next. That pointed to [cores.md](cores.md).
 
+Later the period went from 10 ms to 25, or 24 entries if that is sooner. In three alternate pairs of
+short runs at 110,000 a second, the servers' CPU went from 141, 135 and 132 µs to 131, 132 and 132.
+The 99th percentile showed nothing but noise: 35, 24 and 18 ms before, and 19, 21 and 71 after.
+
 Two mutants guard the new path: an acknowledgement before the sync, and an entry accepted after one
 of any term.

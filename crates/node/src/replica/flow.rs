@@ -21,7 +21,9 @@ use crate::turn::Turn;
 
 /// How often a follower heeds its leader's commit index, and any replica writes it down. Nobody
 /// waits for a follower to apply, and it is far cheaper to do that for many entries together.
-const COMMIT_PERIOD: Duration = Duration::from_millis(10);
+const COMMIT_PERIOD: Duration = Duration::from_millis(25);
+/// But not so many that applying them makes a long turn.
+const UNHEEDED_MAX: u64 = 24;
 
 /// An append of one entry, which has the leader's term, as does the entry before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,7 +100,8 @@ impl Replica {
         }
         self.raft.election_elapsed = 0;
         self.extend(next.into_entry(), turn).accepted = Some((leader, tip));
-        if self.commits.is_due(turn.now.instant, COMMIT_PERIOD) {
+        let is_far_behind = commit > self.raft.raft_log.committed + UNHEEDED_MAX;
+        if is_far_behind || self.commits.is_due(turn.now.instant, COMMIT_PERIOD) {
             self.raft.raft_log.commit_to(commit.min(tip.index));
             self.update_ballot(turn);
         }
