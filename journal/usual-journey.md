@@ -39,4 +39,4 @@ short runs at 110,000 a second, the servers' CPU went from 141, 135 and 132 µs 
 The 99th percentile showed nothing but noise: 35, 24 and 18 ms before, and 19, 21 and 71 after.
 
 Two mutants guard the new path: an acknowledgement before the sync, and an entry accepted after one
-of any term.
+of any term. The second survived 2,000 seeds of the simulator, so it now has a test of its own.

@@ -15,6 +15,8 @@ pub enum Judge {
     Model(String),
     /// A test in `old_disk.rs` or `catch_up.rs`, in `crates/sim/tests`.
     Trap(String),
+    /// A unit test of `crates/node`.
+    Unit(String),
     /// The simulator, on this many seeds from the first.
     Seeds(u64),
 }
@@ -48,6 +50,7 @@ impl Judge {
             Self::Story(name) => protocol(format!("stories::{name}")),
             Self::Model(name) => protocol(format!("model::scenarios::{name}")),
             Self::Trap(name) => test("--release -p kore-sim --test old_disk --test catch_up", name),
+            Self::Unit(name) => test("-p kore-node --lib", name),
             Self::Seeds(seeds) => {
                 let target = "--release -p kore-sim";
                 (format!("build {target}"), format!("run {target} -- --seeds {seeds} --failures 1"))
@@ -62,6 +65,7 @@ impl fmt::Display for Judge {
             Self::Story(name) => write!(f, "story {name}"),
             Self::Model(name) => write!(f, "the model of {name}"),
             Self::Trap(name) => write!(f, "the simulator's {name}"),
+            Self::Unit(name) => write!(f, "the test {name}"),
             Self::Seeds(seeds) => write!(f, "the simulator, within {seeds} seeds"),
         }
     }

@@ -141,3 +141,53 @@ impl Replica {
         eraftpb::Message { msg_type: kind, from, to, term, index, ..Default::default() }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use kore_control::{ClusterId, ClusterMap, DiskId, GroupId, Member, Settings};
+
+    use super::*;
+    use crate::replica::Log;
+    use crate::turn::Setting;
+    use crate::{Config, DiskState, Incarnation, Now, WorkerId};
+
+    /// It takes a lost append and a probe that cut nothing off, which the simulator seldom finds.
+    #[test]
+    fn an_entry_does_not_follow_one_that_an_earlier_leader_left_in_its_place() {
+        let members = (1..=3).map(|disk| Member::new(DiskId(disk), "unused:1", "")).collect();
+        let map = Arc::new(ClusterMap::found(ClusterId(1), Settings::default(), members));
+        let config = Config {
+            id: NodeId(3),
+            incarnation: Incarnation(1),
+            disk: DiskState::New,
+            shards: 1,
+            seed: 0,
+            log_cache_bytes: 0,
+            log_bytes: 1,
+            slice_bytes: 1,
+            jobs_per_turn: 1,
+            transfer_bytes_per_second: 1,
+        };
+        let now = Now { instant: Default::default(), wall: Default::default() };
+        let node = &mut Setting::new(&config, WorkerId::STEWARD, map);
+        let turn = &mut Turn { now, node, effects: &mut Vec::new() };
+        let mut follower = Replica::new(GroupId::Control, Log::default(), 0, turn);
+        assert!(follower.advance(turn).is_none() && follower.is_proven());
+
+        let stale = Tip { term: 1, index: 1 };
+        let mut append =
+            follower.spell(MessageType::MsgAppend, NodeId(1), Tip { index: 0, ..stale });
+        append.entries.push(Entry { term: 1, index: 1, ..Entry::default() });
+        let heartbeat =
+            follower.spell(MessageType::MsgHeartbeat, NodeId(2), Tip { term: 2, index: 0 });
+        for message in [append, heartbeat] {
+            follower.step(message, turn);
+            follower.advance(turn);
+        }
+        let next = Next { tip: Tip { term: 2, index: 2 }, commit: 2, payload: Bytes::new() };
+        follower.accept(NodeId(2), next, turn);
+        assert_eq!((follower.leader(), follower.tip()), (Some(NodeId(2)), stale));
+    }
+}
