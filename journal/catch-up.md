@@ -56,9 +56,13 @@ does, that partition starts again; those already fetched do not.
   So the care above stays (`a_skip_keeps_what_was_acknowledged_but_not_applied`). That a follower
   finishes one restore before it skips again may be needless now, and has no story of its own.
 
-## What is left
+## A transfer that nobody serves
 
-This was found by reading, and has not been run.
+A replica that is restoring keeps the log from its skip onwards. With no peer to serve it, the
+node's log grew without end as its other partitions went on writing. Dropping those entries would be
+simplest, but if its checkpoint was damaged it may have acknowledged them. So once two senders in a
+row have failed it, it writes them again whenever they grow old, and no longer counts against the
+transfers that its shard may run (`c63a821`). A story covers this
+(`a_transfer_that_nobody_serves_does_not_pin_the_log`). 2,000 random seeds never reached it.
 
-- A replica that is restoring keeps the log from its skip onwards. If no peer can ever serve it, and
-  the node's other partitions go on writing, the node's log grows past its budget.
+[healing-at-size.md](healing-at-size.md) has the measurements.

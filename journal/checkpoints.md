@@ -22,7 +22,7 @@ Only the last was built. The others are argued, not measured.
    intents and records, and so seals an exact state at one index.
 
 A row that is written and expires between two checkpoints is never saved. Later checkpoints are
-appended to the same file. When the file is twice the size of the state, every row is marked dirty
+appended to the same file. When the file is about twice the size of the state, every row is marked dirty
 and a new one is begun: compaction is the same code, reads nothing from the disk, and needs no sort.
 If writes dirty rows faster than slices save them, the slices double.
 
