@@ -94,9 +94,14 @@ fn nothing_commits_on_the_strength_of_a_follower_that_is_restoring() -> Judgemen
 
 /// C helped to commit a write that B skipped, and never heard that it was committed. B may be long
 /// in fetching its events, so C must apply and save it before it skips in its turn.
+///
+/// A checkpoint that comes by chance would hide a missing one, so it is told with several seeds.
 #[test]
 fn a_skip_keeps_what_was_acknowledged_but_not_applied() -> Judgement {
-    let mut story = Story::new()?;
+    (0..16).try_for_each(|seed| c_skips_in_its_turn(Story::of(1, seed)?))
+}
+
+fn c_skips_in_its_turn(mut story: Story) -> Judgement {
     let Story { leader, b, c, .. } = story;
     story.keep_entries_from(b);
     story.write(ROWS - 1)?;
@@ -125,7 +130,7 @@ fn a_skip_keeps_what_was_acknowledged_but_not_applied() -> Judgement {
 /// The node's log serves its other groups too, and they go on.
 #[test]
 fn a_transfer_that_nobody_serves_does_not_pin_the_log() -> Judgement {
-    let mut story = Story::of(2)?;
+    let mut story = Story::of(2, 0)?;
     let b = story.b;
     story.world.cluster.kill(b);
     story.write(ROWS)?;
@@ -170,13 +175,13 @@ struct Story {
 
 impl Story {
     fn new() -> Judgement<Self> {
-        Self::of(1)
+        Self::of(1, 0)
     }
 
-    fn of(partitions: u32) -> Judgement<Self> {
+    fn of(partitions: u32, seed: u64) -> Judgement<Self> {
         let plain = Shape::plain(3, partitions);
         let shape = Shape { log_bytes: LOG_BYTES, segment_bytes: 4096, slice_bytes: 500, ..plain };
-        let mut world = World::new(shape, 0)?;
+        let mut world = World::new(shape, seed)?;
         world.run_for(10 * A_MOMENT)?;
         let leader = world.cluster.leaders(GROUP)[0];
         let [b, c] = [1, 2].map(|next| HostId((leader.0 + next) % 3));
