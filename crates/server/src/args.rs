@@ -108,6 +108,8 @@ pub struct Options {
     pub log_bytes: u64,
     pub memory_limit: u64,
     pub disk_limit: u64,
+    /// Whether that is just the size of the file system, and so rises if it is made larger.
+    pub disk_limit_grows: bool,
     pub catch_up_bytes_per_second: u64,
     pub fsync_delay: Duration,
     pub settings: Settings,
@@ -137,7 +139,8 @@ impl ServeArgs {
             given.map(|size| size.as_u64()).or(most).unwrap_or(u64::MAX)
         };
         let memory_limit = limit(self.memory_limit.or(file.memory_limit), machine::memory_bytes());
-        let disk_limit = limit(self.disk_limit.or(file.disk_limit), machine::disk_bytes(&data_dir));
+        let given_disk_limit = self.disk_limit.or(file.disk_limit);
+        let disk_limit = limit(given_disk_limit, machine::disk_bytes(&data_dir));
         // Then checkpoints of all that the log holds fit in what the limit keeps back.
         let log_size = LOG_SIZE.min(ByteSize(disk_limit / 8));
         Ok(Options {
@@ -152,6 +155,7 @@ impl ServeArgs {
             log_bytes: self.log_size.or(file.log_size).unwrap_or(log_size).max(SIZE_MIN).as_u64(),
             memory_limit,
             disk_limit,
+            disk_limit_grows: given_disk_limit.is_none(),
             catch_up_bytes_per_second: catch_up_rate.max(SIZE_MIN).as_u64(),
             fsync_delay: self.fsync_delay.or(file.fsync_delay).unwrap_or_default(),
             settings,
@@ -166,6 +170,12 @@ impl ServeArgs {
 }
 
 impl Options {
+    /// A full disk is mended by making it larger, which must take no restart.
+    pub fn disk_limit_now(&self) -> u64 {
+        let size = self.disk_limit_grows.then(|| machine::disk_bytes(&self.data_dir)).flatten();
+        self.disk_limit.max(size.unwrap_or(0))
+    }
+
     /// The address that goes in the cluster's map.
     pub fn address(&self, bound: SocketAddr) -> Result<String, Error> {
         let address = self.advertise.clone().unwrap_or_else(|| bound.to_string());

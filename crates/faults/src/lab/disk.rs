@@ -38,8 +38,12 @@ pub fn fill(sh: &Shell, dir: &Path) -> Result<()> {
     }
 }
 
+pub fn grow(sh: &Shell, dir: &Path) -> Result<()> {
+    Ok(cmd!(sh, "mount -t tmpfs -o remount,{ROOMY} none {dir}").quiet().run()?)
+}
+
 pub fn make_room(sh: &Shell, dir: &Path) -> Result<()> {
-    cmd!(sh, "mount -t tmpfs -o remount,{ROOMY} none {dir}").quiet().run()?;
+    grow(sh, dir)?;
     Ok(sh.remove_path(dir.join(BALLAST))?)
 }
 

@@ -251,6 +251,12 @@ impl Lab {
         disk::fill(&self.sh, &self.cluster.data_dir(node))
     }
 
+    /// Makes a full disk larger, and deletes nothing.
+    pub fn grow_disk(&mut self, node: usize) -> Result<()> {
+        say!(self, "  grow the disk of node{}", node + 1);
+        disk::grow(&self.sh, &self.cluster.data_dir(node))
+    }
+
     /// Undoes all but what a disk has forgotten. The nodes are told nothing.
     pub fn heal(&mut self) -> Result<()> {
         self.mend_network()?;

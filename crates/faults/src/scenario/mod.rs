@@ -64,6 +64,8 @@ pub enum Scenario {
     LostTailTrap,
     /// Fill the disk of one node, or of all
     FullDisk,
+    /// Start one node on a full disk, make that larger, and then kill another node
+    GrownDisk,
     /// Start one node with less room than it already takes, and then kill another
     DiskLimit,
     /// Slow every disk so that flushes overlap, and then play a storm or a trap
@@ -104,6 +106,7 @@ impl Scenario {
             | Self::LaggingWitnessTrap
             | Self::LostTailTrap
             | Self::SlowDisks
+            | Self::GrownDisk
             | Self::FullDisk => lab.is_enclosed,
             Self::WrongClock | Self::TwoClocks => lab.has_clocks(),
             _ => true,
@@ -178,6 +181,7 @@ impl Scenario {
             }
             Self::LostTailTrap => return lagging_witness(lab, [a, b, c], Amnesia::Tail).await,
             Self::FullDisk => return fill_disks(lab, a).await,
+            Self::GrownDisk => strain::grow_disk(lab, [a, b]).await?,
             Self::DiskLimit => return strain::limit_disk(lab, [a, b]).await,
             Self::SlowDisks => return strain::overlap_flushes(lab, [a, b, c]).await,
             Self::Surge => return strain::surge(lab).await,

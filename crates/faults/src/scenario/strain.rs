@@ -10,6 +10,17 @@ use rand::Rng;
 use super::{Amnesia, cast, lagging_witness, pause, pick, restart_in_turn, storm, take_away, trap};
 use crate::lab::{Lab, say};
 
+/// The node must make use of the room with no restart, since the others cannot go on without it.
+pub async fn grow_disk(lab: &mut Lab, [full, other]: [usize; 2]) -> Result<()> {
+    lab.fill_disk(full)?;
+    lab.kill(full)?;
+    lab.revive(full)?;
+    pause(lab, 1000, 2000).await?;
+    lab.grow_disk(full)?;
+    lab.expect_recovery().await?;
+    lab.kill(other)
+}
+
 /// The others must go on without the node, and it must not count as a copy of what it never took.
 pub async fn limit_disk(lab: &mut Lab, [full, other]: [usize; 2]) -> Result<()> {
     lab.options().own_flags = vec![Vec::new(); lab.nodes()];

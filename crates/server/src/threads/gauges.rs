@@ -59,10 +59,10 @@ impl Readings {
     }
 }
 
-pub fn watch(node: &Node, resource: Resource, limit: u64, measure: impl Fn() -> u64) {
+pub fn watch(node: &Node, resource: Resource, limit: impl Fn() -> u64, measure: impl Fn() -> u64) {
     loop {
         let before = thread_cpu();
-        record(node, resource, measure(), limit);
+        record(node, resource, measure(), limit());
         sleep(PAUSE_MIN.max((thread_cpu() - before) * PAUSE_PER_READING));
     }
 }

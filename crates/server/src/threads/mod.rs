@@ -93,11 +93,16 @@ pub fn start(
     replayed.wait();
     spawn("memory-gauge", {
         let (node, limit) = (node.clone(), options.memory_limit);
-        move || gauges::watch(&node, Resource::Memory, limit, || machine::rss_bytes().unwrap_or(0))
+        move || {
+            gauges::watch(&node, Resource::Memory, || limit, || machine::rss_bytes().unwrap_or(0))
+        }
     })?;
     spawn("disk-gauge", {
-        let (node, limit, dir) = (node.clone(), options.disk_limit, options.data_dir.clone());
-        move || gauges::watch(&node, Resource::Disk, limit, || machine::bytes_under(&dir))
+        let (node, options) = (node.clone(), options.clone());
+        move || {
+            let used = || machine::bytes_under(&options.data_dir);
+            gauges::watch(&node, Resource::Disk, || options.disk_limit_now(), used)
+        }
     })?;
     let chores: [(_, fn(&Node)); 3] = [
         ("scrubber", checkpointer::scrub),
