@@ -69,6 +69,12 @@ Seeds 80482 and 81114 were the same bug. Both replay at ebb64ed: every replica o
 in the step from one voter to three when the simulator, misled by status, kills that one for good. With
 status alone mended there, it waits 200 to 300 ms longer and both pass. Nothing was lost in either.
 
+**A partition could elect nobody after a move.** Seed 34093, at b2f3862. The newcomer applied the step
+that dropped the old voter, and said so in its status, while its full disk held up the record of that.
+The old voter was let go. The newcomer then restarted into the joint step, and needed a vote that
+nobody could give. No data was lost, but none could be reached. Status now shows a roster only once a
+restart would keep it.
+
 **Losing one disk during a catch-up lost committed events.** Seed 28806; 1 in 10,000. While the third
 replica was down, a follower skipped, acknowledged the live tail, and was then restored from a
 checkpoint. The leader's disk was wiped 65 ms later, and the stream kept a hole. As we read the trace,

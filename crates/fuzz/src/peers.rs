@@ -16,7 +16,8 @@ pub fn run(bytes: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let histories = batches::histories();
-    let amendment = Amendment::Join { disk: DiskId(4), address: "node4:1".into(), rack: "".into() };
+    let amendment =
+        Amendment::Join { disk: DiskId(4), address: "newcomer:1".into(), rack: "".into() };
     let hello = Hello::Admit(histories[0].map.cluster, Proposal { token: 1, amendment });
     let greetings =
         [postcard::to_stdvec(&hello), postcard::to_stdvec(&Answer::Welcome(Incarnation(1)))];

@@ -40,6 +40,7 @@ use self::roll_call::RollCall;
 use self::roster::Roster;
 use self::writing::Unsynced;
 use crate::turn::{Metronome, Turn};
+use crate::wal::Chunk;
 use crate::{Effect, ReplicaStatus};
 
 pub(crate) struct Replica {
@@ -52,6 +53,8 @@ pub(crate) struct Replica {
     handover: Handover,
     roll_call: RollCall,
     unsynced: VecDeque<Unsynced>,
+    /// The one that a restart would bring back, until this chunk is synced.
+    old_roster: Option<(Roster, Chunk)>,
     commits: Metronome,
     /// The followers for which old entries are being read, and `needs_from` when that began.
     reading_for: BTreeMap<u64, u64>,
@@ -107,6 +110,7 @@ impl Replica {
             handover: Handover::default(),
             roll_call: RollCall::default(),
             unsynced: VecDeque::new(),
+            old_roster: None,
             commits: Metronome::default(),
             reading_for: BTreeMap::new(),
             readable_from: 0,
@@ -196,9 +200,11 @@ impl Replica {
         for index in committed.clone() {
             let &LogEntry { term, is_roster, ref payload, .. } = self.entry(index);
             if is_roster {
+                let old = self.roster().clone();
                 self.adopt(postcard::from_bytes(payload).expect("a leader wrote it"));
                 // Or a restart would bring back the old roster, whose majority may be gone by then.
-                self.write_ballot(self.raft.hard_state(), turn);
+                let chunk = self.write_ballot(self.raft.hard_state(), turn);
+                self.remember_roster(old, chunk);
             }
             self.raft.mut_store().note_applied(Tip { term, index });
         }
@@ -208,7 +214,7 @@ impl Replica {
 
     /// All but what the group's entries mean.
     pub fn status(&self, turn: &Turn) -> ReplicaStatus {
-        let (voters, learners) = self.roster().outline();
+        let (voters, learners) = self.lasting_roster().outline();
         ReplicaStatus {
             group: self.group,
             leader: self.leader(),

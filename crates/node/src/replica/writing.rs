@@ -9,7 +9,7 @@ use std::mem::take;
 use kore_model::NodeId;
 use raft::eraftpb::{HardState, Message, MessageType};
 
-use super::{LogEntry, Replica, Summary, Tip};
+use super::{LogEntry, Replica, Roster, Summary, Tip};
 use crate::turn::Turn;
 use crate::wal::{Chunk, Record};
 
@@ -27,6 +27,7 @@ pub(super) struct Unsynced {
 
 impl Replica {
     pub fn synced(&mut self, chunk: Chunk, turn: &mut Turn) {
+        self.old_roster.take_if(|(_, until)| *until <= chunk);
         while self.unsynced.front().is_some_and(|waiting| waiting.chunk <= chunk) {
             let Unsynced { skip, tip, accepted, messages, .. } =
                 self.unsynced.pop_front().expect("it is there");
@@ -66,7 +67,9 @@ impl Replica {
         let skip = self.raft.snap().map(Summary::from);
         if let Some(summary) = skip.clone() {
             let index = summary.applied.index;
+            let old = self.roster().clone();
             let chunk = self.skip(summary, turn);
+            self.remember_roster(old, chunk);
             let waiting = self.wait_for(chunk);
             (waiting.skip, waiting.tip) = (Some(index), None);
             self.raft.raft_log.stable_snap(index);
@@ -119,6 +122,17 @@ impl Replica {
         let location = turn.node.wal.append(self.group, &Record::Ballot { term, vote, commit });
         self.raft.mut_store().set_ballot(ballot, location);
         location.chunk
+    }
+
+    /// The roster that we would have after a restart. Others are let go on the strength of it.
+    pub(super) fn lasting_roster(&self) -> &Roster {
+        self.old_roster.as_ref().map_or(self.roster(), |(old, _)| old)
+    }
+
+    /// `old` has just been replaced, as `chunk` will record.
+    pub(super) fn remember_roster(&mut self, old: Roster, chunk: Chunk) {
+        let oldest = self.old_roster.take().map_or(old, |(older, _)| older);
+        self.old_roster = Some((oldest, chunk));
     }
 
     /// Whether a skip has yet to reach the disk.
