@@ -75,6 +75,12 @@ The old voter was let go. The newcomer then restarted into the joint step, and n
 nobody could give. No data was lost, but none could be reached. Status now shows a roster only once a
 restart would keep it.
 
+**The control group waited for a node that it had let go.** Seed 69858, at 1a2c4e1. Its leader applied
+the end of a move, and 22 ms later got an old copy of its disk. The node that had left died, and the
+other voters lost power without knowing that the entry had committed. On probation, all three waited
+for the dead one. But that entry is proposed only once it is true, so a replica now believes it as
+soon as any of them has it in its log. This rule is argued, and is not in the model of probation.
+
 **Losing one disk during a catch-up lost committed events.** Seed 28806; 1 in 10,000. While the third
 replica was down, a follower skipped, acknowledged the live tail, and was then restored from a
 checkpoint. The leader's disk was wiped 65 ms later, and the stream kept a hole. As we read the trace,

@@ -35,6 +35,8 @@ pub(crate) struct Report {
     pub(super) roster: (u64, Box<Roster>),
     /// It leads, no change of that roster is under way, and nobody who has left could be elected.
     pub(super) presides: bool,
+    /// The last move that it knows to be over, whatever its map says.
+    pub(super) arrival: Option<u32>,
 }
 
 #[derive(Debug)]
@@ -114,6 +116,7 @@ mod tests {
             incomplete: false,
             roster: (0, Roster::of(&VOTERS).into()),
             presides: node == 1,
+            arrival: None,
         }
     }
 

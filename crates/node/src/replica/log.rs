@@ -96,7 +96,7 @@ impl Log {
         self.tip_at(later.map_or(self.last(), |&(first, _)| first - 1).min(limit.index))
     }
 
-    pub(super) fn unapplied(&self) -> impl Iterator<Item = &LogEntry> {
+    pub fn unapplied(&self) -> impl Iterator<Item = &LogEntry> {
         self.tail.iter().filter(|entry| entry.index > self.applied)
     }
 

@@ -47,6 +47,8 @@ pub(crate) struct Replica {
     group: GroupId,
     raft: Raft<Log>,
     probation: Option<Probation>,
+    /// See [`Self::note_arrival`].
+    arrival: Option<u32>,
     /// The end of our log when voters last left the roster. We have sent them nothing later.
     parted_at: Tip,
     election: Election,
@@ -106,6 +108,7 @@ impl Replica {
             raft: Raft::new(&config, log, &logger).expect("the settings are valid"),
             probation: Some(Probation::new(is_newcomer, turn)),
             parted_at: Tip::default(),
+            arrival: None,
             election: Election::default(),
             handover: Handover::default(),
             roll_call: RollCall::default(),

@@ -17,6 +17,7 @@
 
 use std::time::Duration;
 
+use kore_control::GroupId;
 use kore_model::NodeId;
 use kore_partition::rare;
 use raft::INVALID_ID;
@@ -70,6 +71,12 @@ impl Replica {
         self.probation.is_none()
     }
 
+    /// The planner has seen the group arrive after so many moves. That stays true even if its word
+    /// never gets into the map, and the one node that knew it to be there may have forgotten.
+    pub fn note_arrival(&mut self, moves: Option<u32>) {
+        self.arrival = self.arrival.max(moves);
+    }
+
     /// Whether it has learned which terms it may have forgotten.
     pub(super) fn knows_its_term(&self) -> bool {
         self.probation.as_ref().is_none_or(|it| it.floor.is_some())
@@ -80,7 +87,7 @@ impl Replica {
         let Some(probation) = self.probation.as_ref().filter(|it| it.floor.is_none()) else {
             return Vec::new();
         };
-        let mut unheard = turn.fellows(self.group);
+        let mut unheard = fellows(self.group, self.arrival, turn);
         unheard.retain(|node| !probation.inquiry.reports.contains_key(node));
         let reasons = [unheard, self.forgetful(probation, turn), turn.node.unaware.clone()];
         reasons.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default()
@@ -89,7 +96,7 @@ impl Replica {
     pub(super) fn poll(&mut self, turn: &mut Turn) {
         let (now, tip) = (turn.now.instant, self.tip());
         let Some(probation) = &mut self.probation else { return };
-        probation.inquiry.ask(turn.fellows(self.group));
+        probation.inquiry.ask(fellows(self.group, self.arrival, turn));
         if probation.floor.is_some() && probation.rounds.is_due(now, ROUND_PERIOD) {
             probation.inquiry.begin_round();
         }
@@ -97,7 +104,7 @@ impl Replica {
         let is_new = probation.polled.replace(round) != Some(round);
         if probation.polls.is_due(now, POLL_PERIOD) || is_new {
             let poll = Poll { round, tip };
-            let others = turn.fellows(self.group);
+            let others = fellows(self.group, self.arrival, turn);
             others.into_iter().for_each(|peer| self.send(peer, Message::Poll(poll), turn));
         }
     }
@@ -120,11 +127,13 @@ impl Replica {
             incomplete: self.is_incomplete(turn),
             roster: (self.applied(), self.roster().clone().into()),
             presides: self.presides_without(from),
+            arrival: self.arrival,
         };
         self.send(from, Message::Report(report), turn);
     }
 
     pub(super) fn take_report(&mut self, from: NodeId, report: Report, turn: &Turn) {
+        self.note_arrival(report.arrival);
         if let Some(probation) = &mut self.probation
             && report.map_version <= turn.node.map.version
         {
@@ -135,7 +144,7 @@ impl Replica {
     /// Moves probation along, as far as the evidence allows.
     pub(super) fn weigh_evidence(&mut self, turn: &Turn) {
         let Some(mut probation) = self.probation.take() else { return };
-        probation.inquiry.ask(turn.fellows(self.group));
+        probation.inquiry.ask(fellows(self.group, self.arrival, turn));
         if turn.node.unaware.is_empty() && self.has_evidence(&probation, turn) {
             let reports = || probation.inquiry.reports.values();
             let longest = reports().map(|report| report.tip).max().unwrap_or(self.tip());
@@ -220,4 +229,13 @@ impl Replica {
         let log = &self.raft.raft_log;
         Tip { term: log.last_term(), index: log.last_index() }
     }
+}
+
+/// Who must report. Those who are leaving a group that has arrived may have been switched off.
+fn fellows(group: GroupId, arrival: Option<u32>, turn: &Turn) -> Vec<NodeId> {
+    let mut fellows = turn.fellows(group);
+    if let Some(arrived) = turn.node.map.placement(group).filter(|it| Some(it.moves) == arrival) {
+        fellows.retain(|node| arrived.replicas.contains(node));
+    }
+    fellows
 }

@@ -64,8 +64,10 @@ impl Control {
         match (turn.holds(GroupId::Control), &self.replica) {
             (true, None) => {
                 let log = std::mem::take(&mut self.replayed);
+                let arrival = log.unapplied().filter_map(arrival).max();
                 let replica =
                     self.replica.insert(Replica::new(GroupId::Control, log, u64::MAX, turn));
+                replica.note_arrival(arrival);
                 // Damage may have left a log that starts over.
                 if replica.applied() != self.index {
                     (self.map, self.index) = (self.map.first(), 0);
@@ -206,6 +208,13 @@ fn answer(
 ) {
     replies.extend(waiting.iter().filter(|it| chosen(it)).map(|it| (it.caller, response.clone())));
     waiting.retain(|it| !chosen(it));
+}
+
+/// After how many moves the control group has arrived, if the entry tells of that.
+fn arrival(entry: &LogEntry) -> Option<u32> {
+    let Proposal { amendment, .. } = postcard::from_bytes(entry.business()?).ok()?;
+    let Amendment::FinishMoves(groups) = amendment else { return None };
+    groups.into_iter().find_map(|(group, moves)| (group == GroupId::Control).then_some(moves))
 }
 
 fn propose(replica: &mut Replica, proposal: &Proposal, turn: &mut Turn) {
