@@ -42,6 +42,35 @@ On a 32-core development VM, with the same defaults and every run verified:
 | `ed2de28` | 38,365 | 42,900 (23.6 ms) |
 | `595c166` | 35,369 | 46,700 (32.4), 44,200 (43.6), 41,800 (21.1) |
 
-One further run of `595c166`, at a fixed 40,500, passed with a 99th percentile of 14.3 ms. So the
-limit there is about 41,000, and the search steps over it. It should close in between its last
-failure and its first pass. The first target, 40,000 as reported by the search, is not yet met.
+One further run of `595c166`, at a fixed 40,500, passed with a 99th percentile of 14.3 ms. The search
+had stepped over the limit, and now closes in between its last failure and its first pass.
+
+## After the hot path was rebuilt
+
+`b2f3862` against the baseline at 40,000 a second, on a fresh 32-core VM (AMD, sync 0.1 to 0.2 ms).
+The runs alternated, but for the last two of `b2f3862`. All were verified.
+
+| | `baseline` | `b2f3862` |
+|---|--:|--:|
+| median | 22, 18, 19 | 6.9, 6.9, 7.2 |
+| 99th percentile | 437, 259, 352 | 11.6, 11.6, **31.5** |
+| server CPU for an update, µs | 481, 485, 478 | 307, 303, 301 |
+
+One search on that VM reported **54,500 a second** (median 8.3, 99th percentile 13.5). Its full runs
+passed at 52,300 and 54,500, and failed at 56,700, 61,500 and 72,300, with 99th percentiles of 433, 86
+and 122. Their medians were all about 9, so what failed them was stalls and not load. We did not find
+out what stalled.
+
+On the development VM (Intel, sync 0.13 ms), two runs of `b84d7a0` at 100,000 a second had medians
+of 9.0 and 8.4, and 99th percentiles of 41 and 17.7. An update took 147 to 150 µs in the nodes and 45 to
+47 in the generator. The first had the default lengths. The second had 88 s measured after 1 s.
+
+## What stands between that and 150,000
+
+- **Stalls.** At 100,000 most seconds have a 99th percentile of 12 to 14 ms, and a few bad seconds
+  decide the run. We have seen three kinds: the VM's disk slowing to a third for some seconds, one
+  core slowing for ten, and the deletion of a 64 MiB segment.
+- **The hot shard** also has a sixth of the other partitions. It is 60% busy at 110,000, and 98% in
+  spells when its core seems slow. Moving those partitions off it is the next design to try.
+- **CPU.** 195 µs in all is 29 cores at 150,000. The profile is flat. Huge pages took 7% off the
+  nodes' share, but their first touch stalls a thread for 10 ms or more in a VM.

@@ -51,6 +51,13 @@ of three nodes: 900 MB/s, which that disk cannot keep up. **On the disk the run 
 With a sender dead, the partitions that the newcomer lacks have one replica of three. They paused
 for 5.3 s, until it had restarted, and 14,350 updates timed out. All four runs were verified.
 
+Later, `b84d7a0` ran on the development VM's one disk, which is faster. 2.5 GB at 50,000 updates a
+second took 11.2 s, in one pass, with a p99 of 12.5 ms meanwhile. Under 150 MB/s it had half of its keys
+after about 12 s, but **had not caught up when any of four runs ended**. Three left it some 35 s, as
+wiping the node took 16. One left it 105 s, on a machine busy with other tests, and the whole cluster
+then fell behind. All four were verified. Three VMs with a disk each did no better, as their network
+could not carry that load even with no fault.
+
 ## What was changed
 
 No change was timed alone.
