@@ -80,3 +80,45 @@ and a 64 MiB log, so that checkpoints and trimming went on throughout. Power cut
 writes: three times on one node, once on two, and four times on all three. There were also two full
 cuts of the network, a one-way cut and a freeze. The history of 585,000 calls and 760,000 deliveries
 had no violation. One run of a few minutes is little evidence against a narrow race.
+
+## An independent review, 1 January 2027
+
+After the hot path was rebuilt, the promises were listed afresh and held against this suite.
+
+| promises | on real processes under load |
+|---|---|
+| The tables of [guarantees.md](../docs/guarantees.md): nothing lost, all or none, streams, tables, retries, recovery | checked before |
+| A loss of the very last flushes is noticed | **gap**: `lost-tail-trap` |
+| Overlapping flushes lose nothing | only by the seed's choice, now also `slow-disks` |
+| A refusal under overload is certain, by a node or by a client that sheds | **gap**: `overload`, with 10,498 and 7,538 such refusals in one play |
+| Batches of many parts and sizes stay whole | **gap**: `surge` |
+| The number of shards may change | **gap**: `reshard` |
+| The majority goes on without a node at its disk limit, which resumes given room | **gap**: `disk-limit`, `grown-disk` |
+| Connections move between shards unharmed | reached already: 524 moves seen in 18 s of `kill` |
+| Drops, retention, scrubs, the memory limit, joining and draining, syncs, bounded memory, speed | still left to other tests |
+
+`lost-tail-trap` can fail: against `81b7722` nine plays lost acknowledged writes. The other new
+scenarios had no bug planted for them.
+
+| commit | seed, nodes, minutes | calls | deliveries | scenarios | outcome |
+|---|---|--:|--:|--:|---|
+| `b2f3862` | 11, 3, 30 | 3,904,606 | 4,784,436 | 174 | no violation |
+| `b2f3862` | 12, 5, 5 | 592,216 | 408,610 | 19 | **`Stuck`** |
+| `a52e2c3` | 11, 3, 30 | 3,777,119 | 4,385,076 | 180 | no violation |
+| `a52e2c3` | 12, 5, 20 | 2,700,905 | 3,381,468 | 109 | no violation |
+| `0fd2da4` | 14, 5, 7 | 1,014,063 | 1,221,288 | 38 | no violation |
+| `0fd2da4` | 18, 5, 7, lost disks and storms | 822,861 | 1,083,420 | 35 | no violation |
+
+The machine was busy. Porcupine ran out of time on at most 27 keys of a run, which versions alone judged.
+
+**The failure.** A node that started on a full disk took that size for its limit, and kept it when
+the disk was made larger. It took no more entries, so one more fault stopped nine partitions until
+the suite gave up. No answer was wrong. The default limit now rises with the file system (`a52e2c3`).
+`grown-disk` fails without that, and seed 12 was played again unchanged. In the failed run the node's
+use also swung between 78 and 201 MB against a limit of 188 as it tried to catch up. That is not mended.
+
+**Changed tests.** Those changed since `81b7722` were read, and none had its assertions eased. But the
+mutants showed what reading did not: `sim-skip-unsaved`, caught at `81b7722`, survived at `b0e7e81`.
+Its story caught it with only two to four seeds in eight, and now has sixteen (`78fafa8`). With
+that, all 90 mutants are caught. The benchmark reads back as many orders as before, but in bunches,
+which should cost the nodes a little less. That was not measured.
