@@ -58,6 +58,12 @@ wiping the node took 16. One left it 105 s, on a machine busy with other tests, 
 then fell behind. All four were verified. Three VMs with a disk each did no better, as their network
 could not carry that load even with no fault.
 
+A fifth run, of `0fd2da4` on a quiet machine, did not catch up either. Then a run with **no fault at
+all** fell behind after 30 s too, and 143,000 updates failed. So that disk cannot bear this load, and
+these runs cannot say whether catching up would starve on one that just can. In memory, `0fd2da4`
+caught up in 20.4 s, in 23.0 with the receiver killed, and in 24.4 with a sender killed, when writes
+paused for 5.6 s and 3,635 timed out. All were verified.
+
 ## What was changed
 
 No change was timed alone.
