@@ -5,7 +5,8 @@
 //! from any earlier term with any earlier log. It counts as forgetful until its probation ends.
 //!
 //! A group may have a *leaver*: a voter of the step that has just ended, which does not know that.
-//! It may stand, but is sent no entries and makes no report.
+//! It may stand, but is sent no entries and makes no report. Once the group has *arrived*, every voter
+//! has the new roster on its disk, and the leaver is no longer waited for.
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -30,6 +31,12 @@ fn a_leader_can_stand_in_for_the_report_of_a_leaver() {
 }
 
 #[test]
+fn a_leaver_need_not_be_waited_for_if_the_new_roster_denies_it_votes() {
+    assert!(Group::arrived().holds());
+    assert!(!Group { flaw: Some(Flaw::LeaverGetsVotes), ..Group::arrived() }.holds());
+}
+
+#[test]
 fn a_forgetful_majority_goes_unnoticed() {
     assert!(!Group { forgetful_max: 2, ..Group::of_three() }.holds());
 }
@@ -51,6 +58,7 @@ struct Group {
     /// is then one that loses it, or there would be too many states.
     has_commit: bool,
     has_leaver: bool,
+    has_arrived: bool,
     flaw: Option<Flaw>,
 }
 
@@ -60,6 +68,7 @@ enum Flaw {
     VoteUnspent,
     ReportsFromAnyRun,
     AnyLeaderPresides,
+    LeaverGetsVotes,
 }
 
 type Term = u8;
@@ -84,6 +93,8 @@ struct Replica {
     has_voted: bool,
     tip: Term,
     is_forgetful: bool,
+    /// Its disk is from before the group arrived. The end of probation need not change that.
+    has_old_roster: bool,
     role: Role,
 }
 
@@ -134,12 +145,17 @@ impl Group {
             restarts,
             has_commit: false,
             has_leaver: false,
+            has_arrived: false,
             flaw: None,
         }
     }
 
     fn with_leaver() -> Self {
         Self { has_leaver: true, restarts: 1, ..Self::of_three() }
+    }
+
+    fn arrived() -> Self {
+        Self { has_arrived: true, ..Self::with_leaver() }
     }
 
     fn of_five() -> Self {
@@ -189,7 +205,12 @@ impl Group {
             }
             _ => (Some(0), false),
         };
+        let is_shunned = theirs.is_outside
+            && self.has_arrived
+            && !ours.has_old_roster
+            && self.flaw != Some(Flaw::LeaverGetsVotes);
         let raft = floor.filter(|_| theirs.term >= ours.term).and_then(|floor| match theirs.role {
+            Role::Candidate { .. } if is_shunned => None,
             Role::Candidate { .. } if theirs.term > ours.term || !ours.has_voted => (theirs.tip
                 >= ours.tip.max(floor))
             .then_some(Step::Vote { voter: to, candidate: from }),
@@ -222,7 +243,8 @@ impl Group {
         let presiding = round.presiding.max(if presides { theirs.term } else { 0 });
         *round = Round { term, tip, heard: round.heard | 1 << from, presiding };
         let is_led = presiding > 0 && presiding == term;
-        if round.heard.count_ones() as usize == self.size - 1 && (is_led || !self.has_leaver) {
+        let is_waiting = self.has_leaver && !self.has_arrived && !is_led;
+        if round.heard.count_ones() as usize == self.size - 1 && !is_waiting {
             if floor.is_none() {
                 ours.has_voted = self.flaw != Some(Flaw::VoteUnspent);
                 ours.term = ours.term.max(term);
@@ -312,6 +334,7 @@ impl Model for Group {
             Step::Restart(it) => self.restart(&mut state, it),
             Step::Forget { replica, term, tip } => {
                 replicas[replica] = Replica { term, tip, is_forgetful: true, ..Replica::default() };
+                replicas[replica].has_old_roster = self.has_arrived;
                 self.restart(&mut state, replica);
             }
             Step::Report { from, to } => self.report(from, to, was[from], &mut replicas[to]),
