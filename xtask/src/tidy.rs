@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use xshell::Shell;
 
-const PURE_CRATES: [&str; 5] = ["model", "control", "partition", "commit", "node"];
+const PURE_CRATES: [&str; 6] = ["model", "control", "partition", "commit", "groups", "node"];
 
 /// The modules and types of `std` that reach outside. `kore_model` has an `Instant` of its own.
 const IMPURE_IN_STD: [&str; 7] = ["fs", "net", "thread", "process", "env", "Instant", "SystemTime"];

@@ -6,7 +6,9 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use kore_model::{Batch, Catalog, Condition, Invalid, Key, PartitionId, RequestId, limits};
+use kore_model::{
+    Advance, Batch, Catalog, Condition, GroupTable, Invalid, Key, PartitionId, RequestId, limits,
+};
 use kore_partition::{Head, IdLifetime, IdShare, KeyRef, Part, RowKey, Share};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
@@ -43,6 +45,14 @@ pub(crate) struct Portion {
 /// A batch's parts, each with its partition and its number.
 type Parts<'a> = SmallVec<[(PartitionId, (u32, Part<'a>)); 8]>;
 
+/// One of a batch's positions, with the bytes that its parts borrow.
+struct Position {
+    partition: PartitionId,
+    key: Bytes,
+    claim: Bytes,
+    advance: Advance,
+}
+
 impl Plan {
     pub fn new(catalog: &Catalog, batch: &Batch) -> Result<Self, Invalid> {
         let size = limits::check_batch(batch)?;
@@ -50,8 +60,10 @@ impl Plan {
         if batch.id.is_none() && !batch.is_read_only() {
             return Err(Invalid::Malformed("a batch that writes needs a request ID".into()));
         }
+        let positions = Position::all(catalog, batch)?;
         let (home, mut parts) = (catalog.home(batch)?, Parts::new());
         locate_parts(catalog, batch, &mut parts)?;
+        (0..).zip(&positions).for_each(|(number, position)| position.add(number, &mut parts));
         let id_at = batch.id.as_ref().map(|id| catalog.partition_of_id(id)).transpose()?;
         let mut shares = Vec::with_capacity(size + (batch.parts() + 1) * FRAMING_BYTES);
         let id = batch.id.as_ref().map(|id| id_share(id, batch, &mut shares));
@@ -83,6 +95,19 @@ impl Plan {
         let (head, mut shares) = (Head::default(), Vec::new());
         let own = Portion::encode(home, head, [&(0, Part::Read((&key).into()))], &mut shares);
         let (read_bytes_max, bytes) = (head.read_bytes_max(), key.bytes.len());
+        Self { shares: shares.into(), own, away: SmallVec::new(), id: None, read_bytes_max, bytes }
+    }
+
+    /// A group coordinator's own batch, on the [`GroupTable`]s of one partition. It is never sent
+    /// twice, so it needs no ID. Groups have limits of their own, and go on when room is short.
+    pub fn of_groups(home: PartitionId, batch: &Batch) -> Self {
+        let tables = GroupTable::ALL.map(|table| (table.name(), table.id())).into();
+        let (catalog, mut parts) = (Catalog { tables, ..Catalog::new(1) }, Parts::new());
+        locate_parts(&catalog, batch, &mut parts).expect("it names only the groups' tables");
+        let (head, mut shares) = (Head { id: None, read_limit: Some(u32::MAX) }, Vec::new());
+        let own = Portion::encode(home, head, parts.iter().map(|(_, part)| part), &mut shares);
+        let own = Portion { adds: false, ..own };
+        let (read_bytes_max, bytes) = (head.read_bytes_max(), shares.len());
         Self { shares: shares.into(), own, away: SmallVec::new(), id: None, read_bytes_max, bytes }
     }
 
@@ -123,6 +148,30 @@ impl Portion {
         let (has_id, has_events, adds) = (head.id.is_some(), has(Part::is_event), has(Part::adds));
         let at = head.encode(parts, shares);
         Self { partition, at: at.start as u32..at.end as u32, has_id, has_events, adds }
+    }
+}
+
+impl Position {
+    fn all(catalog: &Catalog, batch: &Batch) -> Result<Vec<Self>, Invalid> {
+        let mut all = Vec::new();
+        for progress in &batch.progress {
+            let stream = catalog.stream(&progress.stream)?;
+            let partition = catalog.partition_of_group(&progress.group);
+            for &advance in &progress.advances {
+                catalog.locate(stream, advance.partition)?;
+                let key = GroupTable::key(&progress.group, stream.id, advance.partition);
+                let claim = GroupTable::claim(&progress.member, advance.generation);
+                all.push(Self { partition, key, claim, advance });
+            }
+        }
+        Ok(all)
+    }
+
+    fn add<'a>(&'a self, number: u32, parts: &mut Parts<'a>) {
+        let row = |table: GroupTable| KeyRef { table: table.id(), bytes: &self.key };
+        let claim = Part::Claim(row(GroupTable::Claims), &self.claim);
+        let advance = Part::Advance(row(GroupTable::Positions), self.advance.from, self.advance.to);
+        parts.extend([claim, advance].map(|part| (self.partition, (number, part))));
     }
 }
 
@@ -168,7 +217,7 @@ fn locate_parts<'a>(
 /// Leaves `scratch` empty.
 fn id_share(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> IdShare {
     // Without the ID or the home, which do not change what the batch does.
-    let body = (&batch.conditions, &batch.reads, &batch.writes, &batch.events);
+    let body = (&batch.conditions, &batch.reads, &batch.writes, &batch.events, &batch.progress);
     let body = postcard::to_io(&body, scratch).expect("memory has no limit");
     let lifetime = match *id {
         RequestId::Minted(id) => IdLifetime::Minted { created: id.created() },

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Offset, PartitionId, RequestId, StreamPartition, Version};
+use crate::{Name, Offset, PartitionId, Progress, RequestId, StreamPartition, Version};
 
 /// Commits whole or not at all. Conditions and reads see the state just before the writes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +20,7 @@ pub struct Batch {
     /// At most one for each key.
     pub writes: Vec<Write>,
     pub events: Vec<Append>,
+    pub progress: Vec<Progress>,
 }
 
 /// A key in a named table.
@@ -168,8 +169,14 @@ impl Batch {
         self
     }
 
+    pub fn save(mut self, progress: Progress) -> Self {
+        self.progress.push(progress);
+        self
+    }
+
     pub fn parts(&self) -> usize {
-        self.conditions.len() + self.reads.len() + self.writes.len() + self.events.len()
+        let positions: usize = self.progress.iter().map(|it| it.advances.len()).sum();
+        self.conditions.len() + self.reads.len() + self.writes.len() + self.events.len() + positions
     }
 
     pub fn headers(&self) -> usize {
@@ -177,6 +184,6 @@ impl Batch {
     }
 
     pub fn is_read_only(&self) -> bool {
-        self.writes.is_empty() && self.events.is_empty()
+        self.writes.is_empty() && self.events.is_empty() && self.progress.is_empty()
     }
 }

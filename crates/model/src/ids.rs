@@ -49,3 +49,8 @@ number! {
     /// but they are not consecutive.
     Version(u64)
 }
+
+number! {
+    /// Counts the changes to who holds what in a consumer group.
+    Generation(u32)
+}

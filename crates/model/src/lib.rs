@@ -7,6 +7,7 @@ mod catalog;
 mod ids;
 pub mod limits;
 mod outcome;
+mod progress;
 mod request;
 mod request_id;
 mod routing;
@@ -14,11 +15,14 @@ mod time;
 
 pub use batch::{Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, Write};
 pub use catalog::{Catalog, Collection, Name, Retention, Stream};
-pub use ids::{NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Version};
+pub use ids::{
+    Generation, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Version,
+};
 pub use outcome::{
     Doubt, Found, Invalid, Outcome, Placed, Receipt, Refusal, Rejection, Resource, Row, Verdict,
     Written,
 };
+pub use progress::{Advance, GroupTable, Progress, Saved};
 pub use request::{Request, Response};
 pub use request_id::{MintedId, RequestId};
 pub use time::{Instant, Timestamp};

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::{Batch, Change, Condition, Event, Expect, Invalid, Key, RequestId};
+use crate::{Batch, Change, Condition, Event, Expect, Invalid, Key, Progress, RequestId};
 
 pub const NAME_BYTES: usize = 249;
 pub const KEY_BYTES: usize = 4 << 10;
@@ -13,7 +13,7 @@ pub const EVENT_BYTES: usize = 1 << 20;
 pub const EVENT_HEADERS: usize = 128;
 /// All keys, values and events of a batch together.
 pub const BATCH_BYTES: usize = 4 << 20;
-/// Conditions, reads, writes and events together.
+/// Conditions, reads, writes, events and positions together.
 pub const BATCH_PARTS: usize = 4096;
 /// Of all a batch's events together.
 pub const BATCH_HEADERS: usize = 16 * BATCH_PARTS;
@@ -74,6 +74,9 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
         check_name_size(&append.stream)?;
         size += check_event(&append.event)?;
     }
+    for progress in &batch.progress {
+        size += check_progress(progress)?;
+    }
     at_most("a batch's number of headers", batch.headers(), BATCH_HEADERS)?;
     let mut written: Vec<&Key> = batch.writes.iter().map(|write| &write.key).collect();
     written.sort_unstable();
@@ -117,6 +120,19 @@ fn check_value(value: &[u8]) -> Result<usize, Invalid> {
 fn check_event(event: &Event) -> Result<usize, Invalid> {
     at_most("an event's number of headers", event.headers.len(), EVENT_HEADERS)?;
     at_most("an event's size in bytes", event.size(), EVENT_BYTES)
+}
+
+fn check_progress(
+    Progress { group, member, stream, advances }: &Progress,
+) -> Result<usize, Invalid> {
+    check_name_size(stream)?;
+    if advances.is_empty() {
+        return malformed("a member's progress has no position in it");
+    }
+    if advances.iter().any(|advance| advance.from > Some(advance.to)) {
+        return malformed("a batch would move a position back");
+    }
+    Ok(advances.len() * (2 * check_name_size(group)? + check_name_size(member)?))
 }
 
 fn check_lifetime(lifetime: Duration) -> Result<(), Invalid> {

@@ -64,7 +64,7 @@ pub struct Placed {
     pub offset: Offset,
 }
 
-/// `condition` and `write` count from 0, in the batch's order.
+/// `condition`, `write` and `position` count from 0, in the batch's order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Error, Serialize, Deserialize)]
 pub enum Rejection {
     #[error("condition {condition} failed: {found}")]
@@ -79,6 +79,10 @@ pub enum Rejection {
     ReadsTooLarge,
     #[error("a table or stream of the batch has been dropped")]
     Dropped,
+    #[error("position {position} is of a partition that this member of the group no longer holds")]
+    Fenced { position: u32 },
+    #[error("position {position} is at {found}, which is not where the batch would move it from")]
+    Moved { position: u32, found: Offset },
 }
 
 /// What a failed condition saw instead.

@@ -36,6 +36,11 @@ impl Catalog {
         PartitionId(spread(key, self.partitions))
     }
 
+    /// Where a consumer group's rows are. Its leader coordinates the group.
+    pub fn partition_of_group(&self, group: &str) -> PartitionId {
+        self.partition_of_key(group.as_bytes())
+    }
+
     /// Where the request ID is remembered. It depends on nothing but the ID, so that a second
     /// batch under the same ID meets the first.
     pub fn partition_of_id(&self, id: &RequestId) -> Result<PartitionId, Invalid> {
@@ -46,7 +51,8 @@ impl Catalog {
     }
 
     /// The partition that coordinates the batch: the one it names, else that of its first
-    /// event, write, read or condition. Home's share takes no locks, so it suits the hot key.
+    /// event, write, read, position or condition. Home's share takes no locks, so it suits the
+    /// hot key.
     pub fn home(&self, batch: &Batch) -> Result<PartitionId, Invalid> {
         if let Some(home) = batch.home {
             return self.existing(home);
@@ -57,6 +63,9 @@ impl Catalog {
         }
         if let Some(key) = batch.writes.first().map(|write| &write.key).or(batch.reads.first()) {
             return Ok(self.partition_of_key(&key.bytes));
+        }
+        if let Some(progress) = batch.progress.first() {
+            return Ok(self.partition_of_group(&progress.group));
         }
         match batch.conditions.first() {
             Some(Condition::Key { key, .. }) => Ok(self.partition_of_key(&key.bytes)),

@@ -2,7 +2,7 @@
 
 use kore_commit::Plan;
 use kore_control::{ClusterMap, GroupId, Proposal};
-use kore_model::{Invalid, Name, Request, StreamId, limits};
+use kore_model::{Batch, Invalid, Name, PartitionId, Request, StreamId, limits};
 use kore_partition::RowKey;
 
 #[derive(Debug)]
@@ -58,6 +58,11 @@ impl Job {
             }
         };
         Ok(Self { group: partition.into(), work })
+    }
+
+    /// For a group coordinator, which alone may name the groups' tables.
+    pub fn of_groups(partition: PartitionId, batch: &Batch) -> Self {
+        Self { group: partition.into(), work: Work::Batch(Plan::of_groups(partition, batch)) }
     }
 
     pub fn amend(proposal: Proposal) -> Self {

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use derive_more::From;
-use kore_model::{Add, Found, Placed, Rejection, Version, Written, limits};
+use kore_model::{Add, Found, Offset, Placed, Rejection, Saved, Version, Written, limits};
 
 use crate::locks::{Mode, Target};
 use crate::output::Outputs;
@@ -62,7 +62,17 @@ impl Partition {
                     };
                     results.push(number, Yield::Write(written));
                 }
-                Part::NextOffset(..) | Part::Event(..) => {}
+                Part::Claim(key, claim) if self.check(key, ExpectRef::Value(claim)).is_err() => {
+                    rare!("a replaced member was fenced");
+                    return Err(Rejection::Fenced { position: number }.into());
+                }
+                Part::Advance(key, Some(from), _) if self.saved(key) != from => {
+                    rare!("a position had moved");
+                    return Err(
+                        Rejection::Moved { position: number, found: self.saved(key) }.into()
+                    );
+                }
+                Part::NextOffset(..) | Part::Event(..) | Part::Claim(..) | Part::Advance(..) => {}
             }
         }
         Ok(results)
@@ -122,6 +132,11 @@ impl Partition {
         self.row(key).map_or(Some(0), |row| str::from_utf8(row.value).ok()?.parse().ok())
     }
 
+    /// A group that has saved no position is at the start.
+    fn saved(&self, key: KeyRef) -> Offset {
+        self.row(key).map(|row| Saved::decode(row.value).offset).unwrap_or_default()
+    }
+
     fn next_version(&mut self) -> Version {
         Version(self.advance().0)
     }
@@ -147,7 +162,12 @@ impl Partition {
                     let offset = self.publish(stream, event.keep(share.within), out);
                     placed.push(number, Yield::Event(Placed { partition, offset }));
                 }
-                Part::Expect(..) | Part::NextOffset(..) | Part::Read(_) => {}
+                Part::Advance(key, _, to) => {
+                    let value = &Saved::at(self.saved(key).max(to)).encode();
+                    let version = self.next_version();
+                    self.write(key, ChangeRef::Put { value, ttl: None }, version);
+                }
+                Part::Expect(..) | Part::NextOffset(..) | Part::Read(_) | Part::Claim(..) => {}
             }
         }
         placed

@@ -27,7 +27,8 @@ pub(crate) enum Mode {
     Add(i64),
     /// Bounded adds.
     Update,
-    /// Puts, deletes and the request ID. These stay closed until the batch's events are placed.
+    /// Puts, deletes, positions and the request ID. These stay closed until the batch's events
+    /// are placed.
     Replace,
 }
 
@@ -77,9 +78,12 @@ impl Lock {
 
     fn of_part(part: &Part) -> Self {
         let (target, mode) = match *part {
-            Part::Expect(key, _) | Part::Read(key) => (Target::row(key), Mode::Read),
+            Part::Expect(key, _) | Part::Read(key) | Part::Claim(key, _) => {
+                (Target::row(key), Mode::Read)
+            }
             Part::NextOffset(stream, _) => (Target::stream(stream), Mode::Read),
             Part::Write(key, change) => (Target::row(key), Mode::of(change)),
+            Part::Advance(key, ..) => (Target::row(key), Mode::Replace),
             Part::Event(stream, ..) => (Target::stream(stream), Mode::Add(0)),
         };
         Self { target, mode }

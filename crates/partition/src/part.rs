@@ -1,5 +1,5 @@
-//! A batch's conditions, reads, writes and events as a partition sees them: with numbers for
-//! names, and with every key and value borrowed.
+//! A batch's conditions, reads, writes, events and positions as a partition sees them: with
+//! numbers for names, and with every key and value borrowed.
 
 use std::time::Duration;
 
@@ -18,6 +18,10 @@ pub enum Part<'a> {
     Read(KeyRef<'a>),
     Write(KeyRef<'a>, ChangeRef<'a>),
     Event(StreamId, StreamPartition, EventRef<'a>),
+    /// The row must hold this claim of a group's member.
+    Claim(KeyRef<'a>, #[serde(with = "serde_bytes")] &'a [u8]),
+    /// Moves the position in the row, from one offset or from any, to another.
+    Advance(KeyRef<'a>, Option<Offset>, Offset),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,9 +78,11 @@ impl Part<'_> {
 
     pub(crate) fn collection(&self) -> Collection {
         match *self {
-            Self::Expect(key, _) | Self::Read(key) | Self::Write(key, _) => {
-                Collection::Table(key.table)
-            }
+            Self::Expect(key, _)
+            | Self::Read(key)
+            | Self::Write(key, _)
+            | Self::Claim(key, _)
+            | Self::Advance(key, ..) => Collection::Table(key.table),
             Self::NextOffset(stream, _) | Self::Event(stream, ..) => Collection::Stream(stream),
         }
     }

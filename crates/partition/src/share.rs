@@ -8,7 +8,7 @@
 //! ```
 //!
 //! Each [`Part`] has its number among the batch's parts of that kind. Conditions come first, then
-//! reads, writes and events.
+//! reads, writes, events and positions.
 
 use std::ops::Range;
 use std::time::Duration;

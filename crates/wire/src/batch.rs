@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kore_model::{
-    Add, Append, Batch, Change, Condition, Event, Expect, Header, Invalid, Key, MintedId, Offset,
-    PartitionId, RequestId, StreamPartition, Version, Write,
+    Add, Advance, Append, Batch, Change, Condition, Event, Expect, Generation, Header, Invalid,
+    Key, MintedId, Offset, PartitionId, Progress, RequestId, StreamPartition, Version, Write,
 };
 
 use crate::field::{each, millis, required, try_each};
@@ -19,6 +19,7 @@ impl From<Batch> for pb::Batch {
             reads: each(batch.reads),
             writes: each(batch.writes),
             events: each(batch.events),
+            progress: each(batch.progress),
         }
     }
 }
@@ -34,6 +35,7 @@ impl TryFrom<pb::Batch> for Batch {
             reads: each(batch.reads),
             writes: try_each(batch.writes)?,
             events: try_each(batch.events)?,
+            progress: each(batch.progress),
         })
     }
 }
@@ -191,5 +193,33 @@ impl From<pb::Event> for Event {
     fn from(pb::Event { key, value, headers }: pb::Event) -> Self {
         let header = |pb::Header { name, value }| Header { name, value };
         Self { key, value, headers: headers.into_iter().map(header).collect() }
+    }
+}
+
+impl From<Progress> for pb::Progress {
+    fn from(Progress { group, member, stream, advances }: Progress) -> Self {
+        let (group, member, stream) = (group.into(), member.into(), stream.into());
+        Self { group, member, stream, advances: each(advances) }
+    }
+}
+
+impl From<pb::Progress> for Progress {
+    fn from(pb::Progress { group, member, stream, advances }: pb::Progress) -> Self {
+        let (group, member, stream) = (group.into(), member.into(), stream.into());
+        Self { group, member, stream, advances: each(advances) }
+    }
+}
+
+impl From<Advance> for pb::Advance {
+    fn from(Advance { partition, generation, from, to }: Advance) -> Self {
+        let from = from.map(|from| from.0);
+        Self { partition: partition.0, generation: generation.0, from, to: to.0 }
+    }
+}
+
+impl From<pb::Advance> for Advance {
+    fn from(pb::Advance { partition, generation, from, to }: pb::Advance) -> Self {
+        let (partition, generation) = (StreamPartition(partition), Generation(generation));
+        Self { partition, generation, from: from.map(Offset), to: Offset(to) }
     }
 }

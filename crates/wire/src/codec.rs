@@ -26,7 +26,8 @@ struct Lists(&'static [(u32, Lists)]);
 
 const NONE: Lists = Lists(&[]);
 const APPEND: Lists = Lists(&[(3, Lists(&[(3, NONE)]))]);
-const BATCH: Lists = Lists(&[(3, NONE), (4, NONE), (5, NONE), (6, APPEND)]);
+const PROGRESS: Lists = Lists(&[(4, NONE)]);
+const BATCH: Lists = Lists(&[(3, NONE), (4, NONE), (5, NONE), (6, APPEND), (7, PROGRESS)]);
 
 pub struct Codec<Out, In>(PhantomData<(Out, In)>);
 
@@ -128,7 +129,9 @@ mod tests {
         for (len, is_fine) in [(limits::BATCH_HEADERS, true), (ELEMENTS_MAX + 1, false)] {
             let event = Some(pb::Event { headers: list(len), ..Default::default() });
             let headed = vec![pb::Append { event, ..Default::default() }];
+            let progress = vec![pb::Progress { advances: list(len), ..Default::default() }];
             for batch in [
+                pb::Batch { progress, ..Default::default() },
                 pb::Batch { conditions: list(len), ..Default::default() },
                 pb::Batch { reads: list(len), ..Default::default() },
                 pb::Batch { writes: list(len), ..Default::default() },

@@ -75,7 +75,7 @@ impl Fields<'_> {
 impl Fields<'_> {
     fn batch(
         &mut self,
-        Batch { id, home, conditions, reads, writes, events }: &Batch,
+        Batch { id, home, conditions, reads, writes, events, progress }: &Batch,
     ) -> &mut Self {
         self.each(id, |it, id| it.message(1, |it| it.id(id)))
             .each(home, |it, home| it.varint(2, home.0))
@@ -83,6 +83,9 @@ impl Fields<'_> {
             .each(reads, |it, key| it.key(4, key))
             .each(writes, |it, write| it.message(5, |it| it.write(write)))
             .each(events, |it, append| it.message(6, |it| it.append(append)))
+            .each(progress, |it, progress| {
+                it.bytes(7, &pb::Progress::from(progress.clone()).encode_to_vec())
+            })
     }
 
     fn id(&mut self, id: &RequestId) -> &mut Self {

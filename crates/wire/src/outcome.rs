@@ -6,7 +6,7 @@ use kore_model::{
 };
 
 use crate::field::{each, required, try_each};
-use crate::pb::rejection::{ConditionFailed, Counter, Present, Reason, condition_failed};
+use crate::pb::rejection::{ConditionFailed, Counter, Moved, Present, Reason, condition_failed};
 use crate::pb::{self, Unit, written};
 
 impl From<Receipt> for pb::Receipt {
@@ -96,6 +96,10 @@ impl From<Rejection> for pb::Rejection {
             Rejection::NotACounter { write } => Reason::NotACounter(write),
             Rejection::ReadsTooLarge => Reason::ReadsTooLarge(Unit {}),
             Rejection::Dropped => Reason::Dropped(Unit {}),
+            Rejection::Fenced { position } => Reason::Fenced(position),
+            Rejection::Moved { position, found } => {
+                Reason::Moved(Moved { position, found: found.0 })
+            }
         };
         Self { reason: Some(reason) }
     }
@@ -115,6 +119,10 @@ impl TryFrom<pb::Rejection> for Rejection {
             Reason::NotACounter(write) => Self::NotACounter { write },
             Reason::ReadsTooLarge(_) => Self::ReadsTooLarge,
             Reason::Dropped(_) => Self::Dropped,
+            Reason::Fenced(position) => Self::Fenced { position },
+            Reason::Moved(Moved { position, found }) => {
+                Self::Moved { position, found: Offset(found) }
+            }
         })
     }
 }

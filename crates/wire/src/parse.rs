@@ -1,7 +1,8 @@
 //! Reads a call straight into the model, with no generated message in between.
 //!
-//! It knows only the usual form: sound, with each field once and in order, and none unknown.
-//! Anything else is left to the generated code, which says what it means or what is wrong with it.
+//! It knows only the usual form: sound, with each field once and in order, none unknown and no
+//! positions. Anything else is left to the generated code, which says what it means or what is
+//! wrong with it.
 //! So whatever is read here must be what that code would read, and a fuzzer compares the two.
 
 use std::time::Duration;
@@ -43,6 +44,7 @@ impl Fields<'_> {
             reads: self.list(4, Self::key),
             writes: self.list(5, Self::write),
             events: self.list(6, Self::append),
+            progress: Vec::new(),
         })
     }
 

@@ -52,7 +52,12 @@ fn calls() -> Vec<Call> {
     batch.home = Some(PartitionId(0));
     let minted = RequestId::Minted(MintedId::new(Timestamp(1 << 40), PartitionId(9), u64::MAX));
     let chosen = RequestId::Chosen { name: "x".into(), keep: Duration::from_secs(1) };
+    let advance =
+        Advance { partition, generation: Generation(2), from: Some(Offset(0)), to: Offset(5) };
+    let advances = vec![advance, Advance { from: None, ..advance }];
+    let progress = Progress { group: "g".into(), member: "m".into(), stream: "s".into(), advances };
     let requests = [
+        Request::Batch(batch.clone().save(progress)),
         Request::Batch(batch.clone().with_id(minted)),
         Request::Batch(batch.with_id(chosen)),
         Request::Get(key),
@@ -105,6 +110,8 @@ fn answers() -> Vec<Answer> {
         Rejection::NotACounter { write: 0 },
         Rejection::ReadsTooLarge,
         Rejection::Dropped,
+        Rejection::Fenced { position: 0 },
+        Rejection::Moved { position: 1, found: Offset(2) },
     ]);
     let successes = [
         Response::Verdict(Ok(receipt)),

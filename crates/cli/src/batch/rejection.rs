@@ -27,6 +27,8 @@ pub fn explain(batch: &Batch, rejection: Rejection) -> Failure {
         Rejection::NotACounter { .. } => ("not_a_counter", json!(null)),
         Rejection::ReadsTooLarge => ("reads_too_large", json!(null)),
         Rejection::Dropped => ("dropped", json!(null)),
+        Rejection::Fenced { .. } => ("fenced", json!(null)),
+        Rejection::Moved { found, .. } => ("moved", json!({ "position": found })),
     };
     failure.with_fact("reason", reason).with_fact("found", found)
 }
@@ -52,7 +54,10 @@ fn describe(batch: &Batch, rejection: &Rejection) -> Option<String> {
         Rejection::NotACounter { write } => {
             format!("{} does not hold a 64-bit decimal integer", written(write)?)
         }
-        Rejection::ReadsTooLarge | Rejection::Dropped => return None,
+        Rejection::ReadsTooLarge
+        | Rejection::Dropped
+        | Rejection::Fenced { .. }
+        | Rejection::Moved { .. } => return None,
     })
 }
 

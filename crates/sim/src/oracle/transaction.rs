@@ -143,7 +143,7 @@ impl<'a> Transaction<'a> {
             Rejection::NotACounter { write } => {
                 add(write).map(|(key, _)| (key, vec![Seen::NotACounter]))
             }
-            Rejection::ReadsTooLarge => None,
+            Rejection::ReadsTooLarge | Rejection::Fenced { .. } | Rejection::Moved { .. } => None,
             Rejection::Dropped => return Ok(self),
         };
         require!(blamed.is_some(), "{} was rejected for no reason: {rejection}", self.id);

@@ -1,0 +1,136 @@
+//! What a group's coordinator says.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use kore_model::{Generation, Invalid, Name, Refusal, Saved, StreamPartition};
+use thiserror::Error;
+
+use crate::{Lane, Origin};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Answer {
+    Done,
+    /// To a heartbeat.
+    Assigned(Assignment),
+    Joined(Joined),
+    Synced(Synced),
+    /// A lane that has none is left out.
+    Positions(Vec<(Lane, Saved)>),
+    Described(Description),
+    Listed(Vec<Summary>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum Denial {
+    /// [`Refusal::NotLeader`] comes from a node that does not coordinate the group.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("the group's coordinator could not find out in time whether the change was saved")]
+    InDoubt,
+    #[error("a group's name has 1 to 249 bytes")]
+    InvalidName,
+    #[error("there is no such group")]
+    UnknownGroup,
+    #[error("the group has no such member")]
+    UnknownMember,
+    #[error("join again, as `{0}`")]
+    IdRequired(Name),
+    #[error("the group has moved on to another generation")]
+    StaleGeneration,
+    #[error("the group is rebalancing")]
+    Rebalancing,
+    #[error("another process has joined as this instance")]
+    InstanceReplaced,
+    #[error("the group's members are of another kind, or follow other partitions of the stream")]
+    Incompatible,
+    #[error("a session's timeout is between half a second and half an hour")]
+    InvalidTimeout,
+    #[error("the group has members")]
+    Active,
+}
+
+/// What a native member is to hold.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Assignment {
+    /// In which it last changed.
+    pub generation: Generation,
+    /// With the generation in which each was given.
+    pub partitions: BTreeMap<StreamPartition, Generation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Joined {
+    pub member: Name,
+    pub generation: Generation,
+    pub protocol_type: Name,
+    pub protocol: Name,
+    pub leader: Name,
+    /// For a static leader that has come back to a group that needs no rebalance.
+    pub skip_assignment: bool,
+    /// For the leader.
+    pub members: Vec<Subscriber>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Subscriber {
+    pub member: Name,
+    pub instance: Option<Name>,
+    pub metadata: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Synced {
+    pub protocol_type: Name,
+    pub protocol: Name,
+    pub assignment: Bytes,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Summary {
+    pub group: Name,
+    pub state: State,
+    /// That of its latest members, which for native ones is [`Self::NATIVE`].
+    pub protocol_type: Name,
+    pub members: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    Empty,
+    /// Kafka members are being waited for.
+    Joining,
+    /// Partitions are on their way to new holders.
+    Assigning,
+    Stable,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Description {
+    pub summary: Summary,
+    pub generation: Generation,
+    /// How partitions are assigned.
+    pub protocol: Name,
+    pub members: Vec<Profile>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Profile {
+    pub member: Name,
+    pub instance: Option<Name>,
+    pub origin: Origin,
+    pub lanes: Vec<Lane>,
+    /// A Kafka member's, as is the next.
+    pub metadata: Bytes,
+    pub assignment: Bytes,
+}
+
+impl Summary {
+    pub const NATIVE: Name = Name::new_static("kore");
+}
+
+impl From<Invalid> for Denial {
+    fn from(invalid: Invalid) -> Self {
+        Self::Refused(invalid.into())
+    }
+}
