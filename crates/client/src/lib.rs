@@ -36,7 +36,7 @@ pub use admin::{ClusterStatus, MemberStatus};
 pub use builder::Builder;
 pub use client::Client;
 pub use error::Error;
-pub use kore_records::Record;
+pub use kore_records::{Glimpse, Record};
 pub use kore_wire::{Fetch, Gauge, NodeStatus, Page, Position, ReplicaStatus, Start};
 pub use policy::Counts;
 pub use tail::{Delivery, Pages, Tail};

@@ -2,111 +2,143 @@
 //!
 //! No event is given out before its record batch's checksum has passed.
 
-use bytes::{Buf, Bytes};
-use kore_model::{Event, Header, Offset, limits};
+use bytes::Bytes;
+use kore_model::{Event, Header, Offset, Timestamp, limits};
 
 use crate::DecodeError::Malformed;
 use crate::{DecodeError, Record, RecordBatch, varint};
 
 /// The events in any number of whole record batches, laid end to end.
 pub fn decode(bytes: Bytes) -> Records {
-    Records { rest: bytes, current: None }
+    Records { bytes, place: Place::default() }
 }
 
 /// Ends after its first error.
 #[derive(Clone, Debug)]
 pub struct Records {
-    rest: Bytes,
+    bytes: Bytes,
+    place: Place,
+}
+
+/// A record that is only looked at. Unlike a [`Record`], it costs no allocation and no counting of
+/// references.
+#[derive(Clone, Copy, Debug)]
+pub struct Glimpse<'a> {
+    pub offset: Offset,
+    pub time: Timestamp,
+    pub key: Option<&'a [u8]>,
+    pub value: Option<&'a [u8]>,
+    headers: Fields<'a>,
+    owner: &'a Bytes,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Place {
+    at: usize,
     current: Option<Current>,
 }
 
 /// A verified record batch with at least one record left.
-#[derive(Clone, Debug)]
+#[derive(Clone, Copy, Debug)]
 struct Current {
     header: RecordBatch,
     taken: u32,
-    records: Bytes,
+    end: usize,
 }
 
 impl Iterator for Records {
     type Item = Result<Record, DecodeError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        if self.current.is_none() && self.rest.is_empty() {
-            return None;
-        }
-        Some(self.take_record().inspect_err(|_| self.rest.clear()))
+        Some(self.glimpse_from(Offset(0))?.map(Record::from))
     }
 }
 
 impl Records {
-    fn take_record(&mut self) -> Result<Record, DecodeError> {
-        let mut current = self.current.take().map_or_else(|| self.take_record_batch(), Ok)?;
-        let record = current.take_record()?;
-        if current.taken < current.header.count {
-            self.current = Some(current);
-        } else if !current.records.is_empty() {
-            return Err(Malformed("record count"));
+    /// Takes the next record that is at `first` or later.
+    #[inline]
+    pub fn glimpse_from(&mut self, first: Offset) -> Option<Result<Glimpse<'_>, DecodeError>> {
+        let Self { bytes, place } = self;
+        while place.current.is_some() || place.at < bytes.len() {
+            match place.take(bytes) {
+                Ok(glimpse) if glimpse.offset < first => {}
+                Ok(glimpse) => return Some(Ok(glimpse)),
+                Err(error) => {
+                    *place = Place { at: bytes.len(), current: None };
+                    return Some(Err(error));
+                }
+            }
         }
-        Ok(record)
-    }
-
-    fn take_record_batch(&mut self) -> Result<Current, DecodeError> {
-        let header = RecordBatch::verify(&self.rest)?;
-        let mut records = self.rest.split_to(header.len);
-        records.advance(RecordBatch::HEADER_BYTES);
-        Ok(Current { header, taken: 0, records })
+        None
     }
 }
 
-impl Current {
-    fn take_record(&mut self) -> Result<Record, DecodeError> {
-        let mut outer = Fields { owner: &self.records, rest: &self.records };
-        let body = outer.slice().flatten().ok_or(Malformed("record length"))?;
-        let mut fields = Fields { owner: &self.records, rest: body };
-        let event = fields.event(self.taken).ok_or(Malformed("record"))?;
-        let offset = Offset(self.header.first.0 + u64::from(self.taken));
+impl Place {
+    #[inline]
+    fn take<'a>(&mut self, owner: &'a Bytes) -> Result<Glimpse<'a>, DecodeError> {
+        let Current { header, taken, end } = self.current.map_or_else(|| self.enter(owner), Ok)?;
+        let mut rest = Fields(&owner[self.at..end]);
+        let mut fields = Fields(rest.slice().flatten().ok_or(Malformed("record length"))?);
+        let [key, value] = fields.key_and_value(taken).ok_or(Malformed("record"))?;
+        fields.headers(|_, _| {}).ok_or(Malformed("record"))?;
+        let offset = Offset(header.first.0 + u64::from(taken));
 
-        let used = self.records.len() - outer.rest.len();
-        self.records.advance(used);
-        self.taken += 1;
-        Ok(Record { offset, time: self.header.time, event })
+        self.at = end - rest.0.len();
+        self.current = Some(Current { header, taken: taken + 1, end });
+        self.current.take_if(|current| current.taken == header.count);
+        if self.current.is_none() && self.at < end {
+            return Err(Malformed("record count"));
+        }
+        Ok(Glimpse { offset, time: header.time, key, value, headers: fields, owner })
+    }
+
+    fn enter(&mut self, bytes: &[u8]) -> Result<Current, DecodeError> {
+        let header = RecordBatch::verify(&bytes[self.at..])?;
+        let end = self.at + header.len;
+        self.at += RecordBatch::HEADER_BYTES;
+        Ok(Current { header, taken: 0, end })
+    }
+}
+
+impl From<Glimpse<'_>> for Record {
+    fn from(Glimpse { offset, time, key, value, headers: fields, owner }: Glimpse) -> Self {
+        let share = |field: Option<&[u8]>| field.map(|slice| owner.slice_ref(slice));
+        let mut headers = Vec::new();
+        let add =
+            |name: &str, value| headers.push(Header { name: name.into(), value: share(value) });
+        fields.headers(add).expect("they were checked");
+        Self { offset, time, event: Event { key: share(key), value: share(value), headers } }
     }
 }
 
 /// A cursor whose methods give `None` for malformed bytes, and `Some(None)` for an absent field.
-struct Fields<'a> {
-    owner: &'a Bytes,
-    rest: &'a [u8],
-}
+#[derive(Clone, Copy, Debug)]
+struct Fields<'a>(&'a [u8]);
 
 impl<'a> Fields<'a> {
-    fn event(&mut self, delta: u32) -> Option<Event> {
-        self.rest = self.rest.strip_prefix(&[0, 0])?; // No attributes, and the header's time.
+    fn key_and_value(&mut self, delta: u32) -> Option<[Option<&'a [u8]>; 2]> {
+        self.0 = self.0.strip_prefix(&[0, 0])?; // No attributes, and the header's time.
         self.number().filter(|&found| found == i64::from(delta))?;
-        let (key, value) = (self.bytes()?, self.bytes()?);
+        Some([self.slice()?, self.slice()?])
+    }
+
+    /// They end a record.
+    fn headers(mut self, mut each: impl FnMut(&'a str, Option<&'a [u8]>)) -> Option<()> {
         let count = usize::try_from(self.number()?).ok().filter(|&n| n <= limits::EVENT_HEADERS)?;
-        let headers = (0..count).map(|_| self.header()).collect::<Option<_>>()?;
-        self.rest.is_empty().then_some(Event { key, value, headers })
-    }
-
-    fn header(&mut self) -> Option<Header> {
-        let name = str::from_utf8(self.slice()??).ok()?.to_owned();
-        Some(Header { name, value: self.bytes()? })
-    }
-
-    fn bytes(&mut self) -> Option<Option<Bytes>> {
-        Some(self.slice()?.map(|slice| self.owner.slice_ref(slice)))
+        for _ in 0..count {
+            each(str::from_utf8(self.slice()??).ok()?, self.slice()?);
+        }
+        self.0.is_empty().then_some(())
     }
 
     fn slice(&mut self) -> Option<Option<&'a [u8]>> {
         match self.number()? {
             -1 => Some(None),
-            len => self.rest.split_off(..usize::try_from(len).ok()?).map(Some),
+            len => self.0.split_off(..usize::try_from(len).ok()?).map(Some),
         }
     }
 
     fn number(&mut self) -> Option<i64> {
-        varint::take(&mut self.rest)
+        varint::take(&mut self.0)
     }
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kore_model::{Invalid, Offset, StreamPartition};
-use kore_records::{DecodeError, Record, Records};
+use kore_records::{DecodeError, Glimpse, Record, Records};
 
 use crate::pb;
 
@@ -45,19 +45,26 @@ impl Page {
     }
 }
 
-impl Iterator for PageRecords {
-    type Item = Result<Record, DecodeError>;
-
-    fn next(&mut self) -> Option<Self::Item> {
+impl PageRecords {
+    /// Like [`Iterator::next`], and cheaper, for a reader that keeps nothing of the record.
+    #[inline]
+    pub fn glimpse(&mut self) -> Option<Result<Glimpse<'_>, DecodeError>> {
         let due = Some(self.due).filter(|&due| due < self.next)?;
-        let found = self.records.find(|record| !record.as_ref().is_ok_and(|r| r.offset < due));
-        let record = match found {
+        let record = match self.records.glimpse_from(due) {
             Some(Ok(record)) if record.offset > due => Err(DecodeError::Malformed("offset")),
             Some(record) => record,
             None => Err(DecodeError::Truncated),
         };
         self.due = if record.is_ok() { Offset(due.0 + 1) } else { self.next };
         Some(record)
+    }
+}
+
+impl Iterator for PageRecords {
+    type Item = Result<Record, DecodeError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        Some(self.glimpse()?.map(Record::from))
     }
 }
 
