@@ -45,6 +45,8 @@ impl Demo {
             clients: 100,
             threads: None,
             groups: 2,
+            reads: None,
+            replay: false,
             preload: 0,
             uniform: false,
             hot_moves: None,

@@ -8,7 +8,7 @@ use kore_client::Client;
 use serde::Serialize;
 
 use crate::Error;
-use crate::job::{LASTING_BYTES, lasting_key};
+use crate::job::{Audience, LASTING_BYTES, lasting_key};
 use crate::load::{audit, setup};
 use crate::node_flags::NodeFlags;
 use crate::progress::Progress;
@@ -86,7 +86,7 @@ impl Footprint {
             setup::preload(&node.client, 0..keys, &node.progress).await?;
             restarts.push(node.restart().await?);
         }
-        let verifier = Verifier::new(&[], 0);
+        let verifier = Verifier::new(&[], Audience::new(0, None, 1), false);
         audit::preloaded(&verifier, &node.client, keys).await;
         let beyond =
             |from: u64, keys: u64| (full.saturating_sub(from) / keys) as i64 - LASTING_BYTES as i64;

@@ -5,6 +5,7 @@
 //! takes a cluster through one run. All of it sees Kore as any application does.
 
 mod capacity;
+mod crowd;
 mod demo;
 mod error;
 mod footprint;
@@ -22,6 +23,7 @@ mod seating;
 mod transfers;
 mod verify;
 
+pub use crowd::{Crowd, Turnout};
 pub use demo::{Demo, Story};
 pub use error::Error;
 pub use footprint::{Costs, Footprint};

@@ -58,9 +58,15 @@ pub struct Orders {
     /// Threads for the clients [default: by rate]
     #[arg(long, value_parser = positive())]
     threads: Option<usize>,
-    /// Consumers that each read every event
+    /// Consumer groups
     #[arg(long, default_value_t = 4, value_parser = positive())]
     groups: usize,
+    /// How many of the groups follow each partition [default: 10, or all if there are fewer]
+    #[arg(long, value_name = "GROUPS", value_parser = positive())]
+    reads: Option<usize>,
+    /// Have one more group replay the stream from its start, again and again, while measuring
+    #[arg(long)]
+    replay: bool,
     /// Lasting records of 667 bytes to put in the table first
     #[arg(long, value_name = "RECORDS", default_value_t = 2_000_000)]
     preload: u64,
@@ -135,6 +141,8 @@ impl Orders {
             clients: self.clients,
             threads: self.threads,
             groups: self.groups,
+            reads: self.reads,
+            replay: self.replay,
             preload: self.preload,
             uniform: self.uniform,
             hot_moves: self.hot_moves,

@@ -23,6 +23,9 @@ pub struct Plan {
     /// For the clients. By default, enough for the rate.
     pub threads: Option<usize>,
     pub groups: usize,
+    /// How many of them read each event. By default ten, or all if there are fewer.
+    pub reads: Option<usize>,
+    pub replay: bool,
     pub preload: u64,
     pub uniform: bool,
     pub hot_moves: Option<Duration>,

@@ -23,6 +23,8 @@ pub struct Report {
     pub(crate) failed: u64,
     pub(crate) consumer_p50_ms: Option<Millis>,
     pub(crate) consumer_p99_ms: Option<Millis>,
+    pub(crate) replayed_per_s: Option<f64>,
+    pub(crate) replays: Option<u64>,
     pub(crate) lateness_p50_ms: Option<Millis>,
     pub(crate) lateness_p99_ms: Option<Millis>,
     pub(crate) server_cpu_us_per_update: Option<f64>,
@@ -68,6 +70,8 @@ pub struct Setting {
     pub partitions: u32,
     pub clients: usize,
     pub groups: usize,
+    pub reads: usize,
+    pub replay: bool,
     pub preload: u64,
     pub uniform: bool,
     pub hot_moves_s: Option<f64>,
@@ -189,6 +193,9 @@ impl Display for Report {
         writeln!(f, "latency     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")?;
         let [p50, p99] = [self.consumer_p50_ms, self.consumer_p99_ms].map(or_dash);
         writeln!(f, "consumers   p50 {p50}, p99 {p99}")?;
+        if let Some((rate, replays)) = self.replayed_per_s.zip(self.replays) {
+            writeln!(f, "replays     {rate} events/s; {replays} came to the end")?;
+        }
         let (cpu, memory) = (or_dash(self.server_cpu_us_per_update), or_dash(self.peak_rss_mb));
         writeln!(f, "nodes       {cpu} µs of CPU per update; the largest took {memory} MB")?;
         let [p50, p99] = [self.lateness_p50_ms, self.lateness_p99_ms].map(or_dash);

@@ -1,6 +1,6 @@
 //! `kore bench` and `kore demo`.
 
-use kore_bench::{Demo, Footprint, Orders, Transfers, Verdict};
+use kore_bench::{Crowd, Demo, Footprint, Orders, Transfers, Verdict};
 
 use crate::failure::{Failure, Kind};
 use crate::output::Output;
@@ -9,6 +9,7 @@ use crate::output::Output;
 pub enum Job {
     Orders(Box<Orders>),
     Transfers(Box<Transfers>),
+    Crowd(Box<Crowd>),
     Footprint(Box<Footprint>),
 }
 
@@ -24,6 +25,11 @@ impl Job {
                 let summary = transfers.run().await?;
                 output.print(&summary)?;
                 require_verified(summary.verdict)
+            }
+            Self::Crowd(crowd) => {
+                let turnout = crowd.run().await?;
+                output.print(&turnout)?;
+                require_verified(turnout.verdict)
             }
             Self::Footprint(footprint) => {
                 let costs = footprint.run().await?;

@@ -7,6 +7,7 @@ mod errand;
 mod gateway;
 mod lane;
 mod plant;
+mod replay;
 pub mod setup;
 mod shared;
 
@@ -28,12 +29,12 @@ use rand::rngs::SmallRng;
 pub use self::clock::Clock;
 use self::consumer::Consumer;
 use self::gateway::Gateway;
-pub use self::lane::Lane;
-use self::lane::{Crew, Work};
+use self::lane::Crew;
+pub use self::lane::{Lane, Work};
 pub use self::plant::Plant;
 pub use self::shared::Shared;
 use crate::Error;
-use crate::job::STREAM;
+use crate::job::{Audience, STREAM};
 use crate::measure::{Latencies, Tally};
 use crate::plan::Plan;
 use crate::seating::Seating;
@@ -55,8 +56,9 @@ const POLL: Duration = Duration::from_millis(20);
 pub struct Load {
     pub shared: Arc<Shared>,
     gateways: Vec<Arc<Gateway>>,
-    consumers: Vec<Arc<Consumer>>,
-    _lanes: [Vec<Lane>; 2],
+    /// One for each of the consumers' lanes.
+    deliveries: Vec<Arc<Mutex<Tally>>>,
+    _lanes: [Vec<Lane>; 3],
 }
 
 /// Ends when the last update has.
@@ -99,7 +101,8 @@ impl Load {
         let threads = plan.threads.unwrap_or(Self::gateways(plan).min(seats));
         let seats = seating.gateways.chunks(1).cycle();
         let writers = GATEWAYS.open(threads.min(plan.clients), plan.rate, seats)?;
-        let deliveries = plan.rate * plan.groups as u64;
+        let audience = Audience::new(plan.groups, plan.reads, map.catalog.partitions);
+        let deliveries = plan.rate * audience.reads as u64;
         let threads = CONSUMERS.lanes_for(deliveries).min(plan.groups);
         let readers = CONSUMERS.open(threads, deliveries, repeat(&seating.others[..]))?;
 
@@ -109,18 +112,27 @@ impl Load {
             lane.start(connect(seeds.clone(), count))
         });
         let clients = try_join_all(connecting).await.map_err(Error::cannot("connect a client"))?;
-        let reader_lanes = || readers.iter().cycle().take(plan.groups);
-        let subscribe =
-            |lane: &Lane| lane.start(consumer::subscribe(seeds.clone(), starts.clone()));
-        let tails = try_join_all(reader_lanes().map(subscribe)).await;
+        let subscribe = |group: usize| {
+            let subscribed = consumer::subscribe(seeds.clone(), audience, group, starts.clone());
+            readers[group % readers.len()].start(subscribed)
+        };
+        let tails = stream::iter(0..plan.groups).map(subscribe).buffered(CONNECTING_AT_ONCE);
+        let tails = tails.try_collect::<Vec<_>>().await;
         let tails = tails.map_err(Error::cannot("tail the stream"))?;
 
-        let shared = Arc::new(Shared::new(plan, map.catalog.clone(), &starts, writers.len()));
-        let (mut consumers, mut gateways, mut offers) = (Vec::new(), Vec::new(), Vec::new());
-        for (group, (lane, tail)) in reader_lanes().zip(tails).enumerate() {
-            consumers.push(Arc::new(Consumer::new(shared.clone(), group)));
-            drop(lane.start(consumers[group].clone().follow(tail)));
+        let shared =
+            Arc::new(Shared::new(plan, map.catalog.clone(), audience, &starts, writers.len()));
+        let tally = |_| Arc::new(Mutex::new(Tally::new(shared.measured.clone())));
+        let deliveries: Vec<_> = readers.iter().map(tally).collect();
+        let lanes = readers.iter().zip(&deliveries).cycle();
+        for (group, (tail, (lane, tally))) in tails.into_iter().zip(lanes).enumerate() {
+            drop(lane.start(Consumer::new(shared.clone(), tally.clone(), group).follow(tail)));
         }
+        let replayers = CONSUMERS.open(plan.replay.into(), 0, repeat(&seating.others[..]))?;
+        for lane in &replayers {
+            drop(lane.start(replay::replay(shared.clone(), seeds.clone(), plan.groups)));
+        }
+        let (mut gateways, mut offers) = (Vec::new(), Vec::new());
         let mut rng = SmallRng::seed_from_u64(plan.seed);
         for (number, (lane, clients)) in writers.iter().zip(clients).enumerate() {
             let rate = plan.rate as f64 * clients.len() as f64 / plan.clients as f64;
@@ -129,7 +141,10 @@ impl Load {
                 lane.start(gateways[number].clone().offer(rate, SmallRng::from_rng(&mut rng))),
             );
         }
-        Ok((Self { shared, gateways, consumers, _lanes: [writers, readers] }, Offering(offers)))
+        Ok((
+            Self { shared, gateways, deliveries, _lanes: [writers, readers, replayers] },
+            Offering(offers),
+        ))
     }
 
     pub fn stop(&self) {
@@ -190,7 +205,7 @@ impl Load {
     }
 
     fn tallies(&self) -> impl Iterator<Item = &Mutex<Tally>> {
-        let consumers = self.consumers.iter().map(|consumer| &consumer.tally);
+        let consumers = self.deliveries.iter().map(Arc::as_ref);
         self.gateways.iter().map(|gateway| &gateway.tally).chain(consumers)
     }
 }

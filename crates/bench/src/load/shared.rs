@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 
 use super::clock::Clock;
 use super::plant::Saboteur;
-use crate::job::{Merchants, Payloads, RunId, Waiting};
+use crate::job::{Audience, Merchants, Payloads, RunId, Waiting};
 use crate::measure::WritePauses;
 use crate::plan::Plan;
 use crate::verify::Verifier;
@@ -20,6 +20,7 @@ pub struct Shared {
     pub clock: Clock,
     pub measured: Range<Instant>,
     pub merchants: Merchants,
+    pub audience: Audience,
     pub burst: u32,
     pub payloads: Payloads,
     pub verifier: Verifier,
@@ -30,6 +31,9 @@ pub struct Shared {
     pub stopped: AtomicBool,
     /// Sendings of batches that ended refused or unknown.
     pub undecided: AtomicU64,
+    /// Events that replays have been given, and replays that have come to their end.
+    pub replayed: AtomicU64,
+    pub replays: AtomicU64,
     /// Kept only if there is to be a fault.
     pub pauses: Option<WritePauses>,
     /// The partitions that the failed node led.
@@ -38,7 +42,13 @@ pub struct Shared {
 
 impl Shared {
     /// Starts the clock.
-    pub fn new(plan: &Plan, catalog: Catalog, starts: &[Offset], gateways: usize) -> Self {
+    pub fn new(
+        plan: &Plan,
+        catalog: Catalog,
+        audience: Audience,
+        starts: &[Offset],
+        gateways: usize,
+    ) -> Self {
         Self {
             measured: Instant(0) + plan.warm_up..Instant(0) + plan.length(),
             merchants: if plan.uniform {
@@ -47,11 +57,14 @@ impl Shared {
                 Merchants::skewed(plan.hot_moves)
             },
             burst: plan.burst,
-            verifier: Verifier::new(starts, plan.groups),
+            verifier: Verifier::new(starts, audience, plan.replay),
+            audience,
             saboteur: Saboteur::new(plan.plant),
             waiting: (0..gateways).map(|_| Mutex::default()).collect(),
             stopped: AtomicBool::new(false),
             undecided: AtomicU64::new(0),
+            replayed: AtomicU64::new(0),
+            replays: AtomicU64::new(0),
             pauses: plan.fault.map(|_| WritePauses::new(catalog.partitions)),
             struck: OnceLock::new(),
             payloads: Payloads {

@@ -1,5 +1,6 @@
 //! From what a run saw to its report.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use kore_model::Instant;
@@ -18,7 +19,7 @@ impl Run<'_> {
         cut_short: Option<Limit>,
         ended: Instant,
     ) -> Report {
-        let Shared { measured, verifier, pauses, .. } = &*self.load.shared;
+        let Shared { measured, verifier, pauses, replayed, replays, .. } = &*self.load.shared;
         let (tally, findings) = (self.load.tally(), verifier.findings());
         let quantile = |of: &Latencies, quantile| of.quantile_ms(quantile).map(Millis);
         let commits = (tally.commits > 0).then_some(tally.commits as f64);
@@ -28,9 +29,11 @@ impl Run<'_> {
             (quantile(&tally.updates, 0.99), quantile(&tally.deliveries, 0.99));
         let ran_in_full = cut_short.is_none() && !self.plan.duration.is_zero();
         let strike = readings.strike;
+        let of_replays =
+            |count: &AtomicU64| (self.plan.replay && ran_in_full).then(|| count.load(Relaxed));
+        let per_second = |count: u64| round(count as f64 / self.plan.duration.as_secs_f64(), 1);
         Report {
-            updates_per_s: ran_in_full
-                .then(|| round(tally.commits as f64 / self.plan.duration.as_secs_f64(), 1)),
+            updates_per_s: ran_in_full.then(|| per_second(tally.commits)),
             p50_ms: quantile(&tally.updates, 0.5),
             p99_ms: p99,
             p999_ms: quantile(&tally.updates, 0.999),
@@ -38,6 +41,8 @@ impl Run<'_> {
             failed: tally.updates.infinite(),
             consumer_p50_ms: quantile(&tally.deliveries, 0.5),
             consumer_p99_ms: consumer_p99,
+            replayed_per_s: of_replays(replayed).map(per_second),
+            replays: of_replays(replays),
             lateness_p50_ms: quantile(&tally.lateness, 0.5),
             lateness_p99_ms: quantile(&tally.lateness, 0.99),
             server_cpu_us_per_update: per_update(micros(readings.server_cpu)),
@@ -88,6 +93,8 @@ impl Run<'_> {
             partitions: map.catalog.partitions,
             clients: plan.clients,
             groups: plan.groups,
+            reads: self.load.shared.audience.reads,
+            replay: plan.replay,
             preload: plan.preload,
             uniform: plan.uniform,
             hot_moves_s: plan.hot_moves.map(|span| span.as_secs_f64()),
@@ -107,7 +114,7 @@ pub fn seconds(span: Duration) -> f64 {
     round(span.as_secs_f64(), 1)
 }
 
-fn round(figure: f64, decimals: i32) -> f64 {
+pub fn round(figure: f64, decimals: i32) -> f64 {
     let scale = 10_f64.powi(decimals);
     (figure * scale).round() / scale
 }

@@ -1,6 +1,6 @@
 //! Matches one stream partition's events with the acknowledgements that name them.
 //!
-//! - Each group is given every offset once, in order.
+//! - Each group that follows it is given every offset once, in order.
 //! - Each offset is named by exactly one acknowledgement, and holds that update's bytes for every
 //!   group. So a second copy of an event, or the event of a batch that did not commit, shows as an
 //!   offset that nobody names.
@@ -16,7 +16,7 @@ use super::{Delivery, Violation};
 #[derive(Debug)]
 pub struct Ledger {
     partition: StreamPartition,
-    /// By group: the offset that it should be given next.
+    /// By the group's seat: the offset that it should be given next.
     next: Vec<Offset>,
     open: HashMap<Offset, Line>,
     /// The fingerprints of updates whose outcome stayed unknown.
@@ -52,10 +52,11 @@ impl Ledger {
     pub fn delivered(
         &mut self,
         group: usize,
+        seat: usize,
         Delivery { offset, fingerprint }: Delivery,
         now: Instant,
     ) -> Result<(), Violation> {
-        let expected = std::mem::replace(&mut self.next[group], Offset(offset.0 + 1));
+        let expected = std::mem::replace(&mut self.next[seat], Offset(offset.0 + 1));
         let entered = fingerprint.map_or(Ok(()), |fingerprint| {
             self.enter(offset, fingerprint, now, |line| line.deliveries += 1)
         });

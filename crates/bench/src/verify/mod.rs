@@ -1,8 +1,9 @@
 //! Checks every answer while the load runs. Pure: it is told what was seen, and when.
 //!
-//! - Its memory follows the work in flight, not the length of the run.
+//! - Its memory follows the work in flight, not the length of the run, unless that has replays.
 //! - What it cannot judge is counted as unchecked, never passed: such a run is not verified.
 
+mod chronicle;
 mod ledger;
 mod stored;
 #[cfg(test)]
@@ -17,20 +18,26 @@ use kore_model::{Instant, Key, Offset, Placed, Receipt, Row, StreamPartition, Ve
 use parking_lot::Mutex;
 use serde::Serialize;
 
+use self::chronicle::Chronicle;
 use self::ledger::Ledger;
 pub use self::stored::Stored;
 pub use self::violation::Violation;
-use crate::job::{MERCHANTS, Merchant, Order, TTL, Update, is_lasting_value};
+use crate::job::{Audience, MERCHANTS, Merchant, Order, TTL, Update, is_lasting_value};
 
 /// An event and its acknowledgement must meet within this long. It is longer than anyone tries
 /// to settle an unknown outcome.
 const PATIENCE: Duration = Duration::from_secs(90);
+/// Of a page, under one hold of a lock for which a gateway may be waiting.
+const DELIVERIES_AT_ONCE: usize = 32;
 const EXAMPLES_KEPT: usize = 10;
 
 #[derive(Debug)]
 pub struct Verifier {
+    audience: Audience,
     /// By stream partition.
     ledgers: Vec<Mutex<Ledger>>,
+    /// Likewise, if there are to be replays.
+    chronicles: Vec<Mutex<Chronicle>>,
     /// By merchant: the sum of its acknowledged payments.
     balances: Vec<AtomicI64>,
     findings: Mutex<Findings>,
@@ -106,10 +113,14 @@ impl fmt::Display for Findings {
 
 impl Verifier {
     /// `starts` has, for each stream partition, the offset from which all groups read.
-    pub fn new(starts: &[Offset], groups: usize) -> Self {
-        let ledger = |(number, &start)| Ledger::new(StreamPartition(number), start, groups);
+    pub fn new(starts: &[Offset], audience: Audience, has_replays: bool) -> Self {
+        let starts = || (0..).map(StreamPartition).zip(starts);
+        let ledger = |(partition, &start)| Ledger::new(partition, start, audience.reads).into();
+        let chronicle = |(partition, &start)| Chronicle::new(partition, start).into();
         Self {
-            ledgers: (0..).zip(starts).map(ledger).map(Mutex::new).collect(),
+            audience,
+            ledgers: starts().map(ledger).collect(),
+            chronicles: starts().filter(|_| has_replays).map(chronicle).collect(),
             balances: (0..MERCHANTS).map(|_| AtomicI64::new(0)).collect(),
             findings: Mutex::default(),
             has_straggler: AtomicBool::new(false),
@@ -181,11 +192,37 @@ impl Verifier {
         &self,
         group: usize,
         partition: StreamPartition,
-        delivery: Delivery,
+        deliveries: &[Delivery],
         now: Instant,
     ) {
-        let noted = self.ledger(partition).lock().delivered(group, delivery, now);
-        noted.unwrap_or_else(|violation| self.flag(violation));
+        let Some(seat) = self.audience.seat(group, partition) else {
+            return self.flag(Violation::WrongPartition { group, partition });
+        };
+        for deliveries in deliveries.chunks(DELIVERIES_AT_ONCE) {
+            let mut ledger = self.ledger(partition).lock();
+            let noted = deliveries.iter().map(|&it| ledger.delivered(group, seat, it, now));
+            noted.filter_map(Result::err).for_each(|violation| self.flag(violation));
+        }
+        if seat == 0 {
+            self.chronicle(partition, deliveries);
+        }
+    }
+
+    /// A replay was given these, when it should have been given `next`, which this moves on.
+    pub fn replayed(
+        &self,
+        group: usize,
+        partition: StreamPartition,
+        next: &mut Offset,
+        deliveries: &[Delivery],
+    ) {
+        for &Delivery { offset, .. } in deliveries {
+            let expected = std::mem::replace(next, Offset(offset.0 + 1));
+            if offset != expected {
+                self.flag(Violation::NotDense { group, partition, offset, expected });
+            }
+        }
+        self.chronicle(partition, deliveries);
     }
 
     /// Call it once every update is settled. An event past the end is lost, whoever straggles.
@@ -254,6 +291,18 @@ impl Verifier {
                 Violation::LostEvent { .. } if self.has_straggler() => self.unchecked(),
                 violation => self.flag(violation),
             });
+        }
+    }
+
+    fn chronicle(&self, partition: StreamPartition, deliveries: &[Delivery]) {
+        let Some(chronicle) = self.chronicles.get(partition.0 as usize) else { return };
+        let mut chronicle = chronicle.lock();
+        for &delivery in deliveries {
+            match chronicle.note(delivery) {
+                Ok(true) => {}
+                Ok(false) => self.unchecked(),
+                Err(violation) => self.flag(violation),
+            }
         }
     }
 

@@ -20,7 +20,8 @@ impl Story {
     fn new() -> Self {
         let order =
             Order { number: 1, merchant: Merchant::HOT, state: 0, status: None, offset: None };
-        Self { verifier: Verifier::new(&[Offset(0)], GROUPS), order }
+        let audience = Audience::new(GROUPS, None, 1);
+        Self { verifier: Verifier::new(&[Offset(0)], audience, true), order }
     }
 
     fn update(&self) -> Update {
@@ -46,9 +47,11 @@ impl Story {
     }
 
     fn deliver_to(&self, group: usize, update: &Update, offset: u64) {
-        let delivery =
-            Delivery { offset: Offset(offset), fingerprint: Some(update.fingerprints.event) };
-        self.verifier.delivered(group, ONLY, delivery, NOW);
+        self.verifier.delivered(group, ONLY, &[delivery(update, offset)], NOW);
+    }
+
+    fn replay(&self, deliveries: &[Delivery]) {
+        self.verifier.replayed(GROUPS, ONLY, &mut Offset(0), deliveries);
     }
 
     fn deliver(&self, update: &Update, offset: u64) {
@@ -68,6 +71,10 @@ impl Story {
         self.verifier.close();
         self.verifier.findings().examples
     }
+}
+
+fn delivery(update: &Update, offset: u64) -> Delivery {
+    Delivery { offset: Offset(offset), fingerprint: Some(update.fingerprints.event) }
 }
 
 #[test]
@@ -169,6 +176,19 @@ fn an_offset_that_is_acknowledged_twice_is_caught_even_once_forgotten() {
     story.order.offset = None;
     story.commit(0);
     assert!(matches!(story.violations()[..], [OffsetTaken { .. }]));
+}
+
+#[test]
+fn a_replay_must_repeat_what_the_live_groups_are_given_before_it_or_after() {
+    let mut story = Story::new();
+    let (first, second) = (story.commit(0), story.commit(1));
+    story.deliver(&first, 0);
+    story.replay(&[delivery(&first, 0), delivery(&second, 1)]);
+    story.deliver(&second, 1);
+    assert_eq!(story.violations(), []);
+    story.replay(&[delivery(&second, 0)]);
+    story.replay(&[delivery(&second, 1)]);
+    assert!(matches!(story.violations()[..], [WrongReplay { .. }, NotDense { .. }]));
 }
 
 #[test]

@@ -13,6 +13,10 @@ pub enum Violation {
     StrayEvent { partition: StreamPartition, offset: Offset },
     #[error("the writer and the consumers disagree on what is at {partition}@{offset}")]
     WrongEvent { partition: StreamPartition, offset: Offset },
+    #[error("a replay and the live consumers disagree on what is at {partition}@{offset}")]
+    WrongReplay { partition: StreamPartition, offset: Offset },
+    #[error("group {group} was given events of partition {partition}, which it does not follow")]
+    WrongPartition { group: usize, partition: StreamPartition },
     #[error("an update was acknowledged at {partition}@{offset}, which holds another event")]
     OffsetTaken { partition: StreamPartition, offset: Offset },
     #[error("group {group} was given {partition}@{offset} when offset {expected} was next")]

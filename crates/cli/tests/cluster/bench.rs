@@ -38,6 +38,13 @@ fn a_run_is_verified_and_gives_every_figure_that_it_measured() {
     }
 }
 
+#[test]
+fn many_groups_that_each_follow_some_partitions_are_verified_and_so_is_a_replay() {
+    let (code, report) = bench("--local 3 --preload 0 --groups 12 --reads 3 --replay");
+    assert_eq!((code, &report["verified"]), (0, &Value::Bool(true)), "{report}");
+    assert!(report["replayed_per_s"].is_number(), "{report}");
+}
+
 /// The demo has the kill.
 #[test]
 fn a_run_is_verified_through_each_fault() {
@@ -65,6 +72,15 @@ fn racing_transfers_conserve_their_total() {
         let summary: Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
         assert_eq!((code, &summary["verified"]), (0, &Value::Bool(true)), "{summary}");
     }
+}
+
+#[test]
+fn a_crowd_on_one_partition_is_given_what_was_appended() {
+    let brief = "--local 3 --partitions 8 --rate 2000 --readers 40 --warm-up 2s --duration 1s";
+    let (code, stdout) = kore(&format!("bench crowd --json {brief}"));
+    let turnout: Value = serde_json::from_str(stdout.lines().last().unwrap()).unwrap();
+    assert_eq!((code, &turnout["verified"]), (0, &Value::Bool(true)), "{turnout}");
+    assert_eq!(turnout["steps"][1]["readers"], 40, "{turnout}");
 }
 
 #[test]
