@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use kore_model::{Generation, Invalid, Name, Refusal, Saved, StreamPartition};
+use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::{Lane, Origin};
+
+pub type Reply = Result<Answer, Denial>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Answer {
@@ -51,7 +54,7 @@ pub enum Denial {
 }
 
 /// What a native member is to hold.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
     /// In which it last changed.
     pub generation: Generation,
@@ -95,8 +98,9 @@ pub struct Summary {
     pub members: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum State {
+    #[default]
     Empty,
     /// Kafka members are being waited for.
     Joining,

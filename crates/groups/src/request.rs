@@ -65,6 +65,13 @@ pub struct Heartbeat {
     pub obeyed: Generation,
 }
 
+impl Heartbeat {
+    /// For how long an answer with no news is held. That sets the pace of a member's heartbeats.
+    pub fn hold(session_timeout: Duration) -> Duration {
+        (session_timeout / 4).min(Duration::from_secs(1))
+    }
+}
+
 /// The members of a group that follow one stream must all follow the same partitions of it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Subscription {

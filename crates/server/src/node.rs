@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, NodeId, PartitionId, Response};
+use kore_model::{Instant, NodeId, PartitionId, Refusal, Response};
 use kore_node::{Config, Incarnation, Job, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
 use tokio::sync::oneshot;
@@ -75,6 +75,17 @@ impl Node {
         let reply_to = ReplyTo::Task(sender);
         self.inbox_of(&job).offer([Offer { job, charge, deadline, reply_to }]);
         response.await.expect("every job gets a reply")
+    }
+
+    /// The term in which this node believes that it leads the partition.
+    pub fn term_led(&self, partition: PartitionId) -> Result<u64, Refusal> {
+        match self.view.leadership(partition.into()) {
+            Some(known) if known.leader == Some(self.id) => Ok(known.term),
+            other => {
+                let leader = other.and_then(|known| known.leader);
+                Err(Refusal::NotLeader { partition: Some(partition), leader })
+            }
+        }
     }
 
     pub fn has_replica(&self, map: &ClusterMap, group: GroupId) -> bool {

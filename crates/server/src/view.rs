@@ -66,6 +66,10 @@ impl View {
         self.leaders.read().get(&group)?.leader
     }
 
+    pub fn leadership(&self, group: GroupId) -> Option<Leadership> {
+        self.leaders.read().get(&group).copied()
+    }
+
     pub fn leaders(&self) -> Vec<Leadership> {
         self.leaders.read().values().copied().collect()
     }

@@ -7,6 +7,7 @@ mod calls;
 mod feed;
 mod fetch;
 mod front;
+mod groups;
 mod mender;
 mod names;
 mod pages;
@@ -34,6 +35,7 @@ use tower::util::MapResponseLayer;
 use self::backlog::Backlog;
 use self::borrow::Silences;
 pub use self::front::{Connection, ConnectionId, Front};
+pub use self::groups::Groups;
 pub use self::replies::{Due, Replies, ReplyTo};
 use self::service::Service;
 use crate::node::Node;
@@ -54,6 +56,8 @@ pub struct Api {
     room: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
     backlog: Backlog,
+    #[expect(dead_code, reason = "no protocol calls it yet")]
+    pub groups: Arc<Groups>,
     /// Made when first needed, and again for each new map.
     forwarder: Mutex<Option<(u64, Client)>>,
     silences: Silences,
@@ -88,7 +92,8 @@ impl Api {
         let room = Arc::new(Semaphore::new(TASK_BYTES_MAX));
         let subscriptions = Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX));
         let (backlog, (forwarder, silences)) = (Backlog::new(), Default::default());
-        Arc::new(Self { node, runtime, room, subscriptions, backlog, forwarder, silences })
+        let groups = Groups::new(node.clone(), runtime.clone());
+        Arc::new(Self { node, runtime, room, subscriptions, backlog, groups, forwarder, silences })
     }
 
     /// Serves every connection that comes to the entrance, and fills holes in the node's events at

@@ -1,0 +1,52 @@
+//! One Kafka member.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_model::Name;
+use serde::{Deserialize, Serialize};
+
+use crate::streams::LaneId;
+use crate::turn::Turn;
+use crate::{Caller, Denial, Join, Origin, Protocol, Reply};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Member {
+    pub instance: Option<Name>,
+    pub origin: Origin,
+    pub session_timeout: Duration,
+    pub rebalance_timeout: Duration,
+    pub protocols: Vec<Protocol>,
+    pub assignment: Bytes,
+    pub lanes: Vec<LaneId>,
+    /// It does not grow while the member waits for us.
+    #[serde(skip)]
+    pub silence: Duration,
+    /// Its join while the group is joining, and its sync while the group is assigning.
+    #[serde(skip)]
+    pub parked: Option<Caller>,
+}
+
+impl Member {
+    /// Returns whether its protocols changed.
+    pub fn update(&mut self, join: &Join) -> bool {
+        self.origin = join.origin.clipped();
+        self.session_timeout = join.session_timeout;
+        self.rebalance_timeout = join.rebalance_timeout;
+        self.silence = Duration::ZERO;
+        std::mem::replace(&mut self.protocols, join.protocols.clone()) != self.protocols
+    }
+
+    pub fn metadata(&self, protocol: &Name) -> Option<&Bytes> {
+        self.protocols.iter().find(|it| it.name == *protocol).map(|it| &it.metadata)
+    }
+
+    /// An earlier call that still waits is one that the member has given up on.
+    pub fn park(&mut self, caller: Caller, turn: &mut Turn) {
+        turn.reply(self.parked.replace(caller), Err(Denial::Rebalancing));
+    }
+
+    pub fn answer(&mut self, reply: Reply, turn: &mut Turn) {
+        turn.reply(self.parked.take(), reply);
+    }
+}

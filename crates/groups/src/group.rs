@@ -1,0 +1,174 @@
+//! A group's members, whichever protocol they speak, and the rules for its positions.
+//!
+//! A group has members of one kind at a time. Its positions stay when the kind changes.
+
+use std::mem::take;
+
+use kore_model::limits::at_most;
+use kore_model::{Generation, Name, Saved};
+use serde::{Deserialize, Serialize};
+
+use crate::classic::Classic;
+use crate::native::Native;
+use crate::streams::LaneId;
+use crate::turn::{Estate, Turn};
+use crate::{
+    Answer, Caller, Credentials, Denial, Description, Lane, Request, State, Summary, limits,
+};
+
+/// The value of a group's own row.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Group {
+    pub name: Name,
+    pub estate: Estate,
+    pub members: Members,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Members {
+    Native(Native),
+    Classic(Classic),
+}
+
+/// A member's right to move one position.
+pub struct Claim<'a> {
+    pub lane: LaneId,
+    pub member: &'a Name,
+    pub generation: Generation,
+}
+
+impl Group {
+    pub fn claims(&self) -> impl Iterator<Item = Claim<'_>> {
+        self.members.claims().filter(|claim| self.estate.streams.has(claim.lane.0))
+    }
+
+    pub fn summary(&self) -> Summary {
+        let members = self.members.len() as u32;
+        let (state, protocol_type) = match &self.members {
+            Members::Native(_) if members == 0 => (State::Empty, Summary::NATIVE),
+            Members::Native(native) => (native.state(), Summary::NATIVE),
+            Members::Classic(classic) => (classic.state, classic.protocol_type.clone()),
+        };
+        Summary { group: self.name.clone(), state, protocol_type, members }
+    }
+
+    pub fn describe(&self) -> Description {
+        let Estate { generation, streams } = &self.estate;
+        let (protocol, members) = match &self.members {
+            Members::Native(native) => (Name::new_static("sticky"), native.profiles(streams)),
+            Members::Classic(classic) => (classic.protocol.clone(), classic.profiles(streams)),
+        };
+        Description { summary: self.summary(), generation: *generation, protocol, members }
+    }
+}
+
+impl Default for Members {
+    fn default() -> Self {
+        Self::Classic(Classic::default())
+    }
+}
+
+impl Members {
+    /// For the requests that may change something. On an error the caller has not been answered.
+    pub fn ask(&mut self, caller: Caller, request: Request, turn: &mut Turn) -> Result<(), Denial> {
+        match request {
+            Request::Heartbeat(beat) => return self.native()?.heartbeat(caller, &beat, turn),
+            Request::Join(join) => return self.classic()?.join(caller, &join, turn),
+            Request::Sync(sync) => return self.kafka_members()?.sync(caller, sync, turn),
+            Request::Beat(by) => self.kafka_members()?.beat(&by, turn)?,
+            Request::Leave { member, instance } => match self {
+                Self::Native(native) => native.leave(&member, turn)?,
+                Self::Classic(classic) => classic.leave(&member, instance.as_ref(), turn)?,
+            },
+            Request::Save { by, positions } => self.save(by, positions, turn)?,
+            Request::Unsave(lanes) => self.unsave(&lanes, turn)?,
+            Request::Delete => {
+                self.require_none()?;
+                let streams = take(&mut turn.estate.streams);
+                turn.forget(&streams);
+                turn.change();
+                *self = Self::default();
+            }
+            Request::Positions(_) | Request::Describe => unreachable!("these change nothing"),
+        }
+        turn.reply(caller, Ok(Answer::Done));
+        Ok(())
+    }
+
+    pub fn tick(&mut self, turn: &mut Turn) {
+        match self {
+            Self::Native(native) => native.tick(turn),
+            Self::Classic(classic) => classic.tick(turn),
+        }
+    }
+
+    fn save(
+        &mut self,
+        by: Option<Credentials>,
+        positions: Vec<(Lane, Saved)>,
+        turn: &mut Turn,
+    ) -> Result<(), Denial> {
+        match by {
+            Some(by) => self.kafka_members()?.may_save(&by, turn)?,
+            None => self.require_none()?,
+        }
+        let bytes = positions.iter().map(|(_, saved)| saved.note.len()).sum();
+        at_most("the size in bytes of the notes saved at once", bytes, limits::OPAQUE_BYTES)?;
+        let locate = |(lane, saved): (Lane, Saved)| {
+            at_most("a note's size in bytes", saved.note.len(), limits::NOTE_BYTES)?;
+            Ok((turn.follow_lane(&lane)?, Some(saved)))
+        };
+        let positions = positions.into_iter().map(locate).collect::<Result<Vec<_>, Denial>>()?;
+        turn.upshot.positions.extend(positions);
+        Ok(())
+    }
+
+    fn unsave(&self, lanes: &[Lane], turn: &mut Turn) -> Result<(), Denial> {
+        let mut lanes: Vec<_> =
+            lanes.iter().filter_map(|it| turn.estate.streams.find(it)).collect();
+        lanes.sort_unstable();
+        if self.claims().any(|claim| lanes.binary_search(&claim.lane).is_ok()) {
+            return Err(Denial::Active);
+        }
+        turn.upshot.positions.extend(lanes.into_iter().map(|lane| (lane, None)));
+        Ok(())
+    }
+
+    fn claims(&self) -> Box<dyn Iterator<Item = Claim<'_>> + '_> {
+        match self {
+            Self::Native(native) => Box::new(native.claims()),
+            Self::Classic(classic) => Box::new(classic.claims()),
+        }
+    }
+
+    fn len(&self) -> usize {
+        match self {
+            Self::Native(native) => native.len(),
+            Self::Classic(classic) => classic.len(),
+        }
+    }
+
+    fn require_none(&self) -> Result<(), Denial> {
+        if self.len() == 0 { Ok(()) } else { Err(Denial::Active) }
+    }
+
+    /// For one who may be joining, as is the next.
+    fn native(&mut self) -> Result<&mut Native, Denial> {
+        if self.len() == 0 {
+            *self = Self::Native(Native::default());
+        }
+        if let Self::Native(native) = self { Ok(native) } else { Err(Denial::Incompatible) }
+    }
+
+    fn classic(&mut self) -> Result<&mut Classic, Denial> {
+        if matches!(self, Self::Native(native) if native.len() == 0) {
+            *self = Self::default();
+        }
+        self.kafka_members().or(Err(Denial::Incompatible))
+    }
+
+    /// For one who claims to be among them.
+    fn kafka_members(&mut self) -> Result<&mut Classic, Denial> {
+        if let Self::Classic(classic) = self { Ok(classic) } else { Err(Denial::UnknownMember) }
+    }
+}

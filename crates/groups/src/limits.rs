@@ -1,0 +1,50 @@
+//! How large a group may be. Together these keep any batch of a coordinator's to a few megabytes.
+
+use std::time::Duration;
+
+use kore_model::limits::{NAME_BYTES, at_most};
+use kore_model::{Invalid, Name, Refusal};
+
+use crate::{Denial, Origin};
+
+/// Of what a Kafka consumer saves with a position.
+pub const NOTE_BYTES: usize = 4096;
+/// Of all the streams that a group has positions in, together.
+pub const LANES: usize = 16_384;
+/// For all members' metadata together, for their assignments, and for notes that wait to be saved.
+pub const OPAQUE_BYTES: usize = 1 << 20;
+pub const BUSY: Denial = Denial::Refused(Refusal::Busy { retry_after: crate::TICK });
+
+const MEMBERS: usize = 2048;
+const MEMBER_BYTES: usize = 64;
+const SESSION_MIN: Duration = Duration::from_millis(500);
+const SESSION_MAX: Duration = Duration::from_secs(1800);
+
+/// How many groups one partition has room for.
+pub fn groups_per_partition(partitions: u32) -> u32 {
+    (16_384 / partitions).max(64)
+}
+
+pub fn check_group(name: &str) -> Result<(), Denial> {
+    (1..=NAME_BYTES).contains(&name.len()).then_some(()).ok_or(Denial::InvalidName)
+}
+
+pub fn check_session(timeout: Duration) -> Result<(), Denial> {
+    (SESSION_MIN..=SESSION_MAX).contains(&timeout).then_some(()).ok_or(Denial::InvalidTimeout)
+}
+
+pub fn check_newcomer(member: &str, others: usize) -> Result<(), Invalid> {
+    at_most("a member's ID's size in bytes", member.len(), MEMBER_BYTES)?;
+    at_most("a group's number of members", others + 1, MEMBERS).map(drop)
+}
+
+/// As much of `text` as fits in `bytes`.
+pub fn clip(text: &str, bytes: usize) -> Name {
+    text.char_indices().take_while(|(at, c)| at + c.len_utf8() <= bytes).map(|(_, c)| c).collect()
+}
+
+impl Origin {
+    pub(crate) fn clipped(&self) -> Self {
+        Self { client: clip(&self.client, NAME_BYTES), host: clip(&self.host, MEMBER_BYTES) }
+    }
+}

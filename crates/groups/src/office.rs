@@ -1,0 +1,196 @@
+//! The groups of one partition, while this node leads it.
+//!
+//! An office opens with one batch that reads every group and writes the partition's *seal*. Each of
+//! its later batches expects that version of the seal. So once another office has opened, here or
+//! on any node, nothing that this one still has on its way can commit.
+//!
+//! An office that cannot tell whether a batch committed closes. The next starts from the rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+use kore_control::ClusterMap;
+use kore_model::{
+    Batch, Expect, GroupTable, Invalid, Key, Name, PartitionId, Receipt, Refusal, Response, Saved,
+    Version, Written,
+};
+use rand_chacha::ChaCha8Rng;
+
+use crate::desk::Desk;
+use crate::group::Group;
+use crate::io::Purpose;
+use crate::{Answer, Caller, Chore, Denial, Effect, Reply, Request, limits};
+
+#[derive(Debug)]
+pub struct Office {
+    pub term: u64,
+    pub number: u64,
+    partition: PartitionId,
+    /// `None` until it has opened.
+    seal: Option<Version>,
+    early: Vec<(Caller, Business)>,
+    desks: BTreeMap<Name, Desk>,
+    unanswered: BTreeSet<Caller>,
+}
+
+#[derive(Debug)]
+pub enum Business {
+    Ask(Name, Box<Request>),
+    List,
+}
+
+pub struct Context<'a> {
+    pub map: &'a ClusterMap,
+    pub rng: &'a mut ChaCha8Rng,
+    pub effects: &'a mut Vec<Effect>,
+}
+
+/// The office must close, and tell this to those whose business it had not begun.
+pub struct Ousted(pub Refusal);
+
+fn seal() -> Key {
+    Key::new(GroupTable::Groups.name(), "the seal")
+}
+
+fn slots(map: &ClusterMap) -> std::ops::Range<u32> {
+    0..limits::groups_per_partition(map.catalog.partitions)
+}
+
+impl Office {
+    pub fn open(partition: PartitionId, term: u64, number: u64, cx: &mut Context) -> Self {
+        let (early, desks, unanswered) = Default::default();
+        let office = Self { term, number, partition, seal: None, early, desks, unanswered };
+        let batch = slots(cx.map).map(Desk::key).fold(Batch::new(), Batch::read);
+        office.run(Purpose::TakeOver, batch.put(seal(), ""), cx);
+        office
+    }
+
+    pub fn close(self, Ousted(why): Ousted, effects: &mut Vec<Effect>) {
+        let early = self.early.into_iter().map(|(caller, _)| (caller, why.clone().into()));
+        let begun = self.unanswered.into_iter().map(|caller| (caller, Denial::InDoubt));
+        effects.extend(early.chain(begun).map(|(caller, why)| Effect::Reply(caller, Err(why))));
+    }
+
+    pub fn serve(&mut self, caller: Caller, business: Business, cx: &mut Context) {
+        if self.seal.is_none() {
+            return self.early.push((caller, business));
+        }
+        self.unanswered.insert(caller);
+        match business {
+            Business::List => {
+                let groups = self.desks.values().filter_map(Desk::group).map(Group::summary);
+                self.reply(caller, Ok(Answer::Listed(groups.collect())), cx);
+            }
+            Business::Ask(group, request) => self.ask(caller, group, *request, cx),
+        }
+    }
+
+    fn ask(&mut self, caller: Caller, group: Name, request: Request, cx: &mut Context) {
+        match request {
+            // Even with nothing to read, for only the seal can show that there is still nothing.
+            Request::Positions(of) => {
+                let desk = self.desks.get(&group);
+                let (lanes, reads) = desk.map(|it| it.position_keys(of)).unwrap_or_default();
+                self.run(Purpose::Read(caller, lanes), Batch { reads, ..Batch::new() }, cx);
+            }
+            request => match self.desk(&group, cx.map) {
+                Ok(desk) => {
+                    desk.ask(caller, request, cx.map, cx.rng);
+                    self.attend(&group, cx);
+                }
+                Err(full) => self.reply(caller, Err(full.into()), cx),
+            },
+        }
+    }
+
+    pub fn ran(
+        &mut self,
+        why: Purpose,
+        response: Response,
+        cx: &mut Context,
+    ) -> Result<(), Ousted> {
+        let lost = Ousted(Refusal::Unavailable { partition: Some(self.partition) });
+        match (why, response) {
+            (Purpose::TakeOver, Response::Verdict(Ok(receipt))) => self.take_over(receipt, cx),
+            (Purpose::TakeOver, Response::Refused(why))
+            | (_, Response::Refused(why @ Refusal::NotLeader { .. })) => return Err(Ousted(why)),
+            (Purpose::Save(group), Response::Verdict(Ok(_))) => self.at(&group, Desk::saved, cx),
+            (Purpose::Save(group), Response::Refused(_)) => self.at(&group, Desk::refused, cx),
+            (Purpose::Read(caller, lanes), Response::Verdict(Ok(receipt))) => {
+                let rows = lanes.into_iter().zip(receipt.reads);
+                let saved = rows.filter_map(|(lane, row)| Some((lane, Saved::decode(&row?.value))));
+                self.reply(caller, Ok(Answer::Positions(saved.collect())), cx);
+            }
+            (Purpose::Read(caller, _), Response::Refused(why)) => {
+                self.reply(caller, Err(why.into()), cx);
+            }
+            (Purpose::Read(caller, _), Response::Unknown(_)) => {
+                self.reply(caller, Err(lost.0.into()), cx);
+            }
+            _ => return Err(lost),
+        }
+        Ok(())
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        for group in self.desks.keys().cloned().collect::<Vec<_>>() {
+            self.desks.entry(group.clone()).and_modify(|desk| desk.tick(cx.map, cx.rng));
+            self.attend(&group, cx);
+        }
+    }
+
+    fn take_over(&mut self, receipt: Receipt, cx: &mut Context) {
+        let [Written::Version(seal)] = receipt.writes[..] else { panic!("it wrote only the seal") };
+        self.seal = Some(seal);
+        let rows = (0..).zip(receipt.reads);
+        self.desks.extend(rows.filter_map(|(slot, row)| Some(Desk::load(slot, &row?.value))));
+        for (caller, business) in take(&mut self.early) {
+            self.serve(caller, business, cx);
+        }
+    }
+
+    /// A group that does not exist gets one too, which goes again if nothing comes of it.
+    fn desk(&mut self, group: &Name, map: &ClusterMap) -> Result<&mut Desk, Invalid> {
+        if !self.desks.contains_key(group) {
+            let taken: BTreeSet<u32> = self.desks.values().map(|desk| desk.slot).collect();
+            let slot = slots(map).find(|slot| !taken.contains(slot)).ok_or_else(|| {
+                let (what, limit) =
+                    ("the number of groups on one partition".into(), taken.len() as u64);
+                Invalid::TooLarge { what, size: limit + 1, limit }
+            })?;
+            self.desks.insert(group.clone(), Desk::new(slot, group.clone()));
+        }
+        Ok(self.desks.get_mut(group).expect("it has one now"))
+    }
+
+    fn at(&mut self, group: &Name, tell: fn(&mut Desk), cx: &mut Context) {
+        tell(self.desks.get_mut(group).expect("a desk stays while it saves"));
+        self.attend(group, cx);
+    }
+
+    /// Does whatever the group's desk has come to need.
+    fn attend(&mut self, group: &Name, cx: &mut Context) {
+        let desk = self.desks.get_mut(group).expect("it has just been used");
+        let (batch, replies) = (desk.take_batch(), desk.take_replies());
+        if desk.is_vacant() {
+            self.desks.remove(group);
+        }
+        if let Some(batch) = batch {
+            self.run(Purpose::Save(group.clone()), batch, cx);
+        }
+        replies.into_iter().for_each(|(caller, reply)| self.reply(caller, reply, cx));
+    }
+
+    fn run(&self, purpose: Purpose, mut batch: Batch, cx: &mut Context) {
+        if let Some(version) = self.seal {
+            batch = batch.expect(seal(), Expect::Version(version));
+        }
+        let chore = Chore { partition: self.partition, office: self.number, purpose };
+        cx.effects.push(Effect::Run(chore, batch));
+    }
+
+    fn reply(&mut self, caller: Caller, reply: Reply, cx: &mut Context) {
+        assert!(self.unanswered.remove(&caller), "a caller gets one reply");
+        cx.effects.push(Effect::Reply(caller, reply));
+    }
+}

@@ -1,0 +1,70 @@
+//! The streams in which a group may have positions. Rows cannot be scanned, so this is how they
+//! are found.
+//!
+//! Positions go by a stream's number. A new stream of an old name starts with none.
+
+use std::collections::BTreeMap;
+
+use kore_control::ClusterMap;
+use kore_model::limits::at_most;
+use kore_model::{Invalid, Name, StreamId, StreamPartition};
+use serde::{Deserialize, Serialize};
+
+use crate::{Lane, limits};
+
+/// A [`Lane`], by number.
+pub type LaneId = (StreamId, StreamPartition);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Streams(BTreeMap<StreamId, Followed>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Followed {
+    name: Name,
+    partitions: u32,
+}
+
+impl Streams {
+    /// Returns whether the stream is new to the group.
+    pub fn follow(&mut self, map: &ClusterMap, name: &Name) -> Result<bool, Invalid> {
+        let stream = map.catalog.stream(name)?;
+        if self.0.contains_key(&stream.id) {
+            return Ok(false);
+        }
+        let lanes = self.0.values().map(|it| it.partitions).sum::<u32>() + stream.partitions;
+        at_most("the number of partitions of a group's streams", lanes as usize, limits::LANES)?;
+        self.0.insert(stream.id, Followed { name: name.clone(), partitions: stream.partitions });
+        Ok(true)
+    }
+
+    /// Takes out the streams that have been dropped, and not those that the map has yet to hear of.
+    pub fn take_dropped(&mut self, map: &ClusterMap) -> Self {
+        let is_dropped = |id: &StreamId, followed: &Followed| {
+            let named = map.catalog.streams.get(&followed.name);
+            id.0 <= map.last_name_id && named.is_none_or(|stream| stream.id != *id)
+        };
+        let dropped = self.0.iter().filter(|(id, followed)| is_dropped(id, followed));
+        let dropped: BTreeMap<_, _> = dropped.map(|(id, it)| (*id, it.clone())).collect();
+        self.0.retain(|id, _| !dropped.contains_key(id));
+        Self(dropped)
+    }
+
+    pub fn lanes(&self) -> impl Iterator<Item = LaneId> {
+        self.0
+            .iter()
+            .flat_map(|(&id, it)| (0..it.partitions).map(move |p| (id, StreamPartition(p))))
+    }
+
+    pub fn has(&self, stream: StreamId) -> bool {
+        self.0.contains_key(&stream)
+    }
+
+    pub fn find(&self, lane: &Lane) -> Option<LaneId> {
+        let (&id, followed) = self.0.iter().rfind(|(_, followed)| followed.name == lane.stream)?;
+        (lane.partition.0 < followed.partitions).then_some((id, lane.partition))
+    }
+
+    pub fn name(&self, (stream, partition): LaneId) -> Option<Lane> {
+        Some(Lane { stream: self.0.get(&stream)?.name.clone(), partition })
+    }
+}

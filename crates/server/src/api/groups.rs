@@ -1,0 +1,183 @@
+//! Gives the group [`Coordinator`] its ticks, runs its batches and carries its replies.
+//!
+//! There is no task in the middle. Whoever has an input takes the lock and carries out the effects,
+//! none of which blocks.
+
+use std::sync::{Arc, Weak};
+
+use futures::future::join_all;
+use kore_groups::{
+    Answer, CHORE_TIMEOUT, Caller, Chore, Coordinator, Credentials, Denial, Description, Effect,
+    Input, Join, Joined, Lane, Outlook, Reply, Request, Summary, Sync, Synced, TICK,
+};
+use kore_model::{Batch, Name, PartitionId, Saved};
+use kore_node::Job;
+use parking_lot::Mutex;
+use slab::Slab;
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use crate::clock;
+use crate::node::Node;
+use crate::threads::{BUSY, Charge};
+
+/// Each member keeps one call waiting. Further ones are refused as busy.
+const CALLERS_MAX: usize = 1 << 16;
+/// About what one row adds to a coordinator's batch.
+const PART_BYTES: usize = 64;
+
+pub struct Groups {
+    node: Arc<Node>,
+    runtime: Handle,
+    state: Mutex<State>,
+    myself: Weak<Self>,
+}
+
+struct State {
+    coordinator: Coordinator,
+    callers: Slab<oneshot::Sender<Reply>>,
+    is_ticking: bool,
+}
+
+/// Asks, and takes out the one kind of answer that the request has.
+macro_rules! ask {
+    ($groups:ident, $group:ident, $request:expr, $kind:pat => $answer:expr) => {
+        match $groups.ask($group, $request).await? {
+            $kind => Ok($answer),
+            other => unreachable!("the coordinator answered {other:?}"),
+        }
+    };
+}
+
+/// A node answers only for the groups that it coordinates. A call that is dropped still runs.
+impl Groups {
+    pub fn new(node: Arc<Node>, runtime: Handle) -> Arc<Self> {
+        let coordinator = Coordinator::new(rand::random());
+        let state = Mutex::new(State { coordinator, callers: Slab::new(), is_ticking: false });
+        Arc::new_cyclic(|myself| Self { node, runtime, state, myself: myself.clone() })
+    }
+
+    pub async fn ask(&self, group: Name, request: Request) -> Reply {
+        self.call(|caller| Input::Ask { caller, group, request }).await
+    }
+
+    /// The groups of each partition that this node leads, and can answer for now.
+    pub async fn list_by_partition(&self) -> Vec<(PartitionId, Vec<Summary>)> {
+        let partitions = (0..self.node.view.map().settings.partitions).map(PartitionId);
+        let led = partitions.filter(|&partition| self.node.term_led(partition).is_ok());
+        let list = |partition| async move {
+            match self.call(|caller| Input::List { caller, partition }).await {
+                Ok(Answer::Listed(groups)) => Some((partition, groups)),
+                _ => None,
+            }
+        };
+        join_all(led.map(list).collect::<Vec<_>>()).await.into_iter().flatten().collect()
+    }
+
+    async fn call(&self, input: impl FnOnce(Caller) -> Input) -> Reply {
+        let (sender, reply) = oneshot::channel();
+        {
+            let mut state = self.state.lock();
+            if state.callers.len() == CALLERS_MAX {
+                return Err(BUSY.into());
+            }
+            let caller = Caller(state.callers.insert(sender) as u64);
+            self.step(&mut state, input(caller));
+        }
+        reply.await.expect("every caller gets a reply")
+    }
+
+    fn step(&self, state: &mut State, input: Input) {
+        let (map, mut effects) = (self.node.view.glance(), Vec::new());
+        let outlook = Outlook { map: &map, term_led: &|partition| self.node.term_led(partition) };
+        state.coordinator.step(&outlook, input, &mut effects);
+        let myself = || self.myself.upgrade().expect("it is in use");
+        for effect in effects {
+            match effect {
+                Effect::Reply(to, reply) => _ = state.callers.remove(to.0 as usize).send(reply),
+                Effect::Run(chore, batch) => drop(self.runtime.spawn(myself().run(chore, batch))),
+            }
+        }
+        if !state.is_ticking && !state.coordinator.is_idle() {
+            state.is_ticking = true;
+            self.runtime.spawn(myself().tick());
+        }
+    }
+
+    async fn run(self: Arc<Self>, chore: Chore, batch: Batch) {
+        let (job, charge) = (Job::of_groups(chore.partition, &batch), batch.parts() * PART_BYTES);
+        let deadline = clock::instant() + CHORE_TIMEOUT;
+        let response = self.node.run(job, Charge::of(charge), deadline).await;
+        self.step(&mut self.state.lock(), Input::Ran(chore, response));
+    }
+
+    async fn tick(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(TICK).await;
+            let mut state = self.state.lock();
+            self.step(&mut state, Input::Tick);
+            if state.coordinator.is_idle() {
+                state.is_ticking = false;
+                return;
+            }
+        }
+    }
+}
+
+/// Kafka's requests, each with its own kind of answer.
+#[expect(dead_code, reason = "the Kafka protocol has yet to call them")]
+impl Groups {
+    pub async fn join(&self, group: Name, join: Join) -> Result<Joined, Denial> {
+        ask!(self, group, Request::Join(join), Answer::Joined(joined) => joined)
+    }
+
+    pub async fn sync(&self, group: Name, sync: Sync) -> Result<Synced, Denial> {
+        ask!(self, group, Request::Sync(sync), Answer::Synced(synced) => synced)
+    }
+
+    pub async fn beat(&self, group: Name, by: Credentials) -> Result<(), Denial> {
+        self.ask(group, Request::Beat(by)).await.map(drop)
+    }
+
+    pub async fn leave(
+        &self,
+        group: Name,
+        member: Name,
+        instance: Option<Name>,
+    ) -> Result<(), Denial> {
+        self.ask(group, Request::Leave { member, instance }).await.map(drop)
+    }
+
+    pub async fn save(
+        &self,
+        group: Name,
+        by: Option<Credentials>,
+        positions: Vec<(Lane, Saved)>,
+    ) -> Result<(), Denial> {
+        self.ask(group, Request::Save { by, positions }).await.map(drop)
+    }
+
+    pub async fn unsave(&self, group: Name, lanes: Vec<Lane>) -> Result<(), Denial> {
+        self.ask(group, Request::Unsave(lanes)).await.map(drop)
+    }
+
+    pub async fn positions(
+        &self,
+        group: Name,
+        of: Option<Vec<Lane>>,
+    ) -> Result<Vec<(Lane, Saved)>, Denial> {
+        ask!(self, group, Request::Positions(of), Answer::Positions(positions) => positions)
+    }
+
+    pub async fn describe(&self, group: Name) -> Result<Description, Denial> {
+        ask!(self, group, Request::Describe, Answer::Described(description) => description)
+    }
+
+    pub async fn delete(&self, group: Name) -> Result<(), Denial> {
+        self.ask(group, Request::Delete).await.map(drop)
+    }
+
+    pub async fn list_here(&self) -> Vec<Summary> {
+        self.list_by_partition().await.into_iter().flat_map(|(_, groups)| groups).collect()
+    }
+}
