@@ -179,6 +179,7 @@ impl State {
         match report {
             Report::Answered { number, response } => Input::Answered { node, number, response },
             Report::Described(description) => Input::Described { node, description },
+            Report::News(leaders) => Input::News { node, leaders },
             Report::Broken => Input::Broken(node),
             Report::Unreachable => Input::Unreachable(node),
         }

@@ -147,6 +147,10 @@ impl<C> Coordinator<C> {
         }
     }
 
+    pub fn follow_leaders(&self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
+        self.runs.values().for_each(|run| run.ask_anew(moved, cx));
+    }
+
     pub fn resign(self, leader: Option<NodeId>, cx: &mut Context<C>) {
         for run in self.runs.into_values() {
             let response = if run.is_irrevocable() {

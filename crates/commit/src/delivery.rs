@@ -3,6 +3,7 @@
 //! A record with events away from home takes two rounds: one to place them, and, once home has
 //! logged their offsets, one to open the batch's keys.
 
+use std::collections::BTreeSet;
 use std::mem::take;
 use std::time::Duration;
 
@@ -73,17 +74,32 @@ impl Deliveries {
     }
 
     pub fn tick<C>(&mut self, cx: &mut Context<C>) {
+        let now = cx.now;
+        self.repeat(|round| round.reminder.is_due(now), true, cx);
+        if now >= self.next_forget {
+            self.forget(cx);
+        }
+    }
+
+    pub fn follow<C>(&mut self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
+        self.repeat(|round| round.unheard.iter().any(|it| moved.contains(it)), false, cx);
+    }
+
+    pub fn forget<C>(&mut self, cx: &mut Context<C>) {
+        if !self.finished.is_empty() {
+            self.next_forget = cx.now + FORGET_PERIOD;
+            cx.propose(Command::Forget(take(&mut self.finished)));
+        }
+    }
+
+    fn repeat<C>(&mut self, is_due: impl Fn(&mut Round) -> bool, again: bool, cx: &mut Context<C>) {
         let rounds = self.rounds.iter_mut();
         let mut due: Vec<_> =
-            rounds.filter_map(|(&by, round)| round.reminder.is_due(cx.now).then_some(by)).collect();
+            rounds.filter_map(|(&by, round)| is_due(round).then_some(by)).collect();
         due.sort_unstable();
         for attempt in due {
             let record = cx.partition.record(attempt).expect("a record outlasts its rounds");
-            self.rounds[&attempt].send(attempt, record, true, cx);
-        }
-        if cx.now >= self.next_forget && !self.finished.is_empty() {
-            self.next_forget = cx.now + FORGET_PERIOD;
-            cx.propose(Command::Forget(take(&mut self.finished)));
+            self.rounds[&attempt].send(attempt, record, again, cx);
         }
     }
 }

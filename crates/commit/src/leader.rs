@@ -1,6 +1,8 @@
 //! A partition's leader, in its three parts: it coordinates batches at home here, delivers their
 //! verdicts, and votes on batches at home elsewhere.
 
+use std::collections::BTreeSet;
+
 use kore_model::{Instant, NodeId, PartitionId, Timestamp};
 use kore_partition::{Attempt, Decision, Output, Position, Ruling, rare};
 
@@ -79,6 +81,19 @@ impl<C> Leader<C> {
         self.coordinator.tick(cx);
         self.deliveries.tick(cx);
         self.voter.tick(cx);
+    }
+
+    /// These partitions have new leaders, who know nothing of what the old ones were told. Waiting
+    /// for reminders would do as well, but for the time.
+    pub fn follow(&mut self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
+        self.coordinator.follow_leaders(moved, cx);
+        self.deliveries.follow(moved, cx);
+        self.voter.follow(moved, cx);
+    }
+
+    /// Spares a successor from delivering again what has been delivered.
+    pub fn tidy(&mut self, cx: &mut Context<C>) {
+        self.deliveries.forget(cx);
     }
 
     /// Answers every caller, pointing at `successor` where that is safe. Proposes nothing.

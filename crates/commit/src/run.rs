@@ -3,6 +3,7 @@
 //! An attempt may be given up at any time except while its Decide is in the log, or has
 //! committed. Until then nothing of the batch has shown, and nothing ever will.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kore_model::{Doubt, Instant, Invalid, PartitionId, Refusal, Rejection, Response};
@@ -202,6 +203,13 @@ impl<C> Run<C> {
         Next::Continue
     }
 
+    /// Asks again for those of its missing votes that are to come from `moved`.
+    pub fn ask_anew(&self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
+        if let Stage::Voting { .. } = self.stage {
+            self.ask_some(|partition| moved.contains(&partition), false, cx);
+        }
+    }
+
     /// Why it has not committed yet.
     pub fn hindrance(&self) -> Refusal {
         match self.unheard().filter(|_| self.conflicts == 0 || self.suspect.is_some()) {
@@ -227,8 +235,13 @@ impl<C> Run<C> {
     }
 
     fn ask(&self, again: bool, cx: &mut Context<C>) {
+        self.ask_some(|_| true, again, cx);
+    }
+
+    fn ask_some(&self, chosen: impl Fn(PartitionId) -> bool, again: bool, cx: &mut Context<C>) {
         for (away, vote) in self.plan.away.iter().zip(&self.votes) {
-            if vote.is_none() && self.suspect.is_none_or(|suspect| suspect == away.partition) {
+            let is_asked = self.suspect.is_none_or(|suspect| suspect == away.partition);
+            if vote.is_none() && is_asked && chosen(away.partition) {
                 let (attempt, priority) = (self.attempt, self.priority);
                 let message = Message::Prepare { attempt, priority, share: self.plan.share(away) };
                 cx.actions.push(Action::Send { to: away.partition, message, again });

@@ -3,10 +3,11 @@
 //! It decides nothing itself: it passes messages into the log, and answers with what comes out.
 //! So a vote or an acknowledgement always tells of something that survives this leader.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use hashbrown::HashSet;
-use kore_model::Instant;
+use kore_model::{Instant, PartitionId};
 use kore_partition::{
     Ack, Attempt, Command, Decision, Position, Priority, Share, Unordered, Vote, rare,
 };
@@ -72,6 +73,14 @@ impl Voter {
         self.resolving.remove(&attempt);
         if let Some(ack) = ack {
             cx.send(attempt.home, Message::Ack { attempt, ack });
+        }
+    }
+
+    pub fn follow<C>(&self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
+        for (attempt, position) in cx.partition.unsettled(cx.partition.position()) {
+            if moved.contains(&attempt.home) && !self.resolving.contains(&attempt) {
+                cx.send(attempt.home, Message::Inquire { attempt, position });
+            }
         }
     }
 

@@ -35,6 +35,9 @@ pub(crate) enum Body {
     Dropped(PartitionId, Vec<Collection>),
     /// From a steward to all others: its node is near this limit, or is no longer near any.
     Plea(Option<Resource>),
+    /// Between stewards: a heartbeat is overdue, and the answer to that.
+    Hail,
+    Here,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

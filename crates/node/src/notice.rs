@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kore_control::ClusterMap;
-use kore_model::{NodeId, Resource};
+use kore_model::{NodeId, PartitionId, Resource};
 
 use crate::WorkerId;
 use crate::steward::{Clock, Trust};
@@ -13,11 +13,14 @@ pub struct Notice(pub(crate) News);
 
 #[derive(Clone, Debug)]
 pub(crate) enum News {
-    /// From the steward, as are the next seven.
+    /// From the steward, as are all but the last two.
     Map(Arc<ClusterMap>),
     Clock(Clock),
     /// The peer's process is known not to be running.
     Down(NodeId),
+    /// The peer has stopped answering, until it is `Heard`.
+    Silent(NodeId),
+    Heard(NodeId),
     /// An empty disk stands where the peer was.
     Blank(NodeId),
     /// The peer has been heard after all. It was the empty disk, still joining.
@@ -27,6 +30,8 @@ pub(crate) enum News {
     Unaware(Vec<NodeId>),
     /// The node is near this limit, or is no longer near any.
     Cramped(NodeId, Option<Resource>),
+    /// From a shard to all: the partition has a new leader.
+    Elected(PartitionId, NodeId),
     /// To the steward: by this map, every replica of the shard is past its probation.
     Proven {
         shard: WorkerId,

@@ -20,6 +20,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a leader resigned with a batch in its log",
     "a leader stood down for its hung disk",
     "a new leader took over a record",
+    "a node did not answer when hailed",
     "a partition was restored from a peer",
     "a queued home entry got its locks",
     "a queued prepare got its locks",

@@ -38,6 +38,8 @@ pub(crate) struct Setting {
     pub stopping: bool,
     /// Peers in whose place an empty disk has been seen.
     pub blank: BTreeSet<NodeId>,
+    /// Peers that do not answer when hailed.
+    pub silent: BTreeSet<NodeId>,
     pub wal: Wal,
     pub rng: ChaCha8Rng,
 }
@@ -72,6 +74,7 @@ impl Setting {
             is_loading: false,
             stopping: false,
             blank: BTreeSet::new(),
+            silent: BTreeSet::new(),
             wal: Wal::default(),
             rng,
         }
@@ -81,13 +84,15 @@ impl Setting {
         match news {
             News::Map(map) => self.map = Arc::clone(map),
             News::Clock(clock) => self.clock = Some(*clock),
+            News::Silent(peer) => _ = self.silent.insert(*peer),
+            News::Heard(peer) => _ = self.silent.remove(peer),
             News::Blank(peer) => _ = self.blank.insert(*peer),
             News::Joined(peer) => _ = self.blank.remove(peer),
             News::Trust(trust) => self.trust = self.trust.max(*trust),
             News::Unaware(witnesses) => self.unaware.clone_from(witnesses),
             News::Cramped(node, Some(resource)) => _ = self.cramped.insert(*node, *resource),
             News::Cramped(node, None) => _ = self.cramped.remove(node),
-            News::Down(_) | News::Proven { .. } => {}
+            News::Down(_) | News::Elected(..) | News::Proven { .. } => {}
         }
     }
 }
@@ -152,6 +157,10 @@ impl Turn<'_> {
 
     pub fn tell(&mut self, worker: WorkerId, news: News) {
         self.effects.push(Effect::Tell { to: worker, notice: Notice(news) });
+    }
+
+    pub fn tell_shards(&mut self, news: &News) {
+        (1..=self.node.config.shards).for_each(|shard| self.tell(WorkerId(shard), news.clone()));
     }
 
     pub fn reply(&mut self, caller: Caller, response: Response) {

@@ -1,7 +1,7 @@
 //! What the workers have told the rest of the node: the newest map, who leads what, and the
 //! time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
@@ -13,18 +13,30 @@ use kore_wire::Leadership;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
+/// A client that has missed more elections than this finds out the rest by being refused.
+const NEWS_MAX: usize = 1024;
+
 pub struct View {
     map: ArcSwap<ClusterMap>,
     map_changed: Notify,
     leaders: RwLock<BTreeMap<GroupId, Leadership>>,
+    /// The latest elections, and how many there have been in all.
+    news: RwLock<VecDeque<Leadership>>,
+    elections: Elections,
     changes: AtomicU64,
     time: AtomicU64,
 }
 
+/// Aligned, for it is read with every answer and seldom changes.
+#[derive(Default)]
+#[repr(align(128))]
+struct Elections(AtomicU64);
+
 impl View {
     pub fn new(map: ClusterMap) -> Self {
-        let (map_changed, leaders, changes, time) = Default::default();
-        Self { map: ArcSwap::from_pointee(map), map_changed, leaders, changes, time }
+        let (map_changed, leaders, news, elections, changes, time) = Default::default();
+        let map = ArcSwap::from_pointee(map);
+        Self { map, map_changed, leaders, news, elections, changes, time }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -77,6 +89,27 @@ impl View {
     pub fn set_leader(&self, leadership: Leadership) {
         self.leaders.write().insert(leadership.group, leadership);
         self.changes.fetch_add(1, Release);
+        if leadership.leader.is_some() {
+            let mut news = self.news.write();
+            if news.len() == NEWS_MAX {
+                news.pop_front();
+            }
+            news.push_back(leadership);
+            self.elections.0.fetch_add(1, Relaxed);
+        }
+    }
+
+    pub fn elections(&self) -> u64 {
+        self.elections.0.load(Relaxed)
+    }
+
+    /// The elections after the first `told`, if there are any. It moves `told` past them.
+    pub fn news(&self, told: &mut u64) -> Option<Vec<Leadership>> {
+        (self.elections() != *told).then(|| {
+            let (news, elections) = (self.news.read(), self.elections());
+            let untold = elections - std::mem::replace(told, elections);
+            news.iter().skip(news.len().saturating_sub(untold as usize)).copied().collect()
+        })
     }
 
     /// It rises after each change to the map or to a leader.

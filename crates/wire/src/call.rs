@@ -148,7 +148,9 @@ impl TryFrom<pb::Answer> for Answer {
             answer::Response::Changed(map_version) => Response::Changed { map_version },
             answer::Response::Refused(refusal) => Response::Refused(refusal.try_into()?),
             answer::Response::Unknown(number) => Response::Unknown(doubt(number)?),
-            answer::Response::Description(_) => required(None, "a leader's response")?,
+            answer::Response::Description(_) | answer::Response::News(_) => {
+                required(None, "a leader's response")?
+            }
         };
         Ok(Self { number, minted: minted.map(TryInto::try_into).transpose()?, response })
     }

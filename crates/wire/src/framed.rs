@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio_util::codec::{Decoder, Encoder, FramedRead, FramedWrite};
 
-use crate::{Answer, Call, MESSAGE_BYTES_MAX, emit, pb};
+use crate::{Answer, Call, Leadership, MESSAGE_BYTES_MAX, emit, pb};
 
 /// Its first byte tells it from HTTP/2 and from a peer.
 pub const MAGIC: [u8; 6] = *b"\0kore1";
@@ -44,6 +44,12 @@ pub fn put_describe(known_version: u64, out: &mut Vec<u8>) {
 
 pub fn put_answer(answer: Answer, out: &mut Vec<u8>) {
     put(out, |out| emit::answer(answer, out));
+}
+
+pub fn put_news(leaders: Vec<Leadership>, out: &mut Vec<u8>) {
+    let news = pb::News { leaders: leaders.into_iter().map(Into::into).collect() };
+    let response = Some(pb::answer::Response::News(news));
+    put_message(&pb::Answer { response, ..Default::default() }, out);
 }
 
 pub fn put_message(message: &impl Message, out: &mut Vec<u8>) {

@@ -92,7 +92,17 @@ impl<W> Dispatcher<W> {
             Input::Described { node, description } => {
                 self.described(now, node, description, effects);
             }
-            Input::Broken(node) => self.lose(now, node, INTERRUPTED, effects),
+            Input::News { node, leaders } => {
+                self.router.take_news(node, leaders);
+                // Not at once: the answers behind it may say that a copy was not run.
+                if !self.calls.is_empty() {
+                    self.review_by(now);
+                }
+            }
+            Input::Broken(node) => {
+                self.surveys.note_break(node);
+                self.lose(now, node, INTERRUPTED, effects);
+            }
             Input::Unreachable(node) => {
                 let unsent = Refusal::NotLeader { partition: None, leader: None };
                 self.lose(now, node, Response::Refused(unsent), effects);
@@ -141,11 +151,12 @@ impl<W> Dispatcher<W> {
         nodes
     }
 
-    /// Takes a node's word that it does not lead the group. Leaders tend to move together, so it
-    /// is asked about the others too.
+    /// Takes a node's word that it does not lead the group. Leaders tend to move together, so if
+    /// that is a surprise it is asked about the others too.
     pub fn redirect(&mut self, node: NodeId, group: GroupId, hint: Option<NodeId>) {
-        self.router.redirect(node, group, hint);
-        self.surveys.want([node]);
+        if self.router.redirect(node, group, hint) {
+            self.surveys.want([node]);
+        }
     }
 
     /// Has some node asked for news, though nothing is wrong.

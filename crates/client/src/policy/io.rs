@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kore_control::Proposal;
 use kore_model::{NodeId, Request, Response, Timestamp};
-use kore_wire::{Amend, Call, Description};
+use kore_wire::{Amend, Call, Description, Leadership};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Task {
@@ -34,6 +34,8 @@ pub enum Input<W> {
     Answered { node: NodeId, number: u64, response: Response },
     /// For an [`Effect::Survey`].
     Described { node: NodeId, description: Description },
+    /// Elections that the node has lately heard of. Nobody asked.
+    News { node: NodeId, leaders: Vec<Leadership> },
     /// The connection failed. What was sent on it may have arrived.
     Broken(NodeId),
     /// The connection was never made, so nothing sent on it arrived.

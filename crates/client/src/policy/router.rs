@@ -84,10 +84,21 @@ impl Router {
         before.is_some_and(|health| health.suspect)
     }
 
-    /// `node` says that it does not lead. That is old news unless it was believed to.
-    pub fn redirect(&mut self, node: NodeId, group: GroupId, hint: Option<NodeId>) {
-        if let Some(route) = self.route_mut(group).filter(|route| route.leader == Some(node)) {
-            route.leader = hint.filter(|&hint| hint != node);
+    /// `node` says that it does not lead. Returns whether it was believed to.
+    pub fn redirect(&mut self, node: NodeId, group: GroupId, hint: Option<NodeId>) -> bool {
+        let route = self.route_mut(group).filter(|route| route.leader == Some(node));
+        route.map(|route| route.leader = hint.filter(|&hint| hint != node)).is_some()
+    }
+
+    /// A node that has just won an election is worth trying, whatever it did before.
+    pub fn take_news(&mut self, witness: NodeId, news: Vec<Leadership>) {
+        for belief in news {
+            if self.route(belief.group).is_some_and(|route| belief.term > route.term) {
+                self.weigh(witness, belief);
+                if let Some(health) = belief.leader.and_then(|it| self.health.get_mut(&it)) {
+                    health.suspect = false;
+                }
+            }
         }
     }
 

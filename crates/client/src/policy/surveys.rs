@@ -2,6 +2,8 @@
 //!
 //! - Surveys go in rounds that grow apart while trouble lasts, however many calls are waiting.
 //! - A round asks one node that seems well, for news, and one suspect, to see if it is back.
+//! - A node's death breaks every client's connection at one instant. So the first round only tries
+//!   that node again, and the second waits: clients with other calls will have had the news by then.
 //! - A call that needs the latest map is no sign of trouble, and waits for no round.
 //! - A node has one survey open at most, and an untroubled client sends next to none.
 
@@ -22,12 +24,15 @@ const HURRIED_GAP: Duration = Duration::from_millis(5);
 /// Where on the curve of [`backoff`] the rounds start, and where it levels off. A survey costs
 /// several calls' work, and all of a cluster's clients tend to want one at the same moment.
 const FIRST_ROUND: u32 = 2;
+const NEWS_ROUND: u32 = 4;
 const SLOWEST_ROUND: u32 = 5;
 
 #[derive(Debug, Default)]
 pub struct Surveys {
     wanted: BTreeSet<NodeId>,
     hurried: Option<NodeId>,
+    /// Its connection has broken since the last round.
+    broken: Option<NodeId>,
     /// When each node was last asked.
     asked: BTreeMap<NodeId, Instant>,
     /// When each survey that is unanswered times out.
@@ -46,6 +51,10 @@ impl Surveys {
     /// For trouble that may be overload, which quick rounds would only feed.
     pub fn slow_down(&mut self, now: Instant) {
         (self.round, self.next_round) = (SLOWEST_ROUND, self.next_round.max(now));
+    }
+
+    pub fn note_break(&mut self, node: NodeId) {
+        self.broken = Some(node);
     }
 
     pub fn extend_timeouts(&mut self, now: Instant) {
@@ -78,6 +87,12 @@ impl Surveys {
         (self.last_round, self.next_round) = (now, now + backoff(self.round, rng));
 
         let wanted = std::mem::take(&mut self.wanted);
+        if let Some(node) = self.broken.take().filter(|&it| is_new && router.is_suspect(it))
+            && wanted.contains(&node)
+        {
+            self.next_round = now + backoff(NEWS_ROUND, rng);
+            return vec![node];
+        }
         // Chance breaks ties, or every client would ask the same node first.
         let mut stalest = |suspect| {
             let free = wanted.iter().copied().filter(|node| !self.open.contains_key(node));

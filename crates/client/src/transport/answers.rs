@@ -67,11 +67,18 @@ impl<R: Fn(Report)> Answers<R> {
 }
 
 fn translate(answer: pb::Answer) -> Result<Report, kore_model::Invalid> {
-    if let Some(pb::answer::Response::Description(description)) = answer.response {
-        return Ok(Report::Described(maps::share((*description).try_into()?)));
-    }
-    let Answer { number, response, .. } = answer.try_into()?;
-    Ok(Report::Answered { number, response })
+    Ok(match answer.response {
+        Some(pb::answer::Response::Description(description)) => {
+            Report::Described(maps::share((*description).try_into()?))
+        }
+        Some(pb::answer::Response::News(news)) => {
+            Report::News(news.leaders.into_iter().map(Into::into).collect())
+        }
+        _ => {
+            let Answer { number, response, .. } = answer.try_into()?;
+            Report::Answered { number, response }
+        }
+    })
 }
 
 #[cfg(test)]

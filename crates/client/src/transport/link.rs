@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kore_model::{Instant, Refusal, Request, Response};
 use kore_wire::framed::MAGIC;
-use kore_wire::{Amend, Call, Description};
+use kore_wire::{Amend, Call, Description, Leadership};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::sync::mpsc;
@@ -29,6 +29,7 @@ pub enum Report {
         response: Response,
     },
     Described(Description),
+    News(Vec<Leadership>),
     /// What was sent may have arrived.
     Broken,
     /// Nothing was sent.

@@ -1,5 +1,10 @@
 //! When a replica stands for election. Only speed depends on this.
+//!
+//! Followers that have reason to think their leader gone do not wait for chance to pick one of
+//! them. They all canvass at once, and each makes way for a better rival: one with a longer log, or
+//! else one that the map names first.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -9,15 +14,20 @@ use raft::eraftpb::MessageType;
 use raft::{INVALID_ID, StateRole};
 use rand::Rng;
 
-use super::{Fitness, Replica};
+use super::{Fitness, Replica, Tip};
 use crate::turn::Turn;
 
 /// Raft's unit of time.
 pub(crate) const RAFT_TICK: Duration = Duration::from_millis(50);
 pub(super) const HEARTBEAT_TICKS: usize = 2;
-/// After 0.6 s of silence the followers stand in turn. If that fails, chance parts them.
+/// After 0.6 s of silence the followers hurry. If that fails, chance parts them.
 pub(super) const ELECTION_TICKS: Range<usize> = 12..20;
 const TIMEOUT_TICKS: Range<usize> = ELECTION_TICKS.start + 3..ELECTION_TICKS.end;
+/// Enough, if the leader's whole node is silent too.
+const SILENT_NODE_TICKS: usize = HEARTBEAT_TICKS + 1;
+/// These two are in the node's own ticks.
+const HURRY_TICKS: usize = 60;
+const DEFERENCE_TICKS: usize = 10;
 /// How often a leader checks on its followers.
 pub(super) const CHECK_TICKS: usize = 2 * HEARTBEAT_TICKS;
 
@@ -40,11 +50,19 @@ struct Hurry {
     /// Its process has ended, so whatever still comes from it is old.
     is_dead: bool,
     ticks: usize,
+    /// The tick at which to canvass next.
+    due: usize,
+}
+
+impl Hurry {
+    fn new(term: u64, lost: Option<NodeId>, is_dead: bool) -> Self {
+        Self { term, lost, is_dead, ticks: 0, due: 0 }
+    }
 }
 
 impl Election {
     pub fn hurry_if_preferred(&mut self, term: u64) {
-        self.hurry = Some(Hurry { term, lost: None, is_dead: false, ticks: 0 });
+        self.hurry = Some(Hurry::new(term, None, false));
     }
 }
 
@@ -54,11 +72,21 @@ impl Replica {
         let led = self.leader() == Some(peer);
         if led {
             rare!("a follower saw its leader's process end");
-            let term = self.raft.term;
-            self.election.hurry = Some(Hurry { term, lost: Some(peer), is_dead: true, ticks: 0 });
+            self.election.hurry = Some(Hurry::new(self.raft.term, Some(peer), true));
             self.hurry(turn);
         }
         led
+    }
+
+    /// Due every [`crate::TICK`]. Returns whether there is anything to settle.
+    pub fn urge(&mut self, turn: &Turn) -> bool {
+        if !turn.node.silent.is_empty()
+            && self.leader().is_some_and(|leader| turn.node.silent.contains(&leader))
+            && self.raft.election_elapsed >= SILENT_NODE_TICKS
+        {
+            self.give_up_on_leader();
+        }
+        self.hurry(turn)
     }
 
     pub(super) fn tick_election(&mut self, turn: &mut Turn) {
@@ -76,12 +104,8 @@ impl Replica {
         }
         self.election.benchmark = self.raft.raft_log.committed;
         if self.leader().is_some() && self.raft.election_elapsed >= ELECTION_TICKS.start {
-            rare!("a follower gave up on a silent leader");
-            let (term, lost) = (self.raft.term, self.leader());
-            self.election.hurry = Some(Hurry { term, lost, is_dead: false, ticks: 0 });
-            self.raft.leader_id = INVALID_ID;
+            self.give_up_on_leader();
         }
-        self.hurry(turn);
         let may_stand = self.may_stand(turn);
         let raft = &mut self.raft;
         if raft.election_elapsed == 0 || self.election.timeout == 0 {
@@ -103,22 +127,50 @@ impl Replica {
         self.fitness(turn) >= Fitness::Spent && is_synced && self.raft.promotable()
     }
 
-    /// The survivors stand in turn, a tick apart, until the term moves on.
-    fn hurry(&mut self, turn: &Turn) {
-        let Some(hurry) = self.election.hurry.take() else { return };
+    /// Whether to ignore a rival's canvass, as we would do better. If not, we drop our own.
+    pub(super) fn outranks(&mut self, rival: NodeId, theirs: Tip, turn: &Turn) -> bool {
+        let replicas = turn.replicas(self.group);
+        let place = |node| Reverse(replicas.iter().take_while(|&&it| it != node).count());
+        let is_better = (self.tip(), place(turn.id())) > (theirs, place(rival))
+            && self.fitness(turn) >= Fitness::Spent
+            && self.raft.promotable();
+        let is_on = |hurry: &&mut Hurry| hurry.lost.is_some() && hurry.term == self.raft.term;
+        let Some(hurry) = self.election.hurry.as_mut().filter(is_on) else { return false };
+        if !is_better {
+            hurry.due = hurry.ticks + DEFERENCE_TICKS;
+            if self.raft.state == StateRole::PreCandidate {
+                self.raft.become_follower(hurry.term, INVALID_ID);
+            }
+        }
+        is_better
+    }
+
+    fn give_up_on_leader(&mut self) {
+        rare!("a follower gave up on a silent leader");
+        self.election.hurry = Some(Hurry::new(self.raft.term, self.leader(), false));
+        self.raft.leader_id = INVALID_ID;
+    }
+
+    /// Canvasses again and again, for the others may give up on the leader a moment after us.
+    /// Returns whether the hurry is still on.
+    fn hurry(&mut self, turn: &Turn) -> bool {
+        let Some(mut hurry) = self.election.hurry.take() else { return false };
         let leads_still =
             self.leader().is_some_and(|leader| !hurry.is_dead || Some(leader) != hurry.lost);
-        if hurry.term != self.raft.term || hurry.ticks > ELECTION_TICKS.start || leads_still {
-            return;
+        if hurry.term != self.raft.term || hurry.ticks > HURRY_TICKS || leads_still {
+            return false;
         }
-        self.election.hurry = Some(Hurry { ticks: hurry.ticks + 1, ..hurry });
         self.raft.leader_id = INVALID_ID;
-        let mut survivors = turn.replicas(self.group).to_vec();
-        survivors.retain(|node| Some(*node) != hurry.lost);
-        survivors.truncate(if hurry.lost.is_some() { usize::MAX } else { 1 });
-        let is_our_turn = survivors.iter().cycle().nth(hurry.ticks) == Some(&turn.id());
-        if is_our_turn && self.may_stand(turn) && self.raft.state != StateRole::Candidate {
+        let is_ours = hurry.lost.is_some() || turn.replicas(self.group).first() == Some(&turn.id());
+        if is_ours
+            && hurry.ticks >= hurry.due
+            && self.may_stand(turn)
+            && self.raft.state != StateRole::Candidate
+        {
+            hurry.due = hurry.ticks + 1 + hurry.ticks / 8;
             self.prompt(MessageType::MsgHup, INVALID_ID);
         }
+        self.election.hurry = Some(Hurry { ticks: hurry.ticks + 1, ..hurry });
+        true
     }
 }

@@ -39,6 +39,7 @@ pub(crate) use self::probation::Tip;
 use self::roll_call::RollCall;
 use self::roster::Roster;
 use self::writing::Unsynced;
+use crate::notice::News;
 use crate::turn::{Metronome, Turn};
 use crate::wal::Chunk;
 use crate::{Effect, ReplicaStatus};
@@ -133,6 +134,11 @@ impl Replica {
         self.raft.state == StateRole::Leader
     }
 
+    /// Whether a majority is likely to make us leader in a moment.
+    pub fn is_candidate(&self) -> bool {
+        self.raft.state == StateRole::Candidate
+    }
+
     /// Our term, if we lead and have applied an entry of it, and so all of earlier terms.
     pub fn established_term(&self) -> Option<u64> {
         (self.is_leader() && self.raft.apply_to_current_term()).then_some(self.raft.term)
@@ -180,6 +186,7 @@ impl Replica {
         }
         self.release_log(turn);
         self.poll(turn);
+        self.handover.age(self.raft.lead_transferee.is_some());
         self.tick_election(turn);
         let applied = self.applied();
         let lingered = std::mem::replace(&mut self.applied_by_last_tick, applied);
@@ -243,6 +250,10 @@ impl Replica {
         let from = node_id(message.from);
         let floor = self.probation.as_ref().map(|probation| probation.floor);
         if floor == Some(None) || turn.is_stalled() {
+            return;
+        }
+        let tip = Tip { term: message.log_term, index: message.index };
+        if message.msg_type == MessageType::MsgRequestPreVote && self.outranks(from, tip, turn) {
             return;
         }
         match message.msg_type {
@@ -324,6 +335,10 @@ impl Replica {
         let (leader, term) = (self.leader().filter(|_| !is_early), self.raft.term);
         if std::mem::replace(&mut self.announced, (leader, term)) != (leader, term) {
             turn.effects.push(Effect::Leader { group: self.group, leader, term });
+            if let Some((partition, leader)) = self.group.partition().zip(leader) {
+                self.handover.conclude();
+                turn.tell_shards(&News::Elected(partition, leader));
+            }
         }
     }
 

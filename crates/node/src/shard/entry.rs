@@ -41,6 +41,11 @@ impl Drafts {
         self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
     }
 
+    /// None is to wait for company.
+    pub fn hasten(&mut self, now: Instant) {
+        self.due = self.due.map(|_| now);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.drafts.is_empty()
     }

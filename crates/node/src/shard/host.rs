@@ -1,9 +1,9 @@
 //! One partition on one node: its replica, its state, and its tenure while it leads.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kore_model::{Instant, NodeId, Refusal};
+use kore_model::{Instant, NodeId, PartitionId, Refusal};
 use kore_partition::Partition;
 
 use super::Replayed;
@@ -80,7 +80,8 @@ impl Host {
     pub fn admit(&mut self, arrival: Arrival, turn: &mut Turn) {
         let now = turn.now.instant;
         let (id, leader) = (self.ledger.partition.id(), self.replica.leader());
-        let tenure = self.tenure.as_mut().filter(|_| self.replica.is_leader());
+        let is_open = self.replica.is_leader() && self.replica.heir().is_none();
+        let tenure = self.tenure.as_mut().filter(|_| is_open);
         self.requests += u64::from(tenure.is_some());
         match (arrival, tenure, leader.filter(|leader| *leader != turn.id())) {
             (Arrival::Job { caller, deadline, .. }, ..) if deadline <= now => {
@@ -92,7 +93,10 @@ impl Host {
             (Arrival::Letter(letter), Some(tenure), _) => {
                 tenure.receive(letter.from, letter.message, &self.ledger.partition, now);
             }
-            (Arrival::Job { caller, .. }, ..) if !self.replica.is_leader() => {
+            (Arrival::Job { caller, .. }, ..)
+                if !self.replica.is_leader() && !self.replica.is_candidate() =>
+            {
+                let leader = leader.or(self.replica.heir());
                 turn.refuse(caller, Refusal::NotLeader { partition: Some(id), leader });
             }
             (Arrival::Letter(letter), _, Some(leader)) => {
@@ -111,7 +115,13 @@ impl Host {
             self.held.pop_front().expect("it is there").1.turn_away(turn);
         }
         self.replica.repeat_roll_call(turn);
-        self.tenure.as_mut().is_some_and(|tenure| tenure.tick(&self.ledger.partition, turn))
+        self.replica.urge(turn)
+            | self.tenure.as_mut().is_some_and(|tenure| tenure.tick(&self.ledger.partition, turn))
+    }
+
+    /// These partitions have new leaders. Returns whether there may now be anything to settle.
+    pub fn follow(&mut self, moved: &BTreeSet<PartitionId>, now: Instant) -> bool {
+        self.tenure.as_mut().is_some_and(|it| it.follow(moved, &self.ledger.partition, now))
     }
 
     /// Goes round from proposing to applying until nothing more can happen without an input.
@@ -122,12 +132,21 @@ impl Host {
                 let partition = &self.ledger.partition;
                 tenure.reads.call_roll(&mut self.replica, turn);
                 tenure.serve_reads(partition, self.replica.applied(), turn);
+                let is_ending = self.replica.heir().is_some();
+                if is_ending {
+                    tenure.wind_down(partition, routes, turn);
+                }
                 tenure.carry_out(partition.id(), routes, turn);
                 while self.replica.can_propose()
                     && let Some(entry) = tenure.next_entry(partition, turn)
                 {
                     self.replica.propose(entry, turn);
                 }
+                if is_ending {
+                    self.replica.hand_over(tenure.reads.are_confirmed());
+                }
+            } else if self.replica.heir().is_some() {
+                self.replica.hand_over(true);
             }
             let Some(harvest) = self.replica.advance(turn) else { return };
             let now = turn.now.instant;
@@ -172,14 +191,15 @@ impl Host {
         // A leader that cannot tell the time must not stamp entries.
         let term = self.replica.established_term().filter(|_| turn.node.clock.is_some());
         if let Some(ended) = self.tenure.take_if(|tenure| Some(tenure.term) != term) {
-            ended.end(self.replica.leader(), &self.ledger.partition, routes, turn);
+            let successor = self.replica.leader().or(self.replica.heir());
+            ended.end(successor, &self.ledger.partition, routes, turn);
         }
         if let (None, Some(term)) = (&self.tenure, term) {
             self.tenure =
                 Some(Box::new(Tenure::new(term, &self.ledger.partition, turn.now.instant)));
         }
         let is_led = self.replica.leader().is_some() && !self.replica.is_leader();
-        if is_led || self.tenure.is_some() {
+        if is_led || (self.tenure.is_some() && self.replica.heir().is_none()) {
             std::mem::take(&mut self.held).into_iter().for_each(|(_, it)| self.admit(it, turn));
         }
     }

@@ -42,6 +42,8 @@ pub(crate) struct Shard {
     closing: BTreeSet<PartitionId>,
     /// The hosts that this turn has touched.
     stirred: Vec<PartitionId>,
+    /// The partitions whose new leaders this turn has heard of.
+    moved: BTreeSet<PartitionId>,
     lobby: Lobby,
     routes: Routes,
     allowance: Allowance,
@@ -161,6 +163,10 @@ impl Shard {
         while let Some((id, visitor)) = self.lobby.call_next(turn) {
             self.start(id, visitor, turn);
         }
+        if !self.moved.is_empty() {
+            let moved = std::mem::take(&mut self.moved);
+            self.visit_all(|host| host.follow(&moved, turn.now.instant));
+        }
         for id in self.stirred.drain(..) {
             let Some(host) = self.hosts.get_mut(&id) else { continue };
             host.stirred = false;
@@ -201,7 +207,9 @@ impl Shard {
             | Body::Flushed(_)
             | Body::Map(_)
             | Body::Dropped(..)
-            | Body::Plea(_) => {}
+            | Body::Plea(_)
+            | Body::Hail
+            | Body::Here => {}
         }
     }
 
@@ -215,8 +223,14 @@ impl Shard {
                 self.routes.lose(peer, turn.now.instant);
                 self.visit_all(|host| host.replica.lose(peer, turn));
             }
+            News::Silent(peer) => self.routes.lose(peer, turn.now.instant),
+            News::Elected(partition, leader) => {
+                self.routes.learn(partition, leader, turn.now.instant);
+                self.moved.insert(partition);
+            }
             // Every host is stirred at its next Raft tick, and acts on these then.
             News::Clock(_)
+            | News::Heard(_)
             | News::Blank(_)
             | News::Joined(_)
             | News::Trust(_)

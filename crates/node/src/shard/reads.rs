@@ -52,6 +52,11 @@ impl Reads {
         !self.waiting.is_empty()
     }
 
+    /// Whether no read waits for a roll call.
+    pub fn are_confirmed(&self) -> bool {
+        !self.is_round_open
+    }
+
     /// Ends the round that is open if a majority has answered, and opens the next.
     pub fn call_roll(&mut self, replica: &mut Replica, turn: &mut Turn) {
         loop {

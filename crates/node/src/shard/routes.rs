@@ -18,7 +18,7 @@ const GRACE: Duration = Duration::from_millis(100);
 #[derive(Debug, Default)]
 pub(super) struct Routes {
     routes: HashMap<PartitionId, Route>,
-    /// When each peer was last known not to be running.
+    /// When each peer was last found to have stopped.
     down: HashMap<NodeId, Instant>,
 }
 
@@ -51,6 +51,10 @@ impl Routes {
     /// Where to send a second copy of each letter, since the first may not get through.
     pub fn detour(&self, to: PartitionId) -> Option<NodeId> {
         self.routes.get(&to)?.detour
+    }
+
+    pub fn learn(&mut self, partition: PartitionId, leader: NodeId, now: Instant) {
+        self.routes.insert(partition, Route::new(leader, now));
     }
 
     pub fn lose(&mut self, peer: NodeId, now: Instant) {

@@ -1,6 +1,7 @@
 //! All that a partition's leader holds during one term. None of it outlives the term, so a
 //! command can never be proposed in a term that is not the one it was made in.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use kore_commit::{Action, Context, Leader, Message, Plan};
@@ -84,6 +85,25 @@ impl Tenure {
 
     pub fn observe(&mut self, output: Output, partition: &Partition, now: Instant) {
         self.leader.observe(output, &mut Context { now, partition, actions: &mut self.actions });
+    }
+
+    /// Returns whether there is now anything to carry out.
+    pub fn follow(
+        &mut self,
+        moved: &BTreeSet<PartitionId>,
+        partition: &Partition,
+        now: Instant,
+    ) -> bool {
+        self.leader.follow(moved, &mut Context { now, partition, actions: &mut self.actions });
+        !self.actions.is_empty()
+    }
+
+    /// Makes due at once all that could wait, as the term is about to end.
+    pub fn wind_down(&mut self, partition: &Partition, routes: &mut Routes, turn: &mut Turn) {
+        let now = turn.now.instant;
+        self.leader.tidy(&mut Context { now, partition, actions: &mut self.actions });
+        self.carry_out(partition.id(), routes, turn);
+        self.drafts.hasten(now);
     }
 
     pub fn serve_reads(&mut self, partition: &Partition, applied: u64, turn: &mut Turn) {

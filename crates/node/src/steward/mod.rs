@@ -6,6 +6,7 @@ mod control;
 mod inheritance;
 mod neighbours;
 mod pleas;
+mod vigil;
 mod witness;
 #[cfg(test)]
 mod witness_model;
@@ -23,6 +24,7 @@ use self::inheritance::{Inheritance, expose_to};
 pub(crate) use self::neighbours::Heartbeat;
 use self::neighbours::Neighbours;
 use self::pleas::Pleas;
+use self::vigil::Vigil;
 pub(crate) use self::witness::{Mark, Trust};
 use crate::envelope::Body;
 use crate::job::Work;
@@ -30,7 +32,7 @@ use crate::notice::News;
 use crate::replica::{RAFT_TICK, Replica};
 use crate::turn::{Metronome, Turn};
 use crate::wal::{Location, Record, STALE};
-use crate::{Config, Corrupt, DiskState, Effect, Input, Link, Status, WorkerId};
+use crate::{Config, Corrupt, DiskState, Effect, Input, Link, Status};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 
@@ -38,6 +40,7 @@ pub(crate) struct Steward {
     control: Control,
     neighbours: Neighbours,
     pleas: Pleas,
+    vigil: Vigil,
     /// The newest map that we know of, until the end of the turn makes it the node's.
     next_map: Option<Arc<ClusterMap>>,
     /// Where the map and the last synced mark are in the log.
@@ -61,6 +64,7 @@ impl Steward {
             control: Control::new(map.first()),
             neighbours: Neighbours::default(),
             pleas: Pleas::default(),
+            vigil: Vigil::default(),
             next_map: Some(Arc::clone(map)),
             map_at: None,
             mark_at: None,
@@ -165,13 +169,15 @@ impl Steward {
     }
 
     fn receive(&mut self, from: NodeId, body: Body, turn: &mut Turn) {
+        self.vigil.hear(from, turn);
         match body {
             Body::Replica(message) => self.with_replica(|it| it.receive(from, message, turn)),
             Body::Heartbeat(heartbeat) => self.hear(from, heartbeat, turn),
             Body::Map(map) if map.version > self.newest_version(turn) => self.next_map = Some(map),
             Body::Dropped(partition, drops) => self.control.count_drops(partition, drops, turn),
             Body::Plea(short_of) => self.pleas.hear(from, short_of, turn),
-            Body::Map(_) | Body::Flushed(_) | Body::Commit(_) | Body::Transfer(_) => {}
+            Body::Hail => turn.send(from, GroupId::Control, Body::Here),
+            Body::Here | Body::Map(_) | Body::Flushed(_) | Body::Commit(_) | Body::Transfer(_) => {}
         }
     }
 
@@ -210,8 +216,13 @@ impl Steward {
     }
 
     fn tick(&mut self, turn: &mut Turn) {
+        self.vigil.tick(|node| self.neighbours.is_placed(node), turn);
+        self.with_replica(|replica| _ = replica.urge(turn));
         if self.raft_ticks.is_due(turn.now.instant, RAFT_TICK) {
-            self.with_replica(|replica| replica.tick(false, turn));
+            self.with_replica(|replica| {
+                replica.tick(false, turn);
+                replica.hand_over(true);
+            });
             if let Some(clock) = self.neighbours.clock(turn) {
                 announce(News::Clock(clock), turn);
             }
@@ -267,5 +278,5 @@ impl Steward {
 /// Tells every worker of the node, ourselves first.
 fn announce(news: News, turn: &mut Turn) {
     turn.node.learn(&news);
-    (1..=turn.node.config.shards).for_each(|shard| turn.tell(WorkerId(shard), news.clone()));
+    turn.tell_shards(&news);
 }

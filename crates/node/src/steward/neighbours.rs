@@ -64,6 +64,10 @@ impl Neighbours {
         }
     }
 
+    pub fn is_placed(&self, peer: NodeId) -> bool {
+        self.placed.contains(&peer)
+    }
+
     pub fn witness(&mut self, peer: NodeId) -> &mut Witness {
         &mut self.peers.entry(peer).or_default().witness
     }

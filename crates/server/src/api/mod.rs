@@ -39,7 +39,7 @@ pub use self::groups::Groups;
 pub use self::replies::{Due, Replies, ReplyTo};
 use self::service::Service;
 use crate::node::Node;
-use crate::threads::{BUSY, Charge, Inbox, Mail};
+use crate::threads::{BUSY, Charge, Mail};
 
 /// For requests that have a task of their own: all but a pipeline's `direct` calls.
 const TASK_BYTES_MAX: usize = 64 << 20;
@@ -71,7 +71,7 @@ struct Room {
 
 /// Takes clients' connections from the door.
 pub struct Entrance {
-    shards: &'static [Inbox],
+    node: Arc<Node>,
     admitted: AtomicUsize,
     grpc: mpsc::Sender<std::net::TcpStream>,
 }
@@ -79,8 +79,9 @@ pub struct Entrance {
 impl Entrance {
     pub async fn admit(&self, socket: std::net::TcpStream, first_byte: u8) {
         if first_byte == kore_wire::framed::MAGIC[0] {
-            let shard = &self.shards[self.admitted.fetch_add(1, Relaxed) % self.shards.len()];
-            shard.post_mail(Mail::Client(Connection::new(socket)));
+            let (shards, told) = (self.node.shards(), self.node.view.elections());
+            let shard = &shards[self.admitted.fetch_add(1, Relaxed) % shards.len()];
+            shard.post_mail(Mail::Client(Connection::new(socket, told)));
         } else {
             _ = self.grpc.send(socket).await;
         }
@@ -117,7 +118,7 @@ impl Api {
                 .await
                 .expect("the service has no settings to fail");
         });
-        Entrance { shards: self.node.shards(), admitted: 0.into(), grpc }
+        Entrance { node: self.node.clone(), admitted: 0.into(), grpc }
     }
 
     fn make_room(&self, charge: Charge) -> Result<Room, Refusal> {

@@ -22,6 +22,26 @@ fn a_hint_is_followed_at_once_and_remembered() {
 }
 
 #[test]
+fn news_moves_a_call_from_a_frozen_leader_with_no_survey() {
+    let mut story = Story::new();
+    story.freeze(A);
+    story.put();
+    story.tell(B, C, 2);
+    story.wait_ms(1);
+    assert_eq!(story.sent_to(), [A, C]);
+    assert_eq!(story.dispatcher.counts().surveys, 0);
+}
+
+#[test]
+fn a_node_that_was_gone_is_tried_as_soon_as_it_wins_an_election() {
+    let mut story = Story::new();
+    story.step(Input::Broken(C));
+    story.tell(A, C, 2);
+    story.put();
+    assert_eq!(story.sent_to(), [C]);
+}
+
+#[test]
 fn a_backlog_waits_for_the_election_and_is_then_sent_once() {
     let mut story = Story::new();
     story.kill(A);

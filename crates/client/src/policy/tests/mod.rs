@@ -100,6 +100,11 @@ impl Story {
         Some(Description { cluster: self.map.cluster, node, map, leaders })
     }
 
+    fn tell(&mut self, node: NodeId, leader: NodeId, term: u64) {
+        let leaders = vec![Leadership { group: P0.into(), leader: Some(leader), term }];
+        self.step(Input::News { node, leaders });
+    }
+
     fn submit(&mut self, task: Task) -> u32 {
         self.submitted += 1;
         let wall = Timestamp(self.now.0 / 1000);

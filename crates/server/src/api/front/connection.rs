@@ -4,6 +4,7 @@
 //!   soon has none of its calls read.
 //! - An answer is encoded only when the socket has taken all before it. What the socket does not
 //!   take counts against the node's backlog, and if that is full the connection ends.
+//! - News of leaders rides ahead of an answer, and so costs no write of its own.
 //! - Room is made only for bytes that have come, so a length that lies allocates nothing.
 
 use std::collections::VecDeque;
@@ -28,6 +29,8 @@ pub struct Connection {
     is_closing: bool,
     is_writable: bool,
     unanswered: usize,
+    /// How many of the node's elections it need not be told of.
+    told: u64,
     /// The start of a message.
     partial: Vec<u8>,
     unsent: Bytes,
@@ -50,7 +53,7 @@ pub enum State {
 }
 
 impl Connection {
-    pub fn new(socket: std::net::TcpStream) -> Self {
+    pub fn new(socket: std::net::TcpStream, told: u64) -> Self {
         Self {
             socket: TcpStream::from_std(socket),
             phase: Phase::Greeting,
@@ -58,6 +61,7 @@ impl Connection {
             is_closing: false,
             is_writable: true,
             unanswered: 0,
+            told,
             partial: Vec::new(),
             unsent: Bytes::new(),
             dues: VecDeque::new(),
@@ -136,6 +140,9 @@ impl Connection {
             && buffer.len() < SMALL_BYTES
             && let Some(due) = self.dues.pop_front().or_else(|| fresh.next())
         {
+            if let Some(leaders) = api.node.view.news(&mut self.told) {
+                framed::put_news(leaders, buffer);
+            }
             match due {
                 Due::Answer(answer) => framed::put_answer(answer, buffer),
                 other => framed::put_message(&other.into_answer(&api.node), buffer),
