@@ -119,6 +119,7 @@ fn with_part(mut batch: Batch, part: Part) -> Batch {
                 key: key.map(Into::into),
                 value: value.map(Into::into),
                 headers: headers.into_iter().map(header).collect(),
+                created: None,
             };
             batch.events.push(Append { stream, partition, event });
             batch

@@ -30,6 +30,11 @@ pub enum Amendment {
         address: String,
         rack: String,
     },
+    /// A node says where Kafka's clients reach it.
+    Advertise {
+        node: NodeId,
+        kafka: String,
+    },
     /// Drains a node, removes it, or takes either back.
     SetStanding {
         node: NodeId,
@@ -90,6 +95,7 @@ impl ClusterMap {
             Amendment::Join { disk, address, rack } => {
                 self.join(Member::new(disk, address, rack))?
             }
+            Amendment::Advertise { node, kafka } => self.advertise(node, kafka)?,
             Amendment::SetStanding { node, standing } => self.set_standing(node, standing)?,
             Amendment::ChooseVoters(voters) => self.choose_voters(voters)?,
             Amendment::CreateTable { name } => {
@@ -97,8 +103,8 @@ impl ClusterMap {
                 self.catalog.tables.insert(name, TableId(id));
             }
             Amendment::DropTable { name } => {
-                let id = self.catalog.table(&name)?;
-                self.catalog.tables.remove(&name);
+                let id = self.catalog.tables.remove(&name);
+                let id = id.ok_or_else(|| Invalid::UnknownTable(name.clone()))?;
                 self.dropping.insert(Collection::Table(id), name);
             }
             Amendment::CreateStream { name, partitions, retention } => {

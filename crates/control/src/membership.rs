@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use kore_model::{Invalid, NodeId, Timestamp};
+use kore_model::{Invalid, NodeId, Timestamp, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterMap, DiskId};
@@ -17,6 +17,8 @@ pub struct Member {
     pub disk: DiskId,
     /// `host:port`, for clients and peers alike.
     pub address: String,
+    /// `host:port`, for Kafka's clients. It may change from one run to the next.
+    pub kafka: Option<String>,
     /// Nodes that are likely to fail together have the same one.
     pub rack: String,
     pub standing: Standing,
@@ -39,7 +41,7 @@ pub enum Standing {
 impl Member {
     pub fn new(disk: DiskId, address: impl Into<String>, rack: impl Into<String>) -> Self {
         let (address, rack) = (address.into(), rack.into());
-        Self { disk, address, rack, standing: Standing::Active, silent_since: None }
+        Self { disk, address, kafka: None, rack, standing: Standing::Active, silent_since: None }
     }
 
     pub fn is_retired(&self) -> bool {
@@ -74,6 +76,13 @@ impl ClusterMap {
             None => self.ring.insert(self.gap_for(new), new),
         }
         self.place_when_ready();
+        Ok(())
+    }
+
+    pub(crate) fn advertise(&mut self, node: NodeId, kafka: String) -> Result<(), Invalid> {
+        self.member(node)?;
+        limits::at_most("an address's size in bytes", kafka.len(), LABEL_BYTES_MAX)?;
+        self.members.entry(node).and_modify(|member| member.kafka = Some(kafka));
         Ok(())
     }
 

@@ -126,6 +126,7 @@ impl Hostile<'_> {
                 key: self.maybe(Self::value)?,
                 value: self.maybe(Self::value)?,
                 headers,
+                created: None,
             },
         })
     }

@@ -18,7 +18,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let headers = [None, Some(Bytes::from("v"))].map(|value| Header { name: "é".into(), value });
     let events = [
         Event::default(),
-        Event::new("key", vec![7; 200]),
+        Event { created: Some(Timestamp(0)), ..Event::new("key", vec![7; 200]) },
         Event { headers: headers.into(), ..Event::new("", "") },
     ];
     let first_few = |count| {
@@ -34,7 +34,7 @@ fn read(bytes: Vec<u8>) {
     for record in decode(bytes.into()).flatten() {
         let (events, mut again) = ([record.event], Vec::new());
         encode(Offset(0), record.time, &events, &mut again);
-        assert_eq!(again.len(), encoded_len(&events));
+        assert_eq!(again.len(), encoded_len(record.time, &events));
         assert!(decode(again.into()).map(|it| it.map(|it| it.event)).eq(events.map(Ok)));
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Offset, PartitionId, Progress, RequestId, StreamPartition, Version};
+use crate::{Name, Offset, PartitionId, Progress, RequestId, StreamPartition, Timestamp, Version};
 
 /// Commits whole or not at all. Conditions and reads see the state just before the writes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,6 +86,8 @@ pub struct Event {
     pub key: Option<Bytes>,
     pub value: Option<Bytes>,
     pub headers: Vec<Header>,
+    /// By its producer's clock: Kafka's timestamp. Unset, it is the time of the commit.
+    pub created: Option<Timestamp>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -112,7 +114,7 @@ impl Add {
 
 impl Event {
     pub fn new(key: impl Into<Bytes>, value: impl Into<Bytes>) -> Self {
-        Self { key: Some(key.into()), value: Some(value.into()), headers: Vec::new() }
+        Self { key: Some(key.into()), value: Some(value.into()), ..Self::default() }
     }
 
     /// The bytes of its key, value and headers.

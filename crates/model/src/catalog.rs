@@ -9,6 +9,11 @@ use crate::{Invalid, PartitionId, StreamId, StreamPartition, TableId};
 
 pub type Name = smol_str::SmolStr;
 
+/// The table in which every cluster keeps how far its Kafka producers have come. Nobody could
+/// create one of this name, and the numbers that are given out never reach its own.
+pub const PRODUCERS: &str = "#producers";
+const PRODUCERS_ID: TableId = TableId(1 << 30);
+
 /// All that is needed to say which partition a request belongs to.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -55,7 +60,9 @@ impl Catalog {
     }
 
     pub fn table(&self, name: &Name) -> Result<TableId, Invalid> {
-        self.tables.get(name).copied().ok_or_else(|| Invalid::UnknownTable(name.clone()))
+        let built_in = || (name == PRODUCERS).then_some(PRODUCERS_ID);
+        let found = self.tables.get(name).copied().or_else(built_in);
+        found.ok_or_else(|| Invalid::UnknownTable(name.clone()))
     }
 
     pub fn stream(&self, name: &Name) -> Result<&Stream, Invalid> {

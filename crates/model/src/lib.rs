@@ -14,7 +14,7 @@ mod routing;
 mod time;
 
 pub use batch::{Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, Write};
-pub use catalog::{Catalog, Collection, Name, Retention, Stream};
+pub use catalog::{Catalog, Collection, Name, PRODUCERS, Retention, Stream};
 pub use ids::{
     Generation, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Version,
 };

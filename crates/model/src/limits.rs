@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::{Batch, Change, Condition, Event, Expect, Invalid, Key, Progress, RequestId};
+use crate::{Append, Batch, Change, Condition, Event, Expect, Invalid, Key, Progress, RequestId};
 
 pub const NAME_BYTES: usize = 249;
 pub const KEY_BYTES: usize = 4 << 10;
@@ -15,6 +15,9 @@ pub const EVENT_HEADERS: usize = 128;
 pub const BATCH_BYTES: usize = 4 << 20;
 /// Conditions, reads, writes, events and positions together.
 pub const BATCH_PARTS: usize = 4096;
+/// Instead, if the events all name one stream partition, and so take one lock. Kafka's producers
+/// send such runs, which must get consecutive offsets.
+pub const RUN_EVENTS: usize = 16 * BATCH_PARTS;
 /// Of all a batch's events together.
 pub const BATCH_HEADERS: usize = 16 * BATCH_PARTS;
 /// All values that a batch reads, together.
@@ -51,7 +54,7 @@ pub fn check_key(key: &Key) -> Result<usize, Invalid> {
 
 /// Returns the batch's size.
 pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
-    if at_most("a batch's number of parts", batch.parts(), BATCH_PARTS)? == 0 {
+    if check_parts(batch)? == 0 {
         return malformed("the batch is empty");
     }
     if let Some(RequestId::Chosen { name, keep }) = &batch.id {
@@ -88,6 +91,19 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
 
 pub fn check_name_size(name: &str) -> Result<usize, Invalid> {
     at_most("a name's size in bytes", name.len(), NAME_BYTES)
+}
+
+fn check_parts(batch: &Batch) -> Result<usize, Invalid> {
+    let (parts, events) = (batch.parts(), &batch.events);
+    let is_run = || {
+        let is_beside =
+            |a: &Append, b: &Append| (&a.stream, a.partition) == (&b.stream, b.partition);
+        events.iter().all(|it| it.partition.is_some() && is_beside(it, &events[0]))
+    };
+    if parts > BATCH_PARTS && parts - events.len() < BATCH_PARTS && is_run() {
+        return at_most("a batch's number of events", events.len(), RUN_EVENTS);
+    }
+    at_most("a batch's number of parts", parts, BATCH_PARTS)
 }
 
 fn check_condition(condition: &Condition) -> Result<usize, Invalid> {

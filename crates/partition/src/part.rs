@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::{
     Add, Change, Collection, Event, Expect, Header, Offset, StreamId, StreamPartition, TableId,
-    Version,
+    Timestamp, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -62,6 +62,7 @@ pub struct EventRef<'a> {
     key: Field<'a>,
     value: Field<'a>,
     headers: Vec<(&'a str, Field<'a>)>,
+    created: Option<Timestamp>,
 }
 
 type Field<'a> = Option<&'a serde_bytes::Bytes>;
@@ -94,7 +95,7 @@ impl EventRef<'_> {
         let keep = |field: Field| field.map(|field| within.slice_ref(field));
         let header = |&(name, value): &(&str, _)| Header { name: name.into(), value: keep(value) };
         let headers = self.headers.iter().map(header).collect();
-        Event { key: keep(self.key), value: keep(self.value), headers }
+        Event { key: keep(self.key), value: keep(self.value), headers, created: self.created }
     }
 }
 
@@ -129,6 +130,7 @@ impl<'a> From<&'a Event> for EventRef<'a> {
     fn from(event: &'a Event) -> Self {
         let field = |field: &'a Option<Bytes>| field.as_deref().map(serde_bytes::Bytes::new);
         let headers = event.headers.iter().map(|it| (it.name.as_str(), field(&it.value)));
-        Self { key: field(&event.key), value: field(&event.value), headers: headers.collect() }
+        let (key, value) = (field(&event.key), field(&event.value));
+        Self { key, value, headers: headers.collect(), created: event.created }
     }
 }

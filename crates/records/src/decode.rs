@@ -13,6 +13,13 @@ pub fn decode(bytes: Bytes) -> Records {
     Records { bytes, place: Place::default() }
 }
 
+/// The `count` events of a record batch whose header the caller has read. They are numbered from 0.
+pub fn decode_records(count: u32, time: Timestamp, bytes: Bytes) -> Records {
+    let header = RecordBatch { first: Offset(0), count, time, len: bytes.len() };
+    let current = Some(Current { header, taken: 0, end: bytes.len() });
+    Records { bytes, place: Place { at: 0, current } }
+}
+
 /// Ends after its first error.
 #[derive(Clone, Debug)]
 pub struct Records {
@@ -26,6 +33,7 @@ pub struct Records {
 pub struct Glimpse<'a> {
     pub offset: Offset,
     pub time: Timestamp,
+    pub created: Option<Timestamp>,
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
     headers: Fields<'a>,
@@ -79,6 +87,7 @@ impl Place {
         let Current { header, taken, end } = self.current.map_or_else(|| self.enter(owner), Ok)?;
         let mut rest = Fields(&owner[self.at..end]);
         let mut fields = Fields(rest.slice().flatten().ok_or(Malformed("record length"))?);
+        let created = fields.created(header.time).ok_or(Malformed("record"))?;
         let [key, value] = fields.key_and_value(taken).ok_or(Malformed("record"))?;
         fields.headers(|_, _| {}).ok_or(Malformed("record"))?;
         let offset = Offset(header.first.0 + u64::from(taken));
@@ -89,7 +98,7 @@ impl Place {
         if self.current.is_none() && self.at < end {
             return Err(Malformed("record count"));
         }
-        Ok(Glimpse { offset, time: header.time, key, value, headers: fields, owner })
+        Ok(Glimpse { offset, time: header.time, created, key, value, headers: fields, owner })
     }
 
     fn enter(&mut self, bytes: &[u8]) -> Result<Current, DecodeError> {
@@ -101,13 +110,19 @@ impl Place {
 }
 
 impl From<Glimpse<'_>> for Record {
-    fn from(Glimpse { offset, time, key, value, headers: fields, owner }: Glimpse) -> Self {
+    fn from(
+        Glimpse { offset, time, created, key, value, headers: fields, owner }: Glimpse,
+    ) -> Self {
         let share = |field: Option<&[u8]>| field.map(|slice| owner.slice_ref(slice));
         let mut headers = Vec::new();
         let add =
             |name: &str, value| headers.push(Header { name: name.into(), value: share(value) });
         fields.headers(add).expect("they were checked");
-        Self { offset, time, event: Event { key: share(key), value: share(value), headers } }
+        Self {
+            offset,
+            time,
+            event: Event { key: share(key), value: share(value), headers, created },
+        }
     }
 }
 
@@ -116,8 +131,13 @@ impl From<Glimpse<'_>> for Record {
 struct Fields<'a>(&'a [u8]);
 
 impl<'a> Fields<'a> {
+    fn created(&mut self, time: Timestamp) -> Option<Option<Timestamp>> {
+        self.0 = self.0.strip_prefix(&[0])?; // No attributes.
+        let later = self.number()?;
+        Some((later != 0).then(|| Timestamp(time.0.wrapping_add_signed(later))))
+    }
+
     fn key_and_value(&mut self, delta: u32) -> Option<[Option<&'a [u8]>; 2]> {
-        self.0 = self.0.strip_prefix(&[0, 0])?; // No attributes, and the header's time.
         self.number().filter(|&found| found == i64::from(delta))?;
         Some([self.slice()?, self.slice()?])
     }

@@ -20,8 +20,9 @@ pub fn encode(
     let start = out.len();
     out.put_bytes(0, RecordBatch::HEADER_BYTES);
     for (delta, event) in (0..).zip(events) {
-        varint::put(record_len(delta, event) as i64, out);
-        out.put_slice(&[0, 0]); // No attributes, and the time of the header.
+        varint::put(record_len(delta, time, event) as i64, out);
+        out.put_u8(0); // No attributes.
+        varint::put(time_delta(time, event), out);
         varint::put(delta, out);
         put_field(event.key.as_deref(), out);
         put_field(event.value.as_deref(), out);
@@ -36,17 +37,24 @@ pub fn encode(
 }
 
 /// How many bytes [`encode`] would append.
-pub fn encoded_len(events: &[Event]) -> usize {
+pub fn encoded_len(time: Timestamp, events: &[Event]) -> usize {
     if events.is_empty() {
         return 0;
     }
-    let records = (0..).zip(events).map(|(delta, event)| with_length(record_len(delta, event)));
+    let records =
+        (0..).zip(events).map(|(delta, event)| with_length(record_len(delta, time, event)));
     RecordBatch::HEADER_BYTES + records.sum::<usize>()
 }
 
-fn record_len(delta: i64, event: &Event) -> usize {
+/// The header has the time of the commit, which only rises, and so can be searched and expired by.
+fn time_delta(committed: Timestamp, event: &Event) -> i64 {
+    event.created.map_or(0, |created| created.0.wrapping_sub(committed.0) as i64)
+}
+
+fn record_len(delta: i64, time: Timestamp, event: &Event) -> usize {
     let headers = event.headers.iter();
-    2 + varint::len(delta)
+    1 + varint::len(time_delta(time, event))
+        + varint::len(delta)
         + field_len(event.key.as_deref())
         + field_len(event.value.as_deref())
         + varint::len(headers.len() as i64)

@@ -21,7 +21,7 @@ const LENGTH_ENDS: usize = 12;
 const CHECKSUM_STARTS: usize = 17;
 const CHECKSUM_ENDS: usize = 21;
 
-/// What a record batch's header says of it. All its events have one time.
+/// What a record batch's header says of it. All its events were committed at one time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RecordBatch {
     pub first: Offset,

@@ -14,7 +14,7 @@ mod varint;
 use kore_model::{Event, Offset, Timestamp};
 use thiserror::Error;
 
-pub use decode::{Glimpse, Records, decode};
+pub use decode::{Glimpse, Records, decode, decode_records};
 pub use encode::{encode, encoded_len};
 pub use header::RecordBatch;
 
@@ -22,6 +22,7 @@ pub use header::RecordBatch;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     pub offset: Offset,
+    /// Of its commit.
     pub time: Timestamp,
     pub event: Event,
 }

@@ -16,8 +16,12 @@ fn field() -> impl Strategy<Value = Option<Bytes>> {
 /// Header names are few, so that they often repeat.
 fn events() -> impl Strategy<Value = Vec<Event>> {
     let header = ("[aé]{0,2}", field()).prop_map(|(name, value)| Header { name, value });
-    let event = (field(), field(), vec(header, 0..4));
-    vec(event.prop_map(|(key, value, headers)| Event { key, value, headers }), 1..80)
+    let created = proptest::option::of(any::<u64>().prop_map(Timestamp));
+    let event = (field(), field(), vec(header, 0..4), created);
+    vec(
+        event.prop_map(|(key, value, headers, created)| Event { key, value, headers, created }),
+        1..80,
+    )
 }
 
 fn encoded(first: u64, time: u64, events: &[Event]) -> Vec<u8> {
@@ -45,7 +49,7 @@ proptest! {
     fn events_survive(first in 0..1_u64 << 62, time: u64, early in events(), late in events()) {
         let next = first + early.len() as u64;
         let mut bytes = encoded(first, time, &early);
-        prop_assert_eq!(bytes.len(), encoded_len(&early));
+        prop_assert_eq!(bytes.len(), encoded_len(Timestamp(time), &early));
         encode(Offset(next), Timestamp(7), &late, &mut bytes);
         let expected = [records(first, time, &early), records(next, 7, &late)].concat();
         prop_assert_eq!(decoded(bytes), Ok(expected));
@@ -61,13 +65,15 @@ proptest! {
         for event in &mut events {
             event.headers.sort_by(|a, b| a.name.cmp(&b.name));
             event.headers.dedup_by(|a, b| a.name == b.name);
+            // And it would choose other times for the header.
+            event.created = None;
         }
         let ours = Bytes::from(encoded(first, time, &events));
         let read = kafka::RecordBatchDecoder::decode(&mut ours.clone()).unwrap().records;
         let translated = read.iter().cloned().map(|record| {
             let headers = record.headers.into_iter();
             let headers = headers.map(|(name, value)| Header { name: name.to_string(), value });
-            let event = Event { key: record.key, value: record.value, headers: headers.collect() };
+            let event = Event { key: record.key, value: record.value, headers: headers.collect(), created: None };
             let (offset, time) = (Offset(record.offset as u64), Timestamp(record.timestamp as u64));
             Record { offset, time, event }
         });
@@ -136,6 +142,6 @@ fn a_header_tells_what_follows() {
 
 #[test]
 fn no_events_are_no_bytes() {
-    assert_eq!((encoded(3, 3, &[]), encoded_len(&[])), (Vec::new(), 0));
+    assert_eq!((encoded(3, 3, &[]), encoded_len(Timestamp(3), &[])), (Vec::new(), 0));
     assert_eq!(decoded(Vec::new()), Ok(Vec::new()));
 }

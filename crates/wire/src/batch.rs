@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use kore_model::{
     Add, Advance, Append, Batch, Change, Condition, Event, Expect, Generation, Header, Invalid,
-    Key, MintedId, Offset, PartitionId, Progress, RequestId, StreamPartition, Version, Write,
+    Key, MintedId, Offset, PartitionId, Progress, RequestId, StreamPartition, Timestamp, Version,
+    Write,
 };
 
 use crate::field::{each, millis, required, try_each};
@@ -183,16 +184,18 @@ impl TryFrom<pb::Append> for Append {
 }
 
 impl From<Event> for pb::Event {
-    fn from(Event { key, value, headers }: Event) -> Self {
+    fn from(Event { key, value, headers, created }: Event) -> Self {
         let header = |Header { name, value }| pb::Header { name, value };
-        Self { key, value, headers: headers.into_iter().map(header).collect() }
+        let created_ms = created.map(|time| time.0);
+        Self { key, value, headers: headers.into_iter().map(header).collect(), created_ms }
     }
 }
 
 impl From<pb::Event> for Event {
-    fn from(pb::Event { key, value, headers }: pb::Event) -> Self {
+    fn from(pb::Event { key, value, headers, created_ms }: pb::Event) -> Self {
         let header = |pb::Header { name, value }| Header { name, value };
-        Self { key, value, headers: headers.into_iter().map(header).collect() }
+        let created = created_ms.map(Timestamp);
+        Self { key, value, headers: headers.into_iter().map(header).collect(), created }
     }
 }
 

@@ -141,6 +141,7 @@ impl From<Amend> for pb::AmendRequest {
             Amendment::DropStream { name } => Kind::DropStream(name.into()),
             // No client may ask for these, so the API has no words for them, and they are refused.
             Amendment::Join { .. }
+            | Amendment::Advertise { .. }
             | Amendment::FreeName { .. }
             | Amendment::NoteSilence(_)
             | Amendment::StartMoves(_)

@@ -138,14 +138,15 @@ impl Fields<'_> {
             .message(3, |it| it.event(event))
     }
 
-    fn event(&mut self, Event { key, value, headers }: &Event) -> &mut Self {
+    fn event(&mut self, Event { key, value, headers, created }: &Event) -> &mut Self {
         self.each(key, |it, key| it.bytes(1, key)).each(value, |it, value| it.bytes(2, value));
         self.each(headers, |it, header| {
             it.message(3, |it| {
                 it.bytes(1, header.name.as_bytes())
                     .each(&header.value, |it, value| it.bytes(2, value))
             })
-        })
+        });
+        self.each(created, |it, time| it.varint(4, time.0))
     }
 }
 

@@ -17,6 +17,7 @@ impl From<&ClusterMap> for pb::ClusterMap {
             node: node.0,
             disk: member.disk.0,
             address: member.address.clone(),
+            kafka: member.kafka.clone(),
             rack: member.rack.clone(),
             standing: pb::Standing::from(member.standing).into(),
             silent_since_ms: member.silent_since.map(|since| since.0),
@@ -98,7 +99,7 @@ impl TryFrom<pb::Member> for (NodeId, Member) {
         let (standing, silent_since) =
             (standing(member.standing)?, member.silent_since_ms.map(Timestamp));
         let joined = Member::new(DiskId(member.disk), member.address, member.rack);
-        Ok((NodeId(member.node), Member { standing, silent_since, ..joined }))
+        Ok((NodeId(member.node), Member { kafka: member.kafka, standing, silent_since, ..joined }))
     }
 }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::{
     Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, MintedId, Name, Offset,
-    PartitionId, Request, RequestId, StreamPartition, Version, Write,
+    PartitionId, Request, RequestId, StreamPartition, Timestamp, Version, Write,
 };
 use prost::encoding::{WireType, decode_varint};
 
@@ -113,7 +113,12 @@ impl Fields<'_> {
 
     fn event(&mut self) -> Option<Event> {
         let header = |it: &mut Self| Some(Header { name: it.name(1)?.into(), value: it.bytes(2) });
-        Some(Event { key: self.bytes(1), value: self.bytes(2), headers: self.list(3, header) })
+        Some(Event {
+            key: self.bytes(1),
+            value: self.bytes(2),
+            headers: self.list(3, header),
+            created: self.varint(4).map(Timestamp),
+        })
     }
 
     fn partition(&mut self, number: u8) -> StreamPartition {

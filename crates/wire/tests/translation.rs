@@ -45,7 +45,10 @@ fn calls() -> Vec<Call> {
         .put_with_ttl(key.clone(), "paid", Duration::from_secs(30))
         .delete(key.clone())
         .add(key.clone(), Add { delta: i64::MIN, floor: Some(0), ceiling: None })
-        .append("payments", Event { key: None, value: Some("".into()), headers });
+        .append(
+            "payments",
+            Event { key: None, value: Some("".into()), headers, created: Some(Timestamp(7)) },
+        );
     let (stream, partition) = (Name::from("payments"), StreamPartition(0));
     let next = Condition::NextOffset { stream: stream.clone(), partition, offset: Offset(3) };
     batch.conditions.push(next);

@@ -105,7 +105,7 @@ impl Verb {
             Self::Append { stream, value, key, partition, headers, retry } => {
                 let (key, value) = (key.map(Into::into), Some(value.read()?.into()));
                 let (partition, event) =
-                    (partition.map(StreamPartition), Event { key, value, headers });
+                    (partition.map(StreamPartition), Event { key, value, headers, created: None });
                 let batch =
                     Batch { events: vec![Append { stream, partition, event }], ..Batch::new() };
                 retry.commit(batch, connection, output).await

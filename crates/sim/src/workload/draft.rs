@@ -127,7 +127,7 @@ impl Draft<'_> {
 
     pub fn append(&mut self, stream: Name, partition: Option<StreamPartition>, key: Option<Bytes>) {
         let mut event =
-            Event { key, value: Some(self.id.label(self.batch.events.len())), headers: Vec::new() };
+            Event { key, value: Some(self.id.label(self.batch.events.len())), ..Event::default() };
         if self.chance().percent(5) {
             let padding = vec![b'.'; self.chance().within(0..3000)];
             event.headers.push(Header { name: "padding".into(), value: Some(padding.into()) });

@@ -59,7 +59,7 @@ impl Tail {
             assert!(last.is_none_or(|(run, _)| run.offsets.end <= first), "offsets only rise");
             self.uncut = first..first;
         }
-        let len = kore_records::encoded_len(events);
+        let len = kore_records::encoded_len(time, events);
         if self.block.capacity() - self.block.len() < len {
             self.open_block((self.cost / BLOCKS_PER_TAIL).min(BLOCK_BYTES_MAX).max(len));
         }
