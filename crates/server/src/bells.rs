@@ -16,9 +16,16 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
+use crate::board::Board;
+
 /// The more reading a peal sets off, the longer the pause. An event after a lull does not wait.
-const PAUSE_PER_MARK: Duration = Duration::from_micros(40);
-const PAUSE_MAX: Duration = Duration::from_millis(8);
+/// Each is some twenty times what a push or a page costs the node.
+const PAUSE_PER_BELL: Duration = Duration::from_micros(200);
+const PAUSE_PER_MARK: Duration = Duration::from_micros(20);
+/// With a commit's 20 ms, that leaves 14 of the 50 within which an event should arrive.
+const PAUSE_MAX: Duration = Duration::from_millis(16);
+/// A reader can miss a few peals, and still find its pages on the board.
+const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 
 pub struct Bells {
     /// For each partition of the cluster, those of its streams that somebody waits for.
@@ -36,12 +43,15 @@ struct Ropes(Mutex<Vec<Rope>>);
 struct Rope {
     stream: StreamId,
     is_pulled: bool,
+    board: Arc<Board>,
     /// Each with the number of this partition's mark. Shared, so as to ring with no lock held.
     clappers: Arc<Vec<(Arc<Clapper>, usize)>>,
 }
 
 struct Clapper {
     marks: Box<[AtomicBool]>,
+    /// Whether the present peal has set any.
+    is_struck: AtomicBool,
     rung: Notify,
 }
 
@@ -50,6 +60,7 @@ pub struct Bell {
     bells: Arc<Bells>,
     stream: StreamId,
     partitions: Vec<PartitionId>,
+    boards: Vec<Arc<Board>>,
     clapper: Arc<Clapper>,
 }
 
@@ -62,15 +73,19 @@ impl Bells {
     /// Every partition starts out marked.
     pub fn hang(self: &Arc<Self>, stream: StreamId, partitions: Vec<PartitionId>) -> Bell {
         let marks = partitions.iter().map(|_| AtomicBool::new(true)).collect();
-        let clapper = Arc::new(Clapper { marks, rung: Notify::new() });
-        for (mark, &partition) in partitions.iter().enumerate() {
-            let (mut ropes, tied) = (self.ropes(partition).lock(), (clapper.clone(), mark));
-            match ropes.iter_mut().find(|rope| rope.stream == stream) {
-                Some(rope) => Arc::make_mut(&mut rope.clappers).push(tied),
-                None => ropes.push(Rope { stream, is_pulled: false, clappers: vec![tied].into() }),
-            }
-        }
-        Bell { bells: self.clone(), stream, partitions, clapper }
+        let clapper = Arc::new(Clapper { marks, is_struck: false.into(), rung: Notify::new() });
+        let tie = |(mark, &partition)| {
+            let mut ropes = self.ropes(partition).lock();
+            let nth = ropes.iter().position(|rope| rope.stream == stream).unwrap_or_else(|| {
+                let (board, clappers) = Default::default();
+                ropes.push(Rope { stream, is_pulled: false, board, clappers });
+                ropes.len() - 1
+            });
+            Arc::make_mut(&mut ropes[nth].clappers).push((clapper.clone(), mark));
+            ropes[nth].board.clone()
+        };
+        let boards = partitions.iter().enumerate().map(tie).collect();
+        Bell { bells: self.clone(), stream, partitions, boards, clapper }
     }
 
     /// Call it once the new events can be read.
@@ -90,27 +105,49 @@ impl Bells {
     pub async fn ring(self: Arc<Self>) {
         loop {
             self.was_pulled.notified().await;
-            let pause = (PAUSE_PER_MARK * self.peal()).min(PAUSE_MAX);
-            if !pause.is_zero() {
-                sleep(pause).await;
+            let (bells, marks) = self.peal();
+            if bells > 0 {
+                sleep((PAUSE_PER_BELL * bells + PAUSE_PER_MARK * marks).min(PAUSE_MAX)).await;
             }
         }
     }
 
-    /// Returns how many marks it set. It wakes nobody until all of them are.
-    fn peal(&self) -> u32 {
+    /// Likewise.
+    pub async fn sweep_boards(self: Arc<Self>) {
+        let mut boards = Vec::new();
+        loop {
+            sleep(SWEEP_PERIOD).await;
+            for Ropes(ropes) in &self.ropes {
+                boards.extend(ropes.lock().iter().map(|rope| rope.board.clone()));
+            }
+            boards.drain(..).for_each(|board| board.sweep());
+        }
+    }
+
+    /// Returns how many bells it rang and marks it set. It wakes nobody until all of them are.
+    fn peal(&self) -> (u32, u32) {
         let release = |rope: &mut Rope| {
             rope.is_pulled = false;
+            rope.board.outdate();
             rope.clappers.clone()
         };
         let pulled = std::mem::take(&mut *self.pulled.lock());
         let ropes =
             pulled.into_iter().filter_map(|(stream, at)| self.with_rope(stream, at, release));
         let ropes: Vec<_> = ropes.collect();
+        let (mut struck, mut marks) = (Vec::new(), 0);
         let tied = ropes.iter().flat_map(|clappers| clappers.iter());
-        let marked: Vec<_> = tied.filter(|(clapper, mark)| clapper.mark(*mark)).collect();
-        marked.iter().for_each(|(clapper, _)| clapper.rung.notify_one());
-        marked.len() as u32
+        for (clapper, _) in tied.filter(|(clapper, mark)| clapper.mark(*mark)) {
+            marks += 1;
+            if !clapper.is_struck.swap(true, Ordering::Relaxed) {
+                struck.push(clapper);
+            }
+        }
+        for clapper in &struck {
+            clapper.is_struck.store(false, Ordering::Relaxed);
+            clapper.rung.notify_one();
+        }
+        (struck.len() as u32, marks)
     }
 
     fn ropes(&self, partition: PartitionId) -> &Mutex<Vec<Rope>> {
@@ -144,6 +181,10 @@ impl Bell {
         if self.clapper.mark(nth) {
             self.clapper.rung.notify_one();
         }
+    }
+
+    pub fn board(&self, nth: usize) -> &Board {
+        &self.boards[nth]
     }
 
     /// Clears the mark of the `nth` partition. Read the partition afterwards, not before.
@@ -187,7 +228,7 @@ mod tests {
         for _ in 0..2 {
             bells.pull(STREAM, PartitionId(0));
             bells.pull(STREAM, PartitionId(0));
-            assert_eq!(bells.peal(), 1);
+            assert_eq!(bells.peal(), (1, 1));
             assert_eq!([marks(&ours), marks(&other)], [[false, true], [false, false]]);
         }
     }

@@ -15,6 +15,7 @@
 mod api;
 mod args;
 mod bells;
+mod board;
 mod clock;
 mod door;
 mod error;

@@ -119,6 +119,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     door.open(node.clone(), api.open(options.catch_up_bytes_per_second / 2));
 
     runtimes.clients.spawn(node.bells.clone().ring());
+    runtimes.clients.spawn(node.bells.clone().sweep_boards());
     runtimes.clients.spawn(planning::run(node.clone()));
     runtimes.peers.spawn(announce_when_ready(node.clone(), address));
     Ok(node)

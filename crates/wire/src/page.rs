@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kore_model::{Invalid, Offset, StreamPartition};
-use kore_records::{DecodeError, Glimpse, Record, Records};
+use kore_records::{DecodeError, Glimpse, Record, RecordBatch, Records};
 
 use crate::pb;
 
@@ -30,6 +30,18 @@ pub struct PageRecords {
 impl Page {
     pub fn is_empty(&self) -> bool {
         self.first == self.next
+    }
+
+    /// What is left of it from `first`, which is not before its own.
+    pub fn rest_from(&self, first: Offset) -> Self {
+        let mut rest = if first < self.next { &self.batches[..] } else { &[] };
+        while first > self.first
+            && let Ok(batch) = RecordBatch::peek(rest)
+            && batch.end() <= first
+        {
+            rest = rest.get(batch.len..).unwrap_or_default();
+        }
+        Self { first, next: self.next.max(first), batches: self.batches.slice_ref(rest), ..*self }
     }
 
     pub fn records(&self) -> PageRecords {

@@ -30,7 +30,7 @@ pub struct Feed {
     /// In the order of the bell's marks. `None` once stopped.
     followed: Vec<Option<Followed>>,
     bell: Bell,
-    /// Those of `followed` that were marked and have yet to be read. Each gets one page a turn.
+    /// Those of `followed` that were marked and have yet to be read. They take turns.
     due: VecDeque<usize>,
     /// Those that have come to a hole, and the pages that are on their way for them.
     lacking: VecDeque<usize>,
@@ -136,16 +136,24 @@ impl Feed {
         {
             let followed = self.followed[nth].as_mut();
             let Some(followed) = followed.filter(|it| !it.is_lacking) else { continue };
-            match followed.cursor.next_page(&self.api.node, room).await.transpose() {
+            let (node, cursor) = (&self.api.node, &mut followed.cursor);
+            let page = match cursor.posted_page(node, self.bell.board(nth)) {
                 Some(page) => {
-                    room = room.saturating_sub(page.as_ref().map_or(0, |it| it.batches.len()));
-                    self.deliver(nth, page, push);
+                    // It has missed a peal, and the rest is at hand.
+                    if page.next < page.end && page.batches.len() < room && !page.is_empty() {
+                        self.due.push_front(nth);
+                    }
+                    Some(Ok(page))
                 }
-                None => {
-                    followed.is_lacking = true;
-                    self.lacking.push_back(nth);
-                }
-            }
+                None => cursor.next_page(node, room).await.transpose(),
+            };
+            let Some(page) = page else {
+                followed.is_lacking = true;
+                self.lacking.push_back(nth);
+                continue;
+            };
+            room = room.saturating_sub(page.as_ref().map_or(0, |it| it.batches.len()));
+            self.deliver(nth, page, push);
         }
     }
 

@@ -8,7 +8,11 @@ use kore_storage::{Absent, Error, EventStore, Fetched, Hole, Lookup};
 use kore_wire::{Page, Position, Start};
 use tracing::warn;
 
+use crate::board::Board;
 use crate::node::Node;
+
+/// Of a page that is posted on a board.
+const POSTED_BYTES: usize = 256 << 10;
 
 /// A consumer's place in one stream partition.
 #[derive(Clone, Debug)]
@@ -35,6 +39,16 @@ impl Cursor {
         let all = map.catalog.partitions;
         let partition = StreamPartition((all + hole.partition.0 - stream.first.0) % all);
         Self::new(map, name, Position { partition, start: Start::Offset(hole.offsets.start) }).ok()
+    }
+
+    /// The next page, if the cursor is among the partition's newest events. It does not move on.
+    pub fn posted_page(&self, node: &Node, board: &Board) -> Option<Page> {
+        let Start::Offset(first) = self.at else { return None };
+        board.page(first, |first| {
+            let found =
+                node.events.read_from_memory(self.stream, self.carrier, first, POSTED_BYTES);
+            Some(page(self.partition, first, found?.ok()?))
+        })
     }
 
     /// The page is empty if the replica has nothing there yet, and `None` if it is in a hole.

@@ -1,0 +1,146 @@
+//! The newest pages of one stream partition, posted for all who tail it.
+//!
+//! After each peal of the bells, the first reader to come reads the event store and posts the page.
+//! The others share it. So the worker that appends meets one reader at its lock, however many there
+//! are, and they stay in step with each other.
+//!
+//! - The pages are consecutive.
+//! - Unless the board is outdated, a peal is yet to come for every event after its last page.
+//! - A page goes at the second sweep after it was posted, so a stalled reader keeps none here.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use kore_model::Offset;
+use kore_wire::Page;
+use parking_lot::Mutex;
+
+#[derive(Default)]
+pub struct Board {
+    is_outdated: AtomicBool,
+    /// Each with whether it has seen a sweep.
+    pages: Mutex<VecDeque<(Page, bool)>>,
+}
+
+impl Board {
+    /// The page that begins at `first`, which is empty if there is no news. `None` if the reader is
+    /// too far behind. `read` gives a page from the event store, if it is in memory.
+    pub fn page(&self, first: Offset, read: impl Fn(Offset) -> Option<Page>) -> Option<Page> {
+        let mut pages = self.pages.lock();
+        if pages.front().is_some_and(|(oldest, _)| first < oldest.first) {
+            return None;
+        }
+        if pages.is_empty() || self.is_outdated.load(Ordering::Acquire) {
+            let read = |from| {
+                self.is_outdated.swap(false, Ordering::AcqRel);
+                let page = read(from);
+                if page.as_ref().is_none_or(|page| page.next < page.end) {
+                    self.outdate();
+                }
+                page
+            };
+            let sequel = pages.back().and_then(|(last, _)| read(last.next));
+            let page = match sequel {
+                Some(page) if first < page.next || page.next >= page.end => page,
+                // Whoever posted these is far behind this reader, or gone.
+                _ => {
+                    pages.clear();
+                    read(first)?
+                }
+            };
+            if !page.is_empty() {
+                pages.push_back((page, false));
+            } else if pages.is_empty() {
+                return Some(page);
+            }
+        }
+        let (last, _) = pages.back()?;
+        let (page, _) = pages.iter().rfind(|(page, _)| page.first <= first)?;
+        Some(Page { end: last.end, ..page.rest_from(first) })
+    }
+
+    pub fn outdate(&self) {
+        self.is_outdated.store(true, Ordering::Release);
+    }
+
+    pub fn sweep(&self) {
+        self.pages.lock().retain_mut(|(_, is_old)| !std::mem::replace(is_old, true));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+    use std::ops::Range;
+
+    use kore_model::{Event, StreamPartition, Timestamp};
+
+    use super::*;
+
+    /// A board before a store whose pages have at most ten events.
+    #[derive(Default)]
+    struct Scene {
+        board: Board,
+        end: u64,
+        reads: Cell<u32>,
+    }
+
+    impl Scene {
+        fn append(&mut self, count: u64) {
+            self.end += count;
+            self.board.outdate();
+        }
+
+        fn page(&self, first: u64) -> Option<Range<u64>> {
+            let page = self.board.page(Offset(first), |first| Some(self.read(first)))?;
+            let offsets = kore_records::decode(page.batches).map(|record| record.unwrap().offset.0);
+            assert!(offsets.eq(page.first.0..page.next.0), "it has exactly its own events");
+            Some(page.first.0..page.next.0)
+        }
+
+        fn read(&self, first: Offset) -> Page {
+            self.reads.set(self.reads.get() + 1);
+            let (next, mut batches) = (self.end.clamp(first.0, first.0 + 10), Vec::new());
+            for offset in (first.0..next).map(Offset) {
+                kore_records::encode(offset, Timestamp(0), &[Event::default()], &mut batches);
+            }
+            let (partition, next, end) = (StreamPartition(0), Offset(next), Offset(self.end));
+            Page { partition, first, next, end, batches: batches.into() }
+        }
+    }
+
+    #[test]
+    fn readers_share_one_read_for_each_peal_and_fall_into_step() {
+        let mut scene = Scene::default();
+        scene.append(3);
+        assert_eq!([0, 0, 3].map(|first| scene.page(first)), [0..3, 0..3, 3..3].map(Some));
+        scene.append(4);
+        assert_eq!([5, 3, 0, 9].map(|first| scene.page(first)), [5..7, 3..7, 0..3, 9..9].map(Some));
+        assert_eq!(scene.reads.get(), 2);
+    }
+
+    #[test]
+    fn a_burst_is_posted_page_by_page_with_no_further_peal() {
+        let mut scene = Scene::default();
+        scene.append(25);
+        assert_eq!([0, 10, 20].map(|first| scene.page(first)), [0..10, 10..20, 20..25].map(Some));
+    }
+
+    #[test]
+    fn a_reader_who_is_far_behind_gives_way_to_one_who_is_not() {
+        let mut scene = Scene::default();
+        scene.append(100);
+        assert_eq!([0, 95, 10].map(|first| scene.page(first)), [Some(0..10), Some(95..100), None]);
+    }
+
+    #[test]
+    fn a_page_outlasts_one_sweep() {
+        let mut scene = Scene::default();
+        for first in [0, 1] {
+            scene.append(1);
+            assert_eq!([scene.page(first), scene.page(0)], [first..first + 1, 0..1].map(Some));
+            scene.board.sweep();
+        }
+        assert_eq!([scene.page(0), scene.page(1)], [None, Some(1..2)]);
+    }
+}
