@@ -19,7 +19,7 @@ use crate::{Answer, Call, Leadership, MESSAGE_BYTES_MAX, emit, pb};
 
 /// Its first byte tells it from HTTP/2 and from a peer.
 pub const MAGIC: [u8; 6] = *b"\0kore1";
-const LENGTH_BYTES: usize = 4;
+pub const LENGTH_BYTES: usize = 4;
 
 pub type Reader<M> = FramedRead<OwnedReadHalf, Codec<M>>;
 pub type Writer<M> = FramedWrite<OwnedWriteHalf, Codec<M>>;

@@ -15,6 +15,7 @@ mod map;
 mod outcome;
 mod page;
 mod parse;
+pub mod pushes;
 mod refusal;
 mod stream;
 

@@ -7,7 +7,7 @@ use std::convert::Infallible;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::{StreamExt, TryFutureExt};
+use futures::{StreamExt, TryFutureExt, stream};
 use kore_control::GroupId;
 use kore_model::{Invalid, Name, NodeId, Refusal, Stream};
 use kore_wire::{KEEP_ALIVE, Page, Position, Push, Stop, Subscription};
@@ -16,7 +16,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::driver::address;
 use crate::policy::{Opening, SubscriptionId, Subscriptions};
-use crate::transport::{Child, Connection};
+use crate::transport::{Child, Pushes};
 use crate::{Client, Error};
 
 /// After this long without a sign of life, a subscription's partitions look for another leader.
@@ -173,7 +173,8 @@ async fn listen(
     id: SubscriptionId,
     news: &Newsline,
 ) -> Option<Infallible> {
-    let subscribe = async { Connection::open(address).await?.tail(request).await };
+    let next = async |mut pushes: Pushes| Some((pushes.next().await, pushes));
+    let subscribe = Pushes::open(address, request).map_ok(|pushes| stream::unfold(pushes, next));
     let (mut pushes, mut silence) = (pin!(subscribe.try_flatten_stream()), Duration::ZERO);
     while silence < SILENCE_MAX {
         let latest;

@@ -3,12 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{Stream, StreamExt};
 use kore_model::{Invalid, Refusal, Response};
 use kore_wire::pb::kore_client::KoreClient;
-use kore_wire::{
-    Amend, Answer, Description, Fetch, MESSAGE_BYTES_MAX, NodeStatus, Page, Push, Subscription, pb,
-};
+use kore_wire::{Amend, Answer, Description, Fetch, MESSAGE_BYTES_MAX, NodeStatus, Page, pb};
 use tonic::Status;
 use tonic::transport::{Channel, Endpoint};
 
@@ -30,15 +27,6 @@ impl Connection {
         let channel = connect.await.map_err(|error| unreachable(address, &error))?;
         let grpc = KoreClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
         Ok(Self { address: address.into(), grpc })
-    }
-
-    pub async fn tail(
-        mut self,
-        subscription: Subscription,
-    ) -> Result<impl Stream<Item = Result<Push, Error>>, Error> {
-        let pushes = self.grpc.tail(pb::TailRequest::from(subscription)).await;
-        let pushes = self.received(pushes)?;
-        Ok(pushes.map(move |push| self.translate(push)))
     }
 
     pub async fn fetch(mut self, fetch: Fetch) -> Result<Result<Page, Refusal>, Error> {

@@ -3,7 +3,6 @@
 //!
 //! A link is never reconnected. Once it has reported its end it must be dropped, and heeded no more.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,12 +12,10 @@ use futures::{FutureExt, StreamExt};
 use kore_model::{Instant, Refusal, Request, Response};
 use kore_wire::framed::MAGIC;
 use kore_wire::{Amend, Call, Description, Leadership};
-use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 
 use super::outbox::{Message, Outbox};
-use super::{CONNECT_TIMEOUT, Child, Connection, answers};
+use super::{Child, Connection, answers, connect};
 
 const QUEUED_AMENDMENTS_MAX: usize = 1 << 10;
 
@@ -50,12 +47,14 @@ type Grpc = Shared<BoxFuture<'static, Option<Connection>>>;
 impl Link {
     pub fn open(address: String, report: impl Fn(Report) + Clone + Send + Sync + 'static) -> Self {
         let (amendments, queued_amendments) = mpsc::channel(QUEUED_AMENDMENTS_MAX);
-        let dial = connect(address.clone());
+        let pipeline = address.clone();
         let grpc = async move { Connection::open(&address).await.ok() }.boxed().shared();
         let outbox = Arc::new(Outbox::default());
         let (for_amendments, for_backlog) = (grpc.clone(), outbox.clone());
         let task = Child::spawn(async move {
-            let Ok(socket) = dial.await else { return report(Report::Unreachable) };
+            let Ok(socket) = connect(&pipeline, &MAGIC).await else {
+                return report(Report::Unreachable);
+            };
             let (reader, writer) = socket.into_split();
             // A task of its own, so that an answer wakes nothing else.
             let _reading = Child::spawn(answers::read(reader, report.clone()));
@@ -92,13 +91,6 @@ impl Link {
 fn busy(number: u64) -> Report {
     let response = Response::Refused(Refusal::Busy { retry_after: Duration::ZERO });
     Report::Answered { number, response }
-}
-
-async fn connect(address: String) -> io::Result<TcpStream> {
-    let mut socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
-    socket.set_nodelay(true)?;
-    socket.write_all(&MAGIC).await?;
-    Ok(socket)
 }
 
 /// Ends when one gets no answer.

@@ -24,6 +24,9 @@ type Polled = Poll<Option<Result<Frame<Bytes>, Status>>>;
 #[derive(Clone)]
 pub struct Backlog(Arc<Semaphore>);
 
+/// Room in the backlog, for as long as it is kept.
+pub struct Held(Option<OwnedSemaphorePermit>);
+
 struct Metered {
     backlog: Backlog,
     first: Polled,
@@ -51,11 +54,17 @@ impl Backlog {
 
     /// Counts the bytes for as long as they are kept. `None` if the backlog is full.
     pub fn count(&self, bytes: Bytes) -> Option<Bytes> {
-        if bytes.len() <= SMALL_BYTES {
-            return Some(bytes);
-        }
-        let _permit = self.0.clone().try_acquire_many_owned(bytes.len() as u32).ok()?;
-        Some(Bytes::from_owner(Counted { bytes, _permit }))
+        Some(match self.hold(bytes.len())?.0 {
+            Some(_permit) => Bytes::from_owner(Counted { bytes, _permit }),
+            None => bytes,
+        })
+    }
+
+    /// Likewise, for bytes that are in several pieces.
+    pub fn hold(&self, bytes: usize) -> Option<Held> {
+        let permit =
+            (bytes > SMALL_BYTES).then(|| self.0.clone().try_acquire_many_owned(bytes as u32));
+        permit.transpose().ok().map(Held)
     }
 }
 

@@ -12,6 +12,7 @@ mod mender;
 mod names;
 mod pages;
 mod pipeline;
+mod pushes;
 mod replies;
 mod service;
 mod stream;
@@ -71,7 +72,7 @@ struct Room {
 
 /// Takes clients' connections from the door.
 pub struct Entrance {
-    node: Arc<Node>,
+    api: Arc<Api>,
     admitted: AtomicUsize,
     grpc: mpsc::Sender<std::net::TcpStream>,
 }
@@ -79,9 +80,11 @@ pub struct Entrance {
 impl Entrance {
     pub async fn admit(&self, socket: std::net::TcpStream, first_byte: u8) {
         if first_byte == kore_wire::framed::MAGIC[0] {
-            let (shards, told) = (self.node.shards(), self.node.view.elections());
+            let (shards, told) = (self.api.node.shards(), self.api.node.view.elections());
             let shard = &shards[self.admitted.fetch_add(1, Relaxed) % shards.len()];
             shard.post_mail(Mail::Client(Connection::new(socket, told)));
+        } else if first_byte == kore_wire::pushes::MAGIC[0] {
+            self.api.runtime.spawn(self.api.clone().push(socket));
         } else {
             _ = self.grpc.send(socket).await;
         }
@@ -118,7 +121,7 @@ impl Api {
                 .await
                 .expect("the service has no settings to fail");
         });
-        Entrance { node: self.node.clone(), admitted: 0.into(), grpc }
+        Entrance { api: self, admitted: 0.into(), grpc }
     }
 
     fn make_room(&self, charge: Charge) -> Result<Room, Refusal> {

@@ -1,0 +1,59 @@
+//! One subscription's connection. Its pages are slices of what was read, and are never copied.
+
+use std::future::poll_fn;
+use std::io;
+
+use bytes::{Buf, BytesMut};
+use kore_wire::{Push, Subscription, codec, framed, pb, pushes};
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpStream;
+
+use super::connect;
+
+const BUFFER_BYTES_MIN: usize = 4 << 10;
+
+#[derive(Debug)]
+pub struct Pushes {
+    socket: TcpStream,
+    buffer: BytesMut,
+    /// Of the last push, which is the best guess at the next.
+    usual_bytes: usize,
+}
+
+impl Pushes {
+    pub async fn open(address: &str, subscription: Subscription) -> io::Result<Self> {
+        let socket = connect(address, &pushes::opening(subscription)).await?;
+        Ok(Self { socket, buffer: BytesMut::new(), usual_bytes: 0 })
+    }
+
+    /// The end of the connection is an error too.
+    pub async fn next(&mut self) -> io::Result<Push> {
+        loop {
+            if let Some(length) = framed::take(&mut &self.buffer[..])?.map(<[u8]>::len) {
+                return self.take(length);
+            }
+            // Room is made only now, so it is memory that another subscription has just had in the
+            // cache, and one that waits holds none.
+            poll_fn(|context| self.socket.poll_read_ready(context)).await?;
+            let whole =
+                (&self.buffer[..]).try_get_u32().map_or(self.usual_bytes * 3 / 2, |it| it as usize);
+            if self.buffer.capacity() < whole + framed::LENGTH_BYTES || self.buffer.is_empty() {
+                self.buffer.reserve(whole + BUFFER_BYTES_MIN - self.buffer.len());
+            }
+            if self.socket.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+    }
+
+    fn take(&mut self, length: usize) -> io::Result<Push> {
+        self.buffer.advance(framed::LENGTH_BYTES);
+        let message = self.buffer.split_to(length).freeze();
+        if self.buffer.is_empty() {
+            self.buffer = BytesMut::new();
+        }
+        self.usual_bytes = length;
+        let push = codec::decode::<pb::Push>(message).map_err(io::Error::other)?;
+        push.try_into().map_err(io::Error::other)
+    }
+}

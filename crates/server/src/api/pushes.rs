@@ -1,0 +1,62 @@
+//! Serves a tail on a framed connection, which is far cheaper than gRPC for each push and each byte.
+//!
+//! The connection ends when its consumer does, as the next sign of life cannot be written.
+
+use std::io::{self, ErrorKind, IoSlice};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use kore_wire::pushes::{Frame, MAGIC};
+use kore_wire::{Subscription, codec, pb};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::Api;
+
+const OPENING_PATIENCE: Duration = Duration::from_secs(10);
+/// Ten times what it takes to name 4,096 partitions.
+const REQUEST_BYTES_MAX: u64 = 1 << 20;
+
+impl Api {
+    pub(super) async fn push(self: Arc<Self>, socket: std::net::TcpStream) -> io::Result<()> {
+        let mut socket = TcpStream::from_std(socket)?;
+        let subscription = timeout(OPENING_PATIENCE, read_opening(&mut socket)).await??;
+        let mut pushes = self.tail(subscription).await;
+        while let Some(push) = pushes.next().await {
+            self.write(&Frame::new(push), &mut socket).await?;
+        }
+        Ok(())
+    }
+
+    /// Only what the kernel does not take at once counts against the backlog.
+    async fn write(&self, frame: &Frame, socket: &mut TcpStream) -> io::Result<()> {
+        let mut slices = &mut frame.slices()[..];
+        let written = match socket.try_write_vectored(slices) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            written => written?,
+        };
+        if written < frame.bytes() {
+            let _held = self.backlog.hold(frame.bytes()).ok_or(ErrorKind::OutOfMemory)?;
+            IoSlice::advance_slices(&mut slices, written);
+            while !slices.is_empty() {
+                let written = socket.write_vectored(slices).await?;
+                IoSlice::advance_slices(&mut slices, written);
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn read_opening(socket: &mut TcpStream) -> io::Result<Subscription> {
+    let (mut magic, mut request) = ([0; MAGIC.len()], Vec::new());
+    socket.read_exact(&mut magic).await?;
+    let length = socket.read_u32().await?.into();
+    if magic != MAGIC || length > REQUEST_BYTES_MAX {
+        return Err(ErrorKind::InvalidData.into());
+    }
+    socket.take(length).read_to_end(&mut request).await?;
+    let request = codec::decode::<pb::TailRequest>(request.into()).map_err(io::Error::other)?;
+    request.try_into().map_err(io::Error::other)
+}

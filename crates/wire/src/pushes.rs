@@ -1,0 +1,107 @@
+//! A tail without gRPC: the same request and pushes, [`framed`] on a connection of their own.
+//!
+//! A client sends [`MAGIC`] and its request, and from then on only reads. A large page goes from
+//! the buffer that all its readers share to the socket, and is not copied on the way.
+
+use std::io::IoSlice;
+
+use bytes::Bytes;
+use prost::Message;
+use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint, key_len};
+
+use crate::{Page, Push, Subscription, framed, pb};
+
+/// Its first byte tells it from a pipeline's.
+pub const MAGIC: [u8; 6] = *b"\x01tail1";
+/// To copy this much costs no more than to have the kernel gather it.
+const COPIED_BYTES_MAX: usize = 1 << 10;
+/// The numbers of `Push.pages` and `Page.batches`.
+const PAGES: u32 = 1;
+const BATCHES: u32 = 5;
+
+/// The frame of one push, in parts.
+#[derive(Debug)]
+pub struct Frame {
+    own: Vec<u8>,
+    /// Each with the place in `own` at which it belongs.
+    shared: Vec<(usize, Bytes)>,
+}
+
+pub fn opening(subscription: Subscription) -> Vec<u8> {
+    let mut bytes = MAGIC.to_vec();
+    framed::put_message(&pb::TailRequest::from(subscription), &mut bytes);
+    bytes
+}
+
+impl Frame {
+    pub fn new(Push { pages, stops }: Push) -> Self {
+        let copied = pages.iter().map(|it| it.batches.len()).filter(|&it| it <= COPIED_BYTES_MAX);
+        let mut own = Vec::with_capacity(copied.sum::<usize>() + 32 * (pages.len() + 1));
+        own.extend([0; framed::LENGTH_BYTES]);
+        let mut frame = Self { own, shared: Vec::new() };
+        pages.into_iter().for_each(|page| frame.add(page));
+        pb::Push::from(Push { pages: Vec::new(), stops }).encode_raw(&mut frame.own);
+        let length =
+            u32::try_from(frame.bytes() - framed::LENGTH_BYTES).expect("a push is bounded");
+        frame.own[..framed::LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
+        frame
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.own.len() + self.shared.iter().map(|(_, bytes)| bytes.len()).sum::<usize>()
+    }
+
+    pub fn slices(&self) -> Vec<IoSlice<'_>> {
+        let (mut slices, mut from) = (Vec::with_capacity(2 * self.shared.len() + 1), 0);
+        for &(at, ref shared) in &self.shared {
+            slices.extend([&self.own[from..at], shared].map(IoSlice::new));
+            from = at;
+        }
+        slices.push(IoSlice::new(&self.own[from..]));
+        slices
+    }
+
+    fn add(&mut self, mut page: Page) {
+        let batches = std::mem::take(&mut page.batches);
+        let (head, len) = (pb::Page::from(page), batches.len());
+        self.open(
+            PAGES,
+            head.encoded_len() + key_len(BATCHES) + encoded_len_varint(len as u64) + len,
+        );
+        head.encode_raw(&mut self.own);
+        self.open(BATCHES, len);
+        if len <= COPIED_BYTES_MAX {
+            self.own.extend_from_slice(&batches);
+        } else {
+            self.shared.push((self.own.len(), batches));
+        }
+    }
+
+    fn open(&mut self, field: u32, len: usize) {
+        encode_key(field, WireType::LengthDelimited, &mut self.own);
+        encode_varint(len as u64, &mut self.own);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::{Offset, Refusal, StreamPartition};
+
+    use super::*;
+    use crate::Stop;
+
+    #[test]
+    fn a_frame_is_read_as_any_other_push() {
+        let (partition, [first, next, end]) = (StreamPartition(7), [0, 300, 1 << 40].map(Offset));
+        let page = |len| Page { partition, first, next, end, batches: vec![9; len].into() };
+        let stops = vec![Stop { partition, why: Refusal::Unavailable { partition: None } }];
+        let pages = [0, 70_000, 200, 2000].map(page).into();
+        for push in [Push::default(), Push { pages, stops }] {
+            let frame = Frame::new(push.clone());
+            let bytes: Vec<u8> = frame.slices().iter().flat_map(|it| it.to_vec()).collect();
+            let message = framed::take(&mut &bytes[..]).unwrap().unwrap();
+            assert_eq!((bytes.len(), bytes.len() - 4), (frame.bytes(), message.len()));
+            assert_eq!(pb::Push::decode(message).unwrap().try_into(), Ok(push));
+        }
+    }
+}
