@@ -13,6 +13,7 @@
 //! One thread for each worker goes from left to right, round after round (`threads/round.rs`).
 
 mod api;
+mod archive;
 mod args;
 mod bells;
 mod board;

@@ -11,6 +11,7 @@ use kore_storage::{Checkpoints, EventStore};
 use tokio::sync::oneshot;
 
 use crate::api::ReplyTo;
+use crate::archive::Archive;
 use crate::bells::Bells;
 use crate::peer::Witnesses;
 use crate::threads::{Charge, Gauges, Inbox, Offer};
@@ -23,6 +24,7 @@ pub struct Node {
     pub inboxes: &'static [Inbox],
     pub view: View,
     pub events: EventStore,
+    pub archive: Archive,
     pub checkpoints: Checkpoints,
     pub bells: Arc<Bells>,
     pub is_disk_full: AtomicBool,
@@ -46,6 +48,7 @@ impl Node {
             bells: Arc::new(Bells::new(map.settings.partitions)),
             view: View::new(map),
             events,
+            archive: Archive::new(),
             checkpoints,
             is_disk_full: false.into(),
             gauges: Gauges::default(),

@@ -87,6 +87,11 @@ impl Servant {
     }
 }
 
+/// From 0 on a node that has little to do, to 1.
+pub fn busyness() -> f64 {
+    Duration::from_micros(SHARDS_PERIOD.load(Relaxed)).div_duration_f64(PERIOD_MAX)
+}
+
 fn nap(length: Duration) {
     if length >= NAP_MIN {
         sleep(length);

@@ -94,9 +94,8 @@ async fn on_disk<T: Send + 'static>(
     node: &Arc<Node>,
     read: impl FnOnce(&EventStore) -> Result<Lookup<T>, Error> + Send + 'static,
 ) -> Lookup<T> {
-    let node = node.clone();
-    let result = tokio::task::spawn_blocking(move || read(&node.events)).await;
-    result.expect("a panic ends the process").unwrap_or_else(|error| {
+    let shared = node.clone();
+    node.archive.read(move || read(&shared.events)).await.unwrap_or_else(|error| {
         warn!(%error, "cannot read events");
         Err(Absent::Missing)
     })
