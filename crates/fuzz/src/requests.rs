@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use arbitrary::Unstructured;
 use kore_model::{Offset, StreamPartition};
-use kore_wire::{Amend, Call, Fetch, Options, Start, Subscription, pb};
+use kore_wire::{Amend, Call, Fetch, Options, Role, Start, Subscription, pb};
 use prost::Message;
 
 use crate::hostile::Hostile;
@@ -36,7 +36,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let options = Options { timeout: Duration::from_secs(1), direct: false };
     let fetch = Fetch::new(STREAM, StreamPartition(1), Start::Offset(Offset(7)));
     let (stream, from) = (STREAM.into(), vec![fetch.from]);
-    let tail = Subscription { stream, stream_id: None, from, decoded: true, direct: true };
+    let tail = Subscription { stream, stream_id: None, from, decoded: true, role: Role::Leader };
     let mut seeds = vec![
         pb::FetchRequest::from(fetch).encode_to_vec(),
         pb::TailRequest::from(tail).encode_to_vec(),

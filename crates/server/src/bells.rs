@@ -183,6 +183,11 @@ impl Bell {
         }
     }
 
+    /// How many bells hang on the `nth` partition's rope, with this one.
+    pub fn crowd(&self, nth: usize) -> usize {
+        self.bells.with_rope(self.stream, self.partitions[nth], |it| it.clappers.len()).unwrap_or(0)
+    }
+
     pub fn board(&self, nth: usize) -> &Board {
         &self.boards[nth]
     }

@@ -28,7 +28,7 @@ pub mod pb {
 pub use call::{Answer, Call, DEFAULT_TIMEOUT, Inquiry, Options};
 pub use cluster::{Amend, Description, Gauge, Leadership, NodeStatus, ReplicaStatus};
 pub use page::{Page, PageRecords};
-pub use stream::{Fetch, KEEP_ALIVE, Position, Push, Start, Stop, Subscription};
+pub use stream::{Fetch, KEEP_ALIVE, Position, Push, Role, Start, Stop, Subscription};
 
 /// The largest message that either side takes: the largest batch or page, with
 /// ample room for names and framing.

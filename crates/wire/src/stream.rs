@@ -46,8 +46,18 @@ pub struct Subscription {
     pub stream_id: Option<StreamId>,
     pub from: Vec<Position>,
     pub decoded: bool,
-    /// Stop each partition that the node does not lead.
-    pub direct: bool,
+    pub role: Role,
+}
+
+/// What a node is to the partitions of a subscription.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    /// It serves them all, through other nodes if it must.
+    Any,
+    /// It stops those that it does not lead, and those that it refers to a follower.
+    Leader,
+    /// It serves those that were referred, until their leaders would do better.
+    Follower,
 }
 
 /// An empty one is a sign of life.
@@ -171,7 +181,8 @@ impl From<Subscription> for pb::TailRequest {
             stream_id: tail.stream_id.map(|id| id.0),
             from: each(tail.from),
             decoded: tail.decoded,
-            direct: tail.direct,
+            direct: tail.role != Role::Any,
+            referred: tail.role == Role::Follower,
         }
     }
 }
@@ -192,7 +203,11 @@ impl TryFrom<pb::TailRequest> for Subscription {
             stream_id: tail.stream_id.map(StreamId),
             from: try_each(tail.from)?,
             decoded: tail.decoded,
-            direct: tail.direct,
+            role: match (tail.direct, tail.referred) {
+                (false, _) => Role::Any,
+                (true, false) => Role::Leader,
+                (true, true) => Role::Follower,
+            },
         })
     }
 }

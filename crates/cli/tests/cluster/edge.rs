@@ -11,7 +11,7 @@ use kore_model::{
     Batch, Event, Invalid, Key, Offset, Refusal, Request, Response, StreamPartition, limits,
 };
 use kore_wire::pb::kore_client::KoreClient;
-use kore_wire::{Answer, Call, Fetch, Position, Push, Start, Subscription, pb};
+use kore_wire::{Answer, Call, Fetch, Position, Push, Role, Start, Subscription, pb};
 use tonic::Streaming;
 use tonic::transport::Channel;
 
@@ -32,7 +32,7 @@ async fn subscribe(node: &mut KoreClient<Channel>) -> Streaming<pb::Push> {
         stream_id: None,
         from,
         decoded: false,
-        direct: false,
+        role: Role::Any,
     };
     node.tail(pb::TailRequest::from(all)).await.unwrap().into_inner()
 }

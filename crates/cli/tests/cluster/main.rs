@@ -19,6 +19,7 @@ mod limits;
 mod membership;
 mod outages;
 mod random;
+mod referrals;
 mod request_ids;
 mod streams;
 mod tables;

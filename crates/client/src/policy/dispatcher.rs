@@ -151,6 +151,13 @@ impl<W> Dispatcher<W> {
         nodes
     }
 
+    /// Those of the group's other replicas that are not suspected.
+    pub fn followers(&self, group: GroupId) -> Vec<NodeId> {
+        let (leader, router) = (self.router.leader(group), &self.router);
+        let replicas = router.map().placement(group).into_iter().flat_map(|it| &it.replicas);
+        replicas.copied().filter(|&it| Some(it) != leader && !router.is_suspect(it)).collect()
+    }
+
     /// Takes a node's word that it does not lead the group. Leaders tend to move together, so if
     /// that is a surprise it is asked about the others too.
     pub fn redirect(&mut self, node: NodeId, group: GroupId, hint: Option<NodeId>) {

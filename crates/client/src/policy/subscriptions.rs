@@ -5,11 +5,14 @@
 //!
 //! A subscription that falls silent may only be slow. It loses a partition once another node leads
 //! that, and not before.
+//!
+//! A partition goes to a follower only when its leader has just referred it there. However that
+//! ends, it goes back to its leader.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use kore_model::{NodeId, StreamPartition};
-use kore_wire::{Page, Position, Start};
+use kore_wire::{Page, Position, Role, Start};
 
 /// Partitions that move to a node get a new subscription, so as not to disturb those already
 /// there. Beyond this many on one node, they are merged.
@@ -23,13 +26,14 @@ pub struct SubscriptionId(u64);
 pub struct Opening {
     pub id: SubscriptionId,
     pub node: NodeId,
+    pub role: Role,
     pub from: Vec<Position>,
 }
 
 #[derive(Debug)]
 pub struct Subscriptions {
     cursors: BTreeMap<StreamPartition, Cursor>,
-    nodes: BTreeMap<SubscriptionId, NodeId>,
+    nodes: BTreeMap<SubscriptionId, (NodeId, Role)>,
     silent: BTreeSet<SubscriptionId>,
     last_id: u64,
 }
@@ -38,11 +42,15 @@ pub struct Subscriptions {
 struct Cursor {
     next: Start,
     server: Option<SubscriptionId>,
+    /// The follower to try next.
+    referral: Option<NodeId>,
 }
 
 impl Subscriptions {
     pub fn new(from: impl IntoIterator<Item = Position>) -> Self {
-        let cursor = |from: Position| (from.partition, Cursor { next: from.start, server: None });
+        let cursor = |from: Position| {
+            (from.partition, Cursor { next: from.start, server: None, referral: None })
+        };
         let cursors = from.into_iter().map(cursor).collect();
         Self { cursors, nodes: BTreeMap::new(), silent: BTreeSet::new(), last_id: 0 }
     }
@@ -60,13 +68,15 @@ impl Subscriptions {
                 }
             }
         }
-        let mut arrivals = BTreeMap::<NodeId, Vec<StreamPartition>>::new();
+        let mut arrivals = BTreeMap::<_, Vec<StreamPartition>>::new();
         for partition in self.served_by(None) {
-            if let Some(node) = leader(partition) {
-                arrivals.entry(node).or_default().push(partition);
+            let referral = self.cursors.get_mut(&partition).and_then(|it| it.referral.take());
+            let follower = referral.map(|node| (node, Role::Follower));
+            if let Some(host) = follower.or_else(|| Some((leader(partition)?, Role::Leader))) {
+                arrivals.entry(host).or_default().push(partition);
             }
         }
-        arrivals.into_iter().map(|(node, partitions)| self.open(node, partitions)).collect()
+        arrivals.into_iter().map(|(host, partitions)| self.open(host, partitions)).collect()
     }
 
     /// Whether the page is the next one of its partition. If not, it must be thrown away.
@@ -101,6 +111,13 @@ impl Subscriptions {
         }
     }
 
+    /// The subscription is about to stop serving the partition, which this follower then should.
+    pub fn refer(&mut self, id: SubscriptionId, partition: StreamPartition, follower: NodeId) {
+        if let Some(cursor) = self.cursors.get_mut(&partition).filter(|it| it.server == Some(id)) {
+            cursor.referral = Some(follower);
+        }
+    }
+
     pub fn close(&mut self, id: SubscriptionId) {
         self.nodes.remove(&id);
         for cursor in self.cursors.values_mut() {
@@ -110,7 +127,7 @@ impl Subscriptions {
 
     /// `None` once the subscription is of no more use.
     pub fn node(&self, id: SubscriptionId) -> Option<NodeId> {
-        self.nodes.get(&id).copied()
+        self.nodes.get(&id).map(|&(node, _)| node)
     }
 
     pub fn all_are_served(&self) -> bool {
@@ -118,8 +135,8 @@ impl Subscriptions {
         self.cursors.values().all(|cursor| cursor.server.is_some_and(is_live))
     }
 
-    fn open(&mut self, node: NodeId, mut partitions: Vec<StreamPartition>) -> Opening {
-        let siblings = self.nodes.iter().filter(|(_, on)| **on == node).map(|(&id, _)| id);
+    fn open(&mut self, host: (NodeId, Role), mut partitions: Vec<StreamPartition>) -> Opening {
+        let siblings = self.nodes.iter().filter(|(_, on)| **on == host).map(|(&id, _)| id);
         let siblings: Vec<SubscriptionId> = siblings.collect();
         if siblings.len() >= PER_NODE_MAX {
             for id in siblings {
@@ -129,13 +146,13 @@ impl Subscriptions {
         }
         self.last_id += 1;
         let id = SubscriptionId(self.last_id);
-        self.nodes.insert(id, node);
+        self.nodes.insert(id, host);
         let from = partitions.into_iter().filter_map(|partition| {
             let cursor = self.cursors.get_mut(&partition)?;
             cursor.server = Some(id);
             Some(Position { partition, start: cursor.next })
         });
-        Opening { id, node, from: from.collect() }
+        Opening { id, node: host.0, role: host.1, from: from.collect() }
     }
 
     fn served_by(&self, server: Option<SubscriptionId>) -> Vec<StreamPartition> {

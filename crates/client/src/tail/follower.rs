@@ -1,4 +1,5 @@
-//! The task that keeps a tail subscribed to its partitions' leaders.
+//! The task that keeps a tail subscribed to its partitions' leaders, or to the followers that
+//! those refer it to.
 //!
 //! Each subscription has a connection of its own, so a reader that stalls holds up no calls.
 
@@ -43,12 +44,15 @@ pub struct Follower {
     listeners: BTreeMap<SubscriptionId, Child>,
     /// When to look for leaders, if some partition lacks a subscription.
     next_assign: Option<Instant>,
+    /// Picks among a partition's followers, so that a crowd is spread over them.
+    ticket: usize,
 }
 
 impl Follower {
     pub fn new(client: Client, name: Name, stream: Stream, from: Vec<Position>) -> Self {
         let (subscriptions, next_assign) = (Subscriptions::new(from), Some(Instant::now()));
-        Self { client, name, stream, subscriptions, listeners: BTreeMap::new(), next_assign }
+        let (listeners, ticket) = (BTreeMap::new(), rand::random::<u16>().into());
+        Self { client, name, stream, subscriptions, listeners, next_assign, ticket }
     }
 
     /// The reader ends this task when it goes, so failures to send to it need no handling.
@@ -75,9 +79,9 @@ impl Follower {
                 dispatcher.locate(map.catalog.locate(&self.stream, partition).ok()?.into())
             })
         });
-        for Opening { id, node, from } in openings {
+        for Opening { id, node, role, from } in openings {
             let (stream, stream_id) = (self.name.clone(), Some(self.stream.id));
-            let request = Subscription { stream, stream_id, from, decoded: false, direct: true };
+            let request = Subscription { stream, stream_id, from, decoded: false, role };
             let (address, news) = (address(&map, node), news.clone());
             let listener = Child::spawn(async move {
                 listen(&address, request, id, &news).await;
@@ -135,17 +139,23 @@ impl Follower {
     ) -> Result<(), Error> {
         let mut is_disowned = false;
         for Stop { partition, why } in stops {
-            self.subscriptions.stop(id, partition);
+            let group =
+                GroupId::Partition(self.client.map().catalog.locate(&self.stream, partition)?);
             match why {
+                Refusal::Busy { .. } => {
+                    let followers = self.client.driver.with(|it| it.followers(group));
+                    if let Some(nth) = self.ticket.checked_rem(followers.len()) {
+                        self.subscriptions.refer(id, partition, followers[nth]);
+                    }
+                }
                 Refusal::NotLeader { leader, .. } => {
-                    let group = self.client.map().catalog.locate(&self.stream, partition)?;
-                    let group = GroupId::Partition(group);
                     self.client.driver.with(|dispatcher| dispatcher.redirect(node, group, leader));
                 }
                 Refusal::Invalid(Invalid::UnknownStream(_)) => is_disowned = true,
                 Refusal::Invalid(invalid) => return Err(invalid.into()),
                 _retryable => {}
             }
+            self.subscriptions.stop(id, partition);
         }
         // The stream has been dropped, or else the node has yet to hear of it.
         if is_disowned

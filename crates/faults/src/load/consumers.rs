@@ -130,8 +130,7 @@ impl Consumer {
     async fn follow_node(&self, node: &Node) -> Result<()> {
         let from = self.positions().into_iter().map(Into::into).collect();
         let stream = self.stream.to_string();
-        let request =
-            pb::TailRequest { stream, stream_id: None, from, decoded: true, direct: false };
+        let request = pb::TailRequest { stream, from, decoded: true, ..Default::default() };
         let mut pushes = node.tail(request).await?;
         while let Some(push) = pushes.message().await? {
             push.pages

@@ -9,13 +9,16 @@ use std::sync::Arc;
 
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Name, Refusal, StreamId};
-use kore_wire::{KEEP_ALIVE, Page, Push, Start, Stop};
+use kore_wire::{KEEP_ALIVE, Page, Push, Role, Start, Stop};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
 use super::Api;
 use super::pages::Cursor;
+use super::referral::Gait;
 use crate::bells::Bell;
+use crate::clock;
+use crate::threads::BUSY;
 
 const PUSH_BYTES: usize = 512 << 10;
 /// Each may hold a push's worth of bytes. Further partitions wait their turn.
@@ -25,8 +28,9 @@ pub struct Feed {
     api: Arc<Api>,
     name: Name,
     stream: StreamId,
-    /// Whether to stop the partitions that this node does not lead.
-    direct: bool,
+    role: Role,
+    /// Whether it is in the share of a crowd that a leader keeps.
+    is_kept: bool,
     /// In the order of the bell's marks. `None` once stopped.
     followed: Vec<Option<Followed>>,
     bell: Bell,
@@ -42,7 +46,7 @@ pub struct Feed {
 
 struct Followed {
     cursor: Cursor,
-    has_begun: bool,
+    gait: Gait,
     is_lacking: bool,
 }
 
@@ -54,15 +58,17 @@ impl Feed {
         name: Name,
         stream: StreamId,
         cursors: Vec<Cursor>,
-        direct: bool,
+        role: Role,
     ) -> Self {
         let bell = api.node.bells.hang(stream, cursors.iter().map(|it| it.carrier).collect());
-        let follow = |cursor| Some(Followed { cursor, has_begun: false, is_lacking: false });
+        let follow = |cursor| Some(Followed { cursor, gait: Gait::default(), is_lacking: false });
+        let is_kept = rand::random_ratio(1, api.node.view.map().settings.replicas);
         Self {
             api,
             name,
             stream,
-            direct,
+            role,
+            is_kept,
             followed: cursors.into_iter().map(follow).collect(),
             bell,
             due: VecDeque::new(),
@@ -80,7 +86,9 @@ impl Feed {
                 if self.due.is_empty() { self.wait().await } else { self.loans.try_join_next() };
             let mut push = Push::default();
             if Instant::now() >= self.next_review {
+                self.next_review = Instant::now() + KEEP_ALIVE;
                 self.review(&mut push.stops);
+                self.refer(&mut push.stops);
             }
             if let Some((nth, page)) = loan.map(|loan| loan.expect("a panic ends the process")) {
                 self.deliver(nth, page, &mut push);
@@ -106,7 +114,6 @@ impl Feed {
 
     /// Stops what should be served here no longer. Until then a former leader still has events.
     fn review(&mut self, stops: &mut Vec<Stop>) {
-        self.next_review = Instant::now() + KEEP_ALIVE;
         let changes = self.api.node.view.changes();
         if self.reviewed.replace(changes) == Some(changes) {
             return;
@@ -119,10 +126,32 @@ impl Feed {
             let has_left = !node.has_replica(&map, cursor.carrier.into());
             let why = match dropped.clone() {
                 Some(invalid) => invalid.into(),
-                None if has_left || (self.direct && leader != Some(node.id)) => {
+                None if has_left || (self.role == Role::Leader && leader != Some(node.id)) => {
                     Refusal::NotLeader { partition: Some(cursor.carrier), leader }
                 }
                 None => continue,
+            };
+            stops.push(Stop { partition: cursor.partition, why });
+            *slot = None;
+        }
+    }
+
+    /// Stops what another replica would serve better.
+    fn refer(&mut self, stops: &mut Vec<Stop>) {
+        let (view, now) = (&self.api.node.view, clock::wall());
+        for (nth, slot) in self.followed.iter_mut().enumerate() {
+            let Some(Followed { cursor, gait, .. }) = slot else { continue };
+            let group = cursor.carrier.into();
+            let crowd = || if self.is_kept { 0 } else { self.bell.crowd(nth) };
+            let has_followers =
+                || view.map().placement(group).is_some_and(|it| it.replicas.len() > 1);
+            let why = match self.role {
+                Role::Leader if gait.should_refer(crowd) && has_followers() => BUSY,
+                Role::Follower if gait.should_return(now) => Refusal::NotLeader {
+                    partition: Some(cursor.carrier),
+                    leader: view.leader(group),
+                },
+                _ => continue,
             };
             stops.push(Stop { partition: cursor.partition, why });
             *slot = None;
@@ -176,7 +205,9 @@ impl Feed {
                 if std::mem::take(&mut followed.is_lacking) || page.next < page.end {
                     self.bell.ring(nth);
                 }
-                if !std::mem::replace(&mut followed.has_begun, true) || !page.is_empty() {
+                let is_news = !followed.gait.has_begun() || !page.is_empty();
+                followed.gait.note(&page, self.role == Role::Follower);
+                if is_news {
                     push.pages.push(page);
                 }
             }

@@ -13,6 +13,7 @@ mod names;
 mod pages;
 mod pipeline;
 mod pushes;
+mod referral;
 mod replies;
 mod service;
 mod stream;

@@ -6,7 +6,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 use kore_client::Client;
 use kore_model::{Name, Refusal};
-use kore_wire::{KEEP_ALIVE, Page, Position, Push, Stop, Subscription};
+use kore_wire::{KEEP_ALIVE, Page, Position, Push, Role, Stop, Subscription};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
@@ -22,7 +22,8 @@ type Pushes = BoxStream<'static, Push>;
 impl Api {
     /// Ends once every partition has been stopped.
     pub(super) async fn tail(self: &Arc<Self>, subscription: Subscription) -> Pushes {
-        let Subscription { stream: name, stream_id, from, direct, .. } = subscription;
+        let Subscription { stream: name, stream_id, from, role, .. } = subscription;
+        let direct = role != Role::Any;
         let Ok(permit) = self.subscriptions.clone().try_acquire_owned() else {
             return stream::iter([stop_all(&from, BUSY)]).boxed();
         };
@@ -43,7 +44,7 @@ impl Api {
         }
         let relayed =
             (!elsewhere.is_empty()).then(|| relay(self.forwarder(), name.clone(), elsewhere));
-        let local = Feed::new(self.clone(), name, id, cursors, direct);
+        let local = Feed::new(self.clone(), name, id, cursors, role);
         let local = stream::unfold(local, async |mut feed| Some((feed.next().await?, feed)));
         let refused = (!stops.is_empty()).then_some(Push { pages: Vec::new(), stops });
         let served = stream::select(local, stream::iter(relayed).flatten());

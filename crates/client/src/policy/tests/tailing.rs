@@ -1,7 +1,7 @@
 //! A tail resumes at exactly the next offset.
 
 use kore_model::{Offset, StreamPartition};
-use kore_wire::{Page, Position, Start};
+use kore_wire::{Page, Position, Role, Start};
 
 use super::*;
 use crate::policy::Subscriptions;
@@ -41,6 +41,22 @@ fn a_silent_subscription_loses_only_the_partitions_that_have_another_leader() {
 
     tail.hear(old);
     assert!(tail.take(old, &page(1, 0, 1)) && tail.all_are_served());
+}
+
+#[test]
+fn a_referred_partition_goes_to_a_follower_once_and_to_its_leader_if_that_falls_silent() {
+    let mut tail = Subscriptions::new([at(0, 0), at(1, 0)]);
+    let leader = tail.assign(|_| Some(A))[0].id;
+    assert!(tail.take(leader, &page(0, 0, 5)));
+    tail.refer(leader, StreamPartition(0), B);
+    tail.stop(leader, StreamPartition(0));
+    let guest = tail.assign(|_| Some(A)).remove(0);
+    assert_eq!((guest.node, guest.role, guest.from), (B, Role::Follower, vec![at(0, 5)]));
+    assert!(tail.take(guest.id, &page(0, 5, 8)));
+
+    tail.fall_silent(guest.id);
+    let back = tail.assign(|_| Some(A)).remove(0);
+    assert_eq!((back.node, back.role, back.from), (A, Role::Leader, vec![at(0, 8)]));
 }
 
 #[test]
