@@ -7,7 +7,7 @@ use std::fmt::{self, Display};
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
-use kore_client::Error;
+use kore_client::{Denial, Error};
 use kore_control::GroupId;
 use kore_model::{Invalid, Refusal};
 use serde::Serialize;
@@ -138,6 +138,16 @@ impl From<Error> for Failure {
         match error {
             Error::Refused(refusal) => Self::refused(&refusal, EFFECT),
             Error::Rejected(rejection) => Self::new(Kind::Rejected, rejection).advise(EFFECT),
+            Error::Denied(denial) => {
+                let remedy = match denial {
+                    Denial::UnknownGroup => "See `kore group list`.",
+                    Denial::Active | Denial::Incompatible => {
+                        "Stop them first. `kore group describe` shows who they are."
+                    }
+                    _ => "Correct that, and try again.",
+                };
+                Self::new(Kind::Refused, denial).advise(EFFECT).advise(remedy)
+            }
             other => Self::new(Kind::Refused, other).advise(EFFECT).advise(CHECK_NODES),
         }
     }

@@ -10,6 +10,7 @@ mod connection;
 mod dev;
 mod discovery;
 mod failure;
+mod group;
 mod input;
 mod kernel;
 mod names;
@@ -75,6 +76,9 @@ Examples:
     #[command(after_help = "Example:\n  kore stream tail payments --since 5m")]
     Stream(Noun<stream::Verb>),
     Batch(Box<batch::Args>),
+    /// Read streams in consumer groups, and look after those
+    #[command(after_help = "Example:\n  kore group describe ledger")]
+    Group(Noun<group::Verb>),
     /// Look after a cluster
     #[command(after_help = "Example:\n  kore cluster status --servers 10.0.0.1:7420")]
     Cluster(Noun<cluster::Verb>),
@@ -108,6 +112,7 @@ impl Command {
             Self::Table(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Stream(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Batch(args) => block_on(args.run(output)),
+            Self::Group(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Cluster(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Bench(job) => block_on(job.run(output)),
         }

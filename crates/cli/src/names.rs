@@ -1,4 +1,4 @@
-//! What creating and dropping a table or a stream have in common.
+//! What creating and dropping a table, a stream or a group have in common.
 
 use std::fmt;
 
@@ -11,9 +11,9 @@ use crate::output::Output;
 
 #[derive(Serialize)]
 pub struct Change {
-    /// `created` or `dropped`.
+    /// `created`, `dropped` or `deleted`.
     pub outcome: &'static str,
-    /// `table` or `stream`.
+    /// `table`, `stream` or `group`.
     pub kind: &'static str,
     pub name: Name,
 }

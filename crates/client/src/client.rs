@@ -146,7 +146,7 @@ impl Client {
         self.driver.with(|dispatcher| dispatcher.counts())
     }
 
-    async fn receipt(&self, batch: Batch) -> Result<Receipt, Error> {
+    pub(crate) async fn receipt(&self, batch: Batch) -> Result<Receipt, Error> {
         match self.call(Request::Batch(batch), self.timeout).await {
             Response::Verdict(Ok(receipt)) => Ok(receipt),
             other => Err(Error::instead(other)),

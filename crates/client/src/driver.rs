@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use crate::policy::{Dispatcher, Effect, Input, Task};
-use crate::transport::{Link, Report};
+use crate::transport::{Connection, Link, Report};
 
 /// How often a client asks for news unprompted. Otherwise, if it were idle while every node that it
 /// knows was removed, it would be lost.
@@ -70,8 +70,13 @@ impl Driver {
 
     /// Asks one node, once. `None` if its link fails.
     pub async fn fetch(&self, node: NodeId, fetch: Fetch) -> Option<Result<Page, Refusal>> {
+        self.grpc(node).await?.fetch(fetch).await.ok()
+    }
+
+    /// For questions that the dispatcher has no part in. `None` if the node cannot be reached.
+    pub async fn grpc(&self, node: NodeId) -> Option<Connection> {
         let connection = self.link(&mut self.state.lock(), node).grpc();
-        connection.await?.fetch(fetch).await.ok()
+        connection.await
     }
 
     /// For all that the dispatcher does without an input.

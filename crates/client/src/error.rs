@@ -1,5 +1,6 @@
 //! What the client's calls can fail with.
 
+use kore_groups::Denial;
 use kore_model::{Doubt, Invalid, Refusal, Rejection, Response};
 use kore_records::DecodeError;
 use thiserror::Error;
@@ -15,6 +16,9 @@ pub enum Error {
     /// If it was a write, it may have committed, or may yet.
     #[error(transparent)]
     Unknown(#[from] Doubt),
+    /// A group's coordinator said no, and changed nothing.
+    #[error(transparent)]
+    Denied(Denial),
     /// A question for one particular node got no answer.
     #[error("no answer from {address}: {why}")]
     Unreachable { address: String, why: String },
@@ -28,7 +32,26 @@ impl From<Invalid> for Error {
     }
 }
 
+impl From<Denial> for Error {
+    fn from(denial: Denial) -> Self {
+        match denial {
+            Denial::Refused(refusal) => refusal.into(),
+            Denial::InDoubt => Doubt::Interrupted.into(),
+            other => Self::Denied(other),
+        }
+    }
+}
+
 impl Error {
+    /// Whether waiting may mend it.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Refused(refusal) => refusal.is_retryable(),
+            Self::Unknown(_) | Self::Unreachable { .. } => true,
+            Self::Rejected(_) | Self::Denied(_) | Self::Damaged(_) => false,
+        }
+    }
+
     /// For a response that is not the success that was hoped for. A success of the wrong kind
     /// proves nothing either way.
     pub(crate) fn instead(response: Response) -> Self {

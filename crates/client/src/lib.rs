@@ -28,6 +28,7 @@ mod client;
 mod driver;
 mod error;
 mod fetch;
+mod group;
 pub mod policy;
 mod tail;
 mod transport;
@@ -36,6 +37,11 @@ pub use admin::{ClusterStatus, MemberStatus};
 pub use builder::Builder;
 pub use client::Client;
 pub use error::Error;
+pub use group::{Consumer, GroupStatus, Joining, LaneStatus};
+pub use kore_groups::{
+    Denial, Description as GroupDescription, Lane, Profile, State as GroupState,
+    Summary as GroupSummary,
+};
 pub use kore_records::{Glimpse, Record};
 pub use kore_wire::{Fetch, Gauge, NodeStatus, Page, Position, ReplicaStatus, Start};
 pub use policy::Counts;

@@ -133,6 +133,16 @@ impl Summary {
     pub const NATIVE: Name = Name::new_static("kore");
 }
 
+impl Denial {
+    /// Whether the very same request could succeed in a moment, or at another node.
+    pub fn is_retryable(&self) -> bool {
+        match self {
+            Self::Refused(refusal) => refusal.is_retryable(),
+            other => *other == Self::InDoubt,
+        }
+    }
+}
+
 impl From<Invalid> for Denial {
     fn from(invalid: Invalid) -> Self {
         Self::Refused(invalid.into())

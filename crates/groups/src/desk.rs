@@ -135,8 +135,9 @@ impl Desk {
     }
 
     /// Where the positions of these lanes, or of all, may be found.
-    pub fn position_keys(&self, of: Option<Vec<Lane>>) -> (Vec<Lane>, Vec<Key>) {
-        let streams = &self.group.estate.streams;
+    pub fn position_keys(&self, of: Option<Vec<Lane>>, map: &ClusterMap) -> (Vec<Lane>, Vec<Key>) {
+        let mut streams = self.group.estate.streams.clone();
+        streams.take_dropped(map);
         let mut lanes: Vec<LaneId> = match of {
             Some(lanes) => lanes.iter().filter_map(|lane| streams.find(lane)).collect(),
             None => streams.lanes().collect(),

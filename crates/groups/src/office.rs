@@ -90,7 +90,8 @@ impl Office {
             // Even with nothing to read, for only the seal can show that there is still nothing.
             Request::Positions(of) => {
                 let desk = self.desks.get(&group);
-                let (lanes, reads) = desk.map(|it| it.position_keys(of)).unwrap_or_default();
+                let (lanes, reads) =
+                    desk.map(|it| it.position_keys(of, cx.map)).unwrap_or_default();
                 self.run(Purpose::Read(caller, lanes), Batch { reads, ..Batch::new() }, cx);
             }
             request => match self.desk(&group, cx.map) {

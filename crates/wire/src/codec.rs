@@ -25,6 +25,7 @@ const SHORT_BYTES: usize = 2 * ELEMENTS_MAX;
 struct Lists(&'static [(u32, Lists)]);
 
 const NONE: Lists = Lists(&[]);
+const ONE_LIST: Lists = Lists(&[(1, NONE)]);
 const APPEND: Lists = Lists(&[(3, Lists(&[(3, NONE)]))]);
 const PROGRESS: Lists = Lists(&[(4, NONE)]);
 const BATCH: Lists = Lists(&[(3, NONE), (4, NONE), (5, NONE), (6, APPEND), (7, PROGRESS)]);
@@ -57,6 +58,7 @@ impl Lists {
         let requests = [
             (TypeId::of::<pb::Call>(), Self(&[(3, BATCH)])),
             (TypeId::of::<pb::BatchRequest>(), Self(&[(1, BATCH)])),
+            (TypeId::of::<pb::GroupRequest>(), Self(&[(5, ONE_LIST), (6, ONE_LIST)])),
             (TypeId::of::<pb::TailRequest>(), Self(&[(3, NONE)])),
         ];
         requests.into_iter().find(|(id, _)| *id == TypeId::of::<M>()).map_or(NONE, |(_, it)| it)

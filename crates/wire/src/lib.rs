@@ -11,6 +11,7 @@ pub mod codec;
 mod emit;
 mod field;
 pub mod framed;
+mod group;
 mod map;
 mod outcome;
 mod page;
@@ -27,6 +28,7 @@ pub mod pb {
 
 pub use call::{Answer, Call, DEFAULT_TIMEOUT, Inquiry, Options};
 pub use cluster::{Amend, Description, Gauge, Leadership, NodeStatus, ReplicaStatus};
+pub use group::{GroupCall, GroupList, GroupRequest};
 pub use page::{Page, PageRecords};
 pub use stream::{Fetch, KEEP_ALIVE, Position, Push, Role, Start, Stop, Subscription};
 

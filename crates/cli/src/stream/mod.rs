@@ -9,7 +9,8 @@ use humantime::format_duration;
 use kore_model::{Append, Batch, Event, Header, Name, Offset, Retention, Stream, StreamPartition};
 use serde::Serialize;
 
-use self::read::{Reading, Selection};
+use self::read::Reading;
+pub use self::read::{Line, Selection, moment};
 use crate::batch::Retry;
 use crate::connection::Connection;
 use crate::data::Data;

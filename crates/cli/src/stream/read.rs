@@ -20,7 +20,7 @@ const ENDS_IN_FLIGHT: usize = 256;
 
 #[derive(clap::Args)]
 pub struct Selection {
-    stream: Name,
+    pub stream: Name,
     /// Only this partition [default: all]
     #[arg(long, value_name = "N")]
     partition: Option<u32>,
@@ -45,7 +45,7 @@ pub struct Reading {
 }
 
 impl Selection {
-    async fn partitions(&self, client: &Client) -> Result<Vec<StreamPartition>, Error> {
+    pub async fn partitions(&self, client: &Client) -> Result<Vec<StreamPartition>, Error> {
         let stream = client.stream(&self.stream).await?;
         let of_key = self.partition_of.as_ref().map(|key| stream.partition_of_key(&key.0));
         Ok(match self.partition.map(StreamPartition).or(of_key) {
@@ -108,7 +108,7 @@ impl Reading {
     }
 }
 
-fn moment(text: &str) -> Result<Timestamp, &'static str> {
+pub fn moment(text: &str) -> Result<Timestamp, &'static str> {
     let ago = |span| SystemTime::now().checked_sub(span).unwrap_or(UNIX_EPOCH);
     let time = humantime::parse_rfc3339_weak(text).or(humantime::parse_duration(text).map(ago));
     let time = time.or(Err("write a time in UTC, as 2027-01-31T09:00:00Z, or a span, as 5m"))?;
@@ -116,7 +116,7 @@ fn moment(text: &str) -> Result<Timestamp, &'static str> {
 }
 
 #[derive(Serialize)]
-struct Line {
+pub struct Line {
     partition: StreamPartition,
     offset: Offset,
     time: Time,
@@ -126,7 +126,7 @@ struct Line {
 }
 
 impl Line {
-    fn new(partition: StreamPartition, Record { offset, time, event }: Record) -> Self {
+    pub fn new(partition: StreamPartition, Record { offset, time, event }: Record) -> Self {
         let header = |Header { name, value }| EventHeader { name, value: value.map(Data) };
         let headers = event.headers.into_iter().map(header).collect();
         let (key, value) = (event.key.map(Data), event.value.map(Data));

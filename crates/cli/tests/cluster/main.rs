@@ -13,6 +13,7 @@ mod dev;
 mod edge;
 mod framed;
 mod greed;
+mod groups;
 mod history;
 mod joining;
 mod limits;

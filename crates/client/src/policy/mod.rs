@@ -12,6 +12,7 @@
 mod backoff;
 mod dispatcher;
 mod errand;
+mod holdings;
 mod io;
 mod router;
 mod shedding;
@@ -21,5 +22,6 @@ mod surveys;
 mod tests;
 
 pub use dispatcher::Dispatcher;
+pub use holdings::Holdings;
 pub use io::{Counts, Effect, Input, Task};
 pub use subscriptions::{Opening, SubscriptionId, Subscriptions};

@@ -3,9 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kore_groups::Reply;
 use kore_model::{Invalid, Refusal, Response};
 use kore_wire::pb::kore_client::KoreClient;
-use kore_wire::{Amend, Answer, Description, Fetch, MESSAGE_BYTES_MAX, NodeStatus, Page, pb};
+use kore_wire::{
+    Amend, Answer, Description, Fetch, GroupCall, GroupList, MESSAGE_BYTES_MAX, NodeStatus,
+    Options, Page, pb,
+};
 use tonic::Status;
 use tonic::transport::{Channel, Endpoint};
 
@@ -37,6 +41,17 @@ impl Connection {
     pub async fn amend(mut self, amend: Amend) -> Result<Response, Error> {
         let answer = self.grpc.amend(pb::AmendRequest::from(amend)).await;
         self.translate(Ok(self.received(answer)?)).map(|answer: Answer| answer.response)
+    }
+
+    pub async fn group(mut self, call: GroupCall) -> Result<Reply, Error> {
+        let answer = self.grpc.group(pb::GroupRequest::from(call)).await;
+        self.translate(Ok(self.received(answer)?))
+    }
+
+    pub async fn list_groups(mut self, options: Options) -> Result<GroupList, Error> {
+        let request = pb::ListGroupsRequest { options: Some(options.into()) };
+        let list = self.grpc.list_groups(request).await;
+        self.translate(Ok(self.received(list)?))
     }
 
     pub async fn describe(mut self, known_version: u64) -> Result<Description, Error> {

@@ -1,10 +1,15 @@
 //! Requests that may have to wait for a name or be forwarded, each on a task of its own.
 
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
+use kore_control::ClusterMap;
+use kore_groups::{Denial, Reply};
 use kore_model::{Batch, MintedId, Refusal, Request, RequestId, Response, Timestamp};
 use kore_node::Job;
-use kore_wire::{Amend, Answer, Call, Options};
+use kore_wire::{Amend, Answer, Call, GroupCall, GroupList, GroupRequest, Options};
 
 use super::names::NEW_NAME_PATIENCE;
 use super::{Api, Room};
@@ -51,6 +56,43 @@ impl Api {
             Timestamp(0) => clock::wall(),
             agreed => clock::wall().clamp(agreed, agreed + Duration::from_secs(1)),
         }
+    }
+
+    pub(super) async fn group(&self, mut call: GroupCall, from: Option<SocketAddr>) -> Reply {
+        let Options { timeout, direct } = call.options;
+        let mut streams = BTreeSet::new();
+        match &mut call.request {
+            GroupRequest::Heartbeat(beat) => {
+                if let Some(from) = from.filter(|_| beat.origin.host.is_empty()) {
+                    beat.origin.host = from.ip().to_string().into();
+                }
+                streams.insert(&beat.subscription.stream);
+            }
+            GroupRequest::Reset(positions) => {
+                streams.extend(positions.iter().map(|it| &it.0.stream))
+            }
+            _ => {}
+        }
+        // The coordinator is not to deny a stream that this node has merely yet to hear of.
+        let find = |map: &Arc<ClusterMap>| {
+            streams.iter().try_for_each(|it| map.catalog.stream(it).map(drop))
+        };
+        self.look_up(timeout / 2, false, find).await?;
+        match self.groups.ask(call.group.clone(), call.request.clone().into()).await {
+            Err(Denial::Refused(Refusal::NotLeader { .. })) if !direct => {
+                self.forwarder().with_timeout(timeout).ask_group(&call.group, call.request).await
+            }
+            reply => reply,
+        }
+    }
+
+    pub(super) async fn list_groups(&self, Options { timeout, direct }: Options) -> GroupList {
+        if !direct {
+            return self.forwarder().with_timeout(timeout).list_groups().await;
+        }
+        let (partitions, groups): (_, Vec<_>) =
+            self.groups.list_by_partition().await.into_iter().unzip();
+        GroupList { groups: groups.concat(), partitions }
     }
 
     pub(super) async fn amend(&self, amend: Amend, room: Room) -> Response {

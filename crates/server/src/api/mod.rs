@@ -58,7 +58,6 @@ pub struct Api {
     room: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
     backlog: Backlog,
-    #[expect(dead_code, reason = "no protocol calls it yet")]
     pub groups: Arc<Groups>,
     /// Made when first needed, and again for each new map.
     forwarder: Mutex<Option<(u64, Client)>>,

@@ -7,7 +7,7 @@ use futures::stream::BoxStream;
 use kore_model::{Refusal, Response};
 use kore_node::{Input, WorkerId};
 use kore_wire::pb::kore_server::Kore;
-use kore_wire::{Amend, Answer, Call, Fetch, Page, Push, Subscription, pb};
+use kore_wire::{Amend, Answer, Call, Fetch, GroupCall, Page, Push, Subscription, pb};
 use prost::Message;
 use tonic::{Request, Status, Streaming};
 use tracing::warn;
@@ -80,6 +80,18 @@ impl Kore for Service {
             Ok(pb::Push { pages: pages.collect::<Result<_, _>>()?, stops })
         });
         reply(pushes.boxed())
+    }
+
+    async fn group(&self, request: Request<pb::GroupRequest>) -> Reply<pb::GroupAnswer> {
+        let from = request.remote_addr();
+        reply(match self.admit::<_, GroupCall>(request.into_inner()) {
+            Ok((call, _room)) => self.0.group(call, from).await,
+            Err(refusal) => Err(refusal.into()),
+        })
+    }
+
+    async fn list_groups(&self, request: Request<pb::ListGroupsRequest>) -> Reply<pb::GroupList> {
+        reply(self.0.list_groups(request.into_inner().options.into()).await)
     }
 
     async fn amend(&self, request: Request<pb::AmendRequest>) -> Reply<pb::Answer> {

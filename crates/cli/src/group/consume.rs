@@ -1,0 +1,59 @@
+//! Reading a stream as a member of a group.
+
+use std::time::Duration;
+
+use kore_client::{Client, Consumer, Delivery, Start};
+use kore_model::{Name, Timestamp};
+
+use crate::failure::Failure;
+use crate::output::{Output, count, note};
+use crate::stream::{Line, moment};
+
+const SAVE_PERIOD: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Consume {
+    group: Name,
+    stream: Name,
+    /// Where the group has no position, start at this time [default: the oldest event]
+    #[arg(long, value_name = "TIME", value_parser = moment)]
+    since: Option<Timestamp>,
+    /// Leave after this many events
+    #[arg(long, value_name = "N")]
+    limit: Option<usize>,
+}
+
+impl Consume {
+    pub async fn run(self, client: &Client, output: Output) -> Result<(), Failure> {
+        let joining = client.consumer(self.group.clone(), self.stream.clone()).name("kore-cli");
+        let joining = joining.start(self.since.map_or(Start::OLDEST, Start::Time));
+        // One at a time, so that no event counts as dealt with that has not been printed.
+        let mut consumer = joining.events_per_poll(1).save_every(SAVE_PERIOD).join().await?;
+        let printed = tokio::select! {
+            printed = self.print(&mut consumer, output) => printed,
+            _ = tokio::signal::ctrl_c() => Ok(()),
+        };
+        let left = consumer.leave().await;
+        printed.and(left.map_err(Failure::from))
+    }
+
+    async fn print(&self, consumer: &mut Consumer, output: Output) -> Result<(), Failure> {
+        let (mut wanted, mut held) = (self.limit.unwrap_or(usize::MAX), 0);
+        while wanted > 0 {
+            match consumer.poll().await?.pop() {
+                Some(Delivery { partition, record }) => {
+                    output
+                        .print(&Line::new(partition, record))
+                        .inspect_err(|_| consumer.rewind())?;
+                    wanted -= 1;
+                }
+                None if held == consumer.partitions().len() => {}
+                None => {
+                    held = consumer.partitions().len();
+                    note(format!("Reading {} of {}.", count(held, "partition"), self.stream));
+                }
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! `kore group`.
+
+mod consume;
+mod reset;
+mod status;
+
+use kore_model::Name;
+
+use self::consume::Consume;
+use self::reset::Reset;
+use self::status::{Described, Groups};
+use crate::connection::Connection;
+use crate::failure::Failure;
+use crate::names;
+use crate::output::Output;
+
+#[derive(clap::Subcommand)]
+pub enum Verb {
+    /// List the groups, be their members Kore's clients or Kafka's
+    #[command(after_help = "Example:\n  kore group list --json")]
+    List,
+    /// Show a group's members, and its position and lag in each partition
+    #[command(after_help = "\
+Examples:
+  kore group describe ledger
+  kore group describe ledger --json")]
+    Describe { group: Name },
+    /// Move a group's positions, while it has no members
+    #[command(after_help = "\
+Examples:
+  kore group reset ledger payments --to-oldest
+  kore group reset ledger payments --to-time 2027-01-31T09:00:00Z --dry-run
+  kore group reset ledger payments --partition 3 --to-offset 1200")]
+    Reset(Reset),
+    /// Delete a group and its positions, while it has no members
+    #[command(after_help = "Example:\n  kore group delete ledger")]
+    Delete { group: Name },
+    /// Join a group and print its share of the events, until Ctrl-C
+    #[command(after_help = "\
+Examples:
+  kore group consume audit payments
+  kore group consume audit payments --limit 10 --json
+
+Each line has partition, offset, time, key, value and any headers, with tabs between.
+Positions are saved every second and on leaving, so only a crash repeats events.")]
+    Consume(Consume),
+}
+
+impl Verb {
+    pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
+        let client = connection.open().await?;
+        match self {
+            Self::List => Ok(output.print(&Groups::from(client.groups().await?))?),
+            Self::Describe { group } => {
+                Ok(output.print(&Described::from(client.describe_group(group).await?))?)
+            }
+            Self::Reset(reset) => reset.run(&client, output).await,
+            Self::Delete { group: name } => {
+                let result = client.delete_group(name.clone()).await;
+                names::Change { outcome: "deleted", kind: "group", name }.report(result, output)
+            }
+            Self::Consume(consume) => consume.run(&client, output).await,
+        }
+    }
+}

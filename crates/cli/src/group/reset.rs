@@ -1,0 +1,106 @@
+//! Moving a group's positions by hand.
+
+use std::fmt;
+
+use kore_client::{Client, Error, Lane, Position, Start};
+use kore_model::{Name, Offset, StreamPartition, Timestamp};
+use serde::Serialize;
+
+use crate::failure::{CHECK_NODES, Failure, Kind};
+use crate::output::{Output, columns, count, or_dash};
+use crate::stream::{Selection, moment};
+
+#[derive(clap::Args)]
+pub struct Reset {
+    group: Name,
+    #[command(flatten)]
+    selection: Selection,
+    #[command(flatten)]
+    target: Target,
+    /// Show where the positions would go, and leave them
+    #[arg(long)]
+    dry_run: bool,
+}
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct Target {
+    /// To the oldest event that is still kept
+    #[arg(long)]
+    to_oldest: bool,
+    /// Past all the events that there are now
+    #[arg(long)]
+    to_end: bool,
+    /// To this offset, or to the end if that comes first
+    #[arg(long, value_name = "OFFSET")]
+    to_offset: Option<u64>,
+    /// To the first event from this time on: `2027-01-31T09:00:00Z`, or `5m` for that long ago
+    #[arg(long, value_name = "TIME", value_parser = moment)]
+    to_time: Option<Timestamp>,
+}
+
+#[derive(Serialize)]
+struct Moves {
+    /// `reset` or `planned`.
+    outcome: &'static str,
+    group: Name,
+    stream: Name,
+    positions: Vec<Move>,
+}
+
+#[derive(Serialize)]
+struct Move {
+    partition: StreamPartition,
+    from: Option<Offset>,
+    to: Offset,
+}
+
+impl Reset {
+    pub async fn run(self, client: &Client, output: Output) -> Result<(), Failure> {
+        let (group, stream, start) =
+            (self.group, self.selection.stream.clone(), self.target.start());
+        let partitions = self.selection.partitions(client).await?;
+        let starts = partitions.into_iter().map(|partition| Position { partition, start });
+        let offsets = client.resolve(&stream, starts.collect()).await?;
+        let before = client.positions(group.clone()).await?;
+        if !self.dry_run {
+            client.set_positions(group.clone(), stream.clone(), &offsets).await.map_err(explain)?;
+        }
+        let moved = |(partition, to)| {
+            let from = before.get(&Lane { stream: stream.clone(), partition }).copied();
+            Move { partition, from, to }
+        };
+        let positions = offsets.into_iter().map(moved).collect();
+        let outcome = if self.dry_run { "planned" } else { "reset" };
+        Ok(output.print(&Moves { outcome, group, stream, positions })?)
+    }
+}
+
+impl Target {
+    fn start(&self) -> Start {
+        let given = self.to_offset.map(Offset).map(Start::Offset).or(self.to_time.map(Start::Time));
+        given.unwrap_or(if self.to_oldest { Start::OLDEST } else { Start::End })
+    }
+}
+
+fn explain(error: Error) -> Failure {
+    match error {
+        Error::Unknown(doubt) => Failure::new(Kind::Unknown, doubt)
+            .advise("The positions may all have been moved, or may be yet.")
+            .advise(format!("{CHECK_NODES} Then look with `kore group describe`.")),
+        other => other.into(),
+    }
+}
+
+impl fmt::Display for Moves {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { outcome, group, stream, positions } = self;
+        writeln!(
+            f,
+            "{outcome} {} of group {group} in {stream}",
+            count(positions.len(), "position")
+        )?;
+        let row = |it: &Move| [it.partition.to_string(), or_dash(it.from), it.to.to_string()];
+        columns(f, ["PARTITION", "FROM", "TO"], positions.iter().map(row))
+    }
+}

@@ -1,0 +1,141 @@
+//! What `list` and `describe` print.
+
+use std::fmt;
+
+use kore_client::{GroupState, GroupStatus, GroupSummary, Lane, LaneStatus, Profile};
+use kore_model::{Generation, Name, Offset, StreamPartition};
+use serde::Serialize;
+
+use crate::output::{columns, count, or_dash};
+
+#[derive(Serialize)]
+pub struct Groups {
+    groups: Vec<Listed>,
+}
+
+#[derive(Serialize)]
+struct Listed {
+    name: Name,
+    state: &'static str,
+    protocol_type: Option<Name>,
+    members: u32,
+}
+
+#[derive(Serialize)]
+pub struct Described {
+    name: Name,
+    state: &'static str,
+    protocol_type: Option<Name>,
+    generation: Generation,
+    /// Unknown if any partition's is.
+    lag: Option<u64>,
+    members: Vec<Member>,
+    partitions: Vec<Partition>,
+}
+
+#[derive(Serialize)]
+struct Member {
+    member: Name,
+    instance: Option<Name>,
+    client: Name,
+    host: Name,
+    partitions: usize,
+}
+
+#[derive(Serialize)]
+struct Partition {
+    stream: Name,
+    partition: StreamPartition,
+    position: Option<Offset>,
+    end: Option<Offset>,
+    lag: Option<u64>,
+    member: Option<Name>,
+}
+
+impl From<Vec<GroupSummary>> for Groups {
+    fn from(groups: Vec<GroupSummary>) -> Self {
+        Self { groups: groups.into_iter().map(Listed::from).collect() }
+    }
+}
+
+impl From<GroupSummary> for Listed {
+    fn from(GroupSummary { group, state, protocol_type, members }: GroupSummary) -> Self {
+        let state = match state {
+            GroupState::Empty => "empty",
+            GroupState::Joining => "joining",
+            GroupState::Assigning => "assigning",
+            GroupState::Stable => "stable",
+        };
+        let protocol_type = Some(protocol_type).filter(|it| !it.is_empty());
+        Self { name: group, state, protocol_type, members }
+    }
+}
+
+impl From<GroupStatus> for Described {
+    fn from(status: GroupStatus) -> Self {
+        let (lag, GroupStatus { description, lanes }) = (status.lag(), status);
+        let Listed { name, state, protocol_type, .. } = description.summary.into();
+        let member = |Profile { member, instance, origin, lanes, .. }| Member {
+            member,
+            instance,
+            client: origin.client,
+            host: origin.host,
+            partitions: lanes.len(),
+        };
+        let partition = |(Lane { stream, partition }, status): (_, LaneStatus)| {
+            let (lag, LaneStatus { position, end, member }) = (status.lag(), status);
+            Partition { stream, partition, position, end, lag, member }
+        };
+        let members = description.members.into_iter().map(member).collect();
+        let (generation, partitions) =
+            (description.generation, lanes.into_iter().map(partition).collect());
+        Self { name, state, protocol_type, generation, lag, members, partitions }
+    }
+}
+
+impl fmt::Display for Groups {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let row = |Listed { name, state, protocol_type, members }: &Listed| {
+            [
+                name.to_string(),
+                state.to_string(),
+                or_dash(protocol_type.as_ref()),
+                members.to_string(),
+            ]
+        };
+        columns(f, ["NAME", "STATE", "PROTOCOL", "MEMBERS"], self.groups.iter().map(row))
+    }
+}
+
+impl fmt::Display for Described {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { name, state, generation, lag, members, partitions, .. } = self;
+        let lag = lag.map_or("unknown, as a partition did not answer".into(), |it| it.to_string());
+        let size = count(members.len(), "member");
+        writeln!(f, "group {name} is {state}: {size}, generation {generation}, lag {lag}")?;
+        if !members.is_empty() {
+            let row = |Member { member, client, host, partitions, .. }: &Member| {
+                [member.to_string(), client.to_string(), host.to_string(), partitions.to_string()]
+            };
+            writeln!(f)?;
+            columns(f, ["MEMBER", "CLIENT", "HOST", "PARTITIONS"], members.iter().map(row))?;
+        }
+        if !partitions.is_empty() {
+            let row = |Partition { stream, partition, position, end, lag, member }: &Partition| {
+                let (stream, partition) = (stream.to_string(), partition.to_string());
+                [
+                    stream,
+                    partition,
+                    or_dash(*position),
+                    or_dash(*end),
+                    or_dash(*lag),
+                    or_dash(member.as_ref()),
+                ]
+            };
+            let heading = ["STREAM", "PARTITION", "POSITION", "END", "LAG", "MEMBER"];
+            writeln!(f)?;
+            columns(f, heading, partitions.iter().map(row))?;
+        }
+        Ok(())
+    }
+}

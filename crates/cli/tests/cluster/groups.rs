@@ -1,0 +1,253 @@
+//! Consumer groups: sharing partitions, resuming, and the fence.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use kore_client::{Consumer, Delivery, Denial, Error, GroupState, Joining, Start};
+use kore_model::{
+    Add, Advance, Batch, GroupTable, Invalid, Key, Offset, Outcome, Progress, Refusal, Rejection,
+    Retention, StreamPartition,
+};
+use kore_wire::pb;
+use serde_json::json;
+
+use crate::support::{Kore, PATIENCE, STREAM, committed, key, soon, until};
+
+const GROUP: &str = "ledger";
+
+impl Kore {
+    /// It is never replaced for being slow, unless a test says so.
+    fn member(&self) -> Joining {
+        self.client.consumer(GROUP, STREAM).session_timeout(PATIENCE).release_timeout(PATIENCE)
+    }
+
+    async fn append_to_each(&self, rounds: usize) {
+        for partition in (0..Self::PARTITIONS).cycle().take(rounds * Self::PARTITIONS as usize) {
+            self.client.append(STREAM, self.event_on(partition, 1)).await.unwrap();
+        }
+    }
+
+    async fn positions(&self) -> Vec<u64> {
+        self.client.positions(GROUP).await.unwrap().values().map(|offset| offset.0).collect()
+    }
+
+    async fn count(&self) -> usize {
+        self.value(&key("count"))
+            .await
+            .map_or(0, |it| str::from_utf8(&it).unwrap().parse().unwrap())
+    }
+}
+
+async fn take(consumer: &mut Consumer, count: usize) -> Vec<Delivery> {
+    let mut events = Vec::new();
+    while events.len() < count {
+        events.extend(soon(consumer.poll()).await.unwrap());
+    }
+    events
+}
+
+async fn poll_until_it_holds(consumer: &mut Consumer, count: usize) {
+    while consumer.partitions().len() != count {
+        soon(consumer.poll()).await.unwrap();
+    }
+}
+
+fn counting(events: &[Delivery]) -> Batch {
+    Batch::new().add(key("count"), Add::unbounded(events.len() as i64))
+}
+
+#[tokio::test]
+async fn a_newcomer_takes_its_share_and_the_rest_stay_put() {
+    let kore = Kore::start(3).await;
+    let mut first = kore.member().save_every(PATIENCE).join().await.unwrap();
+    kore.append_to_each(2).await;
+    take(&mut first, 10).await;
+    let before = first.progress();
+
+    let mut second = kore.member().join().await.unwrap();
+    poll_until_it_holds(&mut first, 3).await;
+    poll_until_it_holds(&mut second, 2).await;
+    // What the first had read was saved as it let go, so nothing comes twice.
+    assert!(second.partitions().iter().all(|it| it.start == Start::Offset(Offset(2))));
+
+    kore.append_to_each(1).await;
+    let events = [take(&mut first, 3).await, take(&mut second, 2).await].concat();
+    assert!(events.iter().all(|event| event.record.offset == Offset(2)));
+    assert_eq!(BTreeSet::from_iter(events.iter().map(|event| event.partition)).len(), 5);
+    let generation = |progress: Option<Progress>| progress.unwrap().advances[0].generation;
+    assert_eq!(generation(first.progress()), generation(before));
+
+    first.leave().await.unwrap();
+    second.save().await.unwrap();
+    poll_until_it_holds(&mut second, 5).await;
+    assert_eq!(kore.positions().await, [3; 5]);
+    assert_eq!(kore.client.describe_group(GROUP).await.unwrap().lag(), Some(0));
+}
+
+#[tokio::test]
+async fn a_replaced_member_cannot_commit() {
+    let kore = Kore::start(3).await;
+    kore.append_to_each(1).await;
+    let mut slow = kore.member().release_timeout(Duration::from_millis(200)).join().await.unwrap();
+    let in_hand = take(&mut slow, 5).await;
+
+    let mut heir = kore.member().join().await.unwrap();
+    let inherited = take(&mut heir, 1).await;
+    let fenced = slow.commit(counting(&in_hand)).await;
+    assert!(matches!(fenced, Outcome::Rejected(Rejection::Fenced { .. })), "{fenced:?}");
+    assert_eq!((kore.count().await, kore.positions().await), (0, vec![]));
+
+    committed(heir.commit(counting(&inherited)).await);
+    slow.leave().await.unwrap();
+    while kore.count().await < 5 {
+        let events = soon(heir.poll()).await.unwrap();
+        committed(heir.commit(counting(&events)).await);
+    }
+    assert_eq!((kore.count().await, kore.positions().await), (5, vec![1; 5]));
+}
+
+#[tokio::test]
+async fn events_come_again_until_their_batch_commits_and_then_no_more() {
+    let kore = Kore::start(1).await;
+    kore.append_to_each(1).await;
+    let mut consumer = kore.member().join().await.unwrap();
+    let events = take(&mut consumer, 5).await;
+    let overdrawn =
+        Batch::new().add(key("count"), Add { delta: -1, floor: Some(0), ceiling: None });
+    assert!(matches!(consumer.commit(overdrawn).await, Outcome::Rejected(_)));
+    assert_eq!(take(&mut consumer, 5).await.len(), events.len());
+
+    // As if an attempt had committed unbeknown to the consumer.
+    committed(kore.client.commit(counting(&events).save(consumer.progress().unwrap())).await);
+    let moved = Rejection::Moved { position: 0, found: Offset(1) };
+    assert_eq!(consumer.commit(counting(&events)).await, Outcome::Rejected(moved));
+    kore.append_to_each(1).await;
+    assert!(take(&mut consumer, 5).await.iter().all(|event| event.record.offset == Offset(1)));
+    assert_eq!(kore.count().await, 5);
+}
+
+#[tokio::test]
+async fn members_count_each_event_once_while_every_node_is_killed_in_turn() {
+    let mut kore = Kore::start(3).await;
+    let mut members = tokio::task::JoinSet::new();
+    for node in 0..3 {
+        let mut consumer = kore.member().events_per_poll(3).join().await.unwrap();
+        members.spawn(async move {
+            loop {
+                let events = consumer.poll().await.unwrap();
+                _ = consumer.commit(counting(&events)).await;
+            }
+        });
+        kore.append_to_each(4).await;
+        kore.nodes.kill(node);
+        kore.append_to_each(4).await;
+        kore.nodes.restart(node).unwrap();
+        kore.settle().await;
+    }
+    kore.nodes.kill_all();
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    kore.append_to_each(1).await;
+    until("all is counted", async || kore.positions().await == [25; 5]).await;
+    assert_eq!(kore.count().await, 125);
+    let summary = kore.client.describe_group(GROUP).await.unwrap().description.summary;
+    assert_eq!((summary.state, summary.members), (GroupState::Stable, 3));
+    assert!(members.try_join_next().is_none());
+}
+
+#[tokio::test]
+async fn a_silent_member_is_replaced_and_a_start_at_the_end_is_kept() {
+    let kore = Kore::start(1).await;
+    kore.append_to_each(1).await;
+    let only = [StreamPartition(1), StreamPartition(3)];
+    let member = || kore.member().only(only).start(Start::End);
+    let mut doomed = member().session_timeout(Duration::from_secs(2)).join().await.unwrap();
+    poll_until_it_holds(&mut doomed, 2).await;
+    assert_eq!(kore.member().join().await.err(), Some(Error::Denied(Denial::Incompatible)));
+    drop(doomed);
+
+    kore.append_to_each(1).await;
+    let events = take(&mut member().join().await.unwrap(), 2).await;
+    let seen = BTreeMap::from_iter(events.iter().map(|it| (it.partition, it.record.offset)));
+    assert_eq!(seen, only.map(|partition| (partition, Offset(1))).into());
+}
+
+#[tokio::test]
+async fn positions_are_out_of_reach_but_for_their_holder() {
+    let kore = Kore::start(1).await;
+    let mut consumer = kore.member().join().await.unwrap();
+    kore.append_to_each(1).await;
+    take(&mut consumer, 5).await;
+    let progress = consumer.progress().unwrap();
+    let forged = Batch::new().save(Progress { member: "other".into(), ..progress.clone() });
+    assert_eq!(
+        kore.client.commit(forged).await,
+        Outcome::Rejected(Rejection::Fenced { position: 0 })
+    );
+    let advances = vec![Advance { from: Some(Offset(2)), ..progress.advances[0] }];
+    let backwards = kore.client.commit(Batch::new().save(Progress { advances, ..progress })).await;
+    assert!(matches!(backwards, Outcome::Refused(Refusal::Invalid(Invalid::Malformed(_)))));
+    for table in GroupTable::ALL.map(GroupTable::name) {
+        let unknown = Invalid::UnknownTable(table.clone()).into();
+        assert_eq!(kore.client.put(Key::new(table.clone(), "k"), "v").await, Err(unknown));
+        assert!(kore.client.create_table(table).await.is_err());
+    }
+
+    consumer.save().await.unwrap();
+    consumer.leave().await.unwrap();
+    kore.client.drop_stream(STREAM).await.unwrap();
+    kore.client.create_stream(STREAM, None, Retention::default()).await.unwrap();
+    assert_eq!(kore.positions().await, [0; 0]);
+}
+
+#[tokio::test]
+async fn any_node_answers_for_any_group() {
+    let kore = Kore::start(4).await;
+    let names = ["a", "b", "c", "d", "e", "f"];
+    for name in names {
+        kore.client.reset_group(name, STREAM, Start::End).await.unwrap();
+    }
+    let mut node = kore.plain(0).await;
+    let options = Some(pb::Options { timeout_ms: 60_000, direct: false });
+    let list = node.list_groups(pb::ListGroupsRequest { options }).await.unwrap().into_inner();
+    assert_eq!(list.groups.iter().map(|it| &it.group).collect::<Vec<_>>(), names);
+    for group in names.map(String::from) {
+        let request = Some(pb::group_request::Request::Delete(pb::Unit {}));
+        let answer = node.group(pb::GroupRequest { group, options, request }).await.unwrap();
+        assert!(matches!(answer.into_inner().response, Some(pb::group_answer::Response::Done(_))));
+    }
+    assert_eq!(kore.client.groups().await, Ok(vec![]));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn an_operator_reads_inspects_resets_and_deletes() {
+    let kore = Kore::start(1).await;
+    kore.append_to_each(2).await;
+    let consume = |limit| kore.run(&format!("group consume ledger payments --limit {limit}"));
+    let (some, rest) = (consume(4), consume(6));
+    assert_eq!(BTreeSet::from_iter(some.text().lines().chain(rest.text().lines())).len(), 10);
+    assert_eq!(
+        kore.run("group list").text(),
+        "NAME    STATE  PROTOCOL  MEMBERS\nledger  empty  kore      0\n"
+    );
+
+    let lag = || kore.run("group describe ledger --json").json()["lag"].clone();
+    let planned =
+        kore.run("group reset ledger payments --partition 2 --to-oldest --dry-run --json");
+    assert_eq!(planned.json()["positions"], json!([{ "partition": 2, "from": 2, "to": 0 }]));
+    assert_eq!(lag(), 0);
+    kore.run("group reset ledger payments --to-offset 1").text();
+    assert_eq!(lag(), 5);
+    kore.run("group reset ledger payments --to-time 1h").text();
+    assert_eq!(lag(), 10);
+
+    let consumer = kore.member().name("clerk").join().await.unwrap();
+    let described = kore.run("group describe ledger");
+    assert!(described.text().contains("clerk   127.0.0.1  5"), "{described:?}");
+    kore.run("group reset ledger payments --to-end")
+        .failed(4, &["has members", "Nothing was changed"]);
+    kore.run("group delete ledger").failed(4, &["has members"]);
+    consumer.leave().await.unwrap();
+    assert_eq!(kore.run("group delete ledger").text(), "deleted group ledger\n");
+    kore.run("group describe ledger").failed(4, &["no such group", "kore group list"]);
+    assert_eq!(kore.positions().await, [0; 0]);
+}

@@ -1,0 +1,116 @@
+//! A ledger that folds payments into balances exactly once, however its processes and the
+//! cluster's nodes are killed or paused.
+//!
+//! A payment is an event whose key is an account, and whose value is a signed amount in decimal.
+//! Start a cluster with `kore dev`, and then any number of these:
+//!
+//! ```sh
+//! cargo run -p kore-client --example ledger -- --servers HOST:PORT
+//! kore stream append payments 1250 --key merchant/3
+//! kore table get balances merchant/3
+//! ```
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use clap::Parser;
+use kore_client::{Client, Consumer, Delivery, Error};
+use kore_model::{Add, Batch, Event, Invalid, Key, Name, Outcome, Refusal, Rejection, Retention};
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, value_delimiter = ',', default_value = "127.0.0.1:7420")]
+    servers: Vec<String>,
+    #[arg(long, default_value = "payments")]
+    stream: Name,
+    #[arg(long, default_value = "ledger")]
+    group: Name,
+    #[arg(long, default_value = "balances")]
+    table: Name,
+    /// A stream to which each change of a balance is published, in the same commit
+    #[arg(long)]
+    postings: Option<Name>,
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    session_timeout: Duration,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Error> {
+    let args = Args::parse();
+    let client = Client::connect(&args.servers).await?;
+    create_what_is_missing(&client, &args).await?;
+    let joining = client.consumer(args.group.clone(), args.stream.clone()).name("ledger");
+    let mut consumer = joining.session_timeout(args.session_timeout).join().await?;
+    tokio::select! {
+        failed = keep_books(&mut consumer, &args) => failed,
+        _ = tokio::signal::ctrl_c() => consumer.leave().await,
+    }
+}
+
+async fn keep_books(consumer: &mut Consumer, args: &Args) -> Result<(), Error> {
+    let mut held = Vec::new();
+    loop {
+        let payments = consumer.poll().await?;
+        let holds: Vec<_> = consumer.partitions().iter().map(|it| it.partition.0).collect();
+        if holds != held {
+            println!("assigned: {} holds {holds:?}", consumer.member());
+            held = holds;
+        }
+        // The sums and the positions commit together or not at all. If they do not, the payments
+        // come again, to this process or another. So there is nothing here to retry or undo.
+        match consumer.commit(post(&payments, args)).await {
+            Outcome::Committed(_) => {}
+            Outcome::Rejected(why @ Rejection::Fenced { .. }) => println!("fenced: {why}"),
+            Outcome::Rejected(why @ Rejection::Moved { .. }) => println!("overtaken: {why}"),
+            Outcome::Rejected(why) => return Err(why.into()),
+            Outcome::Refused(why) if !why.is_retryable() => return Err(why.into()),
+            Outcome::Refused(why) => println!("refused: {why}"),
+            Outcome::Unknown(why) => println!("unknown: {why}"),
+        }
+    }
+}
+
+fn post(payments: &[Delivery], args: &Args) -> Batch {
+    let mut sums = BTreeMap::<Bytes, i64>::new();
+    for Delivery { partition, record } in payments {
+        let posted = parse(&record.event).and_then(|(account, amount)| {
+            let sum = sums.entry(account).or_default();
+            sum.checked_add(amount).map(|total| *sum = total)
+        });
+        if posted.is_none() {
+            println!("skipped: offset {} of partition {partition} is no payment", record.offset);
+        }
+    }
+    sums.into_iter().fold(Batch::new(), |batch, (account, sum)| {
+        let batch = batch.add(Key::new(args.table.clone(), account.clone()), Add::unbounded(sum));
+        match &args.postings {
+            Some(stream) => batch.append(stream.clone(), Event::new(account, sum.to_string())),
+            None => batch,
+        }
+    })
+}
+
+fn parse(payment: &Event) -> Option<(Bytes, i64)> {
+    let account = payment.key.clone().filter(|key| !key.is_empty())?;
+    Some((account, str::from_utf8(payment.value.as_ref()?).ok()?.parse().ok()?))
+}
+
+async fn create_what_is_missing(client: &Client, args: &Args) -> Result<(), Error> {
+    let unless_it_exists = |created| match created {
+        Err(Error::Refused(Refusal::Invalid(Invalid::AlreadyExists(_)))) => Ok(()),
+        other => other,
+    };
+    let catalog = &client.map().catalog;
+    if catalog.table(&args.table).is_err() {
+        unless_it_exists(client.create_table(args.table.clone()).await)?;
+    }
+    for stream in args.postings.iter().chain([&args.stream]) {
+        if catalog.stream(stream).is_err() {
+            unless_it_exists(
+                client.create_stream(stream.clone(), None, Retention::default()).await,
+            )?;
+        }
+    }
+    Ok(())
+}

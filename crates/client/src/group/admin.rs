@@ -1,0 +1,151 @@
+//! Listing, describing, resetting and deleting groups, be their members native or Kafka's.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use kore_groups::{Answer, Description, Lane, Summary};
+use kore_model::{Doubt, Name, Offset, PartitionId, Refusal, Saved, StreamPartition};
+use kore_wire::{Fetch, GroupList, GroupRequest, Position, Start};
+
+use crate::{Client, Error};
+
+/// Enough to ask 512 partitions in two round trips.
+const LOOKUPS_IN_FLIGHT: usize = 256;
+
+#[derive(Clone, Debug)]
+pub struct GroupStatus {
+    pub description: Description,
+    /// Those that have a position or a holder.
+    pub lanes: BTreeMap<Lane, LaneStatus>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct LaneStatus {
+    pub position: Option<Offset>,
+    /// Read after the position. `None` if the partition did not answer.
+    pub end: Option<Offset>,
+    pub member: Option<Name>,
+}
+
+impl LaneStatus {
+    /// How many events lie beyond the position, or beyond offset 0 if there is none.
+    pub fn lag(&self) -> Option<u64> {
+        Some(self.end?.0.saturating_sub(self.position.unwrap_or_default().0))
+    }
+}
+
+impl GroupStatus {
+    pub fn lag(&self) -> Option<u64> {
+        self.lanes.values().map(LaneStatus::lag).sum()
+    }
+}
+
+impl Client {
+    pub async fn groups(&self) -> Result<Vec<Summary>, Error> {
+        let GroupList { groups, partitions } = self.list_groups().await;
+        let mut all = (0..self.map().catalog.partitions).map(PartitionId);
+        match all.find(|partition| partitions.binary_search(partition).is_err()) {
+            None => Ok(groups),
+            partition => Err(Refusal::Unavailable { partition }.into()),
+        }
+    }
+
+    /// Its members, its positions and its lag.
+    pub async fn describe_group(&self, group: impl Into<Name>) -> Result<GroupStatus, Error> {
+        let group = group.into();
+        let Answer::Described(description) = self.ask_group(&group, GroupRequest::Describe).await?
+        else {
+            return Err(Doubt::Interrupted.into());
+        };
+        let mut lanes = BTreeMap::<Lane, LaneStatus>::new();
+        for (lane, position) in self.positions(group).await? {
+            lanes.entry(lane).or_default().position = Some(position);
+        }
+        for profile in &description.members {
+            for lane in &profile.lanes {
+                lanes.entry(lane.clone()).or_default().member = Some(profile.member.clone());
+            }
+        }
+        let ends = stream::iter(lanes).map(async |(lane, status)| {
+            let end = self.end_offset(lane.stream.clone(), lane.partition).await.ok();
+            (lane, LaneStatus { end, ..status })
+        });
+        Ok(GroupStatus {
+            description,
+            lanes: ends.buffer_unordered(LOOKUPS_IN_FLIGHT).collect().await,
+        })
+    }
+
+    /// Linearizable. A group that does not exist has none.
+    pub async fn positions(&self, group: impl Into<Name>) -> Result<BTreeMap<Lane, Offset>, Error> {
+        self.positions_of(&group.into(), Vec::new()).await
+    }
+
+    /// Moves the group's position in every partition of the stream, forwards or back, and returns
+    /// where to. It is denied while the group has members, and creates one that does not exist.
+    pub async fn reset_group(
+        &self,
+        group: impl Into<Name>,
+        stream: impl Into<Name>,
+        start: Start,
+    ) -> Result<BTreeMap<StreamPartition, Offset>, Error> {
+        let stream = stream.into();
+        let partitions = self.stream(&stream).await?.partitions;
+        let all = (0..partitions).map(|p| Position { partition: StreamPartition(p), start });
+        let offsets = self.resolve(&stream, all.collect()).await?;
+        self.set_positions(group, stream, &offsets).await?;
+        Ok(offsets)
+    }
+
+    /// Like [`Self::reset_group`], for just these partitions.
+    pub async fn set_positions(
+        &self,
+        group: impl Into<Name>,
+        stream: Name,
+        offsets: &BTreeMap<StreamPartition, Offset>,
+    ) -> Result<(), Error> {
+        let position =
+            |(&partition, &offset)| (Lane { stream: stream.clone(), partition }, Saved::at(offset));
+        let reset = GroupRequest::Reset(offsets.iter().map(position).collect());
+        Ok(self.ask_group(&group.into(), reset).await.map(drop)?)
+    }
+
+    /// With its positions. It is denied while the group has members.
+    pub async fn delete_group(&self, group: impl Into<Name>) -> Result<(), Error> {
+        Ok(self.ask_group(&group.into(), GroupRequest::Delete).await.map(drop)?)
+    }
+
+    /// The offsets that these starts come to now. One past the end counts as the end.
+    pub async fn resolve(
+        &self,
+        stream: &Name,
+        starts: Vec<Position>,
+    ) -> Result<BTreeMap<StreamPartition, Offset>, Error> {
+        let lookups = stream::iter(starts).map(|Position { partition, start }| async move {
+            let offset = match start {
+                Start::End => self.end_offset(stream.clone(), partition).await?,
+                Start::Offset(it) => it.min(self.end_offset(stream.clone(), partition).await?),
+                Start::Time(_) => {
+                    let fetch =
+                        Fetch { max_bytes: 1, ..Fetch::new(stream.clone(), partition, start) };
+                    self.fetch(fetch).await?.first
+                }
+            };
+            Ok((partition, offset))
+        });
+        lookups.buffer_unordered(LOOKUPS_IN_FLIGHT).try_collect().await
+    }
+
+    pub(super) async fn positions_of(
+        &self,
+        group: &Name,
+        lanes: Vec<Lane>,
+    ) -> Result<BTreeMap<Lane, Offset>, Error> {
+        match self.ask_group(group, GroupRequest::Positions(lanes)).await? {
+            Answer::Positions(saved) => {
+                Ok(saved.into_iter().map(|(at, it)| (at, it.offset)).collect())
+            }
+            _ => Err(Doubt::Interrupted.into()),
+        }
+    }
+}

@@ -1,0 +1,110 @@
+//! Finding a group's coordinator, and asking until it answers. Every request is safe to repeat.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use kore_control::GroupId;
+use kore_groups::{Answer, Denial, Heartbeat, Reply};
+use kore_model::{Name, NodeId, PartitionId, Refusal};
+use kore_wire::{GroupCall, GroupList, GroupRequest, Options};
+use tokio::time::{sleep, timeout};
+
+use crate::Client;
+
+/// How long a node has to answer, beyond what it may hold a heartbeat for. It doubles each time.
+const PATIENCE: Duration = Duration::from_millis(750);
+pub(super) const PAUSE: Duration = Duration::from_millis(50);
+
+impl Client {
+    /// What the other calls on groups are made of. A heartbeat may be held on top of the timeout.
+    pub async fn ask_group(&self, group: &Name, request: GroupRequest) -> Reply {
+        let hold = match &request {
+            GroupRequest::Heartbeat(beat) => Heartbeat::hold(beat.session_timeout),
+            _ => Duration::ZERO,
+        };
+        let is_change = matches!(request, GroupRequest::Reset(_) | GroupRequest::Delete);
+        let options = Options { timeout: self.timeout, direct: true };
+        let (call, mut is_in_doubt) = (GroupCall { group: group.clone(), options, request }, false);
+        let partition = self.map().catalog.partition_of_group(group);
+        let asking = self.keep_asking(partition, &call, hold, &mut is_in_doubt);
+        let reply = timeout(self.timeout.saturating_add(hold), asking).await;
+        match reply.unwrap_or(Err(Refusal::Unavailable { partition: Some(partition) }.into())) {
+            Err(Denial::UnknownGroup) if is_change && is_in_doubt => Ok(Answer::Done),
+            Err(_) if is_change && is_in_doubt => Err(Denial::InDoubt),
+            reply => reply,
+        }
+    }
+
+    /// The groups of all the partitions that answer within the timeout.
+    pub async fn list_groups(&self) -> GroupList {
+        let all = (0..self.map().catalog.partitions).map(PartitionId);
+        let (mut missing, mut groups) = (BTreeSet::from_iter(all.clone()), BTreeMap::new());
+        let options = Options { timeout: self.timeout, direct: true };
+        let gathering = async {
+            let mut patience = PATIENCE;
+            while !missing.is_empty() {
+                let map = self.map();
+                let replicas = missing.iter().filter_map(|&it| map.placement(it.into()));
+                let nodes: BTreeSet<NodeId> = replicas.flat_map(|it| it.holders()).collect();
+                let ask = |node| async move {
+                    self.driver.grpc(node).await?.list_groups(options).await.ok()
+                };
+                let mut lists: FuturesUnordered<_> = nodes.into_iter().map(ask).collect();
+                while let Ok(Some(list)) = timeout(patience, lists.next()).await {
+                    let GroupList { groups: theirs, partitions } = list.unwrap_or_default();
+                    groups.extend(theirs.into_iter().map(|it| (it.group.clone(), it)));
+                    partitions.iter().for_each(|partition| _ = missing.remove(partition));
+                    if missing.is_empty() {
+                        return;
+                    }
+                }
+                sleep(PAUSE).await;
+                _ = self.describe().await;
+                patience = patience.saturating_mul(2);
+            }
+        };
+        _ = timeout(self.timeout, gathering).await;
+        let partitions = all.filter(|partition| !missing.contains(partition)).collect();
+        GroupList { groups: groups.into_values().collect(), partitions }
+    }
+
+    /// `is_in_doubt` says at every moment whether some copy may have been acted on unanswered.
+    async fn keep_asking(
+        &self,
+        partition: PartitionId,
+        call: &GroupCall,
+        hold: Duration,
+        is_in_doubt: &mut bool,
+    ) -> Reply {
+        let (group, mut patience) = (GroupId::from(partition), PATIENCE);
+        loop {
+            if let Some(node) = self.driver.with(|dispatcher| dispatcher.locate(group)) {
+                let was_in_doubt = *is_in_doubt;
+                let asked = async {
+                    let connection = self.driver.grpc(node).await?;
+                    *is_in_doubt = true;
+                    connection.group(call.clone()).await.ok()
+                };
+                let reply = timeout(hold + patience, asked).await;
+                if matches!(&reply, Ok(Some(reply)) if *reply != Err(Denial::InDoubt)) {
+                    *is_in_doubt = was_in_doubt;
+                }
+                match reply {
+                    Ok(Some(Err(Denial::Refused(Refusal::NotLeader { leader, .. })))) => {
+                        self.driver.with(|dispatcher| dispatcher.redirect(node, group, leader));
+                    }
+                    Ok(Some(Err(denial))) if denial.is_retryable() => {}
+                    Ok(Some(reply)) => return reply,
+                    Ok(None) => self.driver.with(|dispatcher| dispatcher.suspect(node)),
+                    Err(_) => {
+                        self.driver.with(|dispatcher| dispatcher.suspect(node));
+                        patience = patience.saturating_mul(2);
+                    }
+                }
+            }
+            sleep(PAUSE).await;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The settings with which a consumer joins its group.
+
+use std::time::Duration;
+
+use kore_groups::Subscription;
+use kore_model::{Advance, Name, Progress, StreamPartition};
+use kore_wire::Start;
+
+use super::Consumer;
+use crate::{Client, Error};
+
+#[derive(Clone, Debug)]
+#[must_use = "nothing happens until `join`"]
+pub struct Joining {
+    pub(super) client: Client,
+    pub(super) group: Name,
+    pub(super) subscription: Subscription,
+    pub(super) name: Name,
+    pub(super) start: Start,
+    pub(super) session_timeout: Duration,
+    pub(super) release_timeout: Duration,
+    pub(super) save_every: Option<Duration>,
+    pub(super) events_per_poll: usize,
+}
+
+impl Client {
+    /// Prepares a member of `group`, which is created if it does not exist. The stream's partitions
+    /// are shared out among the members that follow it.
+    pub fn consumer(&self, group: impl Into<Name>, stream: impl Into<Name>) -> Joining {
+        Joining {
+            client: self.clone(),
+            group: group.into(),
+            subscription: Subscription { stream: stream.into(), partitions: Vec::new() },
+            name: "kore-client".into(),
+            start: Start::OLDEST,
+            session_timeout: Duration::from_secs(10),
+            release_timeout: Duration::from_secs(30),
+            save_every: None,
+            events_per_poll: 500,
+        }
+    }
+}
+
+impl Joining {
+    /// What an operator sees it as.
+    pub fn name(self, name: impl Into<Name>) -> Self {
+        Self { name: name.into(), ..self }
+    }
+
+    /// The group follows just these partitions. All its members must name the same ones.
+    pub fn only(mut self, partitions: impl IntoIterator<Item = StreamPartition>) -> Self {
+        self.subscription.partitions = partitions.into_iter().collect();
+        self
+    }
+
+    /// For a partition in which the group has no position. The default is the oldest event.
+    pub fn start(self, start: Start) -> Self {
+        Self { start, ..self }
+    }
+
+    /// How long after its process dies or freezes it is replaced. The default is 10 seconds.
+    pub fn session_timeout(self, session_timeout: Duration) -> Self {
+        Self { session_timeout, ..self }
+    }
+
+    /// How long a rebalance waits for its next poll before it is replaced. The default is 30 seconds.
+    pub fn release_timeout(self, release_timeout: Duration) -> Self {
+        Self { release_timeout, ..self }
+    }
+
+    /// Each poll then says that the events of earlier ones have been dealt with. Their positions
+    /// are saved this often, and before a partition is given up. Events come at least once.
+    pub fn save_every(self, period: Duration) -> Self {
+        Self { save_every: Some(period), ..self }
+    }
+
+    /// The most that [`Consumer::poll`] returns. The default is 500, which leaves room in one batch
+    /// for several writes an event.
+    pub fn events_per_poll(self, events: usize) -> Self {
+        Self { events_per_poll: events.max(1), ..self }
+    }
+
+    pub async fn join(self) -> Result<Consumer, Error> {
+        self.client.stream(&self.subscription.stream).await?;
+        Consumer::join(self).await
+    }
+
+    pub(super) fn progress(&self, member: &Name, advances: Vec<Advance>) -> Progress {
+        let (group, stream) = (self.group.clone(), self.subscription.stream.clone());
+        Progress { group, member: member.clone(), stream, advances }
+    }
+}

@@ -1,0 +1,106 @@
+//! The partitions that one member of a group holds, and how far it has got in each.
+//!
+//! Whatever has been delivered stays *unsaved* until its position is known to have committed, even
+//! if its partition is lost meanwhile. So a batch that has the effects of an event always has its
+//! position too, and that is what the cluster turns away if another has dealt with the event.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+
+use kore_groups::Assignment;
+use kore_model::{Advance, Generation, Offset, StreamPartition};
+use kore_wire::{Position, Start};
+
+#[derive(Debug, Default)]
+pub struct Holdings {
+    held: BTreeMap<StreamPartition, Holding>,
+    unsaved: BTreeMap<StreamPartition, Advance>,
+    /// A batch was sent for the unsaved events, and is not known to have committed.
+    is_staked: bool,
+}
+
+#[derive(Debug)]
+struct Holding {
+    generation: Generation,
+    /// `None` until the group's position has been read.
+    cursor: Option<Cursor>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Cursor {
+    saved: Offset,
+    next: Start,
+}
+
+impl Holdings {
+    /// A partition that was given again in a later generation has had other holders in between.
+    pub fn assign(&mut self, assignment: &Assignment) {
+        self.held
+            .retain(|partition, it| assignment.partitions.get(partition) == Some(&it.generation));
+        for (&partition, &generation) in &assignment.partitions {
+            self.held.entry(partition).or_insert(Holding { generation, cursor: None });
+        }
+    }
+
+    /// The partitions whose positions must be read before their events can be.
+    pub fn unplaced(&self) -> impl Iterator<Item = (StreamPartition, Generation)> {
+        self.held.iter().filter(|(_, it)| it.cursor.is_none()).map(|(&p, it)| (p, it.generation))
+    }
+
+    /// `saved` must have been read since the partition was last [`Self::unplaced`].
+    pub fn place(&mut self, partition: StreamPartition, saved: Option<Offset>) {
+        let next = saved.map_or(Start::OLDEST, Start::Offset);
+        let cursor = Cursor { saved: saved.unwrap_or_default(), next };
+        self.held.entry(partition).and_modify(|holding| holding.cursor = Some(cursor));
+    }
+
+    /// Where each partition that has been placed goes on.
+    pub fn positions(&self) -> Vec<Position> {
+        let position = |(&partition, holding): (_, &Holding)| {
+            Some(Position { partition, start: holding.cursor?.next })
+        };
+        self.held.iter().filter_map(position).collect()
+    }
+
+    /// The partition's events up to `to` have been handed to the application.
+    pub fn deliver(&mut self, partition: StreamPartition, to: Offset) {
+        let Holding { generation, cursor } = self.held.get_mut(&partition).expect("it is held");
+        let cursor = cursor.as_mut().expect("it has been placed");
+        cursor.next = Start::Offset(to);
+        let advance = Advance { partition, generation: *generation, from: Some(cursor.saved), to };
+        let unsaved = self.unsaved.entry(partition).or_insert(advance);
+        unsaved.to = unsaved.to.max(to);
+    }
+
+    pub fn unsaved(&self) -> impl Iterator<Item = Advance> {
+        self.unsaved.values().copied()
+    }
+
+    /// A batch is about to be sent with what is [`Self::unsaved`].
+    pub fn stake(&mut self) {
+        self.is_staked = true;
+    }
+
+    /// Takes what is unsaved to have been saved. Returns as much of it as is still this member's.
+    pub fn settle(&mut self) -> Vec<Advance> {
+        self.is_staked = false;
+        let settle = |advance: Advance| {
+            let holding = self.held.get_mut(&advance.partition)?;
+            holding.cursor.as_mut().filter(|_| holding.generation == advance.generation)?.saved =
+                advance.to;
+            Some(advance)
+        };
+        take(&mut self.unsaved).into_values().filter_map(settle).collect()
+    }
+
+    /// Goes back to the group's positions if a batch was staked and lost, and says whether it was.
+    pub fn rewind(&mut self) -> bool {
+        let is_lost = take(&mut self.is_staked);
+        if is_lost {
+            for partition in take(&mut self.unsaved).into_keys() {
+                self.held.entry(partition).and_modify(|holding| holding.cursor = None);
+            }
+        }
+        is_lost
+    }
+}
