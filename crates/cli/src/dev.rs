@@ -17,6 +17,8 @@ use crate::failure::{Failure, Kind};
 use crate::output::{Output, columns, count, note, or_dash};
 
 const WATCH_EVERY: Duration = Duration::from_millis(200);
+/// The first node's, unless it is taken.
+const KAFKA_PORT: u16 = 9092;
 
 const NEXT_STEPS: &str = "
 Try these in another terminal. Ctrl-C here stops the cluster.
@@ -47,7 +49,9 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, output: Output) -> Result<(), Failure> {
+        let usual_port = kore_local::reserve_port(KAFKA_PORT);
         let options = Options {
+            kafka_port: usual_port.as_ref().map(|_| KAFKA_PORT),
             nodes: self.nodes.get(),
             partitions: self.partitions,
             dir: self.dir,
@@ -95,6 +99,7 @@ struct Ready {
 struct Node {
     node: usize,
     address: String,
+    kafka: String,
     pid: Option<u32>,
     dir: String,
 }
@@ -104,6 +109,7 @@ impl Ready {
         let node = |node| Node {
             node: node + 1,
             address: cluster.address(node).into(),
+            kafka: cluster.kafka_address(node),
             pid: cluster.pid(node),
             dir: cluster.data_dir(node).display().to_string(),
         };
@@ -114,9 +120,9 @@ impl Ready {
 impl fmt::Display for Ready {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Kore is ready, with {}.\n", count(self.nodes.len(), "node"))?;
-        let row = |Node { node, address, pid, dir }: &Node| {
-            [node.to_string(), address.clone(), or_dash(*pid), dir.clone()]
+        let row = |Node { node, address, kafka, pid, dir }: &Node| {
+            [node.to_string(), address.clone(), kafka.clone(), or_dash(*pid), dir.clone()]
         };
-        columns(f, ["NODE", "ADDRESS", "PID", "DIRECTORY"], self.nodes.iter().map(row))
+        columns(f, ["NODE", "ADDRESS", "KAFKA", "PID", "DIRECTORY"], self.nodes.iter().map(row))
     }
 }

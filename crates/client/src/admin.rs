@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use kore_control::{Amendment, ClusterMap, GroupId, Member, Proposal, Standing};
 use kore_model::{Name, NodeId, Response, Retention, Stream, StreamPartition};
-use kore_wire::NodeStatus;
+use kore_wire::{Leadership, NodeStatus};
 
 use crate::policy::Task;
 use crate::transport::Connection;
@@ -112,6 +112,12 @@ impl Client {
 
     pub async fn node_status(&self, address: &str) -> Result<NodeStatus, Error> {
         Connection::ask(address, self.timeout, Connection::node_status).await
+    }
+
+    /// Who that node believes to lead the groups of which it has replicas.
+    pub async fn leaders_at(&self, address: &str) -> Result<Vec<Leadership>, Error> {
+        let description = Connection::ask(address, self.timeout, |node| node.describe(u64::MAX));
+        Ok(description.await?.leaders)
     }
 
     /// Vouches that the node's disk is not an old copy. If it is, acknowledged writes can be lost.

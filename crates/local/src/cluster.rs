@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::thread::sleep;
@@ -104,6 +105,17 @@ impl Cluster {
 
     pub fn addresses(&self) -> Vec<String> {
         self.hosts.iter().map(|host| host.address.clone()).collect()
+    }
+
+    pub fn kafka_address(&self, node: usize) -> String {
+        let mut address: SocketAddr = self.address(node).parse().expect("it is `ip:port`");
+        let chosen = self.options.kafka_port.filter(|_| node == 0);
+        address.set_port(chosen.unwrap_or(address.port() + 1));
+        address.to_string()
+    }
+
+    pub fn kafka_addresses(&self) -> Vec<String> {
+        (0..self.nodes()).map(|node| self.kafka_address(node)).collect()
     }
 
     pub fn node_at(&self, address: &str) -> Option<usize> {
@@ -225,6 +237,7 @@ impl Cluster {
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]).arg("serve");
         command.args(["--listen", address, "--seeds", &self.addresses().join(",")]);
+        command.args(["--kafka-listen", &self.kafka_address(node)]);
         command.arg("--data-dir").arg(self.data_dir(node));
         command.args(self.options.common_flags(self.nodes()));
         command.args(self.options.own_flags.get(node).into_iter().flatten());

@@ -26,6 +26,8 @@ pub struct Options {
     pub own_flags: Vec<Vec<String>>,
     /// One for each node, overriding `nodes`. If empty, nodes get free loopback ports.
     pub hosts: Vec<Host>,
+    /// For the first node. Otherwise a node serves Kafka on the port after its own.
+    pub kafka_port: Option<u16>,
     /// How long to wait for nodes to get ready.
     pub patience: Duration,
 }
@@ -54,6 +56,7 @@ impl Options {
             flags: Vec::new(),
             own_flags: Vec::new(),
             hosts: Vec::new(),
+            kafka_port: None,
             patience: Duration::from_secs(120),
         }
     }

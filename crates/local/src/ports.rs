@@ -9,7 +9,8 @@ use crate::Error;
 const PORTS: Range<u16> = 10_000..32_000;
 const TRIES_MAX: usize = 1000;
 
-/// Keeps other local clusters off a TCP port, by holding the UDP port of the same number.
+/// Keeps other local clusters off an even TCP port and the next, which is for Kafka, by holding the
+/// UDP port of the same number.
 #[derive(Debug)]
 pub struct Reservation {
     pub address: String,
@@ -18,10 +19,17 @@ pub struct Reservation {
 
 pub fn reserve() -> Result<Reservation, Error> {
     let attempt = |_| {
-        let port = rand::random_range(PORTS);
-        let claim = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
-        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
-        Some(Reservation { address: format!("127.0.0.1:{port}"), _claim: claim })
+        let port = rand::random_range(PORTS) & !1;
+        reserve_port(port).filter(|_| is_free(port + 1))
     };
     (0..TRIES_MAX).find_map(attempt).ok_or(Error::NoPort)
+}
+
+pub fn reserve_port(port: u16) -> Option<Reservation> {
+    let claim = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+    is_free(port).then(|| Reservation { address: format!("127.0.0.1:{port}"), _claim: claim })
+}
+
+fn is_free(port: u16) -> bool {
+    TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
 }

@@ -11,7 +11,7 @@ pub type Name = smol_str::SmolStr;
 
 /// The table in which every cluster keeps how far its Kafka producers have come. Nobody could
 /// create one of this name, and the numbers that are given out never reach its own.
-pub const PRODUCERS: &str = "#producers";
+pub const PRODUCERS: &str = "$producers";
 const PRODUCERS_ID: TableId = TableId(1 << 30);
 
 /// All that is needed to say which partition a request belongs to.

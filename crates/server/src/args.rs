@@ -33,6 +33,13 @@ pub struct ServeArgs {
     /// Where others reach this node [default: where it listens]
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
+    /// Where to listen for Kafka's clients [default: port 9092 beside `--listen`, or a free one if
+    /// that is taken]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub kafka_listen: Option<String>,
+    /// Where Kafka's clients reach this node [default: that port, on the host where others do]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub kafka_advertise: Option<String>,
     /// The founding nodes, in the same order on each; or to join, any nodes of the cluster
     /// [default: a cluster of one]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
@@ -99,6 +106,8 @@ pub struct ServeArgs {
 pub struct Options {
     pub listen: String,
     pub advertise: Option<String>,
+    pub kafka_listen: Option<String>,
+    pub kafka_advertise: Option<String>,
     pub seeds: Vec<String>,
     pub rack: String,
     pub data_dir: PathBuf,
@@ -120,7 +129,9 @@ impl ServeArgs {
         let file = self.config.as_deref().map(Self::read).transpose()?.unwrap_or_default();
         let seeds = self.seeds.or(file.seeds).unwrap_or_default();
         let advertise = self.advertise.or(file.advertise);
-        seeds.iter().chain(&advertise).try_for_each(|address| check_address(address))?;
+        let kafka_advertise = self.kafka_advertise.or(file.kafka_advertise);
+        let mut addresses = seeds.iter().chain(&advertise).chain(&kafka_advertise);
+        addresses.try_for_each(|address| check_address(address))?;
         let usual = Settings::default();
         let settings = Settings {
             partitions: self.partitions.or(file.partitions).unwrap_or(usual.partitions),
@@ -146,6 +157,8 @@ impl ServeArgs {
         Ok(Options {
             listen: self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into()),
             advertise,
+            kafka_listen: self.kafka_listen.or(file.kafka_listen),
+            kafka_advertise,
             seeds,
             rack: self.rack.or(file.rack).unwrap_or_default(),
             data_dir,

@@ -1,7 +1,8 @@
-//! The node's one port. It opens before anything else, so that a node which is blank or still
+//! The node's port for peers and native clients. It opens before anything else, so that a node which is blank or still
 //! replaying can say so.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -10,7 +11,7 @@ use kore_control::{ClusterMap, DiskId};
 use kore_node::Incarnation;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
@@ -25,6 +26,8 @@ const SILENCE_MAX: Duration = Duration::from_secs(30);
 const IDLE_MAX: Duration = Duration::from_secs(60);
 /// Accepting fails when file descriptors run out, and trying at once would not help.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// Room for every client to reconnect at once.
+const ACCEPT_BACKLOG: u32 = 4096;
 /// The percentages of file descriptors that clients cannot take. A node that could not open its
 /// next log segment would have to stop.
 const FOR_FILES: u64 = 6;
@@ -80,26 +83,27 @@ impl Door {
 
     pub async fn accept(self: Arc<Self>, listener: TcpListener) {
         loop {
-            match listener.accept().await {
-                Ok((socket, _)) if self.is_in_reserve(&socket, FOR_FILES) => {}
-                Ok((socket, caller)) => {
-                    let door = self.clone();
-                    tokio::spawn(async move {
-                        match door.greet(socket).await {
-                            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
-                                warn!(%caller, %error, "closed a connection");
-                            }
-                            Err(error) => debug!(%caller, %error, "lost a connection"),
-                            Ok(()) => {}
-                        }
-                    });
-                }
-                Err(error) => {
-                    warn!(%error, "cannot accept a connection");
-                    sleep(ACCEPT_PAUSE).await;
-                }
+            let (socket, caller) = next_caller(&listener).await;
+            if self.is_in_reserve(&socket, FOR_FILES) {
+                continue;
             }
+            let door = self.clone();
+            tokio::spawn(async move {
+                match door.greet(socket).await {
+                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                        warn!(%caller, %error, "closed a connection");
+                    }
+                    Err(error) => debug!(%caller, %error, "lost a connection"),
+                    Ok(()) => {}
+                }
+            });
         }
+    }
+
+    /// Whether there is room for one more client, whose host is then watched.
+    pub fn takes_client(&self, socket: &TcpStream) -> io::Result<bool> {
+        SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_MAX))?;
+        Ok(!self.is_in_reserve(socket, FOR_FILES + FOR_PEERS))
     }
 
     /// The system gives out the lowest free descriptor, so a high one means that few are left.
@@ -116,11 +120,28 @@ impl Door {
             return peer::serve(socket, self).await;
         }
         if let Some((_, clients)) = self.running.get()
-            && !self.is_in_reserve(&socket, FOR_FILES + FOR_PEERS)
+            && self.takes_client(&socket)?
         {
-            SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_MAX))?;
             clients.admit(socket.into_std()?, first[0]).await;
         }
         Ok(())
+    }
+}
+
+pub async fn listen(address: &str) -> io::Result<TcpListener> {
+    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(ACCEPT_BACKLOG)
+}
+
+pub async fn next_caller(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => warn!(%error, "cannot accept a connection"),
+        }
+        sleep(ACCEPT_PAUSE).await;
     }
 }

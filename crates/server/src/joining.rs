@@ -8,6 +8,7 @@ use tokio::time::{sleep, timeout};
 use tracing::info;
 
 use crate::founding::{self, Misfit, Presence, Step};
+use crate::node::Node;
 use crate::peer::handshake::{self, Answer, Hello};
 
 const PAUSE_MIN: Duration = Duration::from_millis(10);
@@ -30,10 +31,7 @@ pub async fn find_cluster(me: &Presence, settings: Settings) -> ClusterMap {
             }
             Step::Adopt(map) => return map.clone(),
             Step::Join(map) => {
-                let voters = map.control.holders().filter_map(|id| map.members.get(&id));
-                let voters: Vec<_> = voters.map(|member| member.address.clone()).collect();
-                let hello = Hello::Admit(map.cluster, proposal.clone());
-                let answers = ask_all(&voters, &hello, handshake::PATIENCE).await;
+                let answers = propose(map, proposal.clone()).await;
                 let mut maps = answers.into_iter().filter_map(|answer| answer?.map);
                 if let Some(map) = maps.find(|map| map.node_with_disk(me.disk).is_some()) {
                     return map;
@@ -51,8 +49,26 @@ pub async fn find_cluster(me: &Presence, settings: Settings) -> ClusterMap {
     }
 }
 
+/// Returns once the node's map has this for its Kafka address, as after a restart it does already.
+pub async fn advertise(node: &Node, kafka: &str) {
+    let amendment = Amendment::Advertise { node: node.id, kafka: kafka.into() };
+    let (proposal, mut pause) = (Proposal { token: rand::random(), amendment }, PAUSE_MIN);
+    while node.view.map().members[&node.id].kafka.as_deref() != Some(kafka) {
+        propose(&node.view.map(), proposal.clone()).await;
+        sleep(pause).await;
+        pause = PAUSE_MAX.min(pause + pause / 4);
+    }
+}
+
 pub async fn check_fit(me: &Presence, ours: &ClusterMap) -> Result<(), Misfit> {
     founding::check(me, ours, &ask_all(&me.seeds, &Hello::WhoAreYou, CHECK_PATIENCE).await)
+}
+
+/// To each of the control group, since one of them leads.
+async fn propose(map: &ClusterMap, proposal: Proposal) -> Vec<Option<Presence>> {
+    let voters = map.control.holders().filter_map(|id| map.members.get(&id));
+    let voters: Vec<_> = voters.map(|member| member.address.clone()).collect();
+    ask_all(&voters, &Hello::Admit(map.cluster, proposal), handshake::PATIENCE).await
 }
 
 async fn ask_all(addresses: &[String], hello: &Hello, patience: Duration) -> Vec<Option<Presence>> {

@@ -23,6 +23,7 @@ mod error;
 mod founding;
 mod identity;
 mod joining;
+mod kafka_door;
 mod machine;
 mod node;
 mod pace;

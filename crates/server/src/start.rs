@@ -9,16 +9,16 @@ use kore_node::{Config, DiskState, Worker};
 use kore_storage::{
     Checkpoints, Disk, EventStore, EventStoreConfig, Health, RealDisk, Wal, WalConfig,
 };
-use tokio::net::{TcpListener, TcpSocket, lookup_host};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
-use crate::api::Api;
+use crate::api::{Api, KafkaHost};
 use crate::args::Options;
-use crate::door::Door;
+use crate::door::{self, Door};
 use crate::error::halt_on_panic;
 use crate::identity::{Identity, Membership};
+use crate::kafka_door::KafkaDoor;
 use crate::node::Node;
 use crate::pace::Servant;
 use crate::threads::{self, Runtimes};
@@ -29,11 +29,9 @@ const LOG_CACHE_BYTES: usize = 256 << 20;
 const SLICE_BYTES: usize = 256 << 10;
 /// More than arrive in a turn below capacity. With what they ask of peers, a few milliseconds.
 const JOBS_PER_TURN: usize = 128;
-/// Room for every client to reconnect at once.
-const ACCEPT_BACKLOG: u32 = 4096;
 /// For each runtime's reads of the disk. Further reads wait their turn.
 const READERS_MAX: usize = 16;
-/// For gRPC, which consumers use. Fewer threads have fuller rounds, and so cost less.
+/// For gRPC, which consumers use, and again for Kafka. Fewer threads have fuller rounds, and so cost less.
 const SHARDS_PER_CLIENTS_THREAD: usize = 4;
 const READY_POLL: Duration = Duration::from_millis(10);
 
@@ -51,11 +49,16 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
         peers.block_on(async { signal(SignalKind::terminate()) }).map_err(Error::Signal)?;
     let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
     let clients = runtime("kore-clients", threads, || Servant::Clients.nap())?;
-    let runtimes = Runtimes { clients: clients.handle().clone(), peers: peers.handle().clone() };
+    let kafka = runtime("kore-kafka", threads, || Servant::Clients.nap())?;
+    let runtimes = Runtimes {
+        clients: clients.handle().clone(),
+        kafka: kafka.handle().clone(),
+        peers: peers.handle().clone(),
+    };
     let starting = peers.spawn_blocking(move || start(&options, &runtimes));
     let stopped = peers.block_on(stopping::on_signal(signal, starting));
     // Peers take an orderly end of our connections for proof that the process has ended.
-    std::mem::forget((clients, peers));
+    std::mem::forget((clients, kafka, peers));
     stopped
 }
 
@@ -63,10 +66,11 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
 fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
     let peers = &runtimes.peers;
-    let listening = peers.block_on(listen(&options.listen));
+    let listening = peers.block_on(door::listen(&options.listen));
     let cannot_listen = |cause| Error::Listen { address: options.listen.clone(), cause };
     let listener = listening.map_err(cannot_listen)?;
-    let address = options.address(listener.local_addr().map_err(cannot_listen)?)?;
+    let bound = listener.local_addr().map_err(cannot_listen)?;
+    let address = options.address(bound)?;
 
     let saved = Identity::load(&*disk)?;
     // An identity found on disk may be an old copy, even one that has yet to join.
@@ -115,36 +119,37 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let began = Instant::now();
     threads::start(&node, &api, Worker::all(&config, map), wal, runtimes, options)?;
     info!(took = ?began.elapsed(), "replayed the log");
+    // Only now, or its clients would wait for a replay when other nodes could serve them.
+    let kafka = runtimes.kafka.block_on(KafkaDoor::bind(options, bound, &address))?;
+    let kafka_address = kafka.address.clone();
+    runtimes.kafka.spawn(kafka.accept(door.clone(), KafkaHost(api.clone())));
     // History is the less urgent part of catching up.
     door.open(node.clone(), api.open(options.catch_up_bytes_per_second / 2));
 
     runtimes.clients.spawn(node.bells.clone().ring());
     runtimes.clients.spawn(node.bells.clone().sweep_boards());
     runtimes.clients.spawn(planning::run(node.clone()));
-    runtimes.peers.spawn(announce_when_ready(node.clone(), address));
+    runtimes.peers.spawn(announce_when_ready(node.clone(), address, kafka_address));
     Ok(node)
 }
 
-async fn announce_when_ready(node: Arc<Node>, address: String) {
+async fn announce_when_ready(node: Arc<Node>, address: String, kafka: String) {
+    joining::advertise(&node, &kafka).await;
     while !node.is_ready() {
         tokio::time::sleep(READY_POLL).await;
     }
     info!("ready");
-    _ = writeln!(std::io::stdout(), "ready: node {} is serving on {address}", node.id);
+    let id = node.id;
+    _ = writeln!(
+        std::io::stdout(),
+        "ready: node {id} is serving on {address}, and Kafka on {kafka}"
+    );
 }
 
 fn runtime(name: &str, threads: usize, rest: fn()) -> Result<Runtime, Error> {
     let mut builder = Builder::new_multi_thread();
     builder.thread_name(name).worker_threads(threads).max_blocking_threads(READERS_MAX);
     builder.on_thread_park(rest).enable_all().build().map_err(Error::Thread)
-}
-
-async fn listen(address: &str) -> std::io::Result<TcpListener> {
-    let address = lookup_host(address).await?.next().ok_or(std::io::ErrorKind::NotFound)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(ACCEPT_BACKLOG)
 }
 
 /// The log is trimmed by whole segments, so they must be a small part of it.

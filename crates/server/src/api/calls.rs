@@ -14,21 +14,22 @@ use kore_wire::{Amend, Answer, Call, GroupCall, GroupList, GroupRequest, Options
 use super::names::NEW_NAME_PATIENCE;
 use super::{Api, Room};
 use crate::clock;
+use crate::threads::Charge;
 
 impl Api {
     pub(super) async fn call(&self, call: Call, room: Room) -> Answer {
         let Call { number, options, mut request } = call;
         let mut minted = None;
-        let response = self.respond(&mut request, options, &mut minted, &room).await;
+        let response = self.respond(&mut request, options, &mut minted, room.charge).await;
         Answer { number, minted, response: response.unwrap_or_else(Response::Refused) }
     }
 
-    async fn respond(
+    pub(super) async fn respond(
         &self,
         request: &mut Request,
         Options { timeout, direct }: Options,
         minted: &mut Option<RequestId>,
-        room: &Room,
+        charge: Charge,
     ) -> Result<Response, Refusal> {
         let deadline = clock::instant() + timeout;
         let patience = || (deadline - clock::instant()) / 2;
@@ -42,7 +43,7 @@ impl Api {
             batch.id.clone_from(minted);
         }
         let job = self.look_up(patience(), direct, |map| Job::new(map, request)).await?;
-        Ok(match self.node.run(job, room.charge, deadline).await {
+        Ok(match self.node.run(job, charge, deadline).await {
             Response::Refused(Refusal::NotLeader { .. }) if !direct => {
                 self.forwarder().call(request.clone(), deadline - clock::instant()).await
             }
@@ -95,14 +96,14 @@ impl Api {
         GroupList { groups: groups.concat(), partitions }
     }
 
-    pub(super) async fn amend(&self, amend: Amend, room: Room) -> Response {
+    pub(super) async fn amend(&self, amend: Amend, charge: Charge) -> Response {
         let Amend { mut proposal, options: Options { timeout, direct } } = amend;
         let deadline = clock::instant() + timeout;
         if proposal.token == 0 {
             proposal.token = rand::random_range(1..=u64::MAX);
         }
         let job = Job::amend(proposal.clone());
-        let response = match self.node.run(job, room.charge, deadline).await {
+        let response = match self.node.run(job, charge, deadline).await {
             Response::Refused(Refusal::NotLeader { .. }) if !direct => {
                 self.forwarder().amend(proposal, deadline - clock::instant()).await
             }

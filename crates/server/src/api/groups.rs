@@ -7,10 +7,10 @@ use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
 use kore_groups::{
-    Answer, CHORE_TIMEOUT, Caller, Chore, Coordinator, Credentials, Denial, Description, Effect,
-    Input, Join, Joined, Lane, Outlook, Reply, Request, Summary, Sync, Synced, TICK,
+    Answer, CHORE_TIMEOUT, Caller, Chore, Coordinator, Effect, Input, Outlook, Reply, Request,
+    Summary, TICK,
 };
-use kore_model::{Batch, Name, PartitionId, Saved};
+use kore_model::{Batch, Name, PartitionId};
 use kore_node::Job;
 use parking_lot::Mutex;
 use slab::Slab;
@@ -37,16 +37,6 @@ struct State {
     coordinator: Coordinator,
     callers: Slab<oneshot::Sender<Reply>>,
     is_ticking: bool,
-}
-
-/// Asks, and takes out the one kind of answer that the request has.
-macro_rules! ask {
-    ($groups:ident, $group:ident, $request:expr, $kind:pat => $answer:expr) => {
-        match $groups.ask($group, $request).await? {
-            $kind => Ok($answer),
-            other => unreachable!("the coordinator answered {other:?}"),
-        }
-    };
 }
 
 /// A node answers only for the groups that it coordinates. A call that is dropped still runs.
@@ -121,63 +111,5 @@ impl Groups {
                 return;
             }
         }
-    }
-}
-
-/// Kafka's requests, each with its own kind of answer.
-#[expect(dead_code, reason = "the Kafka protocol has yet to call them")]
-impl Groups {
-    pub async fn join(&self, group: Name, join: Join) -> Result<Joined, Denial> {
-        ask!(self, group, Request::Join(join), Answer::Joined(joined) => joined)
-    }
-
-    pub async fn sync(&self, group: Name, sync: Sync) -> Result<Synced, Denial> {
-        ask!(self, group, Request::Sync(sync), Answer::Synced(synced) => synced)
-    }
-
-    pub async fn beat(&self, group: Name, by: Credentials) -> Result<(), Denial> {
-        self.ask(group, Request::Beat(by)).await.map(drop)
-    }
-
-    pub async fn leave(
-        &self,
-        group: Name,
-        member: Name,
-        instance: Option<Name>,
-    ) -> Result<(), Denial> {
-        self.ask(group, Request::Leave { member, instance }).await.map(drop)
-    }
-
-    pub async fn save(
-        &self,
-        group: Name,
-        by: Option<Credentials>,
-        positions: Vec<(Lane, Saved)>,
-    ) -> Result<(), Denial> {
-        self.ask(group, Request::Save { by, positions }).await.map(drop)
-    }
-
-    pub async fn unsave(&self, group: Name, lanes: Vec<Lane>) -> Result<(), Denial> {
-        self.ask(group, Request::Unsave(lanes)).await.map(drop)
-    }
-
-    pub async fn positions(
-        &self,
-        group: Name,
-        of: Option<Vec<Lane>>,
-    ) -> Result<Vec<(Lane, Saved)>, Denial> {
-        ask!(self, group, Request::Positions(of), Answer::Positions(positions) => positions)
-    }
-
-    pub async fn describe(&self, group: Name) -> Result<Description, Denial> {
-        ask!(self, group, Request::Describe, Answer::Described(description) => description)
-    }
-
-    pub async fn delete(&self, group: Name) -> Result<(), Denial> {
-        self.ask(group, Request::Delete).await.map(drop)
-    }
-
-    pub async fn list_here(&self) -> Vec<Summary> {
-        self.list_by_partition().await.into_iter().flat_map(|(_, groups)| groups).collect()
     }
 }

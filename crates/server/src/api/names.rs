@@ -44,7 +44,7 @@ impl Api {
         }
     }
 
-    async fn latest_map(&self, patience: Duration) -> Option<Arc<ClusterMap>> {
+    pub(super) async fn latest_map(&self, patience: Duration) -> Option<Arc<ClusterMap>> {
         let question = Proposal { token: rand::random(), amendment: Amendment::Nothing };
         let answer = self.forwarder().amend(question, patience).await;
         let Response::Changed { map_version } = answer else { return None };

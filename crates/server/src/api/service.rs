@@ -96,7 +96,7 @@ impl Kore for Service {
 
     async fn amend(&self, request: Request<pb::AmendRequest>) -> Reply<pb::Answer> {
         answer(match self.admit::<_, Amend>(request.into_inner()) {
-            Ok((amend, room)) => self.0.amend(amend, room).await,
+            Ok((amend, room)) => self.0.amend(amend, room.charge).await,
             Err(refusal) => Response::Refused(refusal),
         })
     }

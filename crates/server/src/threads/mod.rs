@@ -42,6 +42,7 @@ use crate::{Error, machine};
 #[derive(Clone)]
 pub struct Runtimes {
     pub clients: Handle,
+    pub kafka: Handle,
     pub peers: Handle,
 }
 

@@ -217,6 +217,11 @@ impl EventStore {
         self.find(stream, partition).map_or(Ok(Ok(Offset(0))), |series| series.offset_at(time))
     }
 
+    /// The first offset that has not been dropped.
+    pub fn first(&self, stream: StreamId, partition: PartitionId) -> Offset {
+        self.find(stream, partition).map_or(Offset(0), |series| series.floor())
+    }
+
     /// The offset of the next event to be appended.
     pub fn end(&self, stream: StreamId, partition: PartitionId) -> Offset {
         self.find(stream, partition).map_or(Offset(0), |series| series.end())

@@ -1,0 +1,69 @@
+//! Bounds the memory that clients can make a node hold.
+//!
+//! Small things are not counted, and large ones may take only the first half of a budget. So
+//! however greedy some connections are, heartbeats get through, and so do requests of usual sizes.
+
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+use crate::failure::Hangup;
+
+pub const SMALL_BYTES: usize = 64 << 10;
+/// Twice what clients allow themselves for a record batch.
+const USUAL_BYTES: usize = 2 << 20;
+
+pub struct Budget {
+    all: usize,
+    left: Arc<Semaphore>,
+}
+
+/// Part of a budget, for as long as it is kept.
+#[derive(Default)]
+pub struct Claim(Option<OwnedSemaphorePermit>);
+
+impl Budget {
+    pub fn new(bytes: usize) -> Self {
+        Self { all: bytes, left: Arc::new(Semaphore::new(bytes)) }
+    }
+
+    /// Raises the claim to `bytes`.
+    pub fn raise(&self, claim: &mut Claim, bytes: usize) -> Result<(), Hangup> {
+        let more = bytes.saturating_sub(claim.0.as_ref().map_or(0, |held| held.num_permits()));
+        if bytes <= SMALL_BYTES {
+            return Ok(());
+        } else if more > self.all || (bytes > USUAL_BYTES && more > self.spare()) {
+            return Err(Hangup::NoRoom);
+        }
+        let permit = self.left.clone().try_acquire_many_owned(more as u32);
+        let mut permit = permit.map_err(|_| Hangup::NoRoom)?;
+        claim.0.take().into_iter().for_each(|held| permit.merge(held));
+        claim.0 = Some(permit);
+        Ok(())
+    }
+
+    /// What is left for large things.
+    pub fn spare(&self) -> usize {
+        self.left.available_permits().saturating_sub(self.all / 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_large_leave_room_for_the_usual_and_the_usual_for_the_small() {
+        let budget = Budget::new(4 * USUAL_BYTES);
+        let claim = |bytes| {
+            let mut claim = Claim::default();
+            budget.raise(&mut claim, bytes).ok().map(|()| claim)
+        };
+        let large = claim(2 * USUAL_BYTES).unwrap();
+        assert!(claim(USUAL_BYTES + 1).is_none());
+        let _usual = [claim(USUAL_BYTES).unwrap(), claim(USUAL_BYTES).unwrap()];
+        assert!(claim(SMALL_BYTES + 1).is_none() && claim(SMALL_BYTES).is_some());
+        drop(large);
+        assert!(claim(USUAL_BYTES).is_some());
+    }
+}

@@ -1,0 +1,112 @@
+//! A topic's configuration, of which only the retention can be chosen.
+
+use std::time::Duration;
+
+use itertools::Itertools;
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::DescribeConfigsRequest;
+use kafka_protocol::messages::create_topics_request::CreatableTopicConfig;
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::describe_configs_response::*;
+use kore_control::ClusterMap;
+use kore_model::{Retention, limits};
+
+use crate::failure::Failure;
+use crate::place::{Topic, text};
+use crate::{Broker, Host, topics};
+
+const TOPIC: i8 = 2;
+const SET_FOR_TOPIC: i8 = 1;
+const DEFAULT: i8 = 5;
+const UNLIMITED: &str = "-1";
+/// These tune what Kore does not have, or does its own way, and no consumer could tell.
+const IGNORED: &[&str] = &[
+    "compression.type",
+    "delete.retention.ms",
+    "flush.messages",
+    "flush.ms",
+    "max.message.bytes",
+    "min.insync.replicas",
+    "segment.bytes",
+    "segment.ms",
+    "unclean.leader.election.enable",
+];
+
+impl<H: Host> Broker<H> {
+    /// Whatever is not a topic has no configuration.
+    pub(crate) async fn describe_configs(
+        &self,
+        request: DescribeConfigsRequest,
+    ) -> DescribeConfigsResponse {
+        let resources = request.resources.iter();
+        let resources =
+            resources.unique_by(|it| (it.resource_type, &it.resource_name)).collect_vec();
+        let map = self.map_that(|map| resources.iter().all(|it| describe(map, it).is_ok())).await;
+        let result = |resource: &DescribeConfigsResource| {
+            let configs = describe(&map, resource);
+            DescribeConfigsResult::default()
+                .with_resource_type(resource.resource_type)
+                .with_resource_name(resource.resource_name.clone())
+                .with_error_code(configs.as_ref().err().map_or(0, Code::code))
+                .with_error_message(None)
+                .with_configs(configs.unwrap_or_default())
+        };
+        DescribeConfigsResponse::default().with_results(resources.into_iter().map(result).collect())
+    }
+}
+
+pub fn retention(configs: &[CreatableTopicConfig]) -> Result<Retention, Failure> {
+    let mut retention = Retention::default();
+    for config in configs {
+        let (name, value) = (config.name.as_str(), config.value.as_deref().unwrap_or_default());
+        match (name, value, value.parse()) {
+            ("retention.ms", UNLIMITED, _) => retention.age = limits::LIFETIME,
+            ("retention.ms", _, Ok(ms)) => {
+                retention.age = Duration::from_millis(ms).min(limits::LIFETIME);
+            }
+            ("retention.bytes", UNLIMITED, _) => retention.bytes = None,
+            ("retention.bytes", _, Ok(bytes)) => retention.bytes = Some(bytes),
+            ("cleanup.policy", "delete", _) | ("message.timestamp.type", "CreateTime", _) => {}
+            _ if IGNORED.contains(&name) => {}
+            _ => {
+                let why = format!("a Kore stream cannot have {name:.100}={value:.100}");
+                return Err(Failure::new(Code::InvalidConfig, why));
+            }
+        }
+    }
+    Ok(retention)
+}
+
+fn describe(
+    map: &ClusterMap,
+    resource: &DescribeConfigsResource,
+) -> Result<Vec<DescribeConfigsResourceResult>, Code> {
+    if resource.resource_type != TOPIC {
+        return Ok(Vec::new());
+    }
+    let retention = Topic::named(map, &resource.resource_name)?.stream.retention;
+    let keys = resource.configuration_keys.as_deref().unwrap_or_default();
+    let is_wanted = |name: &str| keys.is_empty() || keys.iter().any(|key| key == name);
+    let configs = settings(map, retention).into_iter().zip(settings(map, Retention::default()));
+    let config = |((name, value), (_, usual)): ((&str, String), (_, String))| {
+        DescribeConfigsResourceResult::default()
+            .with_name(text(name))
+            .with_config_source(if value == usual { DEFAULT } else { SET_FOR_TOPIC })
+            .with_value(Some(text(value)))
+            .with_read_only(true)
+    };
+    Ok(configs.filter(|((name, _), _)| is_wanted(name)).map(config).collect())
+}
+
+fn settings(map: &ClusterMap, Retention { age, bytes }: Retention) -> [(&'static str, String); 6] {
+    let age = (age < limits::LIFETIME).then_some(age.as_millis() as u64);
+    let limit = |limit: Option<u64>| limit.map_or(UNLIMITED.into(), |limit| limit.to_string());
+    [
+        ("cleanup.policy", "delete".into()),
+        ("max.message.bytes", limits::EVENT_BYTES.to_string()),
+        ("message.timestamp.type", "CreateTime".into()),
+        ("min.insync.replicas", (topics::copies(map) / 2 + 1).to_string()),
+        ("retention.bytes", limit(bytes)),
+        ("retention.ms", limit(age)),
+    ]
+}

@@ -1,0 +1,159 @@
+//! One client's connection. Its requests are answered in their order.
+//!
+//! Produce requests run side by side, as some clients send one for each partition. Any other waits
+//! for those before it, and runs alone.
+
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::ProduceRequest;
+use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedWriteHalf;
+use tokio::task::{JoinError, JoinHandle};
+use tracing::{debug, warn};
+
+use crate::budget::Claim;
+use crate::failure::Hangup;
+use crate::fetch::Session;
+use crate::frame::Frames;
+use crate::produce::{self, Relays};
+use crate::request::{self, Body, Head, Request};
+use crate::response::Response;
+use crate::{Broker, Host};
+
+/// Beyond this, the connection is not read.
+const PRODUCING_MAX: usize = 256;
+
+/// `None` if the producer wants no answer.
+type Produced = Result<Option<Response>, Hangup>;
+
+struct Connection<H: Host> {
+    broker: Arc<Broker<H>>,
+    caller: IpAddr,
+    socket: OwnedWriteHalf,
+    /// Each is a task, so that it lets go of what others need though its client stops reading.
+    producing: FuturesOrdered<JoinHandle<Produced>>,
+    relays: Relays,
+    session: Session<H>,
+}
+
+impl<H: Host> Broker<H> {
+    /// Returns when the connection has ended.
+    pub async fn serve(self: Arc<Self>, socket: TcpStream, caller: SocketAddr) {
+        match Connection::run(self, socket, caller.ip()).await {
+            Ok(()) => {}
+            Err(Hangup::Io(error)) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
+                debug!(%caller, %error, "lost a Kafka connection");
+            }
+            Err(why) => warn!(%caller, %why, "closed a Kafka connection"),
+        }
+    }
+}
+
+impl<H: Host> Connection<H> {
+    async fn run(broker: Arc<Broker<H>>, socket: TcpStream, caller: IpAddr) -> Result<(), Hangup> {
+        let (incoming, socket) = socket.into_split();
+        let (mut frames, (producing, relays, session)) =
+            (Frames::new(incoming), Default::default());
+        let mut this = Self { broker, caller, socket, producing, relays, session };
+        loop {
+            let has_room = this.producing.len() < PRODUCING_MAX;
+            tokio::select! {
+                Some(produced) = this.producing.next() => this.acknowledge(produced).await?,
+                frame = frames.next(&this.broker.requests), if has_room => {
+                    let Some((frame, mut claim)) = frame? else { return this.drain().await };
+                    let request = Request::decode(frame)?;
+                    this.broker.requests.raise(&mut claim, request.bytes)?;
+                    this.handle(request, claim).await?;
+                }
+            }
+        }
+    }
+
+    async fn handle(&mut self, request: Request, claim: Claim) -> Result<(), Hangup> {
+        let Request { head, body, .. } = request;
+        if !matches!(body, Body::Produce(_)) {
+            self.drain().await?;
+        }
+        let (broker, head) = (&self.broker, &head);
+        let response = match body {
+            Body::Produce(it) => return self.produce(head.clone(), it, claim).await,
+            Body::ApiVersions => api_versions(head),
+            Body::InitProducerId(it) => Response::new(head, &produce::init_producer_id(it)),
+            Body::Fetch(it) => self.session.fetch(broker, head, it).await,
+            Body::ListOffsets(it) => Response::new(head, &broker.list_offsets(it).await),
+            Body::Metadata(it) => Response::new(head, &broker.metadata(head, it).await),
+            Body::CreateTopics(it) => Response::new(head, &broker.create_topics(it).await),
+            Body::DeleteTopics(it) => Response::new(head, &broker.delete_topics(it).await),
+            Body::DescribeConfigs(it) => Response::new(head, &broker.describe_configs(it).await),
+            Body::FindCoordinator(it) => {
+                Response::new(head, &broker.find_coordinator(head, it).await)
+            }
+            Body::JoinGroup(it) => {
+                Response::new(head, &broker.join_group(head, self.caller, it).await)
+            }
+            Body::SyncGroup(it) => Response::new(head, &broker.sync_group(it).await),
+            Body::Heartbeat(it) => Response::new(head, &broker.heartbeat(it).await),
+            Body::LeaveGroup(it) => Response::new(head, &broker.leave_group(head, it).await),
+            Body::OffsetCommit(it) => Response::new(head, &broker.offset_commit(it).await),
+            Body::OffsetFetch(it) => Response::new(head, &broker.offset_fetch(head, it).await),
+            Body::OffsetDelete(it) => Response::new(head, &broker.offset_delete(it).await),
+            Body::ListGroups(it) => Response::new(head, &broker.list_groups(it).await),
+            Body::DescribeGroups(it) => {
+                Response::new(head, &broker.describe_groups(head, it).await)
+            }
+            Body::DeleteGroups(it) => Response::new(head, &broker.delete_groups(it).await),
+        };
+        response?.send(&mut self.socket, &broker.responses).await
+    }
+
+    async fn produce(
+        &mut self,
+        head: Head,
+        it: ProduceRequest,
+        claim: Claim,
+    ) -> Result<(), Hangup> {
+        let wants_answer = it.acks != 0;
+        let map = self.broker.map_with(it.topic_data.iter().map(|topic| &topic.name)).await;
+        let answer = self.broker.produce(&map, it, &mut self.relays);
+        self.producing.push_back(tokio::spawn(async move {
+            let (answer, _claim) = (answer.await, claim);
+            let mut results = answer.responses.iter().flat_map(|topic| &topic.partition_responses);
+            if wants_answer {
+                Response::new(&head, &answer).map(Some)
+            } else if results.all(|result| result.error_code == 0) {
+                Ok(None)
+            } else {
+                // There is no other way to make it look up its leaders again.
+                Err(Hangup::Unheard)
+            }
+        }));
+        Ok(())
+    }
+
+    async fn acknowledge(&mut self, produced: Result<Produced, JoinError>) -> Result<(), Hangup> {
+        let Some(response) = produced.expect("a panic ends the process")? else { return Ok(()) };
+        response.send(&mut self.socket, &self.broker.responses).await
+    }
+
+    async fn drain(&mut self) -> Result<(), Hangup> {
+        while let Some(produced) = self.producing.next().await {
+            self.acknowledge(produced).await?;
+        }
+        Ok(())
+    }
+}
+
+/// A version that is too new is answered in the oldest, which every client can read.
+fn api_versions(head: &Head) -> Result<Response, Hangup> {
+    let answer = request::api_versions();
+    if request::is_served(head.key, head.version) {
+        return Response::new(head, &answer);
+    }
+    let answer = answer.with_error_code(Code::UnsupportedVersion.code());
+    Response::new(&Head { version: 0, ..head.clone() }, &answer)
+}

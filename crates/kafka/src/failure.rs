@@ -1,0 +1,95 @@
+//! The two ways to say no: with an error code, or by hanging up.
+
+use std::io;
+
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::protocol::StrBytes;
+use kore_model::{Invalid, Refusal, Rejection, Response};
+use thiserror::Error;
+
+/// Why a connection is closed.
+#[derive(Debug, Error)]
+pub enum Hangup {
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("a request claims to have {0} bytes")]
+    Size(i32),
+    #[error("version {version} of Kafka's API {key} is not served")]
+    Unsupported { key: i16, version: i16 },
+    #[error("a message is malformed, or has too many parts: {0}")]
+    Codec(#[from] anyhow::Error),
+    #[error("Kafka's clients are taking too much of this node's memory")]
+    NoRoom,
+    #[error("the client stalled in the middle of a message")]
+    Stalled,
+    #[error("a producer that wants no answers was refused")]
+    Unheard,
+}
+
+/// What a client is told. It retries or gives up by the code alone.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    pub code: Code,
+    why: Option<String>,
+}
+
+impl Failure {
+    pub fn new(code: Code, why: impl ToString) -> Self {
+        Self { code, why: Some(why.to_string()) }
+    }
+
+    /// Of all the codes, this is the one on which every client gives up at once.
+    pub fn no_transactions() -> Self {
+        let why = "Kore has no Kafka transactions; a native batch is atomic";
+        Self::new(Code::TransactionalIdAuthorizationFailed, why)
+    }
+
+    /// For a response that is not the success that was hoped for.
+    pub fn instead(response: Response) -> Self {
+        match response {
+            Response::Refused(refusal) => refusal.into(),
+            Response::Verdict(Err(Rejection::Dropped)) => Code::UnknownTopicOrPartition.into(),
+            Response::Unknown(doubt) => Self::new(Code::RequestTimedOut, doubt),
+            other => Self::new(Code::UnknownServerError, format!("{other:?}")),
+        }
+    }
+
+    /// As a response's two fields.
+    pub fn fields<T>(result: &Result<T, Self>) -> (i16, Option<StrBytes>) {
+        let fields = |failure: &Self| (failure.code.code(), failure.why.clone().map(Into::into));
+        result.as_ref().err().map_or((0, None), fields)
+    }
+}
+
+impl From<Code> for Failure {
+    fn from(code: Code) -> Self {
+        Self { code, why: None }
+    }
+}
+
+/// To Kafka's clients too, each of these codes means that nothing was written.
+impl From<Refusal> for Failure {
+    fn from(refusal: Refusal) -> Self {
+        let code = match &refusal {
+            Refusal::NotLeader { .. } | Refusal::Unavailable { .. } => Code::NotLeaderOrFollower,
+            Refusal::Busy { .. } | Refusal::Contended => Code::NotEnoughReplicas,
+            Refusal::DiskFull | Refusal::NearLimit { .. } => Code::KafkaStorageError,
+            Refusal::Invalid(invalid) => match invalid {
+                Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. } => {
+                    Code::UnknownTopicOrPartition
+                }
+                Invalid::TooLarge { .. } => Code::MessageTooLarge,
+                Invalid::AlreadyExists(_) => Code::TopicAlreadyExists,
+                Invalid::OffsetDropped { .. } => Code::OffsetOutOfRange,
+                _ => Code::InvalidRequest,
+            },
+        };
+        Self::new(code, refusal)
+    }
+}
+
+impl From<Invalid> for Failure {
+    fn from(invalid: Invalid) -> Self {
+        Refusal::from(invalid).into()
+    }
+}

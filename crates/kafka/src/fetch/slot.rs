@@ -1,0 +1,169 @@
+//! One partition of a fetch session.
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError as Code;
+use kore_control::ClusterMap;
+use kore_model::{Invalid, NodeId, Offset, Refusal, StreamId, StreamPartition};
+use kore_wire::Start;
+
+use super::answer::{Portion, Title};
+use crate::leaders::replicas;
+use crate::{Broker, Host, Place};
+
+pub struct Slot {
+    pub place: Place,
+    title: Title,
+    /// Which of the session's bells is this one's, and which of that bell's marks.
+    pub rope: (usize, usize),
+    /// Whether a read might find something that the last one did not.
+    pub is_due: bool,
+    /// The client's last. It stands until it is changed, or until it is not wanted.
+    order: Order,
+    is_wanted: bool,
+    /// The first offset, and the furthest end that has been heard of.
+    kept: (Offset, Offset),
+    told: Option<(Offset, Offset)>,
+    haul: Haul,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Order {
+    from: Offset,
+    max_bytes: usize,
+}
+
+/// What has been found for the present fetch.
+#[derive(Default)]
+struct Haul {
+    batches: Vec<Bytes>,
+    bytes: usize,
+    next: Option<Offset>,
+    error: Option<Code>,
+    nearer: Option<NodeId>,
+}
+
+/// What the slots share during one fetch.
+pub struct Reading<'a, H> {
+    pub broker: &'a Broker<H>,
+    pub map: &'a ClusterMap,
+    /// The client's, or empty.
+    pub rack: &'a str,
+    pub room: usize,
+    pub taken: usize,
+    pub has_errors: bool,
+}
+
+impl Order {
+    /// A negative offset is out of range, like any that is past the end.
+    pub fn new(from: i64, max_bytes: i32) -> Self {
+        Self { from: Offset(from as u64), max_bytes: max_bytes.max(0) as usize }
+    }
+}
+
+impl Slot {
+    pub fn new(title: Title, place: Place, order: Order) -> Self {
+        let (rope, kept, told, haul) = Default::default();
+        Self { place, title, rope, is_due: true, order, is_wanted: true, kept, told, haul }
+    }
+
+    pub fn rank(&self) -> (StreamId, StreamPartition) {
+        (self.place.stream, self.place.partition)
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        self.is_wanted
+    }
+
+    pub fn order(&mut self, order: Order) {
+        self.is_due |= order != self.order;
+        (self.order, self.is_wanted) = (order, true);
+    }
+
+    pub fn cancel(&mut self) {
+        (self.is_wanted, self.told) = (false, None);
+    }
+
+    /// Says false if there are events that it has no room for.
+    pub async fn fill<H: Host>(&mut self, reading: &mut Reading<'_, H>) -> bool {
+        if !self.is_wanted || self.haul.error.is_some() {
+            return true;
+        }
+        self.haul.nearer = self.nearer(reading);
+        let fits = if self.haul.nearer.is_some() { Ok(true) } else { self.read(reading).await };
+        self.haul.error = fits.err().filter(|_| self.haul.batches.is_empty());
+        reading.has_errors |= self.haul.error.is_some() || self.haul.nearer.is_some();
+        fits.unwrap_or(true)
+    }
+
+    /// What the client is to be told, if anything.
+    pub fn hand_over(&mut self, is_full: bool) -> Option<Portion> {
+        let Haul { batches, error, nearer, .. } = std::mem::take(&mut self.haul);
+        let has_news = !batches.is_empty() || error.is_some() || nearer.is_some();
+        // Only the client's next order shows that it has taken them.
+        self.is_due |= has_news;
+        let is_told = !is_full && !has_news && self.told == Some(self.kept);
+        if !self.is_wanted || is_told {
+            return None;
+        }
+        self.told = Some(self.kept);
+        let (title, partition) = (self.title.clone(), self.place.partition.0 as i32);
+        let kept = Some(self.kept).filter(|_| error.is_none_or(|it| it == Code::OffsetOutOfRange));
+        Some(Portion { title, partition, error, kept, nearer, batches })
+    }
+
+    /// A leader sends its client to a replica in the client's own rack.
+    fn nearer<H: Host>(&self, reading: &Reading<H>) -> Option<NodeId> {
+        let Reading { broker: Broker { host, .. }, map, rack, .. } = *reading;
+        let is_near = |node: &NodeId| {
+            map.members.get(node).is_some_and(|it| it.rack == rack && it.kafka.is_some())
+        };
+        let carrier = self.place.carrier;
+        let may_send = !rack.is_empty() && !is_near(&host.id()) && self.haul.batches.is_empty();
+        let nearer = may_send.then(|| replicas(map, carrier).find(is_near))?;
+        nearer.filter(|_| host.leader(carrier) == Some(host.id()))
+    }
+
+    /// The first record batch of a response is sent whatever its size, so that no limit hides one.
+    async fn read<H: Host>(&mut self, reading: &mut Reading<'_, H>) -> Result<bool, Code> {
+        let (host, place, haul) = (&reading.broker.host, &self.place, &mut self.haul);
+        if !place.is_held_by(host.id(), reading.map) {
+            return Err(Code::NotLeaderOrFollower);
+        }
+        let from = haul.next.unwrap_or(self.order.from);
+        let room = reading.room.saturating_sub(reading.taken);
+        let room = room.min(self.order.max_bytes.saturating_sub(haul.bytes));
+        let (is_first, is_behind) = (reading.taken == 0, from < self.kept.1);
+        if room == 0 && !is_first && is_behind {
+            return Ok(false);
+        }
+        let page = host.read(place, Start::Offset(from), room).await;
+        self.kept.0 = host.first(place);
+        let page = page.map_err(|refusal| match refusal {
+            Refusal::Invalid(Invalid::OffsetDropped { .. }) => Code::OffsetOutOfRange,
+            _ => Code::NotLeaderOrFollower,
+        })?;
+        self.kept.1 = self.kept.1.max(page.end);
+        if page.is_empty() {
+            self.check_idle(reading.broker, from).await?;
+            self.is_due = false;
+            return Ok(true);
+        } else if page.batches.len() > room && !is_first {
+            return Ok(false);
+        }
+        self.is_due = page.next < page.end;
+        (haul.next, haul.bytes) = (Some(page.next), haul.bytes + page.batches.len());
+        reading.taken += page.batches.len();
+        haul.batches.push(page.batches);
+        Ok(true)
+    }
+
+    /// Whether there is truly nothing to do but wait. A replica that is cut off would wait for ever.
+    /// One that lags must not call an offset out of range, for the client would then jump.
+    async fn check_idle<H: Host>(&mut self, broker: &Broker<H>, from: Offset) -> Result<(), Code> {
+        broker.host.leader(self.place.carrier).ok_or(Code::NotLeaderOrFollower)?;
+        if from > self.kept.1 {
+            self.kept.1 = broker.end(&self.place).await?;
+        }
+        if from > self.kept.1 { Err(Code::OffsetOutOfRange) } else { Ok(()) }
+    }
+}

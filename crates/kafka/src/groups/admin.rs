@@ -1,0 +1,104 @@
+//! Listing, describing and deleting groups. Native ones are shown as if they were Kafka's.
+
+use itertools::Itertools;
+use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
+use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
+use kafka_protocol::messages::list_groups_response::ListedGroup;
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::StrBytes;
+use kore_groups::{Answer, Denial, Description, Profile, Request, State, Summary};
+
+use super::assignment::{self, CONSUMER};
+use super::{code_of, name};
+use crate::place::text;
+use crate::request::Head;
+use crate::{Broker, Host};
+
+const CLASSIC: &str = "Classic";
+/// Before this version, a group that does not exist is described as dead, and that is no error.
+const UNKNOWN_GROUPS: i16 = 6;
+
+impl<H: Host> Broker<H> {
+    /// Those that this node coordinates. A tool asks every broker.
+    pub(crate) async fn list_groups(&self, request: ListGroupsRequest) -> ListGroupsResponse {
+        let passes = |filter: &[StrBytes], word: &str| {
+            filter.is_empty() || filter.iter().any(|it| it.eq_ignore_ascii_case(word))
+        };
+        let is_wanted = |it: &Summary| {
+            passes(&request.states_filter, state(it.state))
+                && passes(&request.types_filter, CLASSIC)
+        };
+        let groups = self.host.groups().await.into_iter().filter(is_wanted).map(|it| {
+            ListedGroup::default()
+                .with_protocol_type(protocol_type(&it))
+                .with_group_id(text(it.group))
+                .with_group_state(text(state(it.state)))
+                .with_group_type(text(CLASSIC))
+        });
+        ListGroupsResponse::default().with_groups(groups.collect())
+    }
+
+    pub(crate) async fn describe_groups(
+        &self,
+        head: &Head,
+        request: DescribeGroupsRequest,
+    ) -> DescribeGroupsResponse {
+        let mut answer = DescribeGroupsResponse::default();
+        for id in request.groups.into_iter().unique() {
+            let dead = DescribedGroup::default().with_group_state(text("Dead"));
+            let group = match self.host.ask(name(&id), Request::Describe).await {
+                Ok(Answer::Described(description)) => describe(description),
+                Err(Denial::UnknownGroup) if head.version < UNKNOWN_GROUPS => dead,
+                reply => dead.with_error_code(code_of(&reply)),
+            };
+            answer.groups.push(group.with_group_id(id));
+        }
+        answer
+    }
+
+    pub(crate) async fn delete_groups(&self, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
+        let mut answer = DeleteGroupsResponse::default();
+        for id in request.groups_names {
+            let code = code_of(&self.host.ask(name(&id), Request::Delete).await);
+            answer
+                .results
+                .push(DeletableGroupResult::default().with_group_id(id).with_error_code(code));
+        }
+        answer
+    }
+}
+
+fn describe(Description { summary, protocol, members, .. }: Description) -> DescribedGroup {
+    let is_native = summary.protocol_type == Summary::NATIVE;
+    let member = |it: Profile| {
+        DescribedGroupMember::default()
+            .with_member_assignment(if is_native {
+                assignment::of(&it.lanes)
+            } else {
+                it.assignment
+            })
+            .with_member_metadata(it.metadata)
+            .with_member_id(text(it.member))
+            .with_group_instance_id(it.instance.map(text))
+            .with_client_id(text(it.origin.client))
+            .with_client_host(text(it.origin.host))
+    };
+    DescribedGroup::default()
+        .with_group_state(text(state(summary.state)))
+        .with_protocol_type(protocol_type(&summary))
+        .with_protocol_data(text(protocol))
+        .with_members(members.into_iter().map(member).collect())
+}
+
+fn protocol_type(Summary { protocol_type, .. }: &Summary) -> StrBytes {
+    text(if *protocol_type == Summary::NATIVE { CONSUMER } else { protocol_type })
+}
+
+fn state(state: State) -> &'static str {
+    match state {
+        State::Empty => "Empty",
+        State::Joining => "PreparingRebalance",
+        State::Assigning => "CompletingRebalance",
+        State::Stable => "Stable",
+    }
+}

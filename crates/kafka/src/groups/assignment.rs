@@ -1,0 +1,42 @@
+//! What consumers put inside the bytes that a group's leader hands to each member.
+
+use bytes::{Buf, BufMut, Bytes};
+use kafka_protocol::messages::ConsumerProtocolAssignment;
+use kafka_protocol::messages::consumer_protocol_assignment::TopicPartition;
+use kafka_protocol::protocol::Encodable;
+use kore_groups::Lane;
+use kore_model::{Name, StreamPartition};
+
+use crate::place::text;
+use crate::request::decode_part;
+
+pub const CONSUMER: &str = "consumer";
+/// Every later one starts with the same fields.
+const VERSION: i16 = 0;
+
+/// None, if the bytes are not a consumer's.
+pub fn lanes(mut assignment: Bytes) -> impl Iterator<Item = Lane> {
+    let decoded = assignment
+        .try_get_i16()
+        .ok()
+        .and_then(|_version| decode_part::<ConsumerProtocolAssignment>(assignment, VERSION).ok());
+    decoded.into_iter().flat_map(|it| it.assigned_partitions).flat_map(|it| {
+        let stream = Name::from(it.topic.as_str());
+        let lane = move |it| Lane { stream: stream.clone(), partition: StreamPartition(it as u32) };
+        it.partitions.into_iter().map(lane)
+    })
+}
+
+/// Shows what a native member holds to Kafka's tools.
+pub fn of(lanes: &[Lane]) -> Bytes {
+    let topics = lanes.chunk_by(|a, b| a.stream == b.stream).map(|lanes| {
+        let partitions = lanes.iter().map(|lane| lane.partition.0 as i32).collect();
+        TopicPartition::default().with_topic(text(&lanes[0].stream)).with_partitions(partitions)
+    });
+    let assignment =
+        ConsumerProtocolAssignment::default().with_assigned_partitions(topics.collect());
+    let mut bytes = Vec::new();
+    bytes.put_i16(VERSION);
+    assignment.encode(&mut bytes, VERSION).expect("a stream's name is short");
+    bytes.into()
+}

@@ -1,0 +1,120 @@
+//! Joining a group, staying in it and leaving it.
+
+use std::net::IpAddr;
+
+use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
+use kafka_protocol::messages::leave_group_response::MemberResponse;
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::StrBytes;
+use kore_groups::{Allotment, Answer, Denial, Join, Origin, Protocol, Request, Subscriber, Sync};
+
+use super::{assignment, code_of, credentials, name};
+use crate::place::text;
+use crate::request::{Head, millis};
+use crate::{Broker, Host};
+
+/// The versions that brought each.
+const MANY_LEAVERS: i16 = 3;
+const IDS_FIRST: i16 = 4;
+const SKIPPED_ASSIGNMENT: i16 = 9;
+/// Of a whole group. Any more are handed to their members all the same, but are not shown as theirs.
+const LANES_MAX: usize = 1 << 17;
+
+impl<H: Host> Broker<H> {
+    pub(crate) async fn join_group(
+        &self,
+        head: &Head,
+        caller: IpAddr,
+        request: JoinGroupRequest,
+    ) -> JoinGroupResponse {
+        let protocols = request.protocols.into_iter();
+        let rebalance_ms = Some(request.rebalance_timeout_ms).filter(|&ms| ms >= 0);
+        let join = Join {
+            member: name(&request.member_id),
+            instance: request.group_instance_id.as_deref().map(name),
+            origin: Origin { client: name(&head.client), host: caller.to_string().into() },
+            session_timeout: millis(request.session_timeout_ms),
+            rebalance_timeout: millis(rebalance_ms.unwrap_or(request.session_timeout_ms)),
+            protocol_type: name(&request.protocol_type),
+            protocols: protocols
+                .map(|it| Protocol { name: name(&it.name), metadata: it.metadata })
+                .collect(),
+            needs_id: head.version >= IDS_FIRST,
+            can_skip_assignment: head.version >= SKIPPED_ASSIGNMENT,
+        };
+        let reply = self.host.ask(name(&request.group_id), Request::Join(join)).await;
+        let answer = JoinGroupResponse::default().with_error_code(code_of(&reply));
+        let member = |Subscriber { member, instance, metadata }| {
+            let it = JoinGroupResponseMember::default().with_member_id(text(member));
+            it.with_group_instance_id(instance.map(text)).with_metadata(metadata)
+        };
+        match reply {
+            Ok(Answer::Joined(joined)) => answer
+                .with_member_id(text(joined.member))
+                .with_generation_id(joined.generation.0 as i32)
+                .with_protocol_type(Some(text(joined.protocol_type)))
+                .with_protocol_name(Some(text(joined.protocol)))
+                .with_leader(text(joined.leader))
+                .with_skip_assignment(joined.skip_assignment)
+                .with_members(joined.members.into_iter().map(member).collect()),
+            Err(Denial::IdRequired(member)) => answer.with_member_id(text(member)),
+            _ => answer.with_member_id(request.member_id),
+        }
+    }
+
+    pub(crate) async fn sync_group(&self, request: SyncGroupRequest) -> SyncGroupResponse {
+        let mut room = LANES_MAX;
+        let shares = request.assignments.into_iter().map(|it| {
+            let lanes: Vec<_> = assignment::lanes(it.assignment.clone()).take(room).collect();
+            room -= lanes.len();
+            Allotment { member: name(&it.member_id), assignment: it.assignment, lanes }
+        });
+        let instance = request.group_instance_id.as_deref();
+        let sync = Sync {
+            by: credentials(&request.member_id, instance, request.generation_id),
+            protocol_type: request.protocol_type.as_deref().map(name),
+            protocol: request.protocol_name.as_deref().map(name),
+            shares: shares.collect(),
+        };
+        let reply = self.host.ask(name(&request.group_id), Request::Sync(sync)).await;
+        let answer = SyncGroupResponse::default().with_error_code(code_of(&reply));
+        let Ok(Answer::Synced(synced)) = reply else { return answer };
+        answer
+            .with_protocol_type(Some(text(synced.protocol_type)))
+            .with_protocol_name(Some(text(synced.protocol)))
+            .with_assignment(synced.assignment)
+    }
+
+    pub(crate) async fn heartbeat(&self, request: HeartbeatRequest) -> HeartbeatResponse {
+        let instance = request.group_instance_id.as_deref();
+        let by = credentials(&request.member_id, instance, request.generation_id);
+        let reply = self.host.ask(name(&request.group_id), Request::Beat(by)).await;
+        HeartbeatResponse::default().with_error_code(code_of(&reply))
+    }
+
+    pub(crate) async fn leave_group(
+        &self,
+        head: &Head,
+        request: LeaveGroupRequest,
+    ) -> LeaveGroupResponse {
+        let leave = |member: &str, instance: &Option<StrBytes>| {
+            let leave =
+                Request::Leave { member: name(member), instance: instance.as_deref().map(name) };
+            self.host.ask(name(&request.group_id), leave)
+        };
+        let mut answer = LeaveGroupResponse::default();
+        if head.version < MANY_LEAVERS {
+            return answer.with_error_code(code_of(&leave(&request.member_id, &None).await));
+        }
+        for it in request.members {
+            let reply = leave(&it.member_id, &it.group_instance_id).await;
+            if matches!(reply, Err(Denial::Refused(_) | Denial::InDoubt | Denial::InvalidName)) {
+                return LeaveGroupResponse::default().with_error_code(code_of(&reply));
+            }
+            let member = MemberResponse::default().with_member_id(it.member_id);
+            let member = member.with_group_instance_id(it.group_instance_id);
+            answer.members.push(member.with_error_code(code_of(&reply)));
+        }
+        answer
+    }
+}

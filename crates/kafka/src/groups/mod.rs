@@ -1,0 +1,100 @@
+//! Classic consumer groups, in the words of the coordinator that native consumers use too.
+
+mod admin;
+mod assignment;
+mod membership;
+mod positions;
+
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::find_coordinator_response::Coordinator;
+use kafka_protocol::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
+use kafka_protocol::protocol::StrBytes;
+use kore_groups::{Credentials, Denial};
+use kore_model::{Generation, Invalid, Name, Refusal};
+
+use crate::failure::Failure;
+use crate::request::Head;
+use crate::{Broker, Host, metadata};
+
+const OF_GROUP: i8 = 0;
+const OF_TRANSACTIONS: i8 = 1;
+/// The version from which a request may ask about several.
+const MANY_COORDINATORS: i16 = 4;
+
+impl<H: Host> Broker<H> {
+    pub(crate) async fn find_coordinator(
+        &self,
+        head: &Head,
+        request: FindCoordinatorRequest,
+    ) -> FindCoordinatorResponse {
+        let is_many = head.version >= MANY_COORDINATORS;
+        let keys = if is_many { request.coordinator_keys } else { vec![request.key] };
+        let map = self.host.map();
+        let partition = |key: &StrBytes| map.catalog.partition_of_group(key);
+        let leaders = self.leaders(&map, keys.iter().map(partition).collect()).await;
+        let find = |key: &StrBytes| match request.key_type {
+            OF_GROUP => (leaders.get(&partition(key)))
+                .and_then(|node| metadata::broker(*node, &map.members[node]))
+                .ok_or(Code::CoordinatorNotAvailable.into()),
+            OF_TRANSACTIONS => Err(Failure::no_transactions()),
+            _ => Err(Code::InvalidRequest.into()),
+        };
+        let mut coordinators = keys.into_iter().map(|key| {
+            let found = find(&key);
+            let (code, why) = Failure::fields(&found);
+            let it =
+                Coordinator::default().with_key(key).with_error_code(code).with_error_message(why);
+            match found {
+                Ok(at) => it.with_node_id(at.node_id).with_host(at.host).with_port(at.port),
+                Err(_) => it.with_node_id(BrokerId(-1)).with_port(-1),
+            }
+        });
+        let answer = FindCoordinatorResponse::default();
+        if is_many {
+            return answer.with_coordinators(coordinators.collect());
+        }
+        let Coordinator { node_id, host, port, error_code, error_message, .. } =
+            coordinators.next().unwrap_or_default();
+        let answer = answer.with_node_id(node_id).with_host(host).with_port(port);
+        answer.with_error_code(error_code).with_error_message(error_message)
+    }
+}
+
+fn name(text: &str) -> Name {
+    text.into()
+}
+
+fn credentials(member: &str, instance: Option<&str>, generation: i32) -> Credentials {
+    let generation = Generation(generation as u32);
+    Credentials { member: name(member), instance: instance.map(name), generation }
+}
+
+fn code_of<T>(reply: &Result<T, Denial>) -> i16 {
+    reply.as_ref().err().map_or(0, |denial| code(denial).code())
+}
+
+fn code(denial: &Denial) -> Code {
+    match denial {
+        Denial::Refused(Refusal::NotLeader { .. }) => Code::NotCoordinator,
+        Denial::Refused(Refusal::Invalid(invalid)) => match invalid {
+            Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. } => {
+                Code::UnknownTopicOrPartition
+            }
+            Invalid::TooLarge { .. } => Code::GroupMaxSizeReached,
+            _ => Code::InvalidRequest,
+        },
+        Denial::Refused(Refusal::Busy { .. }) => Code::CoordinatorLoadInProgress,
+        // On this a client looks for the coordinator again, which this node may be no longer.
+        Denial::Refused(_) | Denial::InDoubt => Code::CoordinatorNotAvailable,
+        Denial::InvalidName => Code::InvalidGroupId,
+        Denial::UnknownGroup => Code::GroupIdNotFound,
+        Denial::UnknownMember => Code::UnknownMemberId,
+        Denial::IdRequired(_) => Code::MemberIdRequired,
+        Denial::StaleGeneration => Code::IllegalGeneration,
+        Denial::Rebalancing => Code::RebalanceInProgress,
+        Denial::InstanceReplaced => Code::FencedInstanceId,
+        Denial::Incompatible => Code::InconsistentGroupProtocol,
+        Denial::InvalidTimeout => Code::InvalidSessionTimeout,
+        Denial::Active => Code::NonEmptyGroup,
+    }
+}

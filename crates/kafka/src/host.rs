@@ -1,0 +1,65 @@
+//! All that the protocol needs of the node that it runs on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_control::{Amendment, ClusterMap};
+use kore_groups::{Reply, Summary};
+use kore_model::{Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId};
+use kore_wire::{Leadership, Page, Start};
+
+use crate::Place;
+
+pub trait Host: Send + Sync + 'static {
+    type Bell: Bell;
+
+    fn id(&self) -> NodeId;
+
+    fn map(&self) -> Arc<ClusterMap>;
+
+    /// A map with every amendment made before the call, unless the control group is too slow.
+    fn latest_map(&self) -> impl Future<Output = Option<Arc<ClusterMap>>> + Send;
+
+    /// As far as this node's replica knows.
+    fn leader(&self, partition: PartitionId) -> Option<NodeId>;
+
+    /// What a node, this one or another, believes of the groups that it has replicas of.
+    fn beliefs(&self, of: NodeId) -> impl Future<Output = Option<Vec<Leadership>>> + Send;
+
+    /// It rises after each change to the map or to a leader.
+    fn changes(&self) -> u64;
+
+    /// Runs the request wherever its leader is. A batch that needs an ID is given one.
+    fn call(&self, request: Request, timeout: Duration) -> impl Future<Output = Response> + Send;
+
+    fn amend(&self, change: Amendment, timeout: Duration) -> impl Future<Output = Response> + Send;
+
+    /// Asks this node's coordinator, which answers only for the groups that are its own.
+    fn ask(&self, group: Name, request: kore_groups::Request)
+    -> impl Future<Output = Reply> + Send;
+
+    /// Those that this node coordinates.
+    fn groups(&self) -> impl Future<Output = Vec<Summary>> + Send;
+
+    /// The first offset that this node's replica has not dropped.
+    fn first(&self, place: &Place) -> Offset;
+
+    /// From this node's replica. The page has at least one record batch, if there is any.
+    fn read(
+        &self,
+        place: &Place,
+        from: Start,
+        max_bytes: usize,
+    ) -> impl Future<Output = Result<Page, Refusal>> + Send;
+
+    /// Every partition starts out marked.
+    fn hang(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Self::Bell;
+}
+
+/// Marks those of its partitions that get new events, and then rings.
+pub trait Bell: Send + Sync {
+    fn rung(&self) -> impl Future<Output = ()> + Send;
+
+    /// Clears the mark of the `nth` partition. Read the partition afterwards, not before.
+    fn take_mark(&self, nth: usize) -> bool;
+}

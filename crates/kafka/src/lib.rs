@@ -1,0 +1,75 @@
+//! The Kafka protocol. A node is a broker, a stream is a topic, and an event is a record.
+//!
+//! It keeps nothing that a crash could lose: what it is asked to do becomes batches, reads and
+//! amendments, which its [`Host`] runs like any other. Whatever a client sends, the worst that it
+//! can bring about is the end of its own connection.
+//!
+//! ```text
+//! socket ─ frame ─ request ─┬─ produce ──────── batches
+//!                           ├─ fetch, offsets ─ pages of events
+//!                           ├─ metadata, topics ─ the map
+//!                           └─ groups ───────── the coordinator
+//! ```
+
+mod budget;
+mod configs;
+mod connection;
+mod failure;
+mod fetch;
+mod frame;
+mod groups;
+mod host;
+mod leaders;
+mod metadata;
+mod offsets;
+mod place;
+mod produce;
+mod request;
+mod response;
+mod topics;
+
+use std::sync::{Arc, OnceLock};
+
+use tokio::sync::Semaphore;
+
+use self::budget::Budget;
+pub use self::host::{Bell, Host};
+use self::leaders::Hearsay;
+pub use self::place::Place;
+use self::produce::Tags;
+
+/// Requests that are arriving, or have yet to be answered.
+const REQUEST_BYTES_MAX: usize = 512 << 20;
+/// Responses that their clients have yet to take.
+const RESPONSE_BYTES_MAX: usize = 512 << 20;
+/// Produced events, from their decompression to their commit. Further ones wait.
+const UNPACKED_BYTES_MAX: usize = 128 << 20;
+
+/// What all of a node's Kafka connections share.
+pub struct Broker<H> {
+    host: H,
+    requests: Budget,
+    responses: Budget,
+    unpacked: Semaphore,
+    hearsay: Hearsay,
+    tags: OnceLock<Tags>,
+}
+
+impl<H: Host> Broker<H> {
+    pub fn new(host: H) -> Arc<Self> {
+        Arc::new(Self {
+            host,
+            requests: Budget::new(REQUEST_BYTES_MAX),
+            responses: Budget::new(RESPONSE_BYTES_MAX),
+            unpacked: Semaphore::new(UNPACKED_BYTES_MAX),
+            hearsay: Hearsay::default(),
+            tags: OnceLock::new(),
+        })
+    }
+}
+
+/// What is decoded from a client's bytes, for the fuzzers.
+pub mod formats {
+    pub use crate::produce::Parcel;
+    pub use crate::request::{Body, Request};
+}

@@ -1,0 +1,104 @@
+//! Brokers, topics and leaders.
+//!
+//! No leader has an epoch. Clients use those to notice that a log was cut back, and the events
+//! that a Kore node has served are never taken back.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::metadata_response::*;
+use kafka_protocol::messages::{BrokerId, MetadataRequest, TopicName};
+use kore_control::{ClusterMap, Member};
+use kore_model::NodeId;
+
+use crate::leaders::{Leaders, replicas};
+use crate::place::{Topic, text};
+use crate::request::Head;
+use crate::{Broker, Host, Place};
+
+impl<H: Host> Broker<H> {
+    /// Asking about a topic never creates it.
+    pub(crate) async fn metadata(&self, head: &Head, request: MetadataRequest) -> MetadataResponse {
+        let asked = request.topics.filter(|topics| head.version > 0 || !topics.is_empty());
+        let mut map = self.host.map();
+        let mut is_sure =
+            asked.as_ref().is_some_and(|it| it.iter().all(|it| find(&map, it).is_ok()));
+        if !is_sure && let Some(latest) = self.host.latest_map().await {
+            (map, is_sure) = (latest, true);
+        }
+        let (mut known, mut topics) = (Vec::new(), Vec::new());
+        match &asked {
+            None => known.extend(Topic::all(&map)),
+            Some(asked) => asked.iter().for_each(|it| match find(&map, it) {
+                Ok(topic) => known.push(topic),
+                Err(code) => {
+                    topics.push(unknown(it, if is_sure { code } else { Code::LeaderNotAvailable }));
+                }
+            }),
+        }
+        let known: Vec<_> = known.into_iter().unique_by(|topic| topic.stream.id).collect();
+        let places = known.iter().flat_map(|topic| topic.places());
+        let carriers: BTreeSet<_> = places.map(|place| place.carrier).collect();
+        let leaders = self.leaders(&map, carriers).await;
+        topics.extend(known.into_iter().map(|topic| describe(&map, topic, &leaders)));
+
+        // Tools wait for every broker that is listed, so one that has fallen silent is not.
+        let needed: BTreeSet<_> = leaders.values().copied().chain([self.host.id()]).collect();
+        let listed =
+            map.nodes().filter(|(id, it)| it.silent_since.is_none() || needed.contains(id));
+        MetadataResponse::default()
+            .with_brokers(listed.filter_map(|(id, member)| broker(id, member)).collect())
+            .with_cluster_id(Some(text(map.cluster)))
+            .with_controller_id(broker_id(self.host.id()))
+            .with_topics(topics)
+    }
+}
+
+pub fn broker_id(node: NodeId) -> BrokerId {
+    BrokerId(node.0 as i32)
+}
+
+/// `None` until the node has said where it listens.
+pub fn broker(node: NodeId, member: &Member) -> Option<MetadataResponseBroker> {
+    let (host, port) = member.kafka.as_ref()?.rsplit_once(':')?;
+    let broker = MetadataResponseBroker::default()
+        .with_node_id(broker_id(node))
+        .with_host(text(host.trim_matches(['[', ']'])))
+        .with_port(port.parse().ok()?)
+        .with_rack((!member.rack.is_empty()).then(|| text(&member.rack)));
+    Some(broker)
+}
+
+fn find<'a>(map: &'a ClusterMap, asked: &MetadataRequestTopic) -> Result<Topic<'a>, Code> {
+    Topic::find(map, asked.name.as_ref(), asked.topic_id)
+}
+
+fn unknown(asked: &MetadataRequestTopic, code: Code) -> MetadataResponseTopic {
+    MetadataResponseTopic::default()
+        .with_name(asked.name.clone().or(Some(TopicName::default())))
+        .with_topic_id(asked.topic_id)
+        .with_error_code(code.code())
+}
+
+fn describe(map: &ClusterMap, topic: Topic, leaders: &Leaders) -> MetadataResponseTopic {
+    let partition = |Place { partition, carrier, .. }| {
+        let placement = map.placement(carrier.into());
+        let all =
+            placement.iter().flat_map(|it| &it.replicas).copied().map(broker_id).collect_vec();
+        let heard = replicas(map, carrier).map(broker_id).collect_vec();
+        let leader = leaders.get(&carrier).copied().map(broker_id);
+        MetadataResponsePartition::default()
+            .with_partition_index(partition.0 as i32)
+            .with_error_code(leader.map_or(Code::LeaderNotAvailable.code(), |_| 0))
+            .with_leader_id(leader.unwrap_or(BrokerId(-1)))
+            .with_offline_replicas(all.iter().copied().filter(|it| !heard.contains(it)).collect())
+            .with_replica_nodes(all)
+            .with_isr_nodes(heard)
+    };
+    MetadataResponseTopic::default()
+        .with_name(Some(text(topic.name)))
+        .with_topic_id(topic.id())
+        .with_partitions(topic.places().map(partition).collect())
+}

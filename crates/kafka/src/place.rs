@@ -1,0 +1,97 @@
+//! From Kafka's topics and partitions to Kore's.
+
+use std::sync::Arc;
+
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::TopicName;
+use kafka_protocol::protocol::StrBytes;
+use kore_control::ClusterMap;
+use kore_model::{Name, NodeId, PartitionId, Stream, StreamId, StreamPartition};
+use uuid::Uuid;
+
+use crate::{Broker, Host};
+
+/// One partition of one stream.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Place {
+    pub name: Name,
+    pub stream: StreamId,
+    pub partition: StreamPartition,
+    /// The cluster's partition that carries it.
+    pub carrier: PartitionId,
+}
+
+/// A stream, as a map has it.
+#[derive(Clone, Copy)]
+pub struct Topic<'a> {
+    map: &'a ClusterMap,
+    pub name: &'a Name,
+    pub stream: &'a Stream,
+}
+
+impl<'a> Topic<'a> {
+    pub fn all(map: &'a ClusterMap) -> impl Iterator<Item = Self> {
+        map.catalog.streams.iter().map(move |(name, stream)| Self { map, name, stream })
+    }
+
+    pub fn named(map: &'a ClusterMap, name: &str) -> Result<Self, Code> {
+        let found = map.catalog.streams.get_key_value(name).ok_or(Code::UnknownTopicOrPartition);
+        found.map(|(name, stream)| Self { map, name, stream })
+    }
+
+    /// Newer requests give an ID, and older ones a name.
+    pub fn find(map: &'a ClusterMap, name: Option<&TopicName>, id: Uuid) -> Result<Self, Code> {
+        if id.is_nil() {
+            return Self::named(map, name.map_or("", |name| name));
+        }
+        Self::all(map).find(|topic| topic.id() == id).ok_or(Code::UnknownTopicId)
+    }
+
+    /// A later stream of the same name has another.
+    pub fn id(&self) -> Uuid {
+        Uuid::from_u64_pair(self.map.cluster.0, self.stream.id.0.into())
+    }
+
+    pub fn place(&self, partition: i32) -> Result<Place, Code> {
+        let partition = StreamPartition(partition as u32);
+        let carrier = self.map.catalog.locate(self.stream, partition);
+        let carrier = carrier.map_err(|_| Code::UnknownTopicOrPartition)?;
+        Ok(Place { name: self.name.clone(), stream: self.stream.id, partition, carrier })
+    }
+
+    pub fn places(self) -> impl Iterator<Item = Place> {
+        (0..).map_while(move |partition| self.place(partition).ok())
+    }
+}
+
+impl Place {
+    pub(crate) fn find(map: &ClusterMap, topic: &str, partition: i32) -> Result<Self, Code> {
+        Topic::named(map, topic)?.place(partition)
+    }
+
+    pub(crate) fn is_held_by(&self, node: NodeId, map: &ClusterMap) -> bool {
+        map.placement(self.carrier.into()).is_some_and(|placement| placement.is_held_by(node))
+    }
+}
+
+impl<H: Host> Broker<H> {
+    /// This node's map if that `suffices`, and otherwise the latest that can be had.
+    pub(crate) async fn map_that(
+        &self,
+        suffices: impl FnOnce(&ClusterMap) -> bool,
+    ) -> Arc<ClusterMap> {
+        let map = self.host.map();
+        if suffices(&map) { map } else { self.host.latest_map().await.unwrap_or(map) }
+    }
+
+    pub(crate) async fn map_with(
+        &self,
+        mut topics: impl Iterator<Item = &TopicName>,
+    ) -> Arc<ClusterMap> {
+        self.map_that(|map| topics.all(|name| Topic::named(map, name).is_ok())).await
+    }
+}
+
+pub fn text<T: From<StrBytes>>(text: impl ToString) -> T {
+    StrBytes::from_string(text.to_string()).into()
+}

@@ -1,0 +1,159 @@
+//! Each record batch that a producer sends becomes one Kore batch.
+//!
+//! - So its events are committed together or not at all, at consecutive offsets. Whatever `acks`
+//!   says, they are answered only once they are on a majority's disks.
+//! - What a connection sends to one partition is committed in that order. It is a *relay*: each
+//!   record batch waits for the one before to hand it the baton.
+
+mod compression;
+mod parcel;
+mod sequence;
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::produce_request::PartitionProduceData;
+use kafka_protocol::messages::produce_response::*;
+use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceRequest};
+use kore_control::ClusterMap;
+use kore_model::{Append, Batch, Offset, Request, Response, StreamId, StreamPartition};
+use tokio::sync::oneshot;
+
+pub use self::parcel::Parcel;
+use self::sequence::Baton;
+pub use self::sequence::Tags;
+use crate::failure::Failure;
+use crate::request::millis;
+use crate::{Broker, Host, Place};
+
+const TIMEOUT_MIN: Duration = Duration::from_secs(1);
+/// Well short of a client's own patience, so that one stuck partition leaves it its connection.
+const TIMEOUT_MAX: Duration = Duration::from_secs(5);
+
+/// A connection's, by partition: where the next record batch gets its baton.
+#[derive(Default)]
+pub struct Relays(HashMap<(StreamId, StreamPartition), oneshot::Receiver<Baton>>);
+
+/// One record batch's part in a relay.
+struct Leg {
+    place: Place,
+    before: Option<oneshot::Receiver<Baton>>,
+    after: oneshot::Sender<Baton>,
+}
+
+impl Relays {
+    fn enter(&mut self, place: Place) -> Leg {
+        let (after, next) = oneshot::channel();
+        Leg { before: self.0.insert((place.stream, place.partition), next), place, after }
+    }
+}
+
+impl<H: Host> Broker<H> {
+    /// The request takes its place in the connection's order at once, and runs when it is polled.
+    pub(crate) fn produce(
+        self: &Arc<Self>,
+        map: &ClusterMap,
+        request: ProduceRequest,
+        relays: &mut Relays,
+    ) -> impl Future<Output = ProduceResponse> + use<H> {
+        let ProduceRequest { transactional_id, acks, timeout_ms, topic_data, .. } = request;
+        let timeout = millis(timeout_ms).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
+        let mut enter = |topic: &str, partition| match acks {
+            _ if transactional_id.is_some() => Err(Failure::no_transactions()),
+            -1..=1 => Ok(relays.enter(Place::find(map, topic, partition)?)),
+            _ => Err(Code::InvalidRequiredAcks.into()),
+        };
+        let topics = topic_data.into_iter().map(|topic| {
+            let answers = topic
+                .partition_data
+                .into_iter()
+                .map(|data| self.clone().answer(enter(&topic.name, data.index), data, timeout));
+            let answers = join_all(answers);
+            let answered = TopicProduceResponse::default().with_name(topic.name);
+            answers.map(|answers| answered.with_partition_responses(answers))
+        });
+        join_all(topics).map(|topics| ProduceResponse::default().with_responses(topics))
+    }
+
+    async fn answer(
+        self: Arc<Self>,
+        leg: Result<Leg, Failure>,
+        data: PartitionProduceData,
+        timeout: Duration,
+    ) -> PartitionProduceResponse {
+        let first = leg.as_ref().map_or(-1, |leg| self.host.first(&leg.place).0 as i64);
+        let appended = match leg {
+            // Boxed, or every partition that a request names would have room for all of it.
+            Ok(leg) => Box::pin(self.run(leg, data.records.unwrap_or_default(), timeout)).await,
+            Err(failure) => Err(failure),
+        };
+        let (code, why) = Failure::fields(&appended);
+        PartitionProduceResponse::default()
+            .with_index(data.index)
+            .with_base_offset(appended.map_or(-1, |offset| offset.0 as i64))
+            .with_log_start_offset(first)
+            .with_error_code(code)
+            .with_error_message(why)
+    }
+
+    async fn run(&self, leg: Leg, bytes: Bytes, timeout: Duration) -> Result<Offset, Failure> {
+        let mut baton = match leg.before {
+            Some(before) => before.await.unwrap_or(Baton::Dropped),
+            None => Baton::Fresh,
+        };
+        let appended = self.append(&leg.place, bytes, &mut baton, timeout).await;
+        _ = leg.after.send(if appended.is_ok() { baton } else { Baton::Dropped });
+        appended
+    }
+
+    /// Returns the offset of the first event.
+    async fn append(
+        &self,
+        place: &Place,
+        bytes: Bytes,
+        baton: &mut Baton,
+        timeout: Duration,
+    ) -> Result<Offset, Failure> {
+        let is_held = place.is_held_by(self.host.id(), &self.host.map());
+        if !is_held || self.host.leader(place.carrier).is_none() {
+            return Err(Code::NotLeaderOrFollower.into());
+        }
+        let parcel = Parcel::check(bytes)?;
+        let room = self.unpacked.acquire_many(parcel.weight_max() as u32).await;
+        let mut room = room.expect("it is never closed");
+        let (events, weight) = parcel.unpack()?;
+        drop(room.split(parcel.weight_max() - weight));
+
+        let (stream, partition) = (&place.name, Some(place.partition));
+        let events =
+            events.into_iter().map(|event| Append { stream: stream.clone(), partition, event });
+        let batch = Batch { events: events.collect(), ..Batch::new() };
+        match parcel.stamp {
+            Some(stamp) => self.commit_in_sequence(place, stamp, batch, baton, timeout).await,
+            None => first_offset(self.host.call(Request::Batch(batch), timeout).await),
+        }
+    }
+}
+
+/// An ID is drawn at random, so that giving one out needs no other node.
+pub fn init_producer_id(request: InitProducerIdRequest) -> InitProducerIdResponse {
+    let answer = InitProducerIdResponse::default();
+    match request.transactional_id {
+        Some(_) => answer.with_error_code(Failure::no_transactions().code.code()),
+        None => answer.with_producer_id(rand::random_range(0..i64::MAX).into()),
+    }
+}
+
+fn first_offset(response: Response) -> Result<Offset, Failure> {
+    match response {
+        Response::Verdict(Ok(receipt)) if !receipt.events.is_empty() => {
+            Ok(receipt.events[0].offset)
+        }
+        other => Err(Failure::instead(other)),
+    }
+}

@@ -1,0 +1,102 @@
+//! A record batch as a producer sends it. The layout is drawn in `records/src/header.rs`.
+
+use bytes::{Buf, Bytes};
+use kafka_protocol::ResponseError as Code;
+use kore_model::{Event, Timestamp, limits};
+use kore_records::RecordBatch;
+
+use super::compression::Compression;
+use super::sequence::Stamp;
+use crate::failure::Failure;
+
+const FORMAT: u8 = 2;
+const FORMAT_AT: usize = 16;
+const LENGTH_ENDS: usize = 12;
+const CHECKSUM_ENDS: usize = 21;
+const COMPRESSION_BITS: u16 = 0b111;
+/// Part of a transaction, or the marker that ends one.
+const TRANSACTION_BITS: u16 = 0b11_0000;
+/// A batch's worth of events, with their framing.
+const UNPACKED_BYTES_MAX: usize = limits::BATCH_BYTES + (1 << 20);
+/// What an event or a header takes in memory on its way to the log, less its bytes.
+const PART_BYTES: usize = 256;
+
+#[derive(Debug)]
+pub struct Parcel {
+    /// Unless its producer is content with duplicates.
+    pub(super) stamp: Option<Stamp>,
+    count: u32,
+    time: Timestamp,
+    compression: Compression,
+    records: Bytes,
+}
+
+impl Parcel {
+    /// The bytes must be just one record batch.
+    pub fn check(bytes: Bytes) -> Result<Self, Failure> {
+        if bytes.get(FORMAT_AT).is_some_and(|&format| format != FORMAT) {
+            return Err(invalid("only version 2 of the record format is known"));
+        }
+        let mut header =
+            bytes.get(..RecordBatch::HEADER_BYTES).ok_or(invalid("it is cut short"))?;
+        let (_first, rest) = (header.get_i64(), header.get_u32());
+        let (_leader_epoch, _format, checksum) =
+            (header.get_i32(), header.get_u8(), header.get_u32());
+        let (attributes, last_delta) = (header.get_u16(), header.get_u32());
+        let (time, _latest_time) = (Timestamp(header.get_u64()), header.get_u64());
+        let (producer, epoch, first) = (header.get_i64(), header.get_i16(), header.get_i32());
+        let count = header.get_u32();
+
+        if rest as usize + LENGTH_ENDS != bytes.len() {
+            return Err(invalid("a partition takes one whole record batch at a time"));
+        } else if checksum != crc_fast::crc32_iscsi(&bytes[CHECKSUM_ENDS..]) {
+            return Err(Failure::new(Code::CorruptMessage, "the checksum does not match"));
+        } else if attributes & TRANSACTION_BITS != 0 {
+            return Err(Failure::no_transactions());
+        } else if count.checked_sub(1) != Some(last_delta) {
+            return Err(invalid("its count of records is wrong"));
+        } else if producer >= 0 && (epoch < 0 || first < 0) {
+            return Err(invalid("it has a producer, but no epoch or sequence"));
+        }
+        limits::at_most("a record batch's number of records", count as usize, limits::RUN_EVENTS)?;
+        Ok(Self {
+            stamp: (producer >= 0).then_some(Stamp { producer, epoch, first: first as u32, count }),
+            count,
+            time,
+            compression: Compression::numbered(attributes & COMPRESSION_BITS)?,
+            records: bytes.slice(RecordBatch::HEADER_BYTES..),
+        })
+    }
+
+    /// The most that [`Self::unpack`] may say that the events weigh.
+    pub(super) fn weight_max(&self) -> usize {
+        let is_plain =
+            self.compression == Compression::None && self.records.len() < UNPACKED_BYTES_MAX;
+        let bytes = if is_plain { self.records.len() } else { UNPACKED_BYTES_MAX };
+        weight(bytes, self.count as usize + limits::BATCH_HEADERS.min(bytes / 2))
+    }
+
+    /// The events, and about the memory that they will take.
+    pub fn unpack(&self) -> Result<(Vec<Event>, usize), Failure> {
+        let records = self.compression.expand(self.records.clone(), UNPACKED_BYTES_MAX)?;
+        let (bytes, mut events, mut headers) = (records.len(), Vec::new(), 0);
+        for record in kore_records::decode_records(self.count, self.time, records) {
+            let mut event = record.map_err(invalid)?.event;
+            // Kafka's word for no time at all is -1.
+            event.created = event.created.or(Some(self.time)).filter(|time| time.0 as i64 >= 0);
+            headers += event.headers.len();
+            limits::at_most("a record batch's number of headers", headers, limits::BATCH_HEADERS)?;
+            events.push(event);
+        }
+        Ok((events, weight(bytes, self.count as usize + headers)))
+    }
+}
+
+/// The bytes are held once as they came, and once as they will be logged.
+fn weight(bytes: usize, parts: usize) -> usize {
+    2 * bytes + parts * PART_BYTES
+}
+
+fn invalid(why: impl ToString) -> Failure {
+    Failure::new(Code::InvalidRecord, why)
+}

@@ -1,0 +1,200 @@
+//! Commits an idempotent producer's record batches once each, and in their order.
+//!
+//! - How far a producer has come is a row, on the partition that carries its events. The batch that
+//!   appends them compares and sets that row, so no failover or restart can part the two.
+//! - The batch's request ID is made of the step that it takes. A retry thus gets the first answer,
+//!   with its offset. Once the ID is forgotten, the retry fails its condition as a duplicate.
+//! - A rejection is final for its ID. So a record batch that comes too early is never run.
+
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes};
+use kafka_protocol::ResponseError as Code;
+use kore_model::{
+    Batch, Catalog, Expect, Invalid, Key, Offset, PRODUCERS, Refusal, Rejection, Request,
+    RequestId, Response,
+};
+
+use super::first_offset;
+use crate::failure::Failure;
+use crate::{Broker, Host, Place};
+
+/// How long an idle producer is remembered, as in Kafka.
+const PRODUCER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// Sequence numbers start again from 0 here.
+const SEQUENCES: u32 = 1 << 31;
+
+/// What a record batch says of where it comes from.
+#[derive(Clone, Copy, Debug)]
+pub struct Stamp {
+    pub producer: i64,
+    pub epoch: i16,
+    pub first: u32,
+    pub count: u32,
+}
+
+/// How far a producer has come on one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Progress {
+    epoch: i16,
+    next: u32,
+}
+
+/// What a connection knows from the record batch before, which as a rule spares it a read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Baton {
+    Fresh,
+    Reached(i64, Progress),
+    /// That one failed, and its producer will send it again.
+    Dropped,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum Turn {
+    Due,
+    Past,
+}
+
+/// For each of the cluster's partitions, a `{tag}` that takes a key there.
+pub struct Tags(Vec<String>);
+
+impl Tags {
+    fn new(catalog: &Catalog) -> Self {
+        let mut tags = vec![String::new(); catalog.partitions as usize];
+        let (mut candidates, mut lacking) = ((0..).map(|n: u64| format!("{{{n}}}")), tags.len());
+        while let Some(tag) = candidates.next().filter(|_| lacking > 0) {
+            let slot = &mut tags[catalog.partition_of_key(tag.as_bytes()).0 as usize];
+            if slot.is_empty() {
+                (*slot, lacking) = (tag, lacking - 1);
+            }
+        }
+        Self(tags)
+    }
+
+    fn key(&self, place: &Place, producer: i64) -> Key {
+        let tag = &self.0[place.carrier.0 as usize];
+        Key::new(PRODUCERS, format!("{tag}{}/{producer:x}", place.stream))
+    }
+}
+
+impl Stamp {
+    fn start(&self) -> Progress {
+        Progress { epoch: self.epoch, next: self.first }
+    }
+
+    fn end(&self) -> Progress {
+        Progress { epoch: self.epoch, next: (self.first + self.count) % SEQUENCES }
+    }
+
+    fn turn(&self, progress: Option<Progress>, baton: Baton) -> Result<Turn, Code> {
+        let Some(Progress { next, .. }) = progress.filter(|it| it.epoch == self.epoch) else {
+            return match progress {
+                Some(other) if other.epoch > self.epoch => Err(Code::InvalidProducerEpoch),
+                _ if self.first == 0 => Ok(Turn::Due),
+                None if baton != Baton::Dropped => Err(Code::UnknownProducerId),
+                _ => Err(Code::OutOfOrderSequenceNumber),
+            };
+        };
+        match next.wrapping_sub(self.first) % SEQUENCES {
+            0 => Ok(Turn::Due),
+            behind if (self.count..SEQUENCES / 2).contains(&behind) => Ok(Turn::Past),
+            _ => Err(Code::OutOfOrderSequenceNumber),
+        }
+    }
+}
+
+impl Progress {
+    fn encode(self) -> Bytes {
+        let mut bytes = Vec::new();
+        bytes.put_i16(self.epoch);
+        bytes.put_u32(self.next);
+        bytes.into()
+    }
+
+    fn decode(mut bytes: Bytes) -> Option<Self> {
+        Some(Self { epoch: bytes.try_get_i16().ok()?, next: bytes.try_get_u32().ok()? })
+    }
+}
+
+impl<H: Host> Broker<H> {
+    pub(super) async fn commit_in_sequence(
+        &self,
+        place: &Place,
+        stamp: Stamp,
+        batch: Batch,
+        baton: &mut Baton,
+        timeout: Duration,
+    ) -> Result<Offset, Failure> {
+        let map = self.host.map();
+        let key = self.tags.get_or_init(|| Tags::new(&map.catalog)).key(place, stamp.producer);
+        let progress = if *baton == Baton::Reached(stamp.producer, stamp.start()) {
+            Some(stamp.start())
+        } else {
+            self.progress(key.clone(), timeout).await?
+        };
+        let turn = stamp.turn(progress, *baton)?;
+        let from = match turn {
+            Turn::Due => progress,
+            Turn::Past => Some(stamp.start()).filter(|start| start.next > 0),
+        };
+        let batch = step(batch, key, from, stamp.end(), map.settings.id_window);
+        *baton = Baton::Reached(stamp.producer, stamp.end());
+        match self.host.call(Request::Batch(batch), timeout).await {
+            Response::Verdict(Err(Rejection::ConditionFailed { .. }))
+            | Response::Refused(Refusal::Invalid(Invalid::IdReused)) => Err(match turn {
+                Turn::Past => Code::DuplicateSequenceNumber.into(),
+                // The row was not as we thought. The producer's retry will have it read.
+                Turn::Due => Code::NotLeaderOrFollower.into(),
+            }),
+            response => first_offset(response),
+        }
+    }
+
+    async fn progress(&self, key: Key, timeout: Duration) -> Result<Option<Progress>, Failure> {
+        match self.host.call(Request::Get(key), timeout).await {
+            Response::Row(row) => Ok(row.and_then(|row| Progress::decode(row.value))),
+            other => Err(Failure::instead(other)),
+        }
+    }
+}
+
+/// Has the batch take the producer's row from one value to another.
+fn step(batch: Batch, key: Key, from: Option<Progress>, to: Progress, keep: Duration) -> Batch {
+    let (from, to) = (from.map(Progress::encode), to.encode());
+    let name =
+        [&key.bytes, PRODUCERS.as_bytes(), &to, from.as_deref().unwrap_or_default()].concat();
+    batch
+        .with_id(RequestId::Chosen { name: name.into(), keep })
+        .expect(key.clone(), from.map_or(Expect::Absent, Expect::Value))
+        .put_with_ttl(key, to, PRODUCER_LIFETIME)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn turn(epoch: i16, first: u32, reached: u32) -> Result<Turn, Code> {
+        let progress = Progress { epoch: 1, next: reached };
+        Stamp { producer: 7, epoch, first, count: 10 }.turn(Some(progress), Baton::Fresh)
+    }
+
+    #[test]
+    fn sequences_wrap_around() {
+        let last = Stamp { producer: 7, epoch: 1, first: SEQUENCES - 4, count: 10 };
+        assert_eq!(last.end().next, 6);
+        assert_eq!(turn(1, last.first, 6), Ok(Turn::Past));
+        assert_eq!(turn(1, 6, last.first), Err(Code::OutOfOrderSequenceNumber));
+    }
+
+    #[test]
+    fn a_new_epoch_starts_from_zero_and_fences_the_old() {
+        assert_eq!(turn(2, 0, 50), Ok(Turn::Due));
+        assert_eq!(turn(2, 50, 50), Err(Code::OutOfOrderSequenceNumber));
+        assert_eq!(turn(0, 50, 50), Err(Code::InvalidProducerEpoch));
+    }
+
+    #[test]
+    fn a_record_batch_that_overlaps_the_last_is_no_duplicate() {
+        assert_eq!(turn(1, 45, 50), Err(Code::OutOfOrderSequenceNumber));
+    }
+}

@@ -1,0 +1,184 @@
+//! The requests that are served, and their decoding.
+//!
+//! The codec makes room for as many elements as a list claims, if that many bytes remain, and an
+//! element of two bytes can take a hundred in memory. So it is never shown that more remain than a
+//! request's *structure* may have: all but its strings and record batches, which are not copied.
+
+use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
+
+use anyhow::anyhow;
+use bytes::{Buf, Bytes};
+use kafka_protocol::messages::api_versions_response::ApiVersion;
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
+use kafka_protocol::protocol::{Decodable, StrBytes};
+
+use crate::failure::Hangup;
+
+/// Enough to fetch 16,000 partitions at once.
+const STRUCTURE_BYTES_MAX: usize = 512 << 10;
+/// About the most memory that a byte of structure can come to.
+const STRUCTURE_WEIGHT: usize = 32;
+
+#[derive(Debug)]
+pub struct Request {
+    pub head: Head,
+    pub body: Body,
+    /// About the most memory that it can be taking.
+    pub bytes: usize,
+}
+
+#[derive(Clone, Debug)]
+pub struct Head {
+    pub key: ApiKey,
+    pub version: i16,
+    pub correlation: i32,
+    pub client: StrBytes,
+}
+
+macro_rules! served {
+    ($($key:ident($request:ty) $versions:expr,)*) => {
+        #[derive(Debug)]
+        pub enum Body {
+            /// It is answered whatever its version, so that the client can try an older one.
+            ApiVersions,
+            $($key($request),)*
+        }
+
+        const SERVED: &[(ApiKey, RangeInclusive<i16>)] =
+            &[(ApiKey::ApiVersions, 0..=4), $((ApiKey::$key, $versions),)*];
+
+        impl Body {
+            fn decode(key: ApiKey, version: i16, from: &mut Rationed) -> anyhow::Result<Self> {
+                match key {
+                    $(ApiKey::$key => <$request>::decode(from, version).map(Self::$key),)*
+                    _ => Ok(Self::ApiVersions),
+                }
+            }
+        }
+    };
+}
+
+served! {
+    // Versions before 3 do not decode. But librdkafka compresses only if they are offered.
+    Produce(ProduceRequest) 0..=12,
+    InitProducerId(InitProducerIdRequest) 0..=5,
+    Fetch(FetchRequest) 4..=13,
+    ListOffsets(ListOffsetsRequest) 1..=6,
+    Metadata(MetadataRequest) 0..=12,
+    CreateTopics(CreateTopicsRequest) 2..=7,
+    DeleteTopics(DeleteTopicsRequest) 1..=6,
+    DescribeConfigs(DescribeConfigsRequest) 1..=4,
+    FindCoordinator(FindCoordinatorRequest) 0..=4,
+    JoinGroup(JoinGroupRequest) 0..=9,
+    SyncGroup(SyncGroupRequest) 0..=5,
+    Heartbeat(HeartbeatRequest) 0..=4,
+    LeaveGroup(LeaveGroupRequest) 0..=5,
+    OffsetCommit(OffsetCommitRequest) 2..=8,
+    OffsetFetch(OffsetFetchRequest) 1..=7,
+    OffsetDelete(OffsetDeleteRequest) 0..=0,
+    ListGroups(ListGroupsRequest) 0..=5,
+    DescribeGroups(DescribeGroupsRequest) 0..=6,
+    DeleteGroups(DeleteGroupsRequest) 0..=2,
+}
+
+impl Request {
+    pub fn decode(frame: Bytes) -> Result<Self, Hangup> {
+        let len = frame.len();
+        let mut start = frame.get(..8).ok_or_else(|| anyhow!("the header is cut short"))?;
+        let (number, version, correlation) = (start.get_i16(), start.get_i16(), start.get_i32());
+        let key = ApiKey::try_from(number).ok();
+        let key = key.filter(|&key| key == ApiKey::ApiVersions || is_served(key, version));
+        let key = key.ok_or(Hangup::Unsupported { key: number, version })?;
+
+        let mut from = Rationed { bytes: frame, ration: STRUCTURE_BYTES_MAX };
+        let header = RequestHeader::decode(&mut from, key.request_header_version(version))?;
+        let body = Body::decode(key, version, &mut from)?;
+        let head = Head { key, version, correlation, client: header.client_id.unwrap_or_default() };
+        Ok(Self { head, body, bytes: len + (STRUCTURE_BYTES_MAX - from.ration) * STRUCTURE_WEIGHT })
+    }
+}
+
+/// For a message that came as bytes inside another.
+pub fn decode_part<T: Decodable>(bytes: Bytes, version: i16) -> anyhow::Result<T> {
+    T::decode(&mut Rationed { bytes, ration: STRUCTURE_BYTES_MAX }, version)
+}
+
+/// A negative time is none.
+pub fn millis(millis: i32) -> Duration {
+    Duration::from_millis(millis.max(0) as u64)
+}
+
+pub fn is_served(key: ApiKey, version: i16) -> bool {
+    SERVED.iter().any(|(served, versions)| *served == key && versions.contains(&version))
+}
+
+pub fn api_versions() -> ApiVersionsResponse {
+    let offer = |(key, versions): &(ApiKey, RangeInclusive<i16>)| {
+        ApiVersion::default()
+            .with_api_key(*key as i16)
+            .with_min_version(*versions.start())
+            .with_max_version(*versions.end())
+    };
+    ApiVersionsResponse::default().with_api_keys(SERVED.iter().map(offer).collect())
+}
+
+/// A frame that seems to end where its ration of structure does.
+struct Rationed {
+    bytes: Bytes,
+    ration: usize,
+}
+
+impl Buf for Rationed {
+    fn remaining(&self) -> usize {
+        self.bytes.len().min(self.ration)
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes[..self.remaining()]
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.ration -= count;
+        self.bytes.advance(count);
+    }
+}
+
+impl ByteBuf for Rationed {
+    fn peek_bytes(&mut self, range: Range<usize>) -> Bytes {
+        self.bytes.slice(range)
+    }
+
+    fn get_bytes(&mut self, size: usize) -> Bytes {
+        self.bytes.split_to(size)
+    }
+
+    fn try_get_bytes(&mut self, size: usize) -> Result<Bytes, NotEnoughBytesError> {
+        self.bytes.try_get_bytes(size)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::BufMut;
+
+    use super::*;
+
+    /// Version 1 of Metadata, which claims so many topics and has so many empty names.
+    fn metadata(claimed: usize, names: usize) -> Bytes {
+        let mut frame = vec![0, 3, 0, 1, 0, 0, 0, 7, 0, 0];
+        frame.put_u32(claimed as u32);
+        frame.put_bytes(0, 2 * names);
+        frame.into()
+    }
+
+    #[test]
+    fn a_list_may_not_outgrow_the_ration_whatever_the_size_of_its_frame() {
+        let most = STRUCTURE_BYTES_MAX / 2 - 7;
+        assert!(Request::decode(metadata(most, most)).is_ok());
+        assert!(Request::decode(metadata(most + 1, most + 1)).is_err());
+        let error = Request::decode(metadata(8 << 20, 8 << 20)).unwrap_err();
+        assert!(error.to_string().contains("exceeds the remaining"), "{error}");
+    }
+}

@@ -1,0 +1,110 @@
+//! Creating and deleting topics.
+
+use std::time::Duration;
+
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::create_topics_request::CreatableTopic;
+use kafka_protocol::messages::create_topics_response::CreatableTopicResult;
+use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
+use kafka_protocol::messages::{
+    CreateTopicsRequest, CreateTopicsResponse, DeleteTopicsRequest, DeleteTopicsResponse,
+};
+use kore_control::{Amendment, ClusterMap};
+use kore_model::{Invalid, Refusal, Response, limits};
+use tokio::time::{Instant, sleep};
+use uuid::Uuid;
+
+use crate::failure::Failure;
+use crate::place::{Topic, text};
+use crate::request::millis;
+use crate::{Broker, Host, configs};
+
+/// Some clients ask for no time at all, meaning that they will not wait for leaders.
+const TIMEOUT_MIN: Duration = Duration::from_secs(5);
+
+impl<H: Host> Broker<H> {
+    pub(crate) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
+        let (deadline, mut results) = (deadline(request.timeout_ms), Vec::new());
+        for topic in request.topics {
+            let created = match creation(&self.host.map(), &topic) {
+                Ok(_) if request.validate_only => self.check_free(&topic.name),
+                Ok(amendment) => self.amend(amendment, deadline).await,
+                Err(failure) => Err(failure),
+            };
+            let ((code, why), map) = (Failure::fields(&created), self.host.map());
+            let mut result = CreatableTopicResult::default().with_error_code(code);
+            if let (Ok(()), Ok(made)) = (created, Topic::named(&map, &topic.name)) {
+                result.topic_id = made.id();
+                result.num_partitions = made.stream.partitions as i32;
+                result.replication_factor = copies(&map);
+            }
+            results.push(result.with_name(topic.name).with_error_message(why));
+        }
+        CreateTopicsResponse::default().with_topics(results)
+    }
+
+    pub(crate) async fn delete_topics(&self, request: DeleteTopicsRequest) -> DeleteTopicsResponse {
+        let (deadline, mut results) = (deadline(request.timeout_ms), Vec::new());
+        let by_name = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
+        let asked = by_name.chain(request.topics.into_iter().map(|it| (it.name, it.topic_id)));
+        let map = self.map_that(|_| false).await;
+        for (name, id) in asked {
+            let topic = Topic::find(&map, name.as_ref(), id);
+            let dropped = match topic.map(|it| Amendment::DropStream { name: it.name.clone() }) {
+                Ok(amendment) => self.amend(amendment, deadline).await,
+                Err(code) => Err(code.into()),
+            };
+            let (code, why) = Failure::fields(&dropped);
+            let (name, id) = topic.map_or((name, id), |it| (Some(text(it.name)), it.id()));
+            let result = DeletableTopicResult::default().with_name(name).with_topic_id(id);
+            results.push(result.with_error_code(code).with_error_message(why));
+        }
+        DeleteTopicsResponse::default().with_responses(results)
+    }
+
+    fn check_free(&self, name: &str) -> Result<(), Failure> {
+        let is_taken = Topic::named(&self.host.map(), name).is_ok();
+        if is_taken { Err(Invalid::AlreadyExists(name.into()).into()) } else { Ok(()) }
+    }
+
+    /// Waits, if need be, for the name of a topic that was just deleted to become free.
+    async fn amend(&self, amendment: Amendment, deadline: Instant) -> Result<(), Failure> {
+        while let Some(left) = deadline.checked_duration_since(Instant::now()) {
+            match self.host.amend(amendment.clone(), left).await {
+                Response::Changed { .. } => return Ok(()),
+                Response::Refused(Refusal::Busy { retry_after }) => sleep(retry_after).await,
+                Response::Refused(refusal) if refusal.is_retryable() => break,
+                other => return Err(Failure::instead(other)),
+            }
+        }
+        Err(Code::RequestTimedOut.into())
+    }
+}
+
+/// A topic that asks for fewer replicas gets as many as all others have.
+fn creation(map: &ClusterMap, topic: &CreatableTopic) -> Result<Amendment, Failure> {
+    limits::check_name(&topic.name)
+        .map_err(|why| Failure::new(Code::InvalidTopicException, why))?;
+    let (all, copies) = (map.settings.partitions, copies(map));
+    let partitions = (topic.num_partitions != -1).then_some(topic.num_partitions as u32);
+    if partitions.is_some_and(|count| !(1..=all).contains(&count)) {
+        let why = format!("a topic of this cluster has 1 to {all} partitions");
+        return Err(Failure::new(Code::InvalidPartitions, why));
+    } else if topic.replication_factor != -1 && !(1..=copies).contains(&topic.replication_factor) {
+        let why = format!("every topic of this cluster has {copies} replicas");
+        return Err(Failure::new(Code::InvalidReplicationFactor, why));
+    } else if !topic.assignments.is_empty() {
+        let why = "the cluster chooses where replicas go";
+        return Err(Failure::new(Code::InvalidReplicaAssignment, why));
+    }
+    let retention = configs::retention(&topic.configs)?;
+    Ok(Amendment::CreateStream { name: topic.name.as_str().into(), partitions, retention })
+}
+
+pub fn copies(map: &ClusterMap) -> i16 {
+    map.partitions.first().map_or(map.settings.replicas as i16, |it| it.replicas.len() as i16)
+}
+
+fn deadline(timeout_ms: i32) -> Instant {
+    Instant::now() + millis(timeout_ms).clamp(TIMEOUT_MIN, limits::TIMEOUT)
+}
