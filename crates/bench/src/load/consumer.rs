@@ -1,19 +1,36 @@
-//! A consumer that reads every event of its partitions as it commits.
+//! A group's one member, which reads every event of its partitions as it commits, and saves its
+//! positions every second.
+//!
+//! It is never rebalanced, so it must get each event exactly once, though a group promises only at
+//! least once. If the cluster replaces it, the run is not verified.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::TryStreamExt;
-use kore_client::{Client, Error, Glimpse, Page, Pages, Position, Start};
-use kore_model::{Invalid, Offset, Refusal};
+use kore_client::{Client, Consumer, Error, Glimpse, Joining, Page};
+use kore_model::{Invalid, Name, Offset, Refusal};
 use parking_lot::Mutex;
+use tokio::sync::watch;
 
-use super::Shared;
+use super::{Shared, audit};
 use crate::job::{Audience, Label, STREAM, fingerprint};
 use crate::measure::Tally;
 use crate::verify::{Delivery, Violation};
 
-#[derive(Debug)]
-pub struct Consumer {
+/// Five times as often as Kafka's consumers do by default.
+const SAVE_PERIOD: Duration = Duration::from_secs(1);
+
+/// A group that has been made for this run.
+pub struct Group {
+    number: usize,
+    name: Name,
+    client: Client,
+    consumer: Consumer,
+}
+
+/// Times and checks what one group is given.
+struct Examiner {
     shared: Arc<Shared>,
     /// Its lane's.
     tally: Arc<Mutex<Tally>>,
@@ -22,35 +39,73 @@ pub struct Consumer {
     deliveries: Vec<Delivery>,
 }
 
-pub async fn subscribe(
-    seeds: Vec<String>,
-    audience: Audience,
-    group: usize,
-    starts: Vec<Offset>,
-) -> Result<Pages, Error> {
-    let from = audience.partitions_of(group).map(|partition| Position {
-        partition,
-        start: Start::Offset(starts[partition.0 as usize]),
-    });
-    let from = from.collect();
-    Client::connect(seeds).await?.tail_pages(STREAM, from).await
-}
-
-impl Consumer {
-    pub fn new(shared: Arc<Shared>, tally: Arc<Mutex<Tally>>, group: usize) -> Self {
-        Self { shared, tally, group, deliveries: Vec::new() }
+impl Group {
+    /// Returns once its member has been given all its partitions.
+    pub async fn join(
+        seeds: Vec<String>,
+        audience: Audience,
+        number: usize,
+        starts: Vec<Offset>,
+    ) -> Result<Self, Error> {
+        let (client, name) =
+            (audit::patiently(|| Client::connect(&seeds)).await?, new_name(number));
+        let starts: BTreeMap<_, _> =
+            audience.partitions_of(number).map(|it| (it, starts[it.0 as usize])).collect();
+        audit::patiently(|| client.set_positions(name.clone(), STREAM.into(), &starts)).await?;
+        let mut consumer = joining(&client, &name).only(starts.keys().copied()).join().await?;
+        while consumer.partitions().len() < starts.len() {
+            // A poll that changes its partitions has no events.
+            consumer.poll_pages().await?;
+        }
+        Ok(Self { number, name, client, consumer })
     }
 
-    pub async fn follow(mut self, pages: Pages) {
-        let read = pages.try_for_each(|page| std::future::ready(self.take(&page))).await;
-        let (group, verifier) = (self.group, &self.shared.verifier);
-        match read {
-            Ok(()) => {}
-            Err(error) if is_overtaken(&error) => verifier.leave_behind(),
-            Err(error) => verifier.flag(Violation::TailFailed { group, why: error.to_string() }),
+    /// Reads until the run `is_over`, and then checks the positions that were saved.
+    pub async fn follow(
+        mut self,
+        shared: Arc<Shared>,
+        tally: Arc<Mutex<Tally>>,
+        mut is_over: watch::Receiver<()>,
+    ) {
+        let (group, verifier) = (self.number, &shared.verifier);
+        let examiner = Examiner { shared: shared.clone(), tally, group, deliveries: Vec::new() };
+        tokio::select! {
+            biased;
+            _ = is_over.changed() => {}
+            result = self.read(examiner) => return match result {
+                Err(error) if !is_overtaken(&error) => {
+                    verifier.flag(Violation::TailFailed { group, why: error.to_string() });
+                }
+                _ => verifier.leave_behind(),
+            },
+        }
+        if self.close(&shared).await.is_err() {
+            verifier.unchecked();
         }
     }
 
+    /// Until its member is replaced.
+    async fn read(&mut self, mut examiner: Examiner) -> Result<(), Error> {
+        let member = self.consumer.member().clone();
+        while *self.consumer.member() == member {
+            self.consumer.poll_pages().await?.iter().try_for_each(|page| examiner.take(page))?;
+        }
+        Ok(())
+    }
+
+    async fn close(self, shared: &Shared) -> Result<(), Error> {
+        let Self { number, name, client, consumer } = self;
+        consumer.leave().await?;
+        let saved = audit::patiently(|| client.positions(name.clone())).await?;
+        shared
+            .verifier
+            .saved(number, &saved.into_iter().map(|(at, to)| (at.partition, to)).collect());
+        _ = client.delete_group(name).await;
+        Ok(())
+    }
+}
+
+impl Examiner {
     fn take(&mut self, page: &Page) -> Result<(), Error> {
         let Shared { clock, verifier, saboteur, struck, .. } = &*self.shared;
         let (mut records, mut tally, now) = (page.records(), self.tally.lock(), clock.now());
@@ -70,6 +125,15 @@ impl Consumer {
         verifier.delivered(self.group, page.partition, &self.deliveries, now);
         Ok(())
     }
+}
+
+/// So that several generators can share a cluster.
+pub fn new_name(number: usize) -> Name {
+    format!("bench-{number}-{:08x}", rand::random::<u32>()).into()
+}
+
+pub fn joining(client: &Client, group: &Name) -> Joining {
+    client.consumer(group.clone(), STREAM).name("kore-bench").save_every(SAVE_PERIOD)
 }
 
 /// It has a label only if this run wrote it.

@@ -18,16 +18,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_client::Client;
 use kore_model::StreamPartition;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use tokio::sync::watch;
 
 pub use self::clock::Clock;
-use self::consumer::Consumer;
+use self::consumer::Group;
 use self::gateway::Gateway;
 use self::lane::Crew;
 pub use self::lane::{Lane, Work};
@@ -61,8 +62,14 @@ pub struct Load {
     _lanes: [Vec<Lane>; 3],
 }
 
-/// Ends when the last update has.
-pub struct Offering(Vec<Work<io::Result<()>>>);
+/// What is still at work.
+pub struct Offering {
+    /// They end when the last update has.
+    offers: Vec<Work<io::Result<()>>>,
+    /// They end once `go_on` is dropped, or by the clock if they replay.
+    groups: Vec<Work<()>>,
+    go_on: watch::Sender<()>,
+}
 
 /// Of batches, since the run began.
 #[derive(Clone, Copy, Debug)]
@@ -92,7 +99,7 @@ impl Load {
     ) -> Result<(Self, Offering), Error> {
         let map = client.map();
         let seeds: Vec<String> = map.nodes().map(|(_, member)| member.address.clone()).collect();
-        let needed = ((plan.clients + 2 * plan.groups) * seeds.len()) as u64 + OTHER_FILES;
+        let needed = ((plan.clients + 3 * plan.groups) * seeds.len()) as u64 + OTHER_FILES;
         let limit = kore_local::raise_open_files_limit();
         if needed > limit {
             return Err(Error::TooFewFiles { needed, limit });
@@ -112,25 +119,30 @@ impl Load {
             lane.start(connect(seeds.clone(), count))
         });
         let clients = try_join_all(connecting).await.map_err(Error::cannot("connect a client"))?;
-        let subscribe = |group: usize| {
-            let subscribed = consumer::subscribe(seeds.clone(), audience, group, starts.clone());
-            readers[group % readers.len()].start(subscribed)
+        let join = |group: usize| {
+            readers[group % readers.len()].start(Group::join(
+                seeds.clone(),
+                audience,
+                group,
+                starts.clone(),
+            ))
         };
-        let tails = stream::iter(0..plan.groups).map(subscribe).buffered(CONNECTING_AT_ONCE);
-        let tails = tails.try_collect::<Vec<_>>().await;
-        let tails = tails.map_err(Error::cannot("tail the stream"))?;
+        let joined = stream::iter(0..plan.groups).map(join).buffered(CONNECTING_AT_ONCE);
+        let joined: Vec<_> = joined.try_collect().await.map_err(Error::cannot("join a group"))?;
 
         let shared =
             Arc::new(Shared::new(plan, map.catalog.clone(), audience, &starts, writers.len()));
         let tally = |_| Arc::new(Mutex::new(Tally::new(shared.measured.clone())));
         let deliveries: Vec<_> = readers.iter().map(tally).collect();
-        let lanes = readers.iter().zip(&deliveries).cycle();
-        for (group, (tail, (lane, tally))) in tails.into_iter().zip(lanes).enumerate() {
-            drop(lane.start(Consumer::new(shared.clone(), tally.clone(), group).follow(tail)));
+        let ((go_on, is_over), mut groups) = (watch::channel(()), Vec::new());
+        for (group, (lane, tally)) in
+            joined.into_iter().zip(readers.iter().zip(&deliveries).cycle())
+        {
+            groups.push(lane.start(group.follow(shared.clone(), tally.clone(), is_over.clone())));
         }
         let replayers = CONSUMERS.open(plan.replay.into(), 0, repeat(&seating.others[..]))?;
         for lane in &replayers {
-            drop(lane.start(replay::replay(shared.clone(), seeds.clone(), plan.groups)));
+            groups.push(lane.start(replay::replay(shared.clone(), seeds.clone(), plan.groups)));
         }
         let (mut gateways, mut offers) = (Vec::new(), Vec::new());
         let mut rng = SmallRng::seed_from_u64(plan.seed);
@@ -143,7 +155,7 @@ impl Load {
         }
         Ok((
             Self { shared, gateways, deliveries, _lanes: [writers, readers, replayers] },
-            Offering(offers),
+            Offering { offers, groups, go_on },
         ))
     }
 
@@ -154,7 +166,7 @@ impl Load {
     /// Waits for the last updates and their events, and makes the checks that are left.
     pub async fn finish(&self, offering: Offering, client: &Client) -> Result<(), Error> {
         let Shared { verifier, clock, .. } = &*self.shared;
-        try_join_all(offering.0).await?;
+        try_join_all(offering.offers).await?;
         audit::remainder(&self.shared, client).await;
         let ends = audit::end_offsets(client).await.map_err(Error::cannot("read the stream"))?;
         verifier.ends_at(&ends);
@@ -165,6 +177,8 @@ impl Load {
             }
             tokio::time::sleep(POLL).await;
         }
+        drop(offering.go_on);
+        join_all(offering.groups).await;
         verifier.close();
         Ok(())
     }

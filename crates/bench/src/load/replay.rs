@@ -5,23 +5,21 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::TryStreamExt;
 use hashbrown::HashMap;
-use kore_client::{Client, Error, Position, Start};
-use kore_model::StreamPartition;
+use kore_client::{Client, Consumer, Error};
+use kore_model::{Offset, StreamPartition};
 
-use super::consumer::{examine, is_overtaken};
+use super::consumer::{examine, is_overtaken, joining, new_name};
 use super::{Shared, audit};
-use crate::job::STREAM;
 use crate::verify::Violation;
 
 pub async fn replay(shared: Arc<Shared>, seeds: Vec<String>, group: usize) {
-    let Shared { clock, measured, verifier, .. } = &*shared;
+    let Shared { clock, measured, verifier, stopped, .. } = &*shared;
     clock.sleep_until(measured.start).await;
-    while is_wanted(&shared) {
+    while clock.now() < measured.end && !stopped.load(Relaxed) {
         match pass(&shared, &seeds, group).await {
             // The oldest event is the next that retention drops.
-            Err(error) if !is_overtaken(&error) => {
+            Err(error) if !is_overtaken(&error) && !error.is_retryable() => {
                 return verifier.flag(Violation::TailFailed { group, why: error.to_string() });
             }
             _ => {}
@@ -29,34 +27,44 @@ pub async fn replay(shared: Arc<Shared>, seeds: Vec<String>, group: usize) {
     }
 }
 
-/// Up to the ends that the partitions had when it began.
 async fn pass(shared: &Shared, seeds: &[String], group: usize) -> Result<(), Error> {
-    let client = audit::patiently(|| Client::connect(seeds)).await?;
+    let (client, name) = (Client::connect(seeds).await?, new_name(group));
     let ends = audit::end_offsets(&client).await?;
-    let mut unread: HashMap<_, _> = (0..).map(StreamPartition).zip(ends).collect();
-    let from = unread.keys().map(|&partition| Position { partition, start: Start::OLDEST });
-    let mut pages = client.tail_pages(STREAM, from.collect()).await?;
-    let (mut next, mut deliveries) = (HashMap::new(), Vec::new());
-    while !unread.is_empty()
-        && let Some(page) = pages.try_next().await?
-        && is_wanted(shared)
-    {
-        let mut records = page.records();
-        deliveries.clear();
-        while let Some(record) = records.glimpse().transpose()? {
-            deliveries.push(examine(shared, record).1);
-        }
-        let next = next.entry(page.partition).or_insert(page.first);
-        shared.verifier.replayed(group, page.partition, next, &deliveries);
-        shared.replayed.fetch_add(deliveries.len() as u64, Relaxed);
-        if unread.get(&page.partition).is_some_and(|end| *next >= *end) {
-            unread.remove(&page.partition);
+    let mut consumer = joining(&client, &name).join().await?;
+    let read = tokio::select! {
+        read = read_to(ends, &mut consumer, shared, group) => read,
+        () = shared.clock.sleep_until(shared.measured.end) => Ok(()),
+    };
+    _ = consumer.leave().await;
+    _ = client.delete_group(name).await;
+    read
+}
+
+async fn read_to(
+    ends: Vec<Offset>,
+    consumer: &mut Consumer,
+    shared: &Shared,
+    group: usize,
+) -> Result<(), Error> {
+    let ends = (0..).map(StreamPartition).zip(ends);
+    let mut unread: HashMap<_, _> = ends.filter(|&(_, end)| end > Offset(0)).collect();
+    let (member, mut next, mut deliveries) =
+        (consumer.member().clone(), HashMap::new(), Vec::new());
+    while !unread.is_empty() && *consumer.member() == member {
+        for page in consumer.poll_pages().await? {
+            let mut records = page.records();
+            deliveries.clear();
+            while let Some(record) = records.glimpse().transpose()? {
+                deliveries.push(examine(shared, record).1);
+            }
+            let next = next.entry(page.partition).or_insert(page.first);
+            shared.verifier.replayed(group, page.partition, next, &deliveries);
+            shared.replayed.fetch_add(deliveries.len() as u64, Relaxed);
+            if unread.get(&page.partition).is_some_and(|end| *next >= *end) {
+                unread.remove(&page.partition);
+            }
         }
     }
     shared.replays.fetch_add(u64::from(unread.is_empty()), Relaxed);
     Ok(())
-}
-
-fn is_wanted(shared: &Shared) -> bool {
-    shared.clock.now() < shared.measured.end && !shared.stopped.load(Relaxed)
 }

@@ -70,6 +70,10 @@ impl Ledger {
         self.excused.insert(fingerprint);
     }
 
+    pub fn next(&self, seat: usize) -> Offset {
+        self.next[seat]
+    }
+
     /// Every group has been given all offsets below this.
     pub fn read_to(&self) -> Offset {
         self.next.iter().copied().min().unwrap_or_default()

@@ -10,6 +10,7 @@ mod stored;
 mod tests;
 mod violation;
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
@@ -205,6 +206,23 @@ impl Verifier {
         }
         if seat == 0 {
             self.chronicle(partition, deliveries);
+        }
+    }
+
+    /// A group that has stopped must have saved just the positions that it came to.
+    pub fn saved(&self, group: usize, positions: &BTreeMap<StreamPartition, Offset>) {
+        for partition in (0..self.ledgers.len() as u32).map(StreamPartition) {
+            let found = positions.get(&partition).map(|position| position.0);
+            let seat = self.audience.seat(group, partition);
+            match seat.map(|seat| self.ledger(partition).lock().next(seat)) {
+                Some(expected) if found != Some(expected.0) => {
+                    self.flag(Violation::WrongPosition { group, partition, expected, found });
+                }
+                None if found.is_some() => {
+                    self.flag(Violation::WrongPartition { group, partition })
+                }
+                _ => {}
+            }
         }
     }
 

@@ -192,6 +192,21 @@ fn a_replay_must_repeat_what_the_live_groups_are_given_before_it_or_after() {
 }
 
 #[test]
+fn a_group_must_have_saved_the_position_that_it_came_to() {
+    let mut story = Story::new();
+    let update = story.commit(0);
+    story.deliver(&update, 0);
+    for position in [Some(1), Some(2), None] {
+        story.verifier.saved(0, &position.map(|it| (ONLY, Offset(it))).into_iter().collect());
+    }
+    let violations = story.violations();
+    assert!(matches!(
+        violations[..],
+        [WrongPosition { found: Some(2), .. }, WrongPosition { found: None, .. }]
+    ));
+}
+
+#[test]
 fn a_damaged_value_is_caught() {
     let mut story = Story::new();
     let update = story.commit(0);

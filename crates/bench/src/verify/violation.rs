@@ -17,6 +17,10 @@ pub enum Violation {
     WrongReplay { partition: StreamPartition, offset: Offset },
     #[error("group {group} was given events of partition {partition}, which it does not follow")]
     WrongPartition { group: usize, partition: StreamPartition },
+    #[error(
+        "group {group} read partition {partition} up to {expected}, and its position is {found:?}"
+    )]
+    WrongPosition { group: usize, partition: StreamPartition, expected: Offset, found: Option<u64> },
     #[error("an update was acknowledged at {partition}@{offset}, which holds another event")]
     OffsetTaken { partition: StreamPartition, offset: Offset },
     #[error("group {group} was given {partition}@{offset} when offset {expected} was next")]
