@@ -252,14 +252,20 @@ impl Replica {
         if floor == Some(None) || turn.is_stalled() {
             return;
         }
+        let is_canvass = matches!(
+            message.msg_type,
+            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
+        );
+        // Probation no longer asks a voter that has left, so it could hold a vote that is forgotten.
+        if is_canvass && self.roster().has_settled_without(from, turn.replicas(self.group)) {
+            return;
+        }
         let tip = Tip { term: message.log_term, index: message.index };
         if message.msg_type == MessageType::MsgRequestPreVote && self.outranks(from, tip, turn) {
             return;
         }
         match message.msg_type {
-            MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
-                if floor.flatten() > Some(Tip { term: message.log_term, index: message.index }) =>
-            {
+            _ if is_canvass && floor.flatten() > Some(tip) => {
                 return rare!("a replica on probation denied a short log its vote");
             }
             MessageType::MsgTimeoutNow
