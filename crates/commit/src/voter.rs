@@ -51,6 +51,10 @@ impl Voter {
 
     pub fn prepared<C>(&mut self, attempt: Attempt, vote: Option<Vote>, cx: &mut Context<C>) {
         self.preparing.remove(&attempt);
+        // It may have met its own first try, which a former leader of its home left behind.
+        if matches!(vote, Some(Vote::Conflict)) {
+            self.inquire(|other| other.home == attempt.home && other.term < attempt.term, cx);
+        }
         if let Some(vote) = vote {
             cx.send(attempt.home, Message::Vote { attempt, vote });
         }
@@ -77,11 +81,7 @@ impl Voter {
     }
 
     pub fn follow<C>(&self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
-        for (attempt, position) in cx.partition.unsettled(cx.partition.position()) {
-            if moved.contains(&attempt.home) && !self.resolving.contains(&attempt) {
-                cx.send(attempt.home, Message::Inquire { attempt, position });
-            }
-        }
+        self.inquire(|attempt| moved.contains(&attempt.home), cx);
     }
 
     pub fn tick<C>(&mut self, cx: &mut Context<C>) {
@@ -95,5 +95,14 @@ impl Voter {
             }
         }
         (self.next_inquiry, self.old) = (cx.now + INQUIRY_PERIOD, cx.partition.position());
+    }
+
+    /// Asks about some intents now, however young they are.
+    fn inquire<C>(&self, chosen: impl Fn(Attempt) -> bool, cx: &mut Context<C>) {
+        for (attempt, position) in cx.partition.unsettled(cx.partition.position()) {
+            if chosen(attempt) && !self.resolving.contains(&attempt) {
+                cx.send(attempt.home, Message::Inquire { attempt, position });
+            }
+        }
     }
 }

@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
-use kore_model::PartitionId;
-use kore_sim::{Cluster, HostId, Judgement, Shape, World};
+use bytes::Bytes;
+use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
+use kore_sim::{Cluster, FOR_EVER, HostId, Judgement, PATIENCE, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
 
 /// Less than the shortest election timeout.
 const AT_ONCE: Duration = Duration::from_millis(500);
+/// When the first of the timers goes off that make up for a lost message.
+const REMINDER: Duration = Duration::from_millis(100);
 /// Longer than the replica that should lead takes to get the lead back.
 const LONG: Duration = Duration::from_secs(10);
 
@@ -21,6 +24,37 @@ fn a_node_that_is_stopping_hands_over_for_good() -> Judgement {
 #[test]
 fn a_node_whose_disk_is_full_hands_over_until_it_has_room() -> Judgement {
     a_makes_way(|cluster| cluster[A].disk.set_full(true))
+}
+
+#[test]
+fn no_batch_waits_for_a_timer_when_a_node_hands_over() -> Judgement {
+    for seed in 0..20 {
+        let mut world = World::new(Shape { clients: 4, ..Shape::plain(3, 12) }, seed)?;
+        world.run_for(LONG)?;
+        let (mut open, mut slowest) = (Vec::new(), Duration::ZERO);
+        for nth in 0..600 {
+            if nth == 100 {
+                world.cluster.begin_stopping(A);
+            }
+            let operation = world.history.begin(three_keys(world.history.next_id().label(0)));
+            world.begin_call(nth % 4, operation, PATIENCE);
+            open.push((operation, world.now()));
+            world.run_for(Duration::from_micros(500))?;
+            open.retain(|&(operation, began)| {
+                slowest = slowest.max(world.now() - began);
+                !matches!(world.history.last_answer(operation), Some(Response::Verdict(_)))
+            });
+        }
+        assert!(slowest < REMINDER, "with seed {seed} a batch took {slowest:?}");
+        assert!((0..12).all(|p| world.cluster.leaders(PartitionId(p).into()) != [A]));
+    }
+    Ok(())
+}
+
+fn three_keys(name: Bytes) -> Request {
+    let keys = [0, 1, 2].map(|nth| Key::new(TABLE, format!("{name:?}{nth}")));
+    let batch = keys.into_iter().fold(Batch::new(), |batch, key| batch.put(key, name.clone()));
+    Request::Batch(batch.with_id(RequestId::Chosen { name, keep: FOR_EVER }))
 }
 
 fn a_makes_way(trouble: fn(&mut Cluster)) -> Judgement {

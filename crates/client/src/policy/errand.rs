@@ -16,6 +16,9 @@ use super::Task;
 use super::backoff::{Budget, backoff};
 use super::shedding::Kind;
 
+/// A batch can meet the handovers of its home and of another partition, one after the other.
+const PROMPT_RETRIES: u32 = 2;
+
 #[derive(Debug)]
 pub struct Errand {
     pub task: Task,
@@ -141,7 +144,7 @@ impl Errand {
             _ => {}
         }
         self.is_displaced |= is_free;
-        let is_prompt = is_free && self.attempts == 1;
+        let is_prompt = is_free && self.attempts <= PROMPT_RETRIES;
         let at = if is_prompt { now } else { now + at_least + backoff(self.attempts - 1, rng) };
         let is_affordable = at < self.last_retry && (self.is_displaced || budget.spend());
         let failure = (!is_affordable).then(|| self.failure(self.sent_to()));

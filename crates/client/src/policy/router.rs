@@ -119,12 +119,13 @@ impl Router {
 
     /// A follower is believed only about a newer term: it may not know that its leader has died
     /// or stepped down. A node is believed about itself unless there is a better candidate.
+    /// One that is in the middle of an election is still sent calls, as it will know the winner.
     fn weigh(&mut self, witness: NodeId, Leadership { group, leader, term }: Leadership) {
         let vacant = leader == Some(witness) && self.leader(group).is_none();
         let Some(route) = self.route_mut(group) else { return };
         if vacant || (leader.is_some() && term > route.term) {
             *route = Route { leader, term };
-        } else if route.leader == Some(witness) && term >= route.term {
+        } else if route.leader == Some(witness) && term == route.term {
             route.leader = leader;
         }
     }
