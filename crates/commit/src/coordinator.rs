@@ -27,6 +27,8 @@ pub(crate) struct Coordinator<C> {
     /// By the sequence of their latest attempts.
     runs: BTreeMap<u64, Box<Run<C>>>,
     sequences: Unordered<HashMap<Body, u64>>,
+    /// The sequences of the runs that rest after a conflict, oldest first.
+    resting: BTreeMap<Priority, u64>,
     bytes: usize,
     /// The partitions whose votes were overdue at the last tick.
     silent: BTreeSet<PartitionId>,
@@ -41,8 +43,8 @@ fn body(id: &IdShare) -> Body {
 
 impl<C> Coordinator<C> {
     pub fn new(term: u64) -> Self {
-        let (runs, sequences, silent) = Default::default();
-        Self { term, last_sequence: 0, runs, sequences, bytes: 0, silent }
+        let (runs, sequences, resting, silent) = Default::default();
+        Self { term, last_sequence: 0, runs, sequences, resting, bytes: 0, silent }
     }
 
     pub fn is_running(&self, attempt: Attempt) -> bool {
@@ -97,7 +99,12 @@ impl<C> Coordinator<C> {
     pub fn ruled(&mut self, attempt: Attempt, ruling: Ruling, cx: &mut Context<C>) {
         if let Some(run) = self.run(attempt) {
             let next = run.ruled(ruling, cx);
+            let is_over = matches!(next, Next::Answer(_));
             self.follow(attempt.sequence, next, cx);
+            // A batch that rests holds no place in any queue, so newcomers would pass it for ever.
+            if is_over && let Some((_, oldest)) = self.resting.pop_first() {
+                self.follow(oldest, Next::Retry, cx);
+            }
         }
     }
 
@@ -168,6 +175,12 @@ impl<C> Coordinator<C> {
         self.runs.get_mut(&attempt.sequence).filter(|run| run.attempt == attempt)
     }
 
+    fn take(&mut self, sequence: u64) -> Box<Run<C>> {
+        let run = self.runs.remove(&sequence).expect("the run has just moved");
+        self.resting.remove(&run.priority);
+        run
+    }
+
     fn next_attempt(&mut self, cx: &Context<C>) -> Attempt {
         self.last_sequence += 1;
         Attempt { home: cx.partition.id(), term: self.term, sequence: self.last_sequence }
@@ -180,17 +193,17 @@ impl<C> Coordinator<C> {
     }
 
     fn follow(&mut self, sequence: u64, next: Next, cx: &mut Context<C>) {
-        let mut take = || self.runs.remove(&sequence).expect("the run has just moved");
         match next {
             Next::Continue => {}
+            Next::Rest => _ = self.resting.insert(self.runs[&sequence].priority, sequence),
             Next::Retry => {
-                let mut run = take();
+                let mut run = self.take(sequence);
                 self.bytes -= std::mem::take(&mut run.read_bytes);
                 let attempt = self.next_attempt(cx);
                 self.begin(run, attempt, cx);
             }
             Next::Answer(response) => {
-                let run = take();
+                let run = self.take(sequence);
                 self.bytes -= run.plan.bytes + run.read_bytes;
                 if let Some(id) = &run.plan.id {
                     self.sequences.remove(&body(id));

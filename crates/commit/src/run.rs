@@ -69,6 +69,8 @@ pub(crate) enum Next {
     Continue,
     /// Its attempt has been given up, and it needs a new one now.
     Retry,
+    /// It has met conflict after conflict, and will want a new attempt in a while.
+    Rest,
     Answer(Response),
 }
 
@@ -289,7 +291,7 @@ impl<C> Run<C> {
         };
         let rest = Duration::from_millis(1 << doublings.min(10)).min(REST_MAX);
         self.stage = Stage::Resting { until: cx.now + rest };
-        Next::Continue
+        Next::Rest
     }
 
     fn repeated(&self, repeat: Repeat, cx: &mut Context<C>) -> Next {
