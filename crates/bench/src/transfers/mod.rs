@@ -1,7 +1,8 @@
 //! `kore bench transfers`: the traffic that order updates lack.
 //!
 //! Clients move money between accounts, each as fast as it is answered. With few accounts they
-//! race for them. Other flags make it mostly reads, or its values or batches large.
+//! race for them. Other flags make it mostly reads, its values or batches large, or its
+//! pipelines deep.
 
 mod books;
 mod summary;
@@ -12,6 +13,7 @@ use std::time::Duration;
 
 use clap::builder::RangedU64ValueParser;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use humantime::parse_duration;
 use kore_client::{Client, Position, Start};
@@ -58,9 +60,12 @@ pub struct Transfers {
 
 #[derive(Clone, Copy, Debug, Serialize, clap::Args)]
 struct Mix {
-    /// Separate clients, each with one call in flight
+    /// Separate clients, each with its own connections
     #[arg(long, default_value_t = 256, value_parser = between(1, 100_000))]
     clients: usize,
+    /// How many turns each client takes at once
+    #[arg(long, default_value_t = 1, value_parser = between(1, 10_000))]
+    depth: usize,
     /// The fewer there are, the more the clients race
     #[arg(long, default_value_t = 16, value_parser = between(2, 100_000_000))]
     accounts: usize,
@@ -103,8 +108,8 @@ impl Transfers {
         let measured = Instant(0) + self.warm_up..Instant(0) + self.warm_up + self.duration;
         let clock = Clock::start();
         let tellers = lanes.iter().cycle().take(mix.clients).map(|lane| {
-            let teller = Teller::new(mix, books.clone(), clock, measured.clone());
-            lane.start(teller.work(seeds.clone()))
+            let teller = |_| Teller::new(mix, books.clone(), clock, measured.clone());
+            lane.start(share_a_client((0..mix.depth).map(teller).collect(), seeds.clone()))
         });
         let tellers = try_join_all(tellers.collect::<Vec<_>>());
 
@@ -116,11 +121,21 @@ impl Transfers {
             clock.sleep_until(measured.end.min(clock.now() + AUDIT_PERIOD)).await;
         }
         let usage = first.zip(meter.read().await);
-        let scores: Vec<Score> = tellers.await.map_err(Error::cannot("connect a client"))?;
+        let scores = tellers.await.map_err(Error::cannot("connect a client"))?;
+        let scores: Vec<Score> = scores.into_iter().flatten().collect();
         testbed.cluster.lock().check()?;
         close(client, &books).await.map_err(Error::cannot("read the accounts back"))?;
         Ok(Summary::new(mix, self.duration, &scores, usage, books.findings()))
     }
+}
+
+async fn share_a_client(
+    tellers: Vec<Teller>,
+    seeds: Vec<String>,
+) -> Result<Vec<Score>, kore_client::Error> {
+    let client = audit::patiently(|| Client::connect(&seeds)).await?;
+    let work = tellers.into_iter().map(|teller| teller.work(&client));
+    Ok(work.collect::<FuturesUnordered<_>>().collect().await)
 }
 
 async fn open(client: &Client, books: &Books) -> Result<(), kore_client::Error> {

@@ -30,7 +30,7 @@ pub struct Summary {
     lost_per_s: u64,
     /// Turns that were refused or timed out.
     failed: u64,
-    /// Of the client that made the fewest, which shows starvation.
+    /// Of the loop that made the fewest, which shows starvation.
     fewest_transfers: u64,
     reads_per_s: u64,
     read_p50_ms: Option<Millis>,

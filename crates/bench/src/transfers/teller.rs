@@ -1,11 +1,11 @@
-//! One client, in a closed loop. A transfer that loses a race is not tried again: the next is.
+//! One closed loop of a client. A transfer that loses a race is not tried again: the next is.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_client::{Client, Error};
+use kore_client::Client;
 use kore_model::{Add, Batch, Event, Expect, Instant, Outcome, Rejection, Version};
 use rand::rngs::SmallRng;
 use rand::seq::index::sample;
@@ -44,17 +44,16 @@ impl Teller {
         Self { mix, books, clock, measured, rng: SmallRng::from_rng(&mut rand::rng()) }
     }
 
-    pub async fn work(mut self, seeds: Vec<String>) -> Result<Score, Error> {
-        let client = audit::patiently(|| Client::connect(&seeds)).await?;
+    pub async fn work(mut self, client: &Client) -> Score {
         let mut score = Score::default();
         while let began = self.clock.now()
             && began < self.measured.end
         {
             let turn = if self.rng.random_ratio(self.mix.read_percent, 100) {
                 let account = self.rng.random_range(self.books.accounts());
-                self.get(&client, account).await.map_or(Turn::Failed, |_| Turn::Read)
+                self.get(client, account).await.map_or(Turn::Failed, |_| Turn::Read)
             } else {
-                self.transfer(&client).await
+                self.transfer(client).await
             };
             let took = Some(self.clock.now() - began);
             match turn {
@@ -65,7 +64,7 @@ impl Teller {
                 Turn::Failed => score.failed += 1,
             }
         }
-        Ok(score)
+        score
     }
 
     async fn get(&self, client: &Client, account: usize) -> Option<(Version, i64)> {
