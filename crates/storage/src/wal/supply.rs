@@ -21,6 +21,10 @@ const DRAFT: &str = "wal/draft";
 
 /// Trimmed segments that are kept for reuse. Trimming comes in steps, and this evens them out.
 const RECYCLED_MAX: usize = 8;
+/// One segment is kept ready, and another for each so many that this run has used, up to a limit. A
+/// busy log gets through one in a fifth of a second, and making one takes four syncs.
+const USED_PER_SPARE: u32 = 4;
+const SPARES_MAX: u32 = 4;
 
 /// For each segment, the digest of the flush before its first.
 pub type Openings = BTreeMap<u32, u32>;
@@ -35,8 +39,11 @@ pub struct Supply {
     openings: Mutex<Openings>,
     /// Held by the one who is writing zeroes, or trimming.
     spare: Mutex<()>,
-    /// The first segment that the log has not begun to use.
+    /// The first segment that the log has not begun to use, and the first that this run could.
     unused: AtomicU32,
+    first_unused: u32,
+    /// The manifest lists all before this, and need not be waited for to say so.
+    listed: AtomicU32,
     /// The position before which all is synced.
     pub end: AtomicU64,
     pub has_decayed: AtomicBool,
@@ -48,12 +55,14 @@ pub struct Supply {
 pub struct Preparer(pub(super) Arc<Supply>);
 
 impl Preparer {
-    /// Makes the next segment ready, and says whether there was anything to do. If not, it
+    /// Makes another segment ready, and says whether there was anything to do. If not, it
     /// returns at once, so call it every few milliseconds. After [`Error::Full`], wait longer.
     pub fn prepare(&self) -> Result<bool> {
         let supply = &self.0;
         let _spare = supply.spare.lock();
-        if supply.manifest.lock().segments.end > supply.unused.load(SeqCst) {
+        let (unused, listed) = (supply.unused.load(SeqCst), supply.listed.load(SeqCst));
+        let spares = (1 + (unused - supply.first_unused) / USED_PER_SPARE).min(SPARES_MAX);
+        if listed >= unused + spares {
             return Ok(false);
         }
         supply.guard(|| {
@@ -67,7 +76,10 @@ impl Preparer {
             }
             disk.create(SPARE)?.resize(supply.segment_bytes)?;
             let file = disk.open_direct(SPARE)?;
-            if let Err(error) = segment::write_zeroes(&*file, 0..supply.segment_bytes) {
+            // Zeroes double what the disk has to take, so a busy log that has caught up gets none.
+            let is_pressed = spares == SPARES_MAX && listed <= unused + 1;
+            let zeroes = 0..if is_pressed { 0 } else { supply.segment_bytes };
+            if let Err(error) = segment::write_zeroes(&*file, zeroes) {
                 // On a disk that is nearly full, flushes need the room more.
                 return disk.remove(SPARE).and(Err(error));
             }
@@ -116,10 +128,12 @@ impl Supply {
             disk,
             segment_bytes: segment_bytes.next_multiple_of(HEADER_BYTES as u64)
                 + HEADER_BYTES as u64,
+            listed: AtomicU32::new(manifest.segments.end),
             manifest: Mutex::new(manifest),
             openings: Mutex::new(openings),
             spare: Mutex::new(()),
             unused: AtomicU32::new(unused),
+            first_unused: unused,
             end: AtomicU64::new(tail.position()),
             has_decayed: AtomicBool::new(false),
             poisoned: AtomicBool::new(false),
@@ -138,8 +152,10 @@ impl Supply {
 
     /// Opens a segment for flushes, making it first if need be.
     pub fn take(&self, number: u32) -> Result<Segment> {
-        let mut manifest = self.manifest.lock();
-        if number == manifest.segments.end {
+        if number >= self.listed.load(SeqCst)
+            && let mut manifest = self.manifest.lock()
+            && number == manifest.segments.end
+        {
             let file = self.disk.create(DRAFT)?;
             file.resize(self.segment_bytes)?;
             self.install(&mut manifest, DRAFT, &*file)?;
@@ -196,6 +212,7 @@ impl Supply {
 
     fn save(&self, manifest: &mut Manifest, new: Manifest) -> Result<()> {
         new.write(&*self.disk)?;
+        self.listed.store(new.segments.end, SeqCst);
         *manifest = new;
         Ok(())
     }
