@@ -15,8 +15,8 @@ use crate::progress::Progress;
 use crate::run::Testbed;
 use crate::verify::{Findings, Verdict, Verifier};
 
-/// The allocator hands back what is free within about a second.
-const QUIET: Duration = Duration::from_secs(3);
+/// A node gives back what is free within four seconds of falling quiet.
+const QUIET: Duration = Duration::from_secs(5);
 
 /// Fill one node's table, and measure its memory for each key and its time to restart
 #[derive(Clone, Debug, clap::Args)]

@@ -4,7 +4,9 @@
 //! thread behind another for milliseconds. So each busy thread gets a core of its own, as it would
 //! if the nodes and the clients had their own machines.
 
+use std::panic::resume_unwind;
 use std::sync::LazyLock;
+use std::thread;
 
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -46,6 +48,15 @@ impl Seating {
             .iter()
             .map(|own| vec![flag("shard", own), flag("other", &self.others)])
             .collect()
+    }
+
+    /// The threads that `start` starts keep off the shards' and the gateways' cores.
+    pub fn among_others<T: Send>(&self, start: impl FnOnce() -> T + Send) -> T {
+        let seated = || {
+            keep_to(&self.others);
+            start()
+        };
+        thread::scope(|scope| scope.spawn(seated).join()).unwrap_or_else(|it| resume_unwind(it))
     }
 
     fn share(

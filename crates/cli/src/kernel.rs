@@ -10,11 +10,6 @@ const TURN_NANOSECONDS: u64 = 100_000;
 /// With no more cores than this, we cannot spare one.
 const CORES_KEPT: u32 = 15;
 
-/// The first touch of a huge page can stop a thread for 10 to 20 ms in a virtual machine.
-pub fn use_small_pages() {
-    _ = rustix::thread::disable_transparent_huge_pages(true);
-}
-
 /// An update is handed from thread to thread some twenty times. By default a thread that is woken
 /// can wait milliseconds for a core that another has just taken, and those waits add up. Short
 /// turns give us no more of the CPU than before. Linux before 6.12 ignores the request.

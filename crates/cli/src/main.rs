@@ -29,7 +29,7 @@ use crate::failure::Failure;
 use crate::output::Output;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: kore_heap::Allocator = kore_heap::Allocator;
 
 /// Event streams and key-value tables that change together, atomically
 #[derive(Parser)]
@@ -96,7 +96,7 @@ struct Noun<Verb: Subcommand> {
 }
 
 fn main() -> ExitCode {
-    kernel::use_small_pages();
+    kore_heap::use_small_pages();
     kernel::take_short_turns();
     kernel::avoid_disk_interrupts();
     let Cli { command, output } = Cli::parse();

@@ -34,10 +34,6 @@ pub fn memory_bytes() -> Option<u64> {
     allowed.chain(kibibytes("/proc/meminfo", "MemTotal:")).min()
 }
 
-pub fn rss_bytes() -> Option<u64> {
-    kibibytes("/proc/self/status", "VmRSS:")
-}
-
 pub fn peak_rss_bytes() -> Option<u64> {
     kibibytes("/proc/self/status", "VmHWM:")
 }

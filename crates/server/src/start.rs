@@ -33,6 +33,8 @@ const JOBS_PER_TURN: usize = 128;
 const READERS_MAX: usize = 16;
 /// For gRPC, which consumers use, and again for Kafka. Fewer threads have fuller rounds, and so cost less.
 const SHARDS_PER_CLIENTS_THREAD: usize = 4;
+/// A smaller node would rather have the memory than the speed.
+const SHARDS_WORTH_WARMING: usize = 3;
 const READY_POLL: Duration = Duration::from_millis(10);
 
 /// Runs a node until it is sent SIGTERM, or returns why it cannot start. The caller must then end
@@ -44,6 +46,9 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     let options = args.resolve()?;
     halt_on_panic();
     machine::keep_to(&options.other_cores);
+    if options.shards >= SHARDS_WORTH_WARMING {
+        kore_heap::keep_warm(options.memory_limit).map_err(Error::Thread)?;
+    }
     let peers = runtime("kore-peers", 1, || {})?;
     let signal =
         peers.block_on(async { signal(SignalKind::terminate()) }).map_err(Error::Signal)?;

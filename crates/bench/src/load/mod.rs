@@ -108,6 +108,9 @@ impl Load {
         let threads = plan.threads.unwrap_or(Self::gateways(plan).min(seats));
         let seats = seating.gateways.chunks(1).cycle();
         let writers = GATEWAYS.open(threads.min(plan.clients), plan.rate, seats)?;
+        if threads > 1 {
+            seating.among_others(|| kore_heap::keep_warm(u64::MAX))?;
+        }
         let audience = Audience::new(plan.groups, plan.reads, map.catalog.partitions);
         let deliveries = plan.rate * audience.reads as u64;
         let threads = CONSUMERS.lanes_for(deliveries).min(plan.groups);

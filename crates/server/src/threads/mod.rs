@@ -95,7 +95,12 @@ pub fn start(
     spawn("memory-gauge", {
         let (node, limit) = (node.clone(), options.memory_limit);
         move || {
-            gauges::watch(&node, Resource::Memory, || limit, || machine::rss_bytes().unwrap_or(0))
+            gauges::watch(
+                &node,
+                Resource::Memory,
+                || limit,
+                || kore_heap::resident_bytes().unwrap_or(0),
+            )
         }
     })?;
     spawn("disk-gauge", {
