@@ -95,6 +95,7 @@ impl ClusterMap {
             Amendment::Join { disk, address, rack } => {
                 self.join(Member::new(disk, address, rack))?
             }
+            Amendment::Advertise { node, kafka } if self.advertises(node, &kafka) => return Ok(()),
             Amendment::Advertise { node, kafka } => self.advertise(node, kafka)?,
             Amendment::SetStanding { node, standing } => self.set_standing(node, standing)?,
             Amendment::ChooseVoters(voters) => self.choose_voters(voters)?,

@@ -79,6 +79,10 @@ impl ClusterMap {
         Ok(())
     }
 
+    pub fn advertises(&self, node: NodeId, kafka: &str) -> bool {
+        self.members.get(&node).is_some_and(|member| member.kafka.as_deref() == Some(kafka))
+    }
+
     pub(crate) fn advertise(&mut self, node: NodeId, kafka: String) -> Result<(), Invalid> {
         self.member(node)?;
         limits::at_most("an address's size in bytes", kafka.len(), LABEL_BYTES_MAX)?;

@@ -28,8 +28,8 @@ use crate::{Broker, Host};
 /// Beyond this, the connection is not read.
 const PRODUCING_MAX: usize = 256;
 
-/// `None` if the producer wants no answer.
-type Produced = Result<Option<Response>, Hangup>;
+/// `None` if the producer wants no answer. A response counts as its request did until it is sent.
+type Produced = Result<Option<(Response, Claim)>, Hangup>;
 
 struct Connection<H: Host> {
     broker: Arc<Broker<H>>,
@@ -84,7 +84,7 @@ impl<H: Host> Connection<H> {
             Body::Produce(it) => return self.produce(head.clone(), it, claim).await,
             Body::ApiVersions => api_versions(head),
             Body::InitProducerId(it) => Response::new(head, &produce::init_producer_id(it)),
-            Body::Fetch(it) => self.session.fetch(broker, head, it).await,
+            Body::Fetch(it) => self.session.fetch(broker, head, it, claim).await,
             Body::ListOffsets(it) => Response::new(head, &broker.list_offsets(it).await),
             Body::Metadata(it) => Response::new(head, &broker.metadata(head, it).await),
             Body::CreateTopics(it) => Response::new(head, &broker.create_topics(it).await),
@@ -121,10 +121,10 @@ impl<H: Host> Connection<H> {
         let map = self.broker.map_with(it.topic_data.iter().map(|topic| &topic.name)).await;
         let answer = self.broker.produce(&map, it, &mut self.relays);
         self.producing.push_back(tokio::spawn(async move {
-            let (answer, _claim) = (answer.await, claim);
+            let answer = answer.await;
             let mut results = answer.responses.iter().flat_map(|topic| &topic.partition_responses);
             if wants_answer {
-                Response::new(&head, &answer).map(Some)
+                Ok(Some((Response::new(&head, &answer)?, claim)))
             } else if results.all(|result| result.error_code == 0) {
                 Ok(None)
             } else {
@@ -136,7 +136,9 @@ impl<H: Host> Connection<H> {
     }
 
     async fn acknowledge(&mut self, produced: Result<Produced, JoinError>) -> Result<(), Hangup> {
-        let Some(response) = produced.expect("a panic ends the process")? else { return Ok(()) };
+        let Some((response, _claim)) = produced.expect("a panic ends the process")? else {
+            return Ok(());
+        };
         response.send(&mut self.socket, &self.broker.responses).await
     }
 

@@ -1,5 +1,6 @@
 //! All that the protocol needs of the node that it runs on.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,8 +42,8 @@ pub trait Host: Send + Sync + 'static {
     /// Those that this node coordinates.
     fn groups(&self) -> impl Future<Output = Vec<Summary>> + Send;
 
-    /// The first offset that this node's replica has not dropped.
-    fn first(&self, place: &Place) -> Offset;
+    /// From the first offset that this node's replica has not dropped, to its end.
+    fn kept(&self, place: &Place) -> Range<Offset>;
 
     /// From this node's replica. The page has at least one record batch, if there is any.
     fn read(
@@ -51,6 +52,9 @@ pub trait Host: Send + Sync + 'static {
         from: Start,
         max_bytes: usize,
     ) -> impl Future<Output = Result<Page, Refusal>> + Send;
+
+    /// The page that all who tail the bell's `nth` partition share, unless `from` is too far back.
+    fn posted(&self, bell: &Self::Bell, nth: usize, place: &Place, from: Offset) -> Option<Page>;
 
     /// Every partition starts out marked.
     fn hang(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Self::Bell;

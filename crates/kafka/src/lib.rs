@@ -42,6 +42,8 @@ use self::produce::Tags;
 const REQUEST_BYTES_MAX: usize = 512 << 20;
 /// Responses that their clients have yet to take.
 const RESPONSE_BYTES_MAX: usize = 512 << 20;
+/// What connections remember of their fetches: some three million partitions.
+const SESSION_BYTES_MAX: usize = 1 << 30;
 /// Produced events, from their decompression to their commit. Further ones wait.
 const UNPACKED_BYTES_MAX: usize = 128 << 20;
 
@@ -50,6 +52,7 @@ pub struct Broker<H> {
     host: H,
     requests: Budget,
     responses: Budget,
+    sessions: Budget,
     unpacked: Semaphore,
     hearsay: Hearsay,
     tags: OnceLock<Tags>,
@@ -61,6 +64,7 @@ impl<H: Host> Broker<H> {
             host,
             requests: Budget::new(REQUEST_BYTES_MAX),
             responses: Budget::new(RESPONSE_BYTES_MAX),
+            sessions: Budget::new(SESSION_BYTES_MAX),
             unpacked: Semaphore::new(UNPACKED_BYTES_MAX),
             hearsay: Hearsay::default(),
             tags: OnceLock::new(),

@@ -81,7 +81,7 @@ impl<H: Host> Broker<H> {
         let place = Place::find(map, topic, partition)?;
         match time {
             _ if !place.is_held_by(self.host.id(), map) => Err(Code::NotLeaderOrFollower),
-            EARLIEST => Ok(Some((self.host.first(&place), None))),
+            EARLIEST => Ok(Some((self.host.kept(&place).start, None))),
             _ if self.host.leader(place.carrier).is_none() => Err(Code::NotLeaderOrFollower),
             LATEST => Ok(Some((self.end(&place).await?, None))),
             0.. => self.search(&place, Timestamp(time as u64)).await,
@@ -97,7 +97,7 @@ impl<H: Host> Broker<H> {
         let end = self.end(place).await?;
         let early = Timestamp(time.0.saturating_sub(LEAD_TIME.as_millis() as u64));
         let about = read(Start::Time(early), 0).await?.first;
-        let mut from = Offset(about.0.saturating_sub(LEAD_EVENTS)).max(self.host.first(place));
+        let mut from = Offset(about.0.saturating_sub(LEAD_EVENTS)).max(self.host.kept(place).start);
         for pages in 1.. {
             if from >= end {
                 break;
@@ -106,9 +106,10 @@ impl<H: Host> Broker<H> {
             if page.is_empty() {
                 return Err(Code::NotLeaderOrFollower);
             }
-            for record in page.records() {
+            let mut records = kore_records::decode(page.batches);
+            while let Some(record) = records.glimpse_from(from) {
                 let record = record.map_err(|_| Code::KafkaStorageError)?;
-                let created = record.event.created.unwrap_or(record.time);
+                let created = record.created.unwrap_or(record.time);
                 if created >= time || pages == PAGES_MAX {
                     return Ok(Some((record.offset, Some(created))));
                 }

@@ -19,7 +19,7 @@ use crate::failure::Hangup;
 /// Enough to fetch 16,000 partitions at once.
 const STRUCTURE_BYTES_MAX: usize = 512 << 10;
 /// About the most memory that a byte of structure can come to.
-const STRUCTURE_WEIGHT: usize = 32;
+const STRUCTURE_WEIGHT: usize = 64;
 
 #[derive(Debug)]
 pub struct Request {

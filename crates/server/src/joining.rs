@@ -1,5 +1,6 @@
 //! Asks the seeds, and does what [`crate::founding`] makes of their answers.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -49,12 +50,18 @@ pub async fn find_cluster(me: &Presence, settings: Settings) -> ClusterMap {
     }
 }
 
-/// Returns once the node's map has this for its Kafka address, as after a restart it does already.
-pub async fn advertise(node: &Node, kafka: &str) {
-    let amendment = Amendment::Advertise { node: node.id, kafka: kafka.into() };
-    let (proposal, mut pause) = (Proposal { token: rand::random(), amendment }, PAUSE_MIN);
-    while node.view.map().members[&node.id].kafka.as_deref() != Some(kafka) {
-        propose(&node.view.map(), proposal.clone()).await;
+/// Sees to it for ever that the map has the node's Kafka address. One that has it at the start may
+/// be too old to show that a later run gave another.
+pub async fn advertise(node: Arc<Node>, kafka: String) {
+    let mut pause = PAUSE_MIN;
+    loop {
+        let map = node.view.map();
+        if map.advertises(node.id, &kafka) {
+            node.view.map_after(map.version).await;
+            continue;
+        }
+        let amendment = Amendment::Advertise { node: node.id, kafka: kafka.clone() };
+        propose(&map, Proposal { token: rand::random(), amendment }).await;
         sleep(pause).await;
         pause = PAUSE_MAX.min(pause + pause / 4);
     }

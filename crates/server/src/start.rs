@@ -134,13 +134,13 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     runtimes.clients.spawn(node.bells.clone().ring());
     runtimes.clients.spawn(node.bells.clone().sweep_boards());
     runtimes.clients.spawn(planning::run(node.clone()));
+    runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
     runtimes.peers.spawn(announce_when_ready(node.clone(), address, kafka_address));
     Ok(node)
 }
 
 async fn announce_when_ready(node: Arc<Node>, address: String, kafka: String) {
-    joining::advertise(&node, &kafka).await;
-    while !node.is_ready() {
+    while !node.is_ready() || !node.view.map().advertises(node.id, &kafka) {
         tokio::time::sleep(READY_POLL).await;
     }
     info!("ready");

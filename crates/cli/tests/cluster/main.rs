@@ -16,6 +16,7 @@ mod greed;
 mod groups;
 mod history;
 mod joining;
+mod kafka;
 mod limits;
 mod membership;
 mod outages;

@@ -1,5 +1,7 @@
 //! A fetch's response. It alone is encoded by hand, since the codec would copy every record batch.
 
+use std::ops::Range;
+
 use bytes::{BufMut, Bytes};
 use kafka_protocol::ResponseError as Code;
 use kore_model::{Name, NodeId, Offset};
@@ -29,8 +31,7 @@ pub struct Portion {
     pub title: Title,
     pub partition: i32,
     pub error: Option<Code>,
-    /// The first offset and the end.
-    pub kept: Option<(Offset, Offset)>,
+    pub kept: Option<Range<Offset>>,
     pub nearer: Option<NodeId>,
     pub batches: Vec<Bytes>,
 }
@@ -98,7 +99,8 @@ impl Writer {
     /// An event has an offset only once it has committed. So the last stable offset is the end, no
     /// transaction was aborted, and both isolation levels read the same.
     fn portion(&mut self, portion: &mut Portion) {
-        let (first, end) = portion.kept.map_or((-1, -1), |(a, b)| (a.0 as i64, b.0 as i64));
+        let (first, end) =
+            portion.kept.as_ref().map_or((-1, -1), |it| (it.start.0 as i64, it.end.0 as i64));
         let out = &mut self.response.open;
         out.put_i32(portion.partition);
         out.put_i16(portion.error.map_or(0, |code| code.code()));

@@ -1,10 +1,12 @@
-//! One partition of a fetch session.
+//! One partition that a connection fetches.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
 use kore_control::ClusterMap;
 use kore_model::{Invalid, NodeId, Offset, Refusal, StreamId, StreamPartition};
-use kore_wire::Start;
+use kore_wire::{Page, Start};
 
 use super::answer::{Portion, Title};
 use crate::leaders::replicas;
@@ -13,16 +15,17 @@ use crate::{Broker, Host, Place};
 pub struct Slot {
     pub place: Place,
     title: Title,
-    /// Which of the session's bells is this one's, and which of that bell's marks.
-    pub rope: (usize, usize),
+    /// Which of the connection's bells is this one's, and which of that bell's marks.
+    pub bell: usize,
+    pub mark: usize,
     /// Whether a read might find something that the last one did not.
     pub is_due: bool,
     /// The client's last. It stands until it is changed, or until it is not wanted.
     order: Order,
     is_wanted: bool,
-    /// The first offset, and the furthest end that has been heard of.
-    kept: (Offset, Offset),
-    told: Option<(Offset, Offset)>,
+    /// It ends at the furthest end that has been heard of.
+    kept: Range<Offset>,
+    told: Option<Range<Offset>>,
     haul: Haul,
 }
 
@@ -46,8 +49,8 @@ struct Haul {
 pub struct Reading<'a, H> {
     pub broker: &'a Broker<H>,
     pub map: &'a ClusterMap,
-    /// The client's, or empty.
-    pub rack: &'a str,
+    /// The client's.
+    pub rack: Option<&'a str>,
     pub room: usize,
     pub taken: usize,
     pub has_errors: bool,
@@ -61,9 +64,9 @@ impl Order {
 }
 
 impl Slot {
-    pub fn new(title: Title, place: Place, order: Order) -> Self {
-        let (rope, kept, told, haul) = Default::default();
-        Self { place, title, rope, is_due: true, order, is_wanted: true, kept, told, haul }
+    pub fn new(host: &impl Host, title: Title, place: Place, order: Order) -> Self {
+        let (kept, (bell, mark, told, haul)) = (host.kept(&place), Default::default());
+        Self { place, title, bell, mark, is_due: true, order, is_wanted: true, kept, told, haul }
     }
 
     pub fn rank(&self) -> (StreamId, StreamPartition) {
@@ -83,15 +86,22 @@ impl Slot {
         (self.is_wanted, self.told) = (false, None);
     }
 
+    /// Learns where the partition begins and ends, and leaves the reading for later.
+    pub fn review(&mut self, host: &impl Host) {
+        let Range { start, end } = host.kept(&self.place);
+        (self.kept, self.is_due) = (start..end.max(self.kept.end), true);
+    }
+
     /// Says false if there are events that it has no room for.
-    pub async fn fill<H: Host>(&mut self, reading: &mut Reading<'_, H>) -> bool {
+    pub async fn fill<H: Host>(&mut self, bell: &H::Bell, reading: &mut Reading<'_, H>) -> bool {
         if !self.is_wanted || self.haul.error.is_some() {
             return true;
         }
-        self.haul.nearer = self.nearer(reading);
-        let fits = if self.haul.nearer.is_some() { Ok(true) } else { self.read(reading).await };
+        self.haul.nearer = self.nearer(reading).filter(|_| self.haul.batches.is_empty());
+        let fits =
+            if self.haul.nearer.is_some() { Ok(true) } else { self.read(bell, reading).await };
         self.haul.error = fits.err().filter(|_| self.haul.batches.is_empty());
-        reading.has_errors |= self.haul.error.is_some() || self.haul.nearer.is_some();
+        reading.has_errors |= fits.is_err() || self.haul.nearer.is_some();
         fits.unwrap_or(true)
     }
 
@@ -101,69 +111,81 @@ impl Slot {
         let has_news = !batches.is_empty() || error.is_some() || nearer.is_some();
         // Only the client's next order shows that it has taken them.
         self.is_due |= has_news;
-        let is_told = !is_full && !has_news && self.told == Some(self.kept);
+        let is_told = !is_full && !has_news && self.told.as_ref() == Some(&self.kept);
         if !self.is_wanted || is_told {
             return None;
         }
-        self.told = Some(self.kept);
+        self.told = Some(self.kept.clone());
         let (title, partition) = (self.title.clone(), self.place.partition.0 as i32);
-        let kept = Some(self.kept).filter(|_| error.is_none_or(|it| it == Code::OffsetOutOfRange));
+        let kept = self.told.clone().filter(|_| error != Some(Code::NotLeaderOrFollower));
         Some(Portion { title, partition, error, kept, nearer, batches })
     }
 
     /// A leader sends its client to a replica in the client's own rack.
     fn nearer<H: Host>(&self, reading: &Reading<H>) -> Option<NodeId> {
-        let Reading { broker: Broker { host, .. }, map, rack, .. } = *reading;
+        let (Broker { host, .. }, map, rack) = (reading.broker, reading.map, reading.rack?);
         let is_near = |node: &NodeId| {
             map.members.get(node).is_some_and(|it| it.rack == rack && it.kafka.is_some())
         };
-        let carrier = self.place.carrier;
-        let may_send = !rack.is_empty() && !is_near(&host.id()) && self.haul.batches.is_empty();
-        let nearer = may_send.then(|| replicas(map, carrier).find(is_near))?;
-        nearer.filter(|_| host.leader(carrier) == Some(host.id()))
+        let may_send = host.leader(self.place.carrier) == Some(host.id()) && !is_near(&host.id());
+        replicas(map, self.place.carrier).find(|node| may_send && is_near(node))
     }
 
     /// The first record batch of a response is sent whatever its size, so that no limit hides one.
-    async fn read<H: Host>(&mut self, reading: &mut Reading<'_, H>) -> Result<bool, Code> {
-        let (host, place, haul) = (&reading.broker.host, &self.place, &mut self.haul);
-        if !place.is_held_by(host.id(), reading.map) {
+    async fn read<H: Host>(
+        &mut self,
+        bell: &H::Bell,
+        reading: &mut Reading<'_, H>,
+    ) -> Result<bool, Code> {
+        let host = &reading.broker.host;
+        if !self.place.is_held_by(host.id(), reading.map) {
             return Err(Code::NotLeaderOrFollower);
         }
-        let from = haul.next.unwrap_or(self.order.from);
+        let from = self.haul.next.unwrap_or(self.order.from);
         let room = reading.room.saturating_sub(reading.taken);
-        let room = room.min(self.order.max_bytes.saturating_sub(haul.bytes));
-        let (is_first, is_behind) = (reading.taken == 0, from < self.kept.1);
-        if room == 0 && !is_first && is_behind {
-            return Ok(false);
-        }
-        let page = host.read(place, Start::Offset(from), room).await;
-        self.kept.0 = host.first(place);
-        let page = page.map_err(|refusal| match refusal {
-            Refusal::Invalid(Invalid::OffsetDropped { .. }) => Code::OffsetOutOfRange,
-            _ => Code::NotLeaderOrFollower,
-        })?;
-        self.kept.1 = self.kept.1.max(page.end);
+        let room = room.min(self.order.max_bytes.saturating_sub(self.haul.bytes));
+        let page = match host.posted(bell, self.mark, &self.place, from) {
+            Some(page) if page.batches.len() <= room => page,
+            // Boxed, as few reads need it.
+            _ => Box::pin(self.own_page(host, from, room)).await?,
+        };
+        self.kept.end = self.kept.end.max(page.end);
         if page.is_empty() {
             self.check_idle(reading.broker, from).await?;
             self.is_due = false;
             return Ok(true);
-        } else if page.batches.len() > room && !is_first {
+        } else if page.batches.len() > room && reading.taken > 0 {
             return Ok(false);
         }
         self.is_due = page.next < page.end;
-        (haul.next, haul.bytes) = (Some(page.next), haul.bytes + page.batches.len());
+        self.haul.next = Some(page.next);
+        self.haul.bytes += page.batches.len();
         reading.taken += page.batches.len();
-        haul.batches.push(page.batches);
+        self.haul.batches.push(page.batches);
         Ok(true)
+    }
+
+    async fn own_page(
+        &mut self,
+        host: &impl Host,
+        from: Offset,
+        room: usize,
+    ) -> Result<Page, Code> {
+        let page = host.read(&self.place, Start::Offset(from), room).await;
+        self.review(host);
+        page.map_err(|refusal| match refusal {
+            Refusal::Invalid(Invalid::OffsetDropped { .. }) => Code::OffsetOutOfRange,
+            _ => Code::NotLeaderOrFollower,
+        })
     }
 
     /// Whether there is truly nothing to do but wait. A replica that is cut off would wait for ever.
     /// One that lags must not call an offset out of range, for the client would then jump.
     async fn check_idle<H: Host>(&mut self, broker: &Broker<H>, from: Offset) -> Result<(), Code> {
         broker.host.leader(self.place.carrier).ok_or(Code::NotLeaderOrFollower)?;
-        if from > self.kept.1 {
-            self.kept.1 = broker.end(&self.place).await?;
+        if from > self.kept.end {
+            self.kept.end = Box::pin(broker.end(&self.place)).await?;
         }
-        if from > self.kept.1 { Err(Code::OffsetOutOfRange) } else { Ok(()) }
+        if from > self.kept.end { Err(Code::OffsetOutOfRange) } else { Ok(()) }
     }
 }

@@ -5,7 +5,6 @@ use kafka_protocol::messages::ConsumerProtocolAssignment;
 use kafka_protocol::messages::consumer_protocol_assignment::TopicPartition;
 use kafka_protocol::protocol::Encodable;
 use kore_groups::Lane;
-use kore_model::{Name, StreamPartition};
 
 use crate::place::text;
 use crate::request::decode_part;
@@ -20,11 +19,8 @@ pub fn lanes(mut assignment: Bytes) -> impl Iterator<Item = Lane> {
         .try_get_i16()
         .ok()
         .and_then(|_version| decode_part::<ConsumerProtocolAssignment>(assignment, VERSION).ok());
-    decoded.into_iter().flat_map(|it| it.assigned_partitions).flat_map(|it| {
-        let stream = Name::from(it.topic.as_str());
-        let lane = move |it| Lane { stream: stream.clone(), partition: StreamPartition(it as u32) };
-        it.partitions.into_iter().map(lane)
-    })
+    let topics = decoded.into_iter().flat_map(|it| it.assigned_partitions);
+    topics.flat_map(|it| super::lanes(&it.topic, it.partitions))
 }
 
 /// Shows what a native member holds to Kafka's tools.

@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 
+use bytes::Bytes;
 use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
 use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::*;
@@ -37,7 +38,7 @@ impl<H: Host> Broker<H> {
             rebalance_timeout: millis(rebalance_ms.unwrap_or(request.session_timeout_ms)),
             protocol_type: name(&request.protocol_type),
             protocols: protocols
-                .map(|it| Protocol { name: name(&it.name), metadata: it.metadata })
+                .map(|it| Protocol { name: name(&it.name), metadata: kept(&it.metadata) })
                 .collect(),
             needs_id: head.version >= IDS_FIRST,
             can_skip_assignment: head.version >= SKIPPED_ASSIGNMENT,
@@ -67,7 +68,7 @@ impl<H: Host> Broker<H> {
         let shares = request.assignments.into_iter().map(|it| {
             let lanes: Vec<_> = assignment::lanes(it.assignment.clone()).take(room).collect();
             room -= lanes.len();
-            Allotment { member: name(&it.member_id), assignment: it.assignment, lanes }
+            Allotment { member: name(&it.member_id), assignment: kept(&it.assignment), lanes }
         });
         let instance = request.group_instance_id.as_deref();
         let sync = Sync {
@@ -117,4 +118,9 @@ impl<H: Host> Broker<H> {
         }
         answer
     }
+}
+
+/// A slice would keep its whole frame for as long as the group does.
+fn kept(bytes: &[u8]) -> Bytes {
+    Bytes::copy_from_slice(bytes)
 }

@@ -9,8 +9,8 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
 use kafka_protocol::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
 use kafka_protocol::protocol::StrBytes;
-use kore_groups::{Credentials, Denial};
-use kore_model::{Generation, Invalid, Name, Refusal};
+use kore_groups::{Credentials, Denial, Lane};
+use kore_model::{Generation, Invalid, Name, Refusal, StreamPartition, limits};
 
 use crate::failure::Failure;
 use crate::request::Head;
@@ -62,6 +62,14 @@ impl<H: Host> Broker<H> {
 
 fn name(text: &str) -> Name {
     text.into()
+}
+
+/// None, if no stream could have that name.
+fn lanes(topic: &str, partitions: Vec<i32>) -> impl Iterator<Item = Lane> + use<> {
+    let stream = limits::check_name_size(topic).ok().map(|_| name(topic));
+    let lane =
+        move |it| Some(Lane { stream: stream.clone()?, partition: StreamPartition(it as u32) });
+    partitions.into_iter().map_while(lane)
 }
 
 fn credentials(member: &str, instance: Option<&str>, generation: i32) -> Credentials {

@@ -11,9 +11,9 @@ use kafka_protocol::messages::offset_fetch_response::*;
 use kafka_protocol::messages::{OffsetCommitRequest, OffsetDeleteRequest, OffsetFetchRequest};
 use kore_control::ClusterMap;
 use kore_groups::{Answer, Denial, Lane, NOTE_BYTES, Request};
-use kore_model::{Offset, Saved, StreamPartition};
+use kore_model::{Offset, Saved};
 
-use super::{code, code_of, credentials, name};
+use super::{code, code_of, credentials, lanes, name};
 use crate::place::text;
 use crate::request::Head;
 use crate::{Broker, Host, Place};
@@ -90,7 +90,7 @@ impl<H: Host> Broker<H> {
             let places =
                 partitions.map(|it| (it, Place::find(&map, &topic.name, it))).collect_vec();
             let known = places.iter().filter(|(_, place)| place.is_ok()).map(|(it, _)| *it);
-            let unsave = Request::Unsave(lanes(&topic.name, known).collect());
+            let unsave = Request::Unsave(lanes(&topic.name, known.collect()).collect());
             let error = match self.host.ask(name(&request.group_id), unsave).await {
                 Ok(_) => 0,
                 Err(Denial::Active) => Code::GroupSubscribedToTopic.code(),
@@ -122,10 +122,4 @@ fn position(
         return Err(Code::OffsetMetadataTooLarge);
     }
     Ok((Lane { stream, partition }, Saved { offset: Offset(offset), note: note.into() }))
-}
-
-fn lanes(topic: &str, partitions: impl IntoIterator<Item = i32>) -> impl Iterator<Item = Lane> {
-    let stream = name(topic);
-    let lane = move |it| Lane { stream: stream.clone(), partition: StreamPartition(it as u32) };
-    partitions.into_iter().map(lane)
 }

@@ -21,8 +21,9 @@ use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::*;
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceRequest};
 use kore_control::ClusterMap;
-use kore_model::{Append, Batch, Offset, Request, Response, StreamId, StreamPartition};
-use tokio::sync::oneshot;
+use kore_model::{Append, Batch, Event, Offset, Request, Response, StreamId, StreamPartition};
+use tokio::sync::{Mutex, SemaphorePermit, oneshot};
+use tokio::task::yield_now;
 
 pub use self::parcel::Parcel;
 use self::sequence::Baton;
@@ -34,22 +35,31 @@ use crate::{Broker, Host, Place};
 const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 /// Well short of a client's own patience, so that one stuck partition leaves it its connection.
 const TIMEOUT_MAX: Duration = Duration::from_secs(5);
+/// After unpacking more than this, a connection lets the others have the thread.
+const HEAVY_BYTES: usize = 1 << 20;
 
-/// A connection's, by partition: where the next record batch gets its baton.
+/// A connection's.
 #[derive(Default)]
-pub struct Relays(HashMap<(StreamId, StreamPartition), oneshot::Receiver<Baton>>);
+pub struct Relays {
+    /// By partition: where the next record batch gets its baton.
+    batons: HashMap<(StreamId, StreamPartition), oneshot::Receiver<Baton>>,
+    /// Held to unpack a record batch, so that connections take turns however many each has sent.
+    unpacking: Arc<Mutex<()>>,
+}
 
 /// One record batch's part in a relay.
 struct Leg {
     place: Place,
     before: Option<oneshot::Receiver<Baton>>,
     after: oneshot::Sender<Baton>,
+    unpacking: Arc<Mutex<()>>,
 }
 
 impl Relays {
     fn enter(&mut self, place: Place) -> Leg {
         let (after, next) = oneshot::channel();
-        Leg { before: self.0.insert((place.stream, place.partition), next), place, after }
+        let before = self.batons.insert((place.stream, place.partition), next);
+        Leg { place, before, after, unpacking: self.unpacking.clone() }
     }
 }
 
@@ -86,7 +96,7 @@ impl<H: Host> Broker<H> {
         data: PartitionProduceData,
         timeout: Duration,
     ) -> PartitionProduceResponse {
-        let first = leg.as_ref().map_or(-1, |leg| self.host.first(&leg.place).0 as i64);
+        let first = leg.as_ref().map_or(-1, |leg| self.host.kept(&leg.place).start.0 as i64);
         let appended = match leg {
             // Boxed, or every partition that a request names would have room for all of it.
             Ok(leg) => Box::pin(self.run(leg, data.records.unwrap_or_default(), timeout)).await,
@@ -101,12 +111,12 @@ impl<H: Host> Broker<H> {
             .with_error_message(why)
     }
 
-    async fn run(&self, leg: Leg, bytes: Bytes, timeout: Duration) -> Result<Offset, Failure> {
-        let mut baton = match leg.before {
+    async fn run(&self, mut leg: Leg, bytes: Bytes, timeout: Duration) -> Result<Offset, Failure> {
+        let mut baton = match leg.before.take() {
             Some(before) => before.await.unwrap_or(Baton::Dropped),
             None => Baton::Fresh,
         };
-        let appended = self.append(&leg.place, bytes, &mut baton, timeout).await;
+        let appended = self.append(&leg, bytes, &mut baton, timeout).await;
         _ = leg.after.send(if appended.is_ok() { baton } else { Baton::Dropped });
         appended
     }
@@ -114,7 +124,7 @@ impl<H: Host> Broker<H> {
     /// Returns the offset of the first event.
     async fn append(
         &self,
-        place: &Place,
+        Leg { place, unpacking, .. }: &Leg,
         bytes: Bytes,
         baton: &mut Baton,
         timeout: Duration,
@@ -124,19 +134,32 @@ impl<H: Host> Broker<H> {
             return Err(Code::NotLeaderOrFollower.into());
         }
         let parcel = Parcel::check(bytes)?;
-        let room = self.unpacked.acquire_many(parcel.weight_max() as u32).await;
-        let mut room = room.expect("it is never closed");
-        let (events, weight) = parcel.unpack()?;
-        drop(room.split(parcel.weight_max() - weight));
-
+        let (events, _room) = self.unpack(&parcel, unpacking).await?;
         let (stream, partition) = (&place.name, Some(place.partition));
-        let events =
-            events.into_iter().map(|event| Append { stream: stream.clone(), partition, event });
-        let batch = Batch { events: events.collect(), ..Batch::new() };
+        let append = |event| Append { stream: stream.clone(), partition, event };
+        let batch = Batch { events: events.into_iter().map(append).collect(), ..Batch::new() };
         match parcel.stamp {
             Some(stamp) => self.commit_in_sequence(place, stamp, batch, baton, timeout).await,
             None => first_offset(self.host.call(Request::Batch(batch), timeout).await),
         }
+    }
+
+    /// Waits for as much room as the events could need, and keeps what they do.
+    async fn unpack(
+        &self,
+        parcel: &Parcel,
+        unpacking: &Mutex<()>,
+    ) -> Result<(Vec<Event>, SemaphorePermit<'_>), Failure> {
+        let _turn = unpacking.lock().await;
+        let room = self.unpacked.acquire_many(parcel.weight_max() as u32).await;
+        let mut room = room.expect("it is never closed");
+        let unpacked = parcel.unpack();
+        let weight = unpacked.as_ref().map_or(room.num_permits(), |(_, weight)| *weight);
+        drop(room.split(room.num_permits() - weight));
+        if weight > HEAVY_BYTES {
+            yield_now().await;
+        }
+        Ok((unpacked?.0, room))
     }
 }
 

@@ -1,5 +1,6 @@
 //! The node as the Kafka protocol sees it.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -75,17 +76,20 @@ impl Host for KafkaHost {
         self.0.groups.list_by_partition().await.into_iter().flat_map(|(_, groups)| groups).collect()
     }
 
-    fn first(&self, place: &Place) -> Offset {
-        self.0.node.events.first(place.stream, place.carrier)
+    fn kept(&self, place: &Place) -> Range<Offset> {
+        self.0.node.events.kept(place.stream, place.carrier)
     }
 
-    async fn read(&self, place: &Place, at: Start, max_bytes: usize) -> Result<Page, Refusal> {
-        let Place { name, stream, partition, carrier } = place.clone();
-        let mut cursor = Cursor { name, stream, partition, carrier, at };
+    async fn read(&self, place: &Place, from: Start, max_bytes: usize) -> Result<Page, Refusal> {
+        let mut cursor = cursor(place, from);
         match cursor.next_page(&self.0.node, max_bytes).await? {
             Some(page) => Ok(page),
             None => self.0.borrow(&cursor, max_bytes).await,
         }
+    }
+
+    fn posted(&self, bell: &Bell, nth: usize, place: &Place, from: Offset) -> Option<Page> {
+        cursor(place, Start::Offset(from)).posted_page(&self.0.node, bell.board(nth))
     }
 
     fn hang(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Bell {
@@ -101,4 +105,9 @@ impl kore_kafka::Bell for Bell {
     fn take_mark(&self, nth: usize) -> bool {
         self.take_mark(nth)
     }
+}
+
+fn cursor(place: &Place, at: Start) -> Cursor {
+    let Place { name, stream, partition, carrier } = place.clone();
+    Cursor { name, stream, partition, carrier, at }
 }

@@ -217,9 +217,9 @@ impl EventStore {
         self.find(stream, partition).map_or(Ok(Ok(Offset(0))), |series| series.offset_at(time))
     }
 
-    /// The first offset that has not been dropped.
-    pub fn first(&self, stream: StreamId, partition: PartitionId) -> Offset {
-        self.find(stream, partition).map_or(Offset(0), |series| series.floor())
+    /// From the first offset that has not been dropped, to the end.
+    pub fn kept(&self, stream: StreamId, partition: PartitionId) -> Range<Offset> {
+        self.find(stream, partition).map(|it| it.floor()..it.end()).unwrap_or_default()
     }
 
     /// The offset of the next event to be appended.

@@ -1,0 +1,186 @@
+//! Fetches wait, hide nothing, and never make a client jump.
+
+use std::time::Duration;
+
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::fetch_request::ForgottenTopic;
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, MetadataRequest};
+use kore_local::Options;
+use kore_model::{Event, Retention, Timestamp};
+
+use super::wire::*;
+use crate::support::{Kore, STREAM, until};
+
+/// The offset and its time.
+async fn list(wire: &mut Wire, version: i16, time: i64) -> (i64, i64) {
+    let partition = ListOffsetsPartition::default().with_timestamp(time);
+    let topic =
+        ListOffsetsTopic::default().with_name(text(STREAM)).with_partitions(vec![partition]);
+    let response =
+        wire.call(version, &ListOffsetsRequest::default().with_topics(vec![topic])).await;
+    let answer = &response.topics[0].partitions[0];
+    assert_eq!(result(answer.error_code), Ok(()));
+    (answer.offset, answer.timestamp)
+}
+
+#[tokio::test]
+async fn a_waiting_fetch_gets_a_native_event_in_every_version_and_from_a_follower() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 1).await;
+    let id = wire.call(12, &MetadataRequest::default().with_topics(None)).await.topics[0].topic_id;
+    for (offset, version) in (0..).zip(wire.versions::<FetchRequest>()) {
+        let mut request = fetch(&[(0, offset), (1, 0)]).with_isolation_level(1);
+        request.topics[0].topic_id = id;
+        wire.send(version, &request).await;
+        // Some are copied into the response, and some are shared.
+        let event = kore.event_on(0, "x".repeat(500 * offset as usize));
+        kore.client.append(STREAM, event.clone()).await.unwrap();
+        let response = wire.receive::<FetchRequest>(version).await;
+        let [busy, idle] = &response.responses[0].partitions[..] else { panic!("{response:?}") };
+        assert_eq!((busy.high_watermark, busy.last_stable_offset), (offset + 1, offset + 1));
+        let [record] = &records(busy)[..] else { panic!("{busy:?}") };
+        assert_eq!((record.offset, &record.key, &record.value), (offset, &event.key, &event.value));
+        assert_eq!(record.timestamp as u64, kore.replay(0).await[offset as usize].time.0);
+        assert_eq!((idle.high_watermark, records(idle).len()), (0, 0));
+    }
+}
+
+#[tokio::test]
+async fn the_smallest_limits_slow_a_consumer_and_starve_no_partition() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    for n in 0..12 {
+        wire.produce(n % 3, batch(&events([n]))).await.unwrap();
+    }
+    for (max_bytes, partition_max_bytes) in [(1, i32::MAX), (i32::MAX, 1), (0, 0), (100, 100)] {
+        let mut from = [(0, 0), (1, 0), (2, 0)];
+        for fetches in 1..=12 {
+            let mut request = fetch(&from).with_max_bytes(max_bytes);
+            let partitions = request.topics[0].partitions.iter_mut();
+            partitions.for_each(|it| it.partition_max_bytes = partition_max_bytes);
+            for data in wire.fetch(&request).await {
+                assert_eq!(data.high_watermark, 4);
+                from[data.partition_index as usize].1 += records(&data).len() as i64;
+            }
+            assert_eq!(from.iter().map(|it| it.1).sum::<i64>(), fetches);
+            assert!(from.iter().all(|it| it.1 >= fetches / 3), "{from:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_session_tells_only_news_and_repeats_what_was_not_taken() {
+    let kore = Kore::start(1).await;
+    let (mut wire, mut producer) = (Wire::to(&kore, 0).await, Wire::to(&kore, 0).await);
+    let opening = fetch(&[(0, 0), (1, 0), (2, 0)]).with_session_epoch(0).with_max_wait_ms(0);
+    let opened = wire.call(FETCH, &opening).await;
+    assert_eq!(opened.responses[0].partitions.len(), 3);
+    let next =
+        |epoch, from| fetch(from).with_session_id(opened.session_id).with_session_epoch(epoch);
+    let mut news = async |request: FetchRequest| -> Vec<_> {
+        wire.fetch(&request)
+            .await
+            .iter()
+            .map(|it| (it.partition_index, records(it).len()))
+            .collect()
+    };
+
+    producer.produce(1, batch(&events([1, 2]))).await.unwrap();
+    assert_eq!(news(next(1, &[])).await, [(1, 2)]);
+    assert_eq!(news(next(2, &[])).await, [(1, 2)]);
+    let forgotten = ForgottenTopic::default().with_topic(text(STREAM)).with_partitions(vec![0]);
+    producer.produce(0, batch(&events([3]))).await.unwrap();
+    let quiet = next(3, &[(1, 2)]).with_forgotten_topics_data(vec![forgotten]).with_max_wait_ms(50);
+    assert_eq!(news(quiet).await, []);
+    assert_eq!(news(next(4, &[(0, 0)])).await, [(0, 1)]);
+
+    // The session must not go on into another stream of the same name.
+    kore.client.drop_stream(STREAM).await.unwrap();
+    kore.client.create_stream(STREAM, None, Retention::default()).await.unwrap();
+    let lost = wire.call(FETCH, &next(5, &[])).await;
+    assert_eq!(result(lost.error_code), Err(Code::FetchSessionIdNotFound));
+}
+
+#[tokio::test]
+async fn only_an_offset_that_no_replica_has_is_out_of_range() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let (mut leader, mut follower) = (Wire::to(&kore, 0).await, Wire::to(&kore, 2).await);
+    kore.nodes.freeze(2);
+    kore.client.append(STREAM, kore.event_on(0, "missed")).await.unwrap();
+    follower.send(FETCH, &fetch(&[(0, 1)]).with_max_wait_ms(0)).await;
+    kore.nodes.thaw(2);
+    let behind = follower.receive::<FetchRequest>(FETCH).await;
+    assert_ne!(behind.responses[0].partitions[0].error_code, Code::OffsetOutOfRange.code());
+
+    kore.settle().await;
+    for (partition, offset, code) in [
+        (0, 2, Code::OffsetOutOfRange),
+        (0, -1, Code::OffsetOutOfRange),
+        (-1, 0, Code::UnknownTopicOrPartition),
+    ] {
+        let answer = leader.fetch(&fetch(&[(partition, offset)])).await;
+        assert_eq!(result(answer[0].error_code), Err(code));
+    }
+}
+
+#[tokio::test]
+async fn an_offset_that_was_dropped_is_an_error_and_the_earliest_moves_on() {
+    let kore = Kore::start(1).await;
+    let retention = Retention { age: Duration::from_secs(1), bytes: None };
+    kore.client.drop_stream(STREAM).await.unwrap();
+    kore.client.create_stream(STREAM, None, retention).await.unwrap();
+    let mut wire = Wire::to(&kore, 0).await;
+    wire.produce(0, batch(&events(0..3))).await.unwrap();
+    until("they are dropped", async || list(&mut wire, 6, -2).await.0 == 3).await;
+    let answer = &wire.fetch(&fetch(&[(0, 1)])).await[0];
+    assert_eq!(
+        (result(answer.error_code), answer.log_start_offset),
+        (Err(Code::OffsetOutOfRange), 3)
+    );
+}
+
+#[tokio::test]
+async fn a_client_is_sent_to_its_own_rack_and_away_from_a_node_that_is_cut_off() {
+    let own_flags = ["a", "b", "c"].map(|rack| vec![format!("--rack={rack}")]).into();
+    let mut kore = Kore::start_with(Options { own_flags, ..Kore::options(3) }).await;
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let from_b = fetch(&[(0, 0)]).with_rack_id(text("b"));
+    assert_eq!(wire.fetch(&from_b).await[0].preferred_read_replica.0, 2);
+
+    [1, 2].into_iter().for_each(|node| kore.nodes.freeze(node));
+    until("it gives up", async || {
+        let code = wire.fetch(&fetch(&[(0, 0)]).with_max_wait_ms(100)).await[0].error_code;
+        let metadata = wire.call(12, &MetadataRequest::default().with_topics(None)).await;
+        code == Code::NotLeaderOrFollower.code() && metadata.topics[0].partitions[0].leader_id.0 > 1
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_time_is_looked_up_by_when_events_were_created() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let created = |time| Event { created: Some(Timestamp(time)), ..Event::default() };
+    wire.produce(0, batch(&[1000, 3000, 2000].map(created))).await.unwrap();
+    kore.client.append(STREAM, kore.event_on(0, "native")).await.unwrap();
+    let now = kore.replay(0).await[3].time.0 as i64;
+    wire.produce(0, batch(&[created(now as u64 + 60_000)])).await.unwrap();
+
+    for version in wire.versions::<ListOffsetsRequest>() {
+        for (time, found) in [
+            (-2, (0, -1)),
+            (-1, (5, -1)),
+            (0, (0, 1000)),
+            (2000, (1, 3000)),
+            (3001, (3, now)),
+            (now + 30_000, (4, now + 60_000)),
+            (i64::MAX, (-1, -1)),
+        ] {
+            assert_eq!(list(&mut wire, version, time).await, found, "at {time}");
+        }
+    }
+}

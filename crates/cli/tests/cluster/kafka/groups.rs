@@ -1,0 +1,174 @@
+//! A group's whole life, in every version of its requests.
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
+use kafka_protocol::messages::leave_group_request::MemberIdentity;
+use kafka_protocol::messages::offset_commit_request::*;
+use kafka_protocol::messages::offset_delete_request::*;
+use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
+use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::{Request, StrBytes};
+
+use super::wire::*;
+use crate::support::{Kore, STREAM};
+
+/// Speaks for one group, in the version of each request that is nearest to `age`.
+struct Member {
+    wire: Wire,
+    age: i16,
+    group: GroupId,
+    id: StrBytes,
+    generation: i32,
+}
+
+impl Member {
+    async fn new(kore: &Kore, age: i16) -> Self {
+        let (wire, group) = (Wire::to(kore, 0).await, text(format!("ledger-{age}")));
+        Self { wire, age, group, id: StrBytes::new(), generation: -1 }
+    }
+
+    fn version<R: Request>(&self) -> i16 {
+        self.wire.versions::<R>().min_by_key(|version| version.abs_diff(self.age)).unwrap()
+    }
+
+    async fn call<R: Request>(&mut self, request: R) -> R::Response {
+        self.wire.call(self.version::<R>(), &request).await
+    }
+
+    async fn find(&mut self) -> i32 {
+        let (request, key) = (FindCoordinatorRequest::default(), self.group.0.clone());
+        match self.age {
+            ..4 => self.call(request.with_key(key)).await.port,
+            _ => self.call(request.with_coordinator_keys(vec![key])).await.coordinators[0].port,
+        }
+    }
+
+    async fn join(&mut self) -> Result<(), Code> {
+        let protocol = JoinGroupRequestProtocol::default().with_name(text("range"));
+        let request = JoinGroupRequest::default()
+            .with_group_id(self.group.clone())
+            .with_member_id(self.id.clone())
+            .with_session_timeout_ms(120_000)
+            .with_protocol_type(text("consumer"))
+            .with_protocols(vec![protocol.with_metadata("wishes".into())]);
+        let joined = self.call(request).await;
+        (self.id, self.generation) = (joined.member_id, joined.generation_id);
+        result(joined.error_code).inspect(|()| assert_eq!(joined.members[0].metadata, "wishes"))
+    }
+
+    async fn sync(&mut self) -> Bytes {
+        let share = SyncGroupRequestAssignment::default().with_member_id(self.id.clone());
+        let request = SyncGroupRequest::default()
+            .with_group_id(self.group.clone())
+            .with_member_id(self.id.clone())
+            .with_generation_id(self.generation)
+            .with_assignments(vec![share.with_assignment("share".into())]);
+        self.call(request).await.assignment
+    }
+
+    async fn beat(&mut self) -> Result<(), Code> {
+        let request = HeartbeatRequest::default().with_group_id(self.group.clone());
+        let request = request.with_member_id(self.id.clone()).with_generation_id(self.generation);
+        result(self.call(request).await.error_code)
+    }
+
+    async fn leave(&mut self) -> Result<(), Code> {
+        let request = LeaveGroupRequest::default().with_group_id(self.group.clone());
+        let me = MemberIdentity::default().with_member_id(self.id.clone());
+        let request = match self.age {
+            ..3 => request.with_member_id(me.member_id),
+            _ => request.with_members(vec![me]),
+        };
+        result(self.call(request).await.error_code)
+    }
+
+    /// In partition 0, and in one that does not exist.
+    async fn commit(&mut self, offset: i64) -> Result<(), Code> {
+        let position = OffsetCommitRequestPartition::default().with_committed_offset(offset);
+        let position = position.with_committed_metadata(Some(text("note")));
+        let topic = OffsetCommitRequestTopic::default().with_name(text(STREAM));
+        let topic =
+            topic.with_partitions(vec![position.clone(), position.with_partition_index(99)]);
+        let request = OffsetCommitRequest::default()
+            .with_group_id(self.group.clone())
+            .with_member_id(self.id.clone())
+            .with_generation_id_or_member_epoch(self.generation)
+            .with_topics(vec![topic]);
+        let answers = &self.call(request).await.topics[0].partitions;
+        assert_eq!(result(answers[1].error_code), Err(Code::UnknownTopicOrPartition));
+        result(answers[0].error_code)
+    }
+
+    async fn committed(&mut self) -> i64 {
+        let topic = OffsetFetchRequestTopic::default().with_name(text(STREAM));
+        let topics = Some(vec![topic.with_partition_indexes(vec![0, 1])]);
+        let request = OffsetFetchRequest::default().with_group_id(self.group.clone());
+        let answers = &self.call(request.with_topics(topics)).await.topics[0].partitions;
+        let (offset, note) = (answers[0].committed_offset, answers[0].metadata.as_deref());
+        assert_eq!((note == Some("note"), answers[1].committed_offset), (offset >= 0, -1));
+        offset
+    }
+
+    async fn uncommit(&mut self) -> Result<(), Code> {
+        let topic = OffsetDeleteRequestTopic::default().with_name(text(STREAM));
+        let topic = topic.with_partitions(vec![OffsetDeleteRequestPartition::default()]);
+        let request = OffsetDeleteRequest::default().with_group_id(self.group.clone());
+        result(self.call(request.with_topics(vec![topic])).await.topics[0].partitions[0].error_code)
+    }
+
+    /// Its state, and whether it is listed.
+    async fn describe(&mut self) -> (String, bool) {
+        let request = DescribeGroupsRequest::default().with_groups(vec![self.group.clone()]);
+        let state = self.call(request).await.groups[0].group_state.to_string();
+        let listed = self.call(ListGroupsRequest::default()).await.groups;
+        (state, listed.iter().any(|it| it.group_id == self.group))
+    }
+
+    async fn delete(&mut self) -> Result<(), Code> {
+        let request = DeleteGroupsRequest::default().with_groups_names(vec![self.group.clone()]);
+        result(self.call(request).await.results[0].error_code)
+    }
+}
+
+async fn live(kore: &Kore, age: i16) {
+    let (mut member, mut tool) = (Member::new(kore, age).await, Member::new(kore, age).await);
+    assert!(kore.nodes.kafka_address(0).ends_with(&format!(":{}", member.find().await)));
+    assert_eq!(member.committed().await, -1);
+    if age >= 4 {
+        assert_eq!(member.join().await, Err(Code::MemberIdRequired));
+    }
+    assert_eq!((member.join().await, member.sync().await), (Ok(()), "share".into()));
+    assert_eq!((member.beat().await, member.commit(5).await), (Ok(()), Ok(())));
+    assert_eq!(tool.describe().await, ("Stable".into(), true));
+
+    // While it has a member, only that member's present generation may move its positions.
+    assert_eq!(tool.commit(0).await, Err(Code::UnknownMemberId));
+    assert_eq!(tool.delete().await, Err(Code::NonEmptyGroup));
+    member.generation -= 1;
+    assert_eq!(member.commit(6).await, Err(Code::IllegalGeneration));
+    member.generation += 1;
+    assert_eq!(
+        (member.leave().await, member.commit(7).await),
+        (Ok(()), Err(Code::UnknownMemberId))
+    );
+    assert_eq!((tool.committed().await, tool.describe().await), (5, ("Empty".into(), true)));
+
+    assert_eq!((tool.commit(2).await, tool.committed().await), (Ok(()), 2));
+    assert_eq!((tool.uncommit().await, tool.committed().await), (Ok(()), -1));
+    assert_eq!((tool.commit(3).await, tool.delete().await), (Ok(()), Ok(())));
+    assert_eq!((tool.committed().await, tool.describe().await), (-1, ("Dead".into(), false)));
+
+    // An error, too, must be one that this version can say.
+    tool.group = text("");
+    assert_eq!(tool.join().await, Err(Code::InvalidGroupId));
+    let request = OffsetFetchRequest::default().with_group_id(tool.group.clone());
+    tool.call(request).await;
+}
+
+#[tokio::test]
+async fn a_group_is_joined_used_left_reset_and_deleted_in_every_version() {
+    let kore = Kore::start(1).await;
+    futures::future::join_all((0..=9).map(|age| live(&kore, age))).await;
+}

@@ -1,0 +1,8 @@
+//! The Kafka protocol, request by request. Real clients are in `crates/conformance`.
+
+mod fetching;
+mod groups;
+mod hostility;
+mod producing;
+mod topics;
+mod wire;

@@ -1,0 +1,161 @@
+//! What producers send is committed whole, once and in order.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::{FindCoordinatorRequest, InitProducerIdRequest, ProduceRequest};
+use kore_local::Options;
+use kore_model::{Event, Header, Offset, Timestamp, limits};
+
+use super::wire::*;
+use crate::support::{Kore, until};
+
+const PRODUCER: i64 = 7;
+
+/// Ten events that bear their own sequence numbers.
+fn ten(first: i32) -> Bytes {
+    stamped(PRODUCER, 0, first, &events(first..first + 10))
+}
+
+fn numbers(count: i32) -> Vec<String> {
+    (0..count).map(|n| n.to_string()).collect()
+}
+
+/// Sends it to partition 0 until the answer is final, as a client would.
+async fn insist(wire: &mut Wire, records: Bytes) -> Result<i64, Code> {
+    let mut answer = Ok(-1);
+    until("the answer is final", async || {
+        answer = wire.produce(0, records.clone()).await;
+        !answer.is_err_and(|code| code.is_retriable())
+    })
+    .await;
+    answer
+}
+
+#[tokio::test]
+async fn an_event_comes_through_unchanged_in_every_version_and_at_every_replica() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let header = |value| Header { name: "twice".into(), value };
+    let headers = vec![header(None), header(Some("".into()))];
+    let created = |time| Event { created: Some(Timestamp(time)), ..Event::default() };
+    let sent = [
+        created(5),
+        Event { key: Some("".into()), headers, ..created(LONG_AGO) },
+        // Its key would choose another partition.
+        Event { created: Some(Timestamp(1 << 45)), ..kore.event_on(1, "paid") },
+    ];
+    let mut count = 0;
+    for node in 0..3 {
+        let mut wire = Wire::to(&kore, node).await;
+        for version in wire.versions::<ProduceRequest>() {
+            let records = if version % 2 == 0 { batch(&sent) } else { zstd(batch(&sent)) };
+            let request = produce(0, records).with_acks([-1, 1][node % 2]);
+            assert_eq!(appended(wire.call(version, &request).await), Ok(count));
+            count += sent.len() as i64;
+        }
+    }
+    let stored = kore.replay(0).await.into_iter().map(|record| record.event);
+    assert!(stored.eq(sent.iter().cloned().cycle().take(count as usize)));
+
+    let fetched = records(&Wire::to(&kore, 0).await.fetch(&fetch(&[(0, 0)])).await[0]);
+    for (record, event) in fetched.iter().zip(&sent) {
+        assert_eq!((&record.key, &record.value), (&event.key, &event.value));
+        assert_eq!(Some(Timestamp(record.timestamp as u64)), event.created);
+    }
+}
+
+#[tokio::test]
+async fn requests_that_do_not_wait_for_each_other_keep_their_order() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 0).await;
+    for n in 0..300 {
+        wire.send(PRODUCE, &produce(0, ten(10 * n))).await;
+        wire.send(PRODUCE, &produce(1, batch(&events([n]))).with_acks(0)).await;
+    }
+    for n in 0..300 {
+        assert_eq!(appended(wire.receive::<ProduceRequest>(PRODUCE).await), Ok(10 * n));
+    }
+    drop(wire);
+    until("the unanswered are committed too", async || kore.end(1).await == Offset(300)).await;
+    assert_eq!(kore.values(0).await, numbers(3000));
+    assert_eq!(kore.values(1).await, numbers(300));
+}
+
+#[tokio::test]
+async fn a_retry_gets_its_first_offset_after_a_failover_and_after_a_restart() {
+    let id_window = Some(Duration::from_secs(3600));
+    let mut kore = Kore::start_with(Options { id_window, ..Kore::options(3) }).await;
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 0).await;
+    assert_eq!(wire.produce(0, ten(0)).await, Ok(0));
+    assert_eq!(wire.produce(0, ten(20)).await, Err(Code::OutOfOrderSequenceNumber));
+    // Nobody knows what becomes of these.
+    wire.send(PRODUCE, &produce(0, ten(10))).await;
+    wire.send(PRODUCE, &produce(0, ten(20))).await;
+    kore.nodes.kill(0);
+
+    let mut wire = Wire::to(&kore, 1).await;
+    for first in [0, 10, 20, 30] {
+        assert_eq!(insist(&mut wire, ten(first)).await, Ok(first.into()));
+    }
+    kore.nodes.kill_all();
+    (0..3).for_each(|node| kore.nodes.restart(node).unwrap());
+    kore.nodes.wait_ready().unwrap();
+
+    let mut wire = Wire::to(&kore, 2).await;
+    for first in [30, 0, 40] {
+        assert_eq!(insist(&mut wire, ten(first)).await, Ok(first.into()));
+    }
+    assert_eq!(kore.values(0).await, numbers(50));
+}
+
+#[tokio::test]
+async fn a_late_retry_is_a_duplicate_and_an_old_epoch_is_fenced() {
+    let id_window = Some(Duration::from_secs(2));
+    let kore = Kore::start_with(Options { id_window, ..Kore::options(1) }).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    assert_eq!(wire.produce(0, ten(10)).await, Err(Code::UnknownProducerId));
+    assert_eq!([wire.produce(0, ten(0)).await, wire.produce(0, ten(10)).await], [Ok(0), Ok(10)]);
+    for first in [0, 10] {
+        until("its request ID is forgotten", async || {
+            insist(&mut wire, ten(first)).await == Err(Code::DuplicateSequenceNumber)
+        })
+        .await;
+    }
+    let reborn = stamped(PRODUCER, 1, 0, &events([20]));
+    assert_eq!(wire.produce(0, reborn.clone()).await, Ok(20));
+    assert_eq!(wire.produce(0, reborn).await, Err(Code::DuplicateSequenceNumber));
+    assert_eq!(wire.produce(0, ten(20)).await, Err(Code::InvalidProducerEpoch));
+    assert_eq!(kore.values(0).await, numbers(21));
+}
+
+#[tokio::test]
+async fn the_longest_record_batch_is_one_commit_even_if_it_is_passed_on() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let (mut follower, most) = (Wire::to(&kore, 1).await, limits::RUN_EVENTS as i32);
+    let too_long = batch(&events(0..=most));
+    assert_eq!(follower.produce(0, too_long).await, Err(Code::MessageTooLarge));
+    assert_eq!(insist(&mut follower, stamped(PRODUCER, 0, 0, &events(0..most))).await, Ok(0));
+    assert_eq!(kore.values(0).await, numbers(most));
+}
+
+#[tokio::test]
+async fn transactions_are_refused_at_every_step() {
+    let kore = Kore::start(1).await;
+    let (mut wire, refused) = (Wire::to(&kore, 0).await, Code::TransactionalIdAuthorizationFailed);
+    let find = FindCoordinatorRequest::default().with_key(text("tx")).with_key_type(1);
+    assert_eq!(result(wire.call(3, &find).await.error_code), Err(refused));
+    for version in wire.versions::<InitProducerIdRequest>() {
+        let init = |id| InitProducerIdRequest::default().with_transactional_id(id);
+        assert!(wire.call(version, &init(None)).await.producer_id.0 >= 0);
+        assert_eq!(wire.call(version, &init(Some(text("tx")))).await.error_code, refused.code());
+    }
+    let named = produce(0, ten(0)).with_transactional_id(Some(text("tx")));
+    assert_eq!(appended(wire.call(PRODUCE, &named).await), Err(refused));
+    assert_eq!(wire.produce(0, altered(ten(0), |bytes| bytes[22] = 0x10)).await, Err(refused));
+    assert_eq!(kore.end(0).await, Offset(0));
+}

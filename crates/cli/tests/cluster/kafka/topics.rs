@@ -1,0 +1,105 @@
+//! Brokers and topics, as tools see them.
+
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::create_topics_request::{CreatableTopic, CreatableTopicConfig};
+use kafka_protocol::messages::delete_topics_request::DeleteTopicState;
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::*;
+use kore_model::PartitionId;
+
+use super::wire::*;
+use crate::support::{Kore, STREAM, until};
+
+fn topic(name: &str, partitions: i32, (key, value): (&str, &str)) -> CreatableTopic {
+    let config = CreatableTopicConfig::default().with_name(text(key)).with_value(Some(text(value)));
+    let topic = CreatableTopic::default().with_name(text(name)).with_num_partitions(partitions);
+    topic.with_replication_factor(-1).with_configs(vec![config])
+}
+
+fn about(names: &[&str]) -> MetadataRequest {
+    let topic = |name| MetadataRequestTopic::default().with_name(Some(text(name)));
+    MetadataRequest::default().with_topics(Some(names.iter().map(topic).collect()))
+}
+
+#[tokio::test]
+async fn every_node_names_the_true_leaders_even_of_partitions_that_it_lacks() {
+    let mut kore = Kore::start(5).await;
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 1).await;
+    until("it knows every broker", async || wire.call(12, &about(&[])).await.brokers.len() == 5)
+        .await;
+    for version in wire.versions::<MetadataRequest>() {
+        let answer = wire.call(version, &about(&[STREAM, "nothing", STREAM])).await;
+        let brokers = answer.brokers.iter().map(|it| format!("{}:{}", it.host, it.port));
+        assert_eq!(brokers.collect::<Vec<_>>(), kore.nodes.kafka_addresses());
+        let [unknown, known] = &answer.topics[..] else { panic!("{answer:?}") };
+        assert!(unknown.error_code != 0 && known.partitions.len() == 5);
+    }
+    let lacking = wire.produce(2, batch(&events([1]))).await;
+    assert_eq!(lacking, Err(Code::NotLeaderOrFollower));
+
+    kore.nodes.kill(2);
+    until("it names the successor, and no longer lists the dead", async || {
+        let leader = kore.client.status().await.leaders().remove(&PartitionId(2).into());
+        let answer = wire.call(12, &about(&[STREAM])).await;
+        let named = answer.topics[0].partitions[2].leader_id.0;
+        leader.is_some_and(|leader| leader.0 as i32 == named) && answer.brokers.len() == 4
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_topic_is_a_stream_that_can_be_deleted_and_made_again_at_once() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    let (mut wire, mut other) = (Wire::to(&kore, 1).await, Wire::to(&kore, 2).await);
+    let create = vec![topic("refunds", 2, ("retention.ms", "5000"))];
+    let create = CreateTopicsRequest::default().with_topics(create);
+    for version in wire.versions::<CreateTopicsRequest>() {
+        for expected in [Ok(()), Err(Code::TopicAlreadyExists)] {
+            assert_eq!(result(wire.call(version, &create).await.topics[0].error_code), expected);
+        }
+        let stream = kore.client.stream(&"refunds".into()).await.unwrap();
+        assert_eq!((stream.partitions, stream.retention.age.as_secs()), (2, 5));
+
+        let resource = DescribeConfigsResource::default().with_resource_type(2);
+        let resource = resource.with_resource_name(text("refunds"));
+        let describe = DescribeConfigsRequest::default().with_resources(vec![resource]);
+        let configs = &other.call(version % 4 + 1, &describe).await.results[0].configs;
+        assert!(
+            configs.iter().any(|it| &*it.name == "retention.ms" && it.value == Some(text(5000)))
+        );
+
+        let mut delete = DeleteTopicsRequest::default().with_timeout_ms(60_000);
+        let (id, version) =
+            (wire.call(12, &about(&["refunds"])).await.topics[0].topic_id, version - 1);
+        match version {
+            6 => delete.topics.push(DeleteTopicState::default().with_topic_id(id)),
+            _ => delete.topic_names.push(text("refunds")),
+        }
+        assert_eq!(wire.call(version, &delete).await.responses[0].error_code, 0);
+        assert_ne!(other.call(version, &delete).await.responses[0].error_code, 0);
+    }
+}
+
+#[tokio::test]
+async fn a_topic_that_a_stream_cannot_be_is_refused() {
+    let kore = Kore::start(1).await;
+    let usual = ("cleanup.policy", "delete");
+    let (topics, codes): (_, Vec<_>) = [
+        (topic("a b", 1, usual), Code::InvalidTopicException),
+        (topic("wide", 6, usual), Code::InvalidPartitions),
+        (topic("safe", 1, usual).with_replication_factor(3), Code::InvalidReplicationFactor),
+        (topic("table", 1, ("cleanup.policy", "compact")), Code::InvalidConfig),
+    ]
+    .into_iter()
+    .unzip();
+    let mut wire = Wire::to(&kore, 0).await;
+    let answer = wire.call(7, &CreateTopicsRequest::default().with_topics(topics)).await;
+    assert!(answer.topics.iter().map(|it| it.error_code).eq(codes.iter().map(Code::code)));
+
+    let trial = CreateTopicsRequest::default().with_topics(vec![topic("trial", -1, usual)]);
+    assert_eq!(wire.call(7, &trial.with_validate_only(true)).await.topics[0].error_code, 0);
+    assert_eq!(kore.client.streams().await.unwrap().len(), 1);
+}
