@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kore_node::WorkerId;
 use kore_storage::{Error, EventStore, Preparer};
@@ -15,6 +15,10 @@ use crate::halt;
 /// A segment, or a sweep's worth of events, lasts several times this at full load.
 const PAUSE: Duration = Duration::from_millis(20);
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
+/// A log is busy while its segments last less than this. At full load one lasts a fifth of a second,
+/// and making one takes four syncs of a disk that has its hands full.
+const BRIEF: Duration = Duration::from_secs(1);
+const SPARES_WHEN_BUSY: u32 = 4;
 /// Or a twentieth of the disk, if that is less.
 const RESERVE_BYTES: u64 = 256 << 20;
 
@@ -36,11 +40,18 @@ impl Needs {
 }
 
 pub fn tend_log(preparer: &Preparer, needs: &Needs, dir: &Path, space: &Space) {
+    let (mut last_made, mut busy_until) = (None, Instant::now());
     loop {
         met_full_disk(preparer.trim(needs.least()));
         let is_low = is_in_reserve(dir);
         space.report(Shortage::Reserve, is_low);
-        let is_full = is_low || met_full_disk(preparer.prepare());
+        let now = Instant::now();
+        let spares = if now < busy_until { SPARES_WHEN_BUSY } else { 1 };
+        let made = if is_low { Err(Error::Full) } else { preparer.prepare_ahead(spares) };
+        if matches!(made, Ok(true)) && last_made.replace(now).is_some_and(|it| now - it < BRIEF) {
+            busy_until = now + BRIEF;
+        }
+        let is_full = met_full_disk(made);
         if is_full {
             met_full_disk(preparer.shed());
         }

@@ -21,10 +21,6 @@ const DRAFT: &str = "wal/draft";
 
 /// Trimmed segments that are kept for reuse. Trimming comes in steps, and this evens them out.
 const RECYCLED_MAX: usize = 8;
-/// One segment is kept ready, and another for each so many that this run has used, up to a limit. A
-/// busy log gets through one in a fifth of a second, and making one takes four syncs.
-const USED_PER_SPARE: u32 = 4;
-const SPARES_MAX: u32 = 4;
 
 /// For each segment, the digest of the flush before its first.
 pub type Openings = BTreeMap<u32, u32>;
@@ -39,9 +35,8 @@ pub struct Supply {
     openings: Mutex<Openings>,
     /// Held by the one who is writing zeroes, or trimming.
     spare: Mutex<()>,
-    /// The first segment that the log has not begun to use, and the first that this run could.
+    /// The first segment that the log has not begun to use.
     unused: AtomicU32,
-    first_unused: u32,
     /// The manifest lists all before this, and need not be waited for to say so.
     listed: AtomicU32,
     /// The position before which all is synced.
@@ -55,13 +50,17 @@ pub struct Supply {
 pub struct Preparer(pub(super) Arc<Supply>);
 
 impl Preparer {
-    /// Makes another segment ready, and says whether there was anything to do. If not, it
+    /// Makes the next segment ready, and says whether there was anything to do. If not, it
     /// returns at once, so call it every few milliseconds. After [`Error::Full`], wait longer.
     pub fn prepare(&self) -> Result<bool> {
+        self.prepare_ahead(1)
+    }
+
+    /// The same, but it makes one more as long as fewer than `spares` are ready.
+    pub fn prepare_ahead(&self, spares: u32) -> Result<bool> {
         let supply = &self.0;
         let _spare = supply.spare.lock();
         let (unused, listed) = (supply.unused.load(SeqCst), supply.listed.load(SeqCst));
-        let spares = (1 + (unused - supply.first_unused) / USED_PER_SPARE).min(SPARES_MAX);
         if listed >= unused + spares {
             return Ok(false);
         }
@@ -76,8 +75,8 @@ impl Preparer {
             }
             disk.create(SPARE)?.resize(supply.segment_bytes)?;
             let file = disk.open_direct(SPARE)?;
-            // Zeroes double what the disk has to take, so a busy log that has caught up gets none.
-            let is_pressed = spares == SPARES_MAX && listed <= unused + 1;
+            // Zeroes double what the disk has to take, so a busy log that has run out gets none.
+            let is_pressed = spares > 1 && listed == unused;
             let zeroes = 0..if is_pressed { 0 } else { supply.segment_bytes };
             if let Err(error) = segment::write_zeroes(&*file, zeroes) {
                 // On a disk that is nearly full, flushes need the room more.
@@ -133,7 +132,6 @@ impl Supply {
             openings: Mutex::new(openings),
             spare: Mutex::new(()),
             unused: AtomicU32::new(unused),
-            first_unused: unused,
             end: AtomicU64::new(tail.position()),
             has_decayed: AtomicBool::new(false),
             poisoned: AtomicBool::new(false),

@@ -71,7 +71,7 @@ impl Story {
                     self.needed_from = *choice.get(&positions);
                     wal.preparer().trim(self.needed_from)?;
                 }
-                Step::Prepare => _ = wal.preparer().prepare()?,
+                Step::Prepare => _ = wal.preparer().prepare_ahead(3)?,
                 Step::Shed => wal.preparer().shed()?,
             }
             let spans = self.needed().map(|(position, chunk)| (*position, chunk.len() as u32));
