@@ -14,12 +14,15 @@ use kore_model::{Batch, GroupTable, Key, Name, Saved};
 use rand_chacha::ChaCha8Rng;
 
 use crate::group::{Group, Members};
-use crate::streams::LaneId;
+use crate::streams::{LaneId, Streams};
 use crate::turn::{Turn, Upshot};
 use crate::{Answer, Caller, Denial, Lane, Reply, Request, TICK, limits};
 
 /// For how long replies wait for a batch that does not get through.
 const PATIENCE: Duration = Duration::from_secs(5);
+
+/// A group that has no members and no positions goes after this long. Tools make one for each run.
+const ABANDONED: Duration = Duration::from_secs(60);
 
 type Replies = Vec<(Caller, Reply)>;
 
@@ -32,6 +35,10 @@ pub struct Desk {
     exists: bool,
     /// As of the last batch.
     claims: BTreeMap<LaneId, Bytes>,
+    /// As of the last batch that committed.
+    streams: Streams,
+    /// For how long it has had no members, and no change.
+    idle: Duration,
     unsaved: Unsaved,
     saving: Option<Saving>,
     /// Those that wait for nothing any more.
@@ -49,6 +56,7 @@ struct Unsaved {
 #[derive(Debug)]
 struct Saving {
     batch: Batch,
+    streams: Streams,
     stage: Stage,
     waited: Duration,
     replies: Replies,
@@ -64,16 +72,17 @@ enum Stage {
 
 impl Desk {
     pub fn new(slot: u32, name: Name) -> Self {
-        let (group, (claims, unsaved, saving, ready)) =
-            (Group { name, ..Group::default() }, Default::default());
-        Self { slot, group, exists: false, claims, unsaved, saving, ready }
+        let (claims, streams, idle, unsaved, saving, ready) = Default::default();
+        let group = Group { name, ..Group::default() };
+        Self { slot, group, exists: false, claims, streams, idle, unsaved, saving, ready }
     }
 
     /// Every member's session begins afresh.
     pub fn load(slot: u32, row: &[u8]) -> (Name, Self) {
         let group: Group = postcard::from_bytes(row).expect("a coordinator wrote it");
-        let (name, claims) = (group.name.clone(), claims(&group));
-        (name.clone(), Self { group, exists: true, claims, ..Self::new(slot, name) })
+        let (name, claims, streams) =
+            (group.name.clone(), claims(&group), group.estate.streams.clone());
+        (name.clone(), Self { group, exists: true, claims, streams, ..Self::new(slot, name) })
     }
 
     pub fn key(slot: u32) -> Key {
@@ -122,7 +131,9 @@ impl Desk {
     pub fn tick(&mut self, map: &ClusterMap, rng: &mut ChaCha8Rng) {
         let upshot = self.turn(map, rng, Members::tick);
         self.note(upshot);
-        let Some(saving) = &mut self.saving else { return };
+        let Some(saving) = &mut self.saving else {
+            return self.idle += if self.group.members.is_empty() { TICK } else { Duration::ZERO };
+        };
         if saving.stage == Stage::Refused {
             saving.stage = Stage::Due;
         }
@@ -134,9 +145,22 @@ impl Desk {
         }
     }
 
+    /// True for one tick: it is time to look whether the group has any position.
+    pub fn may_be_abandoned(&self) -> bool {
+        self.idle == ABANDONED
+    }
+
+    /// It had none when that was looked into, and only a change since can have given it one.
+    pub fn abandon(&mut self) {
+        if self.idle >= ABANDONED {
+            (self.group.estate.streams, self.exists) = Default::default();
+            self.note(Upshot { is_changed: true, ..Upshot::default() });
+        }
+    }
+
     /// Where the positions of these lanes, or of all, may be found.
     pub fn position_keys(&self, of: Option<Vec<Lane>>, map: &ClusterMap) -> (Vec<Lane>, Vec<Key>) {
-        let mut streams = self.group.estate.streams.clone();
+        let mut streams = self.streams.clone();
         streams.take_dropped(map);
         let mut lanes: Vec<LaneId> = match of {
             Some(lanes) => lanes.iter().filter_map(|lane| streams.find(lane)).collect(),
@@ -160,7 +184,9 @@ impl Desk {
     }
 
     pub fn saved(&mut self) {
-        self.ready.extend(self.saving.take().into_iter().flat_map(|saving| saving.replies));
+        let Saving { streams, replies, .. } = self.saving.take().expect("a batch was running");
+        self.streams = streams;
+        self.ready.extend(replies);
         self.note(Upshot::default());
     }
 
@@ -218,7 +244,10 @@ impl Desk {
             Some(value) => batch.put(key, value),
             None => batch.delete(key),
         });
-        self.saving = Some(Saving { batch, stage: Stage::Due, waited: Duration::ZERO, replies });
+        let streams = self.group.estate.streams.clone();
+        self.idle = Duration::ZERO;
+        self.saving =
+            Some(Saving { batch, streams, stage: Stage::Due, waited: Duration::ZERO, replies });
     }
 
     fn row(&self, table: GroupTable, (stream, partition): LaneId) -> Key {

@@ -148,13 +148,17 @@ impl Members {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
     fn require_none(&self) -> Result<(), Denial> {
-        if self.len() == 0 { Ok(()) } else { Err(Denial::Active) }
+        if self.is_empty() { Ok(()) } else { Err(Denial::Active) }
     }
 
     /// For one who may be joining, as is the next.
     fn native(&mut self) -> Result<&mut Native, Denial> {
-        if self.len() == 0 {
+        if self.is_empty() {
             *self = Self::Native(Native::default());
         }
         if let Self::Native(native) = self { Ok(native) } else { Err(Denial::Incompatible) }

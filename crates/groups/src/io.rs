@@ -61,4 +61,6 @@ pub(crate) enum Purpose {
     TakeOver,
     Save(Name),
     Read(Caller, Vec<Lane>),
+    /// Finds out whether an idle group has any position.
+    Sweep(Name),
 }

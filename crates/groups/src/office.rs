@@ -128,6 +128,12 @@ impl Office {
             (Purpose::Read(caller, _), Response::Unknown(_)) => {
                 self.reply(caller, Err(lost.0.into()), cx);
             }
+            (Purpose::Sweep(group), Response::Verdict(Ok(receipt))) => {
+                if self.desks.contains_key(&group) && receipt.reads.iter().all(Option::is_none) {
+                    self.at(&group, Desk::abandon, cx);
+                }
+            }
+            (Purpose::Sweep(_), Response::Refused(_) | Response::Unknown(_)) => {}
             _ => return Err(lost),
         }
         Ok(())
@@ -135,7 +141,12 @@ impl Office {
 
     pub fn tick(&mut self, cx: &mut Context) {
         for group in self.desks.keys().cloned().collect::<Vec<_>>() {
-            self.desks.entry(group.clone()).and_modify(|desk| desk.tick(cx.map, cx.rng));
+            let desk = self.desks.get_mut(&group).expect("only its own business removes it");
+            desk.tick(cx.map, cx.rng);
+            if desk.may_be_abandoned() {
+                let reads = desk.position_keys(None, cx.map).1;
+                self.run(Purpose::Sweep(group.clone()), Batch { reads, ..Batch::new() }, cx);
+            }
             self.attend(&group, cx);
         }
     }
