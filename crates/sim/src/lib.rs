@@ -6,6 +6,7 @@
 mod agenda;
 mod chance;
 mod cluster;
+mod consumers;
 mod nemesis;
 mod oracle;
 mod run;

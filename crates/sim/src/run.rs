@@ -8,6 +8,7 @@ use std::time::Duration;
 use tracing::{Level, info};
 
 use crate::chance::Chance;
+use crate::consumers::Consumers;
 use crate::nemesis::{Fault, Nemesis};
 use crate::oracle::{Judgement, Violation, require};
 use crate::trace::Listener;
@@ -20,6 +21,7 @@ const STORM: Duration = Duration::from_secs(20);
 const AFTERSHOCK: Duration = Duration::from_millis(500);
 
 const CHURN_PERCENT: u32 = 35;
+const GROUPS_PERCENT: u32 = 40;
 
 /// What a run, or the sum of many, went through.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -81,10 +83,13 @@ fn simulate(seed: u64) -> Judgement<Report> {
     info!("{shape:?}");
     let mut traffic = Traffic::new(chance.fork(), shape.settings.id_window);
     let mut nemesis = Nemesis::new(chance.fork(), &world.cluster);
+    let mut luck = Chance::new(seed.rotate_left(32) ^ 1);
+    let mut consumers = luck.percent(GROUPS_PERCENT).then(|| Consumers::new(luck));
     let end = world.now() + STORM;
     while world.now() < end {
         world.step()?;
         traffic.act(&mut world)?;
+        consumers.iter_mut().for_each(|consumers| consumers.act(&mut world));
         nemesis.act(&mut world, &mut traffic);
     }
     nemesis.retire(&mut world.cluster);
@@ -100,6 +105,7 @@ fn simulate(seed: u64) -> Judgement<Report> {
             world.check_replaced()?;
         }
     }
+    consumers.iter_mut().try_for_each(|consumers| consumers.catch_up(&mut world))?;
     world.settle()?;
     Ok(Report {
         runs: 1,

@@ -11,6 +11,7 @@ use kore_model::{
     StreamId, Timestamp, Verdict,
 };
 
+use super::groups::GroupHistory;
 use super::{Judgement, Violation, require};
 use crate::{Shape, Time};
 
@@ -34,6 +35,7 @@ pub struct History {
     /// When somebody first asked for each name to be dropped.
     pub(super) doomed: BTreeMap<Name, Time>,
     pub(super) shape: Shape,
+    pub groups: GroupHistory,
     /// The furthest that any clock has been set back.
     pub slowest_clock: Duration,
 }
@@ -124,6 +126,7 @@ impl History {
             catalog: Catalog::new(shape.settings.partitions),
             doomed: BTreeMap::new(),
             shape: *shape,
+            groups: GroupHistory::default(),
             slowest_clock: Duration::ZERO,
         }
     }

@@ -9,6 +9,7 @@
 
 mod answers;
 mod events;
+mod groups;
 mod history;
 mod serial;
 #[cfg(test)]
@@ -48,6 +49,7 @@ impl History {
         answers::check(self)?;
         let transactions = transaction::all(self)?;
         events::check(self)?;
+        groups::check(self)?;
         serial::find_order(self, transactions)
     }
 }

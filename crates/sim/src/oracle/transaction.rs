@@ -143,6 +143,9 @@ impl<'a> Transaction<'a> {
             Rejection::NotACounter { write } => {
                 add(write).map(|(key, _)| (key, vec![Seen::NotACounter]))
             }
+            Rejection::Fenced { .. } | Rejection::Moved { .. } if !batch.progress.is_empty() => {
+                return Ok(self);
+            }
             Rejection::ReadsTooLarge | Rejection::Fenced { .. } | Rejection::Moved { .. } => None,
             Rejection::Dropped => return Ok(self),
         };

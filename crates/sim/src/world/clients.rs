@@ -13,6 +13,7 @@ use kore_model::{Instant, NodeId, Response};
 use kore_node::{Incarnation, Job};
 use tracing::debug;
 
+use super::groups::GroupDue;
 use super::{News, OpenJob, World};
 use crate::agenda::Agenda;
 use crate::chance::Chance;
@@ -76,6 +77,7 @@ pub(super) enum Due {
     Submit(usize, Box<Input<CallId>>),
     AtNode(Route, Incarnation, Question),
     AtClient(Route, Box<Input<CallId>>),
+    Groups(Box<GroupDue>),
 }
 
 pub(super) enum Question {
@@ -144,6 +146,7 @@ impl World {
         set_scene(self.now(), None);
         match due {
             Due::Timer => {}
+            Due::Groups(due) => self.step_groups(*due),
             Due::Alarm(client) => {
                 let now = self.now();
                 if self.clients.all[client].alarm.take_if(|alarm| *alarm <= now).is_some() {
@@ -296,7 +299,7 @@ impl World {
             Question::Amend { number, proposal, timeout } => {
                 let caller = self.cluster.submit(host, Job::amend(proposal), timeout);
                 let reply_to = Some(ReturnPath(route, number));
-                self.jobs.insert(caller, OpenJob { host, copy: None, reply_to });
+                self.jobs.insert(caller, OpenJob { reply_to, ..OpenJob::at(host) });
             }
             Question::Survey { .. } if process.is_paused => {
                 self.clients.agenda.after(SURVEY_PAUSE, Due::AtNode(route, incarnation, question));

@@ -3,6 +3,7 @@
 //! A seeded run and a script drive the same world, and the same oracle watches both.
 
 mod clients;
+mod groups;
 mod settling;
 
 use std::collections::BTreeMap;
@@ -10,7 +11,8 @@ use std::time::Duration;
 
 use kore_client::policy::Task;
 use kore_control::{Amendment, Proposal};
-use kore_model::{Offset, PartitionId, Refusal, Request, Response, StreamId};
+use kore_groups::{Chore, Coordinator, Reply};
+use kore_model::{Offset, PartitionId, Refusal, Request, Response, StreamId, StreamPartition};
 use kore_node::{Caller, Job};
 use tracing::debug;
 
@@ -21,7 +23,7 @@ use crate::chance::Chance;
 use crate::cluster::Sight;
 use crate::oracle::{CopyId, History, Judgement, OperationId, Violation, require};
 use crate::trace::set_scene;
-use crate::workload::Workload;
+use crate::workload::{STREAM, Workload};
 use crate::{Cluster, HostId, Shape, Time};
 
 /// Ample for a cluster that is able to answer.
@@ -34,6 +36,8 @@ pub struct World {
     pub(crate) news: Vec<News>,
     chance: Chance,
     clients: Clients,
+    /// Of the processes that have been asked about a group.
+    coordinators: BTreeMap<HostId, Coordinator>,
     /// The jobs that a running process has yet to reply to.
     jobs: BTreeMap<Caller, OpenJob>,
     /// For each host's process, the next offset of each stream partition.
@@ -44,6 +48,7 @@ struct OpenJob {
     host: HostId,
     copy: Option<CopyId>,
     reply_to: Option<ReturnPath>,
+    chore: Option<Chore>,
 }
 
 pub(crate) enum News {
@@ -54,6 +59,14 @@ pub(crate) enum News {
     Flushing(HostId),
     Elected(HostId),
     Finished(CallId, Response),
+    /// A coordinator's reply has reached its member.
+    Replied(kore_groups::Caller, Reply),
+}
+
+impl OpenJob {
+    fn at(host: HostId) -> Self {
+        Self { host, copy: None, reply_to: None, chore: None }
+    }
 }
 
 impl World {
@@ -66,6 +79,7 @@ impl World {
             history: History::new(&shape),
             news: Vec::new(),
             clients: Clients::new(shape.clients, cluster.map(), &mut chance),
+            coordinators: BTreeMap::new(),
             jobs: BTreeMap::new(),
             published: vec![BTreeMap::new(); (settings.nodes + shape.spares) as usize],
             cluster,
@@ -211,6 +225,12 @@ impl World {
         self.jobs.values().any(|job| job.copy.is_some_and(|copy| copy.0 == operation))
     }
 
+    /// How far any replica has published this partition of [`STREAM`].
+    pub fn end_of(&self, partition: StreamPartition) -> Offset {
+        let lane = (self.cluster.map().catalog.streams[STREAM].id, PartitionId(partition.0));
+        Offset(self.history.ends().find(|(it, _)| *it == lane).map_or(0, |(_, end)| end))
+    }
+
     /// What a node's edge does with a request.
     fn admit(
         &mut self,
@@ -225,7 +245,7 @@ impl World {
             Ok(job) => {
                 let copy = Some(self.history.arrived(id, self.now()));
                 let caller = self.cluster.submit(host, job, timeout);
-                self.jobs.insert(caller, OpenJob { host, copy, reply_to: path });
+                self.jobs.insert(caller, OpenJob { copy, reply_to: path, ..OpenJob::at(host) });
             }
             Err(invalid) => self.answer(path, Response::Refused(Refusal::Invalid(invalid))),
         }
@@ -242,7 +262,17 @@ impl World {
                     self.history.answered(copy, now, &response)?;
                     self.news.push(News::Answered(host, copy.0, response.clone()));
                 }
-                self.answer(job.reply_to, response);
+                match job.chore {
+                    Some(chore) => {
+                        let delay = self.chance.micros(10..5000);
+                        self.tell_coordinator(
+                            host,
+                            delay,
+                            kore_groups::Input::Ran(chore, response),
+                        );
+                    }
+                    None => self.answer(job.reply_to, response),
+                }
             }
             Sight::Published { host, lane, first, stamp, events } => {
                 let next = self.published[host.0].entry(lane).or_default();
@@ -274,6 +304,7 @@ impl World {
             Sight::Stopped(host) => {
                 self.published[host.0].clear();
                 self.jobs.retain(|_, job| job.host != host);
+                self.coordinators.remove(&host);
                 self.lose_connections(host);
             }
         }

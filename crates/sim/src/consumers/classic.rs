@@ -1,0 +1,160 @@
+//! A Kafka member with an eager assignor. An assignment has one byte for each partition.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+
+use kore_groups::{
+    Allotment, Answer, Credentials, Denial, Join, Joined, Origin, Protocol, Request, Sync,
+};
+use kore_model::{Generation, Name, Offset, Saved, StreamPartition};
+
+use super::{Fate, SESSION_TIMEOUT, Thread, lane, partitions};
+use crate::World;
+
+const GROUP: &str = "audit";
+
+#[derive(Default)]
+pub struct Classic {
+    member: Name,
+    instance: Option<Name>,
+    generation: Generation,
+    saved: BTreeMap<StreamPartition, Offset>,
+    stage: Stage,
+    thread: Thread,
+}
+
+#[derive(Default)]
+enum Stage {
+    #[default]
+    Outside,
+    Joining,
+    Syncing,
+    Placing(Vec<StreamPartition>),
+    Consuming,
+    Beating,
+    Saving(BTreeMap<StreamPartition, Offset>),
+}
+
+impl Classic {
+    pub fn new(instance: Option<Name>) -> Self {
+        Self { instance, ..Self::default() }
+    }
+
+    pub fn has_reached(&self, partition: StreamPartition, end: Offset) -> bool {
+        self.saved.get(&partition) >= Some(&end)
+    }
+
+    pub fn act(&mut self, fate: &mut Fate, world: &mut World) {
+        let Some(reply) = self.thread.wake(world) else { return };
+        let (stage, request) = match (take(&mut self.stage), reply) {
+            (Stage::Outside, _) => (Stage::Joining, Some(Request::Join(self.join(fate)))),
+            (Stage::Joining, Some(Ok(Answer::Joined(joined)))) => {
+                (Stage::Syncing, Some(Request::Sync(self.sync(joined, world))))
+            }
+            (Stage::Syncing, Some(Ok(Answer::Synced(synced)))) => {
+                let held: Vec<_> =
+                    synced.assignment.iter().map(|&p| StreamPartition(p.into())).collect();
+                let request = Request::Positions(Some(held.iter().copied().map(lane).collect()));
+                (Stage::Placing(held), Some(request))
+            }
+            (Stage::Placing(held), Some(Ok(Answer::Positions(saved)))) => {
+                self.saved = held.into_iter().map(|partition| (partition, Offset(0))).collect();
+                self.saved.extend(saved.into_iter().map(|(lane, it)| (lane.partition, it.offset)));
+                (Stage::Consuming, None)
+            }
+            (Stage::Consuming, _) if fate.chance.percent(50) => {
+                (Stage::Beating, Some(Request::Beat(self.credentials())))
+            }
+            (Stage::Consuming, _) => {
+                let ends: BTreeMap<_, _> =
+                    self.saved.keys().map(|&p| (p, world.end_of(p))).collect();
+                let positions = ends.iter().map(|(&p, &end)| (lane(p), Saved::at(end))).collect();
+                (
+                    Stage::Saving(ends),
+                    Some(Request::Save { by: Some(self.credentials()), positions }),
+                )
+            }
+            (Stage::Saving(ends), Some(Ok(_))) => {
+                self.saved = ends;
+                (Stage::Consuming, None)
+            }
+            (Stage::Beating, None | Some(Ok(_) | Err(Denial::Refused(_) | Denial::InDoubt))) => {
+                (Stage::Consuming, None)
+            }
+            (_, Some(Err(Denial::IdRequired(member)))) => {
+                self.member = member;
+                (Stage::Outside, None)
+            }
+            // A save that is still on its way could undo the next, so the member does not go on.
+            (Stage::Saving(_), None)
+            | (_, Some(Err(Denial::UnknownMember | Denial::InstanceReplaced))) => {
+                self.member = Name::default();
+                (Stage::Outside, None)
+            }
+            _ => (Stage::Outside, None),
+        };
+        self.stage = stage;
+        match request {
+            Some(request) => self.thread.ask(GROUP, request, fate, world),
+            None => self.rest(fate, world),
+        }
+    }
+
+    fn rest(&mut self, fate: &mut Fate, world: &mut World) {
+        if matches!(self.stage, Stage::Outside) {
+            self.saved.clear();
+        }
+        let is_unlucky = fate.is_unlucky() && fate.chance.percent(30);
+        if is_unlucky && fate.chance.percent(50) {
+            if fate.chance.percent(50) {
+                let leave =
+                    Request::Leave { member: self.member.clone(), instance: self.instance.clone() };
+                self.thread.ask(GROUP, leave, fate, world);
+            }
+            *self = Self::new(self.instance.take());
+        }
+        self.thread
+            .sleep(if is_unlucky { fate.pause() } else { fate.chance.millis(30..250) }, world);
+    }
+
+    fn credentials(&self) -> Credentials {
+        let (member, instance) = (self.member.clone(), self.instance.clone());
+        Credentials { member, instance, generation: self.generation }
+    }
+
+    fn join(&self, fate: &mut Fate) -> Join {
+        Join {
+            member: self.member.clone(),
+            instance: self.instance.clone(),
+            origin: Origin::default(),
+            session_timeout: SESSION_TIMEOUT,
+            rebalance_timeout: 2 * SESSION_TIMEOUT,
+            protocol_type: "consumer".into(),
+            protocols: vec![Protocol { name: "roundrobin".into(), metadata: Default::default() }],
+            needs_id: fate.chance.percent(80),
+            can_skip_assignment: fate.chance.percent(50),
+        }
+    }
+
+    fn sync(&mut self, joined: Joined, world: &World) -> Sync {
+        (self.member, self.generation) = (joined.member, joined.generation);
+        let sharers = joined.members.len();
+        let share = |(rank, member): (usize, Name)| {
+            // By the generation too, so that partitions move.
+            let held = || {
+                partitions(world)
+                    .filter(move |p| (p.0 + joined.generation.0) as usize % sharers == rank)
+            };
+            let assignment = held().map(|partition| partition.0 as u8).collect();
+            Allotment { member, assignment, lanes: held().map(lane).collect() }
+        };
+        let shares =
+            joined.members.into_iter().map(|it| it.member).enumerate().map(share).collect();
+        Sync {
+            by: self.credentials(),
+            protocol_type: None,
+            protocol: Some(joined.protocol),
+            shares,
+        }
+    }
+}

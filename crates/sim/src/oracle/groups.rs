@@ -1,0 +1,208 @@
+//! Whether groups keep their positions, fence their old members and deal with each event once.
+//!
+//! The members keep one rule for it: they only ever move a position forward from what they read.
+//! So "took effect before" is just "is no further than".
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use kore_groups::{Answer, Caller, Denial, Reply, Request};
+use kore_model::{Generation, Name, Offset, Rejection, StreamPartition};
+
+use super::{History, Judgement, OperationId, require};
+use crate::Time;
+
+/// All that passed between members and coordinators.
+#[derive(Default)]
+pub struct GroupHistory {
+    exchanges: Vec<Exchange>,
+    /// The events whose effects each batch has.
+    consumed: Vec<(OperationId, StreamPartition, Range<u64>)>,
+}
+
+struct Exchange {
+    group: Name,
+    request: Request,
+    arrived: Time,
+    reply: Option<(Time, Reply)>,
+}
+
+/// What happened to one group's position in one partition.
+#[derive(Default)]
+struct Story<'a> {
+    grants: Vec<Grant<'a>>,
+    moves: Vec<Move>,
+    reads: Vec<Read>,
+    consumed: Vec<Range<u64>>,
+}
+
+#[derive(Debug)]
+struct Grant<'a> {
+    /// A static member goes by its instance.
+    holder: &'a Name,
+    generation: Generation,
+    told: Time,
+}
+
+/// One that may have taken effect.
+#[derive(Debug)]
+struct Move {
+    generation: Generation,
+    to: Offset,
+    began: Time,
+    acknowledged: Option<Time>,
+}
+
+#[derive(Debug)]
+struct Read {
+    found: Offset,
+    during: Range<Time>,
+}
+
+type Stories<'a> = BTreeMap<(&'a Name, StreamPartition), Story<'a>>;
+
+impl GroupHistory {
+    pub fn begin(&mut self, group: Name, request: Request) -> Caller {
+        self.exchanges.push(Exchange { group, request, arrived: Time::MAX, reply: None });
+        Caller(self.exchanges.len() as u64 - 1)
+    }
+
+    pub fn arrived(&mut self, caller: Caller, at: Time) {
+        self.exchanges[caller.0 as usize].arrived = at;
+    }
+
+    pub fn replied(&mut self, caller: Caller, at: Time, reply: Reply) {
+        self.exchanges[caller.0 as usize].reply = Some((at, reply));
+    }
+
+    pub fn reply(&self, caller: Caller) -> Option<&Reply> {
+        self.exchanges[caller.0 as usize].reply.as_ref().map(|(_, reply)| reply)
+    }
+
+    pub fn consumed(&mut self, by: OperationId, partition: StreamPartition, offsets: Range<u64>) {
+        self.consumed.push((by, partition, offsets));
+    }
+}
+
+pub fn check(history: &History) -> Judgement {
+    let mut stories = Stories::new();
+    history.groups.exchanges.iter().for_each(|exchange| exchange.tell(&mut stories));
+    tell_batches(history, &mut stories);
+    for ((group, partition), story) in stories {
+        story.check().map_err(|why| super::Violation(format!("{group} in {partition}: {why}")))?;
+    }
+    Ok(())
+}
+
+impl Exchange {
+    fn tell<'a>(&'a self, stories: &mut Stories<'a>) {
+        let (told, reply) =
+            self.reply.as_ref().map_or((Time::MAX, &Err(Denial::InDoubt)), |it| (it.0, &it.1));
+        let mut add = |partition, to: &dyn Fn(&mut Story<'a>)| {
+            to(stories.entry((&self.group, partition)).or_default())
+        };
+        match (&self.request, reply) {
+            (Request::Heartbeat(beat), Ok(Answer::Assigned(assignment))) => {
+                for (&partition, &generation) in &assignment.partitions {
+                    add(partition, &|it| {
+                        it.grants.push(Grant { holder: &beat.member, generation, told })
+                    });
+                }
+            }
+            // The members write a partition as one byte.
+            (Request::Sync(sync), Ok(Answer::Synced(synced))) => {
+                let (holder, generation) =
+                    (sync.by.instance.as_ref().unwrap_or(&sync.by.member), sync.by.generation);
+                for &partition in &synced.assignment {
+                    add(StreamPartition(partition.into()), &|it| {
+                        it.grants.push(Grant { holder, generation, told })
+                    });
+                }
+            }
+            (Request::Save { by: Some(by), positions }, Ok(_) | Err(Denial::InDoubt)) => {
+                let (generation, began, acknowledged) =
+                    (by.generation, self.arrived, reply.is_ok().then_some(told));
+                for (lane, saved) in positions {
+                    add(lane.partition, &|it| {
+                        it.moves.push(Move { generation, to: saved.offset, began, acknowledged })
+                    });
+                }
+            }
+            (Request::Positions(Some(lanes)), Ok(Answer::Positions(saved))) => {
+                for lane in lanes {
+                    let found =
+                        saved.iter().find(|it| it.0 == *lane).map_or(Offset(0), |it| it.1.offset);
+                    add(lane.partition, &|it| {
+                        it.reads.push(Read { found, during: self.arrived..told })
+                    });
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// Each has an event, so by now it is known whether it committed.
+fn tell_batches<'a>(history: &'a History, stories: &mut Stories<'a>) {
+    for (id, operation) in history.each() {
+        let Some(progress) = operation.batch().and_then(|it| it.progress.first()) else { continue };
+        let (group, began) = (&progress.group, operation.began().unwrap_or_default());
+        if let acknowledged @ Some(_) = operation.committed_by() {
+            for advance in &progress.advances {
+                let moved =
+                    Move { generation: advance.generation, to: advance.to, began, acknowledged };
+                stories.entry((group, advance.partition)).or_default().moves.push(moved);
+            }
+            for (_, partition, offsets) in history.groups.consumed.iter().filter(|it| it.0 == id) {
+                stories.entry((group, *partition)).or_default().consumed.push(offsets.clone());
+            }
+        } else if let Some((at, Err(Rejection::Moved { position, found }))) = operation.verdict {
+            let story = stories.entry((group, progress.advances[position as usize].partition));
+            story.or_default().reads.push(Read { found, during: began..at });
+        }
+    }
+}
+
+impl Story<'_> {
+    fn check(mut self) -> Judgement {
+        self.grants.sort_by_key(|grant| (grant.generation, grant.told));
+        self.grants.dedup_by_key(|grant| (grant.generation, grant.holder));
+        let shared = self.grants.windows(2).find(|pair| pair[0].generation == pair[1].generation);
+        require!(shared.is_none(), "two held it in one generation: {shared:?}");
+        self.reads.iter().try_for_each(|read| self.check_read(read))?;
+        for moved in self.moves.iter().filter(|moved| moved.acknowledged.is_some()) {
+            let heir = self
+                .grants
+                .iter()
+                .find(|it| it.generation > moved.generation && it.told < moved.began);
+            require!(heir.is_none(), "a replaced member made {moved:?} after {heir:?}");
+        }
+        self.consumed.sort_by_key(|offsets| offsets.start);
+        let mut next = 0;
+        for offsets in &self.consumed {
+            require!(offsets.start >= next, "the event at {} took effect twice", offsets.start);
+            require!(offsets.start <= next, "the event at {next} was skipped");
+            next = offsets.end;
+        }
+        let beyond = self.moves.iter().find(|moved| next > 0 && moved.to.0 > next);
+        require!(beyond.is_none(), "the event at {next} was skipped by {beyond:?}");
+        Ok(())
+    }
+
+    fn check_read(&self, read: &Read) -> Judgement {
+        let Read { found, during } = read;
+        let is_source = |moved: &Move| moved.to == *found && moved.began < during.end;
+        require!(*found == Offset(0) || self.moves.iter().any(is_source), "nobody saved {read:?}");
+        let earlier =
+            self.reads.iter().find(|it| it.during.end < during.start && it.found > *found);
+        require!(earlier.is_none(), "it went back from {earlier:?} to {read:?}");
+        let told = self.grants.iter().filter(|grant| grant.told < during.start);
+        let latest = told.map(|grant| grant.generation).max().unwrap_or_default();
+        for moved in self.moves.iter().filter(|moved| moved.to > *found) {
+            let Some(acknowledged) = moved.acknowledged else { continue };
+            require!(acknowledged > during.start, "{moved:?} was lost before {read:?}");
+            require!(moved.generation >= latest, "a replaced member made {moved:?} after {read:?}");
+        }
+        Ok(())
+    }
+}

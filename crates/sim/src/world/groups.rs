@@ -1,0 +1,97 @@
+//! Each process's real group coordinator, driven as the server drives it.
+//!
+//! A request or a reply may be lost or late. A paused process has no ticks, and its inputs wait.
+
+use std::time::Duration;
+
+use kore_groups::{
+    CHORE_TIMEOUT, Caller, Coordinator, Effect, Input, Outlook, Reply, Request, TICK,
+};
+use kore_model::{Name, PartitionId, Refusal};
+use kore_node::{Incarnation, Job};
+use tracing::debug;
+
+use super::clients::Due;
+use super::{News, OpenJob, World};
+use crate::{HostId, Party};
+
+pub(super) enum GroupDue {
+    AtCoordinator(HostId, Incarnation, Input),
+    AtMember(Caller, Reply),
+}
+
+impl World {
+    /// Sends a request to one host, once, whether it coordinates the group or not.
+    pub fn ask_group(&mut self, host: HostId, group: Name, request: Request) -> Caller {
+        debug!("{host} is asked of {group}: {request:?}");
+        let caller = self.history.groups.begin(group.clone(), request.clone());
+        if let Some(delay) = self.transit(Party::Client(0), host.into()) {
+            self.tell_coordinator(host, delay, Input::Ask { caller, group, request });
+        }
+        caller
+    }
+
+    pub(super) fn tell_coordinator(&mut self, host: HostId, delay: Duration, input: Input) {
+        if let Some(process) = self.cluster[host].process() {
+            let due = GroupDue::AtCoordinator(host, process.incarnation, input);
+            self.clients.agenda.after(delay, Due::Groups(due.into()));
+        }
+    }
+
+    pub(super) fn step_groups(&mut self, due: GroupDue) {
+        match due {
+            GroupDue::AtMember(caller, reply) => self.news.push(News::Replied(caller, reply)),
+            GroupDue::AtCoordinator(host, incarnation, input) => {
+                match self.cluster[host].process().filter(|it| it.incarnation == incarnation) {
+                    Some(process) if process.is_paused => self.tell_coordinator(host, TICK, input),
+                    Some(_) => self.coordinate(host, input),
+                    None => {}
+                }
+            }
+        }
+    }
+
+    fn coordinate(&mut self, host: HostId, input: Input) {
+        let now = self.now();
+        if matches!(input, Input::Tick) || !self.coordinators.contains_key(&host) {
+            self.tell_coordinator(host, TICK, Input::Tick);
+        }
+        if let Input::Ask { caller, .. } = input {
+            self.history.groups.arrived(caller, now);
+        }
+        let process = self.cluster[host].process().expect("it is running");
+        let term_led = |partition: PartitionId| {
+            let refusal = Refusal::NotLeader { partition: Some(partition), leader: None };
+            process.term_led(partition.into()).ok_or(refusal)
+        };
+        let coordinator = self.coordinators.entry(host);
+        let coordinator = coordinator.or_insert_with(|| Coordinator::new(self.chance.bits()));
+        let mut effects = Vec::new();
+        coordinator.step(&Outlook { map: &process.map, term_led: &term_led }, input, &mut effects);
+        for effect in effects {
+            match effect {
+                Effect::Run(chore, batch) => {
+                    let job = Job::of_groups(chore.partition, &batch);
+                    let caller = self.cluster.submit(host, job, CHORE_TIMEOUT);
+                    self.jobs.insert(caller, OpenJob { chore: Some(chore), ..OpenJob::at(host) });
+                }
+                Effect::Reply(caller, reply) => {
+                    debug!("{host} replies to {caller:?}: {reply:?}");
+                    self.history.groups.replied(caller, now, reply.clone());
+                    if let Some(delay) = self.transit(host.into(), Party::Client(0)) {
+                        let due = GroupDue::AtMember(caller, reply);
+                        self.clients.agenda.after(delay, Due::Groups(due.into()));
+                    }
+                }
+            }
+        }
+    }
+
+    /// How long something sent now takes, if it arrives.
+    fn transit(&mut self, from: Party, to: Party) -> Option<Duration> {
+        let network = &self.cluster.network;
+        let arrives =
+            network.reaches(from, to) && !self.chance.percent(network.weather.loss_percent / 2);
+        arrives.then(|| network.weather.delay(&mut self.chance))
+    }
+}

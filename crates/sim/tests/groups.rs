@@ -1,0 +1,255 @@
+//! The races and the rules of consumer groups, one at a time.
+
+use std::time::Duration;
+
+use kore_groups::{
+    Allotment, Answer, Caller, Credentials, Denial, Heartbeat, Join, Joined, Lane, Origin,
+    Protocol, Reply, Request, State, Subscription, Sync,
+};
+use kore_model::{
+    Advance, Append, Batch, Event, Generation, Offset, PartitionId, Progress, RequestId, Saved,
+    StreamPartition,
+};
+use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, STREAM, Shape, World};
+
+const GROUP: &str = "g";
+const FIRST: StreamPartition = StreamPartition(0);
+const SESSION: Duration = Duration::from_secs(5);
+
+struct Story(World);
+
+impl Story {
+    fn new() -> Judgement<Self> {
+        let mut world = World::new(Shape::plain(3, 3), 0)?;
+        world.run_for(Duration::from_secs(2))?;
+        Ok(Self(world))
+    }
+
+    fn partition(&self) -> PartitionId {
+        self.0.cluster.map().catalog.partition_of_group(GROUP)
+    }
+
+    fn coordinator(&self) -> HostId {
+        self.0.cluster.leaders(self.partition().into())[0]
+    }
+
+    fn send(&mut self, request: Request) -> Caller {
+        self.0.ask_group(self.coordinator(), GROUP.into(), request)
+    }
+
+    fn wait(&mut self, caller: Caller, limit: Duration) -> Judgement<Option<Reply>> {
+        self.0.run_until(limit, |world| world.history.groups.reply(caller).is_some())?;
+        Ok(self.0.history.groups.reply(caller).cloned())
+    }
+
+    fn reply(&mut self, caller: Caller) -> Judgement<Reply> {
+        Ok(self.wait(caller, 2 * PATIENCE)?.expect("a reply comes"))
+    }
+
+    fn ask(&mut self, request: Request) -> Judgement<Reply> {
+        let caller = self.send(request);
+        self.reply(caller)
+    }
+
+    fn position(&mut self) -> Judgement<Option<Offset>> {
+        match self.ask(Request::Positions(Some(vec![lane()])))? {
+            Ok(Answer::Positions(saved)) => Ok(saved.first().map(|(_, saved)| saved.offset)),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn state(&mut self) -> Judgement<Result<(State, u32), Denial>> {
+        Ok(self.ask(Request::Describe)?.map(|answer| match answer {
+            Answer::Described(it) => (it.summary.state, it.summary.members),
+            other => panic!("{other:?}"),
+        }))
+    }
+
+    fn joined(&mut self, caller: Caller) -> Judgement<Joined> {
+        match self.reply(caller)? {
+            Ok(Answer::Joined(joined)) => Ok(joined),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Two static Kafka members, of which the first leads and holds the partition.
+    fn stable_pair(&mut self) -> Judgement<[Credentials; 2]> {
+        let callers = ["a", "b"].map(|instance| self.send(Request::Join(join(instance))));
+        let (a, b) = (self.joined(callers[0])?, self.joined(callers[1])?);
+        assert_eq!((&b.leader, a.members.len(), b.members.len()), (&a.member, 2, 0));
+        let pair = [credentials(&a, "a"), credentials(&b, "b")];
+        let follower = self.send(sync(&pair[1], None));
+        assert_eq!(self.wait(follower, Duration::from_secs(1))?, None);
+        assert!(self.ask(sync(&pair[0], Some(&pair[0])))?.is_ok() && self.reply(follower)?.is_ok());
+        Ok(pair)
+    }
+}
+
+fn lane() -> Lane {
+    Lane { stream: STREAM.into(), partition: FIRST }
+}
+
+fn heartbeat(member: &str) -> Request {
+    Request::Heartbeat(Heartbeat {
+        member: member.into(),
+        origin: Origin::default(),
+        subscription: Subscription { stream: STREAM.into(), partitions: vec![FIRST] },
+        session_timeout: SESSION,
+        release_timeout: SESSION,
+        heard: Generation(0),
+        obeyed: Generation(0),
+    })
+}
+
+fn join(instance: &str) -> Join {
+    Join {
+        member: "".into(),
+        instance: Some(instance.into()),
+        origin: Origin { client: instance.into(), host: "".into() },
+        session_timeout: SESSION,
+        rebalance_timeout: SESSION,
+        protocol_type: "consumer".into(),
+        protocols: vec![Protocol { name: "range".into(), metadata: "payments".into() }],
+        needs_id: true,
+        can_skip_assignment: true,
+    }
+}
+
+fn credentials(joined: &Joined, instance: &str) -> Credentials {
+    let (member, generation) = (joined.member.clone(), joined.generation);
+    Credentials { member, instance: Some(instance.into()), generation }
+}
+
+fn sync(by: &Credentials, holder: Option<&Credentials>) -> Request {
+    let share = |holder: &Credentials| Allotment {
+        member: holder.member.clone(),
+        assignment: vec![0].into(),
+        lanes: vec![lane()],
+    };
+    let shares = holder.map(share).into_iter().collect();
+    Request::Sync(Sync { by: by.clone(), protocol_type: None, protocol: None, shares })
+}
+
+fn save(by: Option<&Credentials>, offset: u64) -> Request {
+    Request::Save { by: by.cloned(), positions: vec![(lane(), Saved::at(Offset(offset)))] }
+}
+
+#[test]
+fn an_heir_is_told_only_once_the_batch_in_flight_has_ended() -> Judgement {
+    let mut story = Story::new()?;
+    assert!(story.ask(heartbeat("old"))?.is_ok());
+
+    // The old holder's batch passes the fence, and its home does not hear so.
+    let home = StreamPartition((story.partition().0 + 1) % 3);
+    let (coordinator, world) = (story.coordinator(), &mut story.0);
+    let (from, home_group) = (world.cluster[coordinator].node(), PartitionId(home.0).into());
+    world.cluster.network.intercept(move |parcel| {
+        let is_vote = Some(parcel.from) == from && parcel.envelope.group() == home_group;
+        if is_vote && parcel.envelope.commit_message().is_some() { Fate::Drop } else { Fate::Pass }
+    });
+    let label = world.history.next_id().label(0);
+    let advance = Advance {
+        partition: FIRST,
+        generation: Generation(1),
+        from: Some(Offset(0)),
+        to: Offset(7),
+    };
+    let progress = Progress {
+        group: GROUP.into(),
+        member: "old".into(),
+        stream: STREAM.into(),
+        advances: vec![advance],
+    };
+    let event = Event { value: Some(label.clone()), ..Event::default() };
+    let events = vec![Append { stream: STREAM.into(), partition: Some(home), event }];
+    let batch = Batch { events, ..Batch::new() }
+        .save(progress)
+        .with_id(RequestId::Chosen { name: label, keep: FOR_EVER });
+    let operation = world.history.begin(kore_model::Request::Batch(batch));
+    world.begin_call(0, operation, PATIENCE);
+    world.run_for(Duration::from_millis(50))?;
+
+    story.send(Request::Leave { member: "old".into(), instance: None });
+    story.0.run_for(Duration::from_millis(10))?;
+    let heir = story.send(heartbeat("new"));
+    assert_eq!(story.wait(heir, Duration::from_secs(1))?, None);
+    story.0.cluster.network.heal();
+    assert!(story.reply(heir)?.is_ok());
+    assert_eq!(story.position()?, Some(Offset(7)));
+    story.0.settle()
+}
+
+#[test]
+fn a_deposed_coordinator_neither_saves_nor_reads() -> Judgement {
+    let mut story = Story::new()?;
+    assert_eq!(story.position()?, None);
+    let old = story.coordinator();
+    story.0.cluster.pause(old);
+    story.0.run_for(Duration::from_secs(3))?;
+    let [holder, _] = story.stable_pair()?;
+    assert_eq!(story.ask(save(Some(&holder), 7))?, Ok(Answer::Done));
+
+    let stale = [Request::Positions(None), save(None, 1)]
+        .map(|it| story.0.ask_group(old, GROUP.into(), it));
+    story.0.cluster.resume(old);
+    assert!(story.reply(stale[0])?.is_err() && story.reply(stale[1])?.is_err());
+    story.0.run_for(Duration::from_secs(2))?;
+    assert_eq!(story.position()?, Some(Offset(7)));
+    story.0.settle()
+}
+
+#[test]
+fn kafka_members_outlive_their_coordinator_with_no_rebalance() -> Judgement {
+    let mut story = Story::new()?;
+    let [holder, other] = story.stable_pair()?;
+    story.0.cluster.cut_power(story.coordinator());
+    story.0.run_for(Duration::from_secs(3))?;
+    assert_eq!(story.ask(Request::Beat(other))?, Ok(Answer::Done));
+    assert_eq!(story.ask(save(Some(&holder), 7))?, Ok(Answer::Done));
+    assert_eq!(story.ask(heartbeat("native"))?, Err(Denial::Incompatible));
+    assert_eq!(story.ask(save(None, 0))?, Err(Denial::Active));
+    story.0.settle()
+}
+
+#[test]
+fn a_static_member_comes_back_unnoticed_and_its_old_self_is_shut_out() -> Judgement {
+    let mut story = Story::new()?;
+    let [old, other] = story.stable_pair()?;
+    let caller = story.send(Request::Join(join("a")));
+    let back = story.joined(caller)?;
+    assert!(back.skip_assignment && back.generation == old.generation);
+    let synced = story.ask(sync(&credentials(&back, "a"), None))?;
+    assert!(matches!(synced, Ok(Answer::Synced(it)) if it.assignment == vec![0]));
+    assert_eq!(story.ask(Request::Beat(other))?, Ok(Answer::Done));
+    assert_eq!(story.ask(save(Some(&old), 7))?, Err(Denial::InstanceReplaced));
+    story.0.settle()
+}
+
+#[test]
+fn a_member_saves_while_others_join_and_not_after() -> Judgement {
+    let mut story = Story::new()?;
+    let [holder, other] = story.stable_pair()?;
+    story.ask(Request::Leave { member: "".into(), instance: other.instance })?.unwrap();
+    assert_eq!(story.ask(Request::Beat(holder.clone()))?, Err(Denial::Rebalancing));
+    assert_eq!(story.ask(save(Some(&holder), 7))?, Ok(Answer::Done));
+    let caller = story.send(Request::Join(Join { member: holder.member.clone(), ..join("a") }));
+    let next = credentials(&story.joined(caller)?, "a");
+    assert_eq!(story.ask(save(Some(&holder), 8))?, Err(Denial::StaleGeneration));
+    assert_eq!(story.ask(save(Some(&next), 8))?, Err(Denial::Rebalancing));
+    assert_eq!(story.state()?, Ok((State::Assigning, 1)));
+    story.0.settle()
+}
+
+#[test]
+fn a_group_left_with_no_members_stays_only_if_it_has_a_position() -> Judgement {
+    for (saves, fate) in [(false, Err(Denial::UnknownGroup)), (true, Ok((State::Empty, 0)))] {
+        let mut story = Story::new()?;
+        let [holder, _] = story.stable_pair()?;
+        if saves {
+            story.ask(save(Some(&holder), 0))?.unwrap();
+        }
+        story.0.run_for(Duration::from_secs(70))?;
+        assert_eq!(story.state()?, fate);
+    }
+    Ok(())
+}
