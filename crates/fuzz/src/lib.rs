@@ -11,6 +11,7 @@ pub mod answers;
 pub mod batches;
 pub mod files;
 mod hostile;
+pub mod kafka;
 pub mod peers;
 pub mod records;
 pub mod requests;
@@ -35,7 +36,7 @@ macro_rules! targets {
 
 /// Each has a hook in `fuzz/targets`.
 pub const TARGETS: &[Target] =
-    targets![answers, batches, files, peers, records, requests, state, text];
+    targets![answers, batches, files, kafka, peers, records, requests, state, text];
 
 /// Seeds for a target that reads its bytes as choices, so that any will do.
 fn noise(count: u64, len: usize) -> Vec<Vec<u8>> {

@@ -6,12 +6,15 @@ use kore_records::{RecordBatch, decode, encode, encoded_len};
 
 pub fn run(bytes: &[u8]) {
     read(bytes.to_vec());
-    if bytes.len() >= RecordBatch::HEADER_BYTES {
-        let mut sealed = bytes.to_vec();
-        sealed[8..12].copy_from_slice(&(bytes.len() as u32 - 12).to_be_bytes());
-        sealed[17..21].copy_from_slice(&crc_fast::crc32_iscsi(&bytes[21..]).to_be_bytes());
-        read(sealed);
-    }
+    sealed(bytes).into_iter().for_each(read);
+}
+
+/// With the length and checksum put right, if there is room for them.
+pub fn sealed(bytes: &[u8]) -> Option<Vec<u8>> {
+    let mut sealed = (bytes.len() >= RecordBatch::HEADER_BYTES).then(|| bytes.to_vec())?;
+    sealed[8..12].copy_from_slice(&(bytes.len() as u32 - 12).to_be_bytes());
+    sealed[17..21].copy_from_slice(&crc_fast::crc32_iscsi(&bytes[21..]).to_be_bytes());
+    Some(sealed)
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {

@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::{Amendment, ClusterId, ClusterMap, DiskId, Member, Proposal, Settings};
-use kore_model::{Instant, NodeId, PartitionId, Request, Response, Retention, Timestamp};
+use kore_model::{
+    Event, Instant, NodeId, Offset, PartitionId, Request, Response, Retention, StreamId, Timestamp,
+};
 use kore_node::{
     Caller, Config, DiskState, Effect, Envelope, Incarnation, Input, Job, Now, TICK, Worker,
     WorkerId,
@@ -28,6 +30,8 @@ pub struct Rig {
     /// All that has been said, for seeds.
     pub envelopes: Vec<Envelope>,
     pub responses: Vec<Response>,
+    /// The record batches of each stream on each partition, each after its end.
+    pub published: BTreeMap<(StreamId, PartitionId), Vec<(Offset, Bytes)>>,
     now: Now,
     mail: VecDeque<(usize, WorkerId, Input)>,
     callers: u64,
@@ -76,6 +80,7 @@ impl Rig {
             nodes: (0..nodes).map(|_| Node::default()).collect(),
             envelopes: Vec::new(),
             responses: Vec::new(),
+            published: BTreeMap::new(),
             now: Now { instant: Instant(0), wall: EPOCH },
             mail: VecDeque::new(),
             callers: 0,
@@ -105,6 +110,13 @@ impl Rig {
                 Err(invalid) => self.responses.push(Response::Refused(invalid.into())),
             }
         }
+    }
+
+    /// On the first node, to the end.
+    pub fn run(&mut self, job: Job) -> Response {
+        self.offer(0, job);
+        self.settle();
+        self.responses.last().expect("it has had its reply").clone()
     }
 
     pub fn amend(&mut self, proposal: &Proposal) {
@@ -213,11 +225,15 @@ impl Rig {
                 node.checkpoints.extend(seal.map(|_| (partition, file.clone())));
                 self.mail.push_back((index, worker, Input::Saved { partition }));
             }
-            Effect::Publish { first, time, events, .. } => {
-                let mut bytes = Vec::new();
+            Effect::Publish { stream, partition, first, time, events } => {
+                let (mut bytes, end) = (Vec::new(), Offset(first.0 + events.len() as u64));
                 kore_records::encode(first, time, &events, &mut bytes);
-                let read = kore_records::decode(bytes.into()).map(|it| it.map(|it| it.event));
-                assert!(read.eq(events.into_iter().map(Ok)), "consumers can read what commits");
+                let bytes = Bytes::from(bytes);
+                let read = kore_records::decode(bytes.clone()).map(|it| it.map(|it| it.event));
+                let kept =
+                    |it: Event| Ok(Event { created: it.created.filter(|&it| it != time), ..it });
+                assert!(read.eq(events.into_iter().map(kept)), "consumers can read what commits");
+                self.published.entry((stream, partition)).or_default().push((end, bytes));
             }
             Effect::Map(map) if map.version > self.map.version => self.map = map,
             Effect::Leader { leader, .. } => node.leaders += usize::from(leader == Some(id)),

@@ -11,8 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::ProduceRequest;
-use tokio::net::TcpStream;
-use tokio::net::tcp::OwnedWriteHalf;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{JoinError, JoinHandle};
 use tracing::{debug, warn};
 
@@ -20,7 +19,7 @@ use crate::budget::Claim;
 use crate::failure::Hangup;
 use crate::fetch::Session;
 use crate::frame::Frames;
-use crate::produce::{self, Relays};
+use crate::produce::Relays;
 use crate::request::{self, Body, Head, Request};
 use crate::response::Response;
 use crate::{Broker, Host};
@@ -31,10 +30,10 @@ const PRODUCING_MAX: usize = 256;
 /// `None` if the producer wants no answer. A response counts as its request did until it is sent.
 type Produced = Result<Option<(Response, Claim)>, Hangup>;
 
-struct Connection<H: Host> {
+struct Connection<H: Host, W> {
     broker: Arc<Broker<H>>,
     caller: IpAddr,
-    socket: OwnedWriteHalf,
+    outgoing: W,
     /// Each is a task, so that it lets go of what others need though its client stops reading.
     producing: FuturesOrdered<JoinHandle<Produced>>,
     relays: Relays,
@@ -43,8 +42,16 @@ struct Connection<H: Host> {
 
 impl<H: Host> Broker<H> {
     /// Returns when the connection has ended.
-    pub async fn serve(self: Arc<Self>, socket: TcpStream, caller: SocketAddr) {
-        match Connection::run(self, socket, caller.ip()).await {
+    pub async fn serve(
+        self: Arc<Self>,
+        incoming: impl AsyncRead + Unpin,
+        outgoing: impl AsyncWrite + Unpin,
+        caller: SocketAddr,
+    ) {
+        let (producing, relays, session) = Default::default();
+        let connection =
+            Connection { broker: self, caller: caller.ip(), outgoing, producing, relays, session };
+        match connection.run(Frames::new(incoming)).await {
             Ok(()) => {}
             Err(Hangup::Io(error)) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
                 debug!(%caller, %error, "lost a Kafka connection");
@@ -54,21 +61,17 @@ impl<H: Host> Broker<H> {
     }
 }
 
-impl<H: Host> Connection<H> {
-    async fn run(broker: Arc<Broker<H>>, socket: TcpStream, caller: IpAddr) -> Result<(), Hangup> {
-        let (incoming, socket) = socket.into_split();
-        let (mut frames, (producing, relays, session)) =
-            (Frames::new(incoming), Default::default());
-        let mut this = Self { broker, caller, socket, producing, relays, session };
+impl<H: Host, W: AsyncWrite + Unpin> Connection<H, W> {
+    async fn run(mut self, mut frames: Frames<impl AsyncRead + Unpin>) -> Result<(), Hangup> {
         loop {
-            let has_room = this.producing.len() < PRODUCING_MAX;
+            let has_room = self.producing.len() < PRODUCING_MAX;
             tokio::select! {
-                Some(produced) = this.producing.next() => this.acknowledge(produced).await?,
-                frame = frames.next(&this.broker.requests), if has_room => {
-                    let Some((frame, mut claim)) = frame? else { return this.drain().await };
+                Some(produced) = self.producing.next() => self.acknowledge(produced).await?,
+                frame = frames.next(&self.broker.requests), if has_room => {
+                    let Some((frame, mut claim)) = frame? else { return self.drain().await };
                     let request = Request::decode(frame)?;
-                    this.broker.requests.raise(&mut claim, request.bytes)?;
-                    this.handle(request, claim).await?;
+                    self.broker.requests.raise(&mut claim, request.bytes)?;
+                    self.handle(request, claim).await?;
                 }
             }
         }
@@ -83,7 +86,9 @@ impl<H: Host> Connection<H> {
         let response = match body {
             Body::Produce(it) => return self.produce(head.clone(), it, claim).await,
             Body::ApiVersions => api_versions(head),
-            Body::InitProducerId(it) => Response::new(head, &produce::init_producer_id(it)),
+            Body::InitProducerId(it) => {
+                Response::new(head, &broker.issuer.issue(broker.host.id(), it))
+            }
             Body::Fetch(it) => self.session.fetch(broker, head, it, claim).await,
             Body::ListOffsets(it) => Response::new(head, &broker.list_offsets(it).await),
             Body::Metadata(it) => Response::new(head, &broker.metadata(head, it).await),
@@ -108,7 +113,7 @@ impl<H: Host> Connection<H> {
             }
             Body::DeleteGroups(it) => Response::new(head, &broker.delete_groups(it).await),
         };
-        response?.send(&mut self.socket, &broker.responses).await
+        response?.send(&mut self.outgoing, &broker.responses).await
     }
 
     async fn produce(
@@ -139,7 +144,7 @@ impl<H: Host> Connection<H> {
         let Some((response, _claim)) = produced.expect("a panic ends the process")? else {
             return Ok(());
         };
-        response.send(&mut self.socket, &self.broker.responses).await
+        response.send(&mut self.outgoing, &self.broker.responses).await
     }
 
     async fn drain(&mut self) -> Result<(), Hangup> {

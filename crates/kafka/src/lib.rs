@@ -36,7 +36,8 @@ use self::budget::Budget;
 pub use self::host::{Bell, Host};
 use self::leaders::Hearsay;
 pub use self::place::Place;
-use self::produce::Tags;
+pub use self::produce::Parcel;
+use self::produce::{Issuer, Tags};
 
 /// Requests that are arriving, or have yet to be answered.
 const REQUEST_BYTES_MAX: usize = 512 << 20;
@@ -55,6 +56,7 @@ pub struct Broker<H> {
     sessions: Budget,
     unpacked: Semaphore,
     hearsay: Hearsay,
+    issuer: Issuer,
     tags: OnceLock<Tags>,
 }
 
@@ -67,13 +69,8 @@ impl<H: Host> Broker<H> {
             sessions: Budget::new(SESSION_BYTES_MAX),
             unpacked: Semaphore::new(UNPACKED_BYTES_MAX),
             hearsay: Hearsay::default(),
+            issuer: Issuer::new(),
             tags: OnceLock::new(),
         })
     }
-}
-
-/// What is decoded from a client's bytes, for the fuzzers.
-pub mod formats {
-    pub use crate::produce::Parcel;
-    pub use crate::request::{Body, Request};
 }

@@ -86,7 +86,8 @@ pub struct Event {
     pub key: Option<Bytes>,
     pub value: Option<Bytes>,
     pub headers: Vec<Header>,
-    /// By its producer's clock: Kafka's timestamp. Unset, it is the time of the commit.
+    /// By its producer's clock: Kafka's timestamp. Unset, it is the time of the commit, and
+    /// a consumer finds it unset whenever it is that.
     pub created: Option<Timestamp>,
 }
 

@@ -52,7 +52,8 @@ impl KafkaDoor {
         loop {
             let (socket, caller) = door::next_caller(&self.listener).await;
             if socket.set_nodelay(true).and_then(|()| door.takes_client(&socket)).unwrap_or(false) {
-                tokio::spawn(broker.clone().serve(socket, caller));
+                let (incoming, outgoing) = socket.into_split();
+                tokio::spawn(broker.clone().serve(incoming, outgoing, caller));
             }
         }
     }

@@ -6,6 +6,7 @@
 //!   record batch waits for the one before to hand it the baton.
 
 mod compression;
+mod identity;
 mod parcel;
 mod sequence;
 
@@ -17,14 +18,15 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
 use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::ProduceRequest;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::*;
-use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse, ProduceRequest};
 use kore_control::ClusterMap;
 use kore_model::{Append, Batch, Event, Offset, Request, Response, StreamId, StreamPartition};
 use tokio::sync::{Mutex, SemaphorePermit, oneshot};
 use tokio::task::yield_now;
 
+pub use self::identity::Issuer;
 pub use self::parcel::Parcel;
 use self::sequence::Baton;
 pub use self::sequence::Tags;
@@ -160,15 +162,6 @@ impl<H: Host> Broker<H> {
             yield_now().await;
         }
         Ok((unpacked?.0, room))
-    }
-}
-
-/// An ID is drawn at random, so that giving one out needs no other node.
-pub fn init_producer_id(request: InitProducerIdRequest) -> InitProducerIdResponse {
-    let answer = InitProducerIdResponse::default();
-    match request.transactional_id {
-        Some(_) => answer.with_error_code(Failure::no_transactions().code.code()),
-        None => answer.with_producer_id(rand::random_range(0..i64::MAX).into()),
     }
 }
 

@@ -15,12 +15,14 @@ use kore_model::{
     RequestId, Response,
 };
 
-use super::first_offset;
+use super::{first_offset, identity};
 use crate::failure::Failure;
 use crate::{Broker, Host, Place};
 
 /// How long an idle producer is remembered, as in Kafka.
 const PRODUCER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// By any node's clock, none of a younger producer's rows can have expired.
+const YOUTH: Duration = Duration::from_secs(23 * 3600);
 /// Sequence numbers start again from 0 here.
 const SEQUENCES: u32 = 1 << 31;
 
@@ -86,12 +88,18 @@ impl Stamp {
         Progress { epoch: self.epoch, next: (self.first + self.count) % SEQUENCES }
     }
 
+    /// A producer that is told so numbers all that it has in flight anew. So it must not be told while
+    /// its first record batch may still be on its way, as to the leader before this one.
+    fn may_be_forgotten(&self, baton: Baton) -> bool {
+        baton != Baton::Dropped && identity::age(self.producer) > YOUTH
+    }
+
     fn turn(&self, progress: Option<Progress>, baton: Baton) -> Result<Turn, Code> {
         let Some(Progress { next, .. }) = progress.filter(|it| it.epoch == self.epoch) else {
             return match progress {
                 Some(other) if other.epoch > self.epoch => Err(Code::InvalidProducerEpoch),
                 _ if self.first == 0 => Ok(Turn::Due),
-                None if baton != Baton::Dropped => Err(Code::UnknownProducerId),
+                None if self.may_be_forgotten(baton) => Err(Code::UnknownProducerId),
                 _ => Err(Code::OutOfOrderSequenceNumber),
             };
         };

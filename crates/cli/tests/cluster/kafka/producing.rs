@@ -11,7 +11,8 @@ use kore_model::{Event, Header, Offset, Timestamp, limits};
 use super::wire::*;
 use crate::support::{Kore, until};
 
-const PRODUCER: i64 = 7;
+/// Its ID says that it began in 2001.
+const PRODUCER: i64 = 1_000_000_000 << 32;
 
 /// Ten events that bear their own sequence numbers.
 fn ten(first: i32) -> Bytes {
@@ -130,6 +131,17 @@ async fn a_late_retry_is_a_duplicate_and_an_old_epoch_is_fenced() {
     assert_eq!(wire.produce(0, reborn).await, Err(Code::DuplicateSequenceNumber));
     assert_eq!(wire.produce(0, ten(20)).await, Err(Code::InvalidProducerEpoch));
     assert_eq!(kore.values(0).await, numbers(21));
+}
+
+#[tokio::test]
+async fn a_new_producers_second_record_batch_may_overtake_its_first_and_is_only_put_off() {
+    let kore = Kore::start(1).await;
+    let (mut slow, mut fast) = (Wire::to(&kore, 0).await, Wire::to(&kore, 0).await);
+    let init = InitProducerIdRequest::default().with_transactional_id(None);
+    let producer = slow.call(5, &init).await.producer_id.0;
+    let nth = |n| stamped(producer, 0, n, &events([n]));
+    assert_eq!(fast.produce(0, nth(1)).await, Err(Code::OutOfOrderSequenceNumber));
+    assert_eq!([slow.produce(0, nth(0)).await, fast.produce(0, nth(1)).await], [Ok(0), Ok(1)]);
 }
 
 #[tokio::test]

@@ -1,0 +1,140 @@
+//! A rig of one node, with a group coordinator. Each call runs it until there is an answer.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_control::{Amendment, ClusterMap, Proposal};
+use kore_groups::{Caller, Coordinator, Denial, Effect, Input, Outlook, Reply, Summary};
+use kore_kafka::{Bell, Host, Place};
+use kore_model::{
+    MintedId, Name, NodeId, Offset, PartitionId, Refusal, Request, RequestId, Response, StreamId,
+};
+use kore_node::Job;
+use kore_wire::{Leadership, Page, Start};
+use parking_lot::Mutex;
+
+use crate::rig::Rig;
+
+const NODE: NodeId = NodeId(1);
+/// Enough for a new group's first rebalance. A member may ask to be held for much longer.
+const TICKS_MAX: usize = 100;
+
+pub struct RigHost {
+    rig: Mutex<Rig>,
+    coordinator: Mutex<(Coordinator, Caller)>,
+}
+
+/// Nothing is produced while the one connection waits.
+pub struct Mute;
+
+impl RigHost {
+    pub fn new() -> Self {
+        let mut rig = Rig::new(1);
+        let amendment = Amendment::Advertise { node: NODE, kafka: "node1:2".into() };
+        rig.run(Job::amend(Proposal { token: 0, amendment }));
+        Self { rig: rig.into(), coordinator: (Coordinator::new(0), Caller(0)).into() }
+    }
+}
+
+impl Host for RigHost {
+    type Bell = Mute;
+
+    fn id(&self) -> NodeId {
+        NODE
+    }
+
+    fn map(&self) -> Arc<ClusterMap> {
+        self.rig.lock().map.clone()
+    }
+
+    async fn latest_map(&self) -> Option<Arc<ClusterMap>> {
+        Some(self.map())
+    }
+
+    fn leader(&self, _: PartitionId) -> Option<NodeId> {
+        Some(NODE)
+    }
+
+    async fn beliefs(&self, _: NodeId) -> Option<Vec<Leadership>> {
+        None
+    }
+
+    fn changes(&self) -> u64 {
+        self.map().version
+    }
+
+    async fn call(&self, mut request: Request, _: Duration) -> Response {
+        let mut rig = self.rig.lock();
+        if let Request::Batch(batch) = &mut request {
+            let id = MintedId::new(rig.wall(), PartitionId(0), rig.responses.len() as u64);
+            batch.id.get_or_insert(RequestId::Minted(id));
+        }
+        Job::new(&rig.map, &request)
+            .map_or_else(|it| Response::Refused(it.into()), |it| rig.run(it))
+    }
+
+    async fn amend(&self, amendment: Amendment, _: Duration) -> Response {
+        let mut rig = self.rig.lock();
+        let token = rig.responses.len() as u64;
+        rig.run(Job::amend(Proposal { token, amendment }))
+    }
+
+    async fn ask(&self, group: Name, request: kore_groups::Request) -> Reply {
+        let (map, (coordinator, caller)) = (self.map(), &mut *self.coordinator.lock());
+        caller.0 += 1;
+        let (mut inputs, mut reply) = (vec![Input::Ask { caller: *caller, group, request }], None);
+        let mut ticks = (0..TICKS_MAX).map(|_| Input::Tick);
+        while let Some(input) = inputs.pop().or_else(|| ticks.next().filter(|_| reply.is_none())) {
+            let mut effects = Vec::new();
+            coordinator.step(&Outlook { map: &map, term_led: &|_| Ok(1) }, input, &mut effects);
+            for effect in effects {
+                match effect {
+                    Effect::Reply(to, it) if to == *caller => reply = Some(it),
+                    Effect::Reply(..) => {}
+                    Effect::Run(chore, batch) => {
+                        let response = self.rig.lock().run(Job::of_groups(chore.partition, &batch));
+                        inputs.push(Input::Ran(chore, response));
+                    }
+                }
+            }
+        }
+        reply.unwrap_or(Err(Denial::InDoubt))
+    }
+
+    async fn groups(&self) -> Vec<Summary> {
+        Vec::new()
+    }
+
+    fn kept(&self, place: &Place) -> Range<Offset> {
+        let rig = self.rig.lock();
+        let last = rig.published.get(&(place.stream, place.carrier)).and_then(|it| it.last());
+        Offset(0)..last.map_or(Offset(0), |(end, _)| *end)
+    }
+
+    async fn read(&self, place: &Place, from: Start, _: usize) -> Result<Page, Refusal> {
+        let first = if let Start::Offset(offset) = from { offset } else { Offset(0) };
+        let (end, rig) = (self.kept(place).end, self.rig.lock());
+        let mut all = rig.published.get(&(place.stream, place.carrier)).into_iter().flatten();
+        let (next, batches) = all.find(|(end, _)| *end > first).cloned().unwrap_or_default();
+        Ok(Page { partition: place.partition, first, next: next.max(first), end, batches })
+    }
+
+    fn posted(&self, _: &Mute, _: usize, _: &Place, _: Offset) -> Option<Page> {
+        None
+    }
+
+    fn hang(&self, _: StreamId, _: Vec<PartitionId>) -> Mute {
+        Mute
+    }
+}
+
+impl Bell for Mute {
+    async fn rung(&self) {
+        std::future::pending().await
+    }
+
+    fn take_mark(&self, _: usize) -> bool {
+        true
+    }
+}

@@ -1,0 +1,43 @@
+//! Producers' IDs. A node gives them out by itself, so that producers can start during any outage.
+//!
+//! From the top: a zero bit, 31 bits for the second of issue, 12 for the node and 20 that count.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
+use kore_model::NodeId;
+
+use crate::failure::Failure;
+
+const SECONDS: u64 = 1 << 31;
+const NODES: u32 = 1 << 12;
+const SERIALS: u32 = 1 << 20;
+
+/// The count starts anywhere, in case a node starts again with its clock set back.
+pub struct Issuer(AtomicU32);
+
+impl Issuer {
+    pub fn new() -> Self {
+        Self(rand::random::<u32>().into())
+    }
+
+    pub fn issue(&self, node: NodeId, request: InitProducerIdRequest) -> InitProducerIdResponse {
+        let answer = InitProducerIdResponse::default();
+        if request.transactional_id.is_some() {
+            return answer.with_error_code(Failure::no_transactions().code.code());
+        }
+        let serial = node.0 % NODES * SERIALS + self.0.fetch_add(1, Relaxed) % SERIALS;
+        answer.with_producer_id(((second() << 32 | u64::from(serial)) as i64).into())
+    }
+}
+
+/// Zero if the issuer's clock was ahead of ours.
+pub fn age(producer: i64) -> Duration {
+    let seconds = second().wrapping_sub(producer as u64 >> 32) % SECONDS;
+    Duration::from_secs(if seconds < SECONDS / 2 { seconds } else { 0 })
+}
+
+fn second() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() % SECONDS
+}
