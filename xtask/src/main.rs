@@ -4,6 +4,8 @@
 //! the server's crates, so that this one builds in seconds, and even when they do not.
 
 mod compare;
+mod conformance;
+mod drivers;
 mod faults;
 mod figures;
 mod fuzz;
@@ -25,6 +27,7 @@ use xshell::Shell;
 #[command(bin_name = "cargo xtask", about = "Chores for Kore's developers")]
 enum Chore {
     Compare(compare::Args),
+    Conformance(conformance::Args),
     Faults(faults::Args),
     Fuzz(fuzz::Args),
     Mutants(mutants::Args),
@@ -46,6 +49,7 @@ fn run() -> Result<()> {
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
     match Chore::parse() {
         Chore::Compare(args) => args.run(&sh),
+        Chore::Conformance(args) => args.run(&sh),
         Chore::Faults(args) => args.run(&sh),
         Chore::Fuzz(args) => args.run(&sh),
         Chore::Mutants(args) => args.run(&sh),

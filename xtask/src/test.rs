@@ -3,9 +3,9 @@
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
-use crate::{compare, faults, tidy, tools};
+use crate::{compare, conformance, faults, tidy, tools};
 
-/// Check format, tidiness, lints, docs, tests and faults, as CI does
+/// Check format, tidiness, lints, docs, tests, Kafka clients and faults, as CI does
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -23,6 +23,7 @@ impl Args {
             .run()?;
         cmd!(sh, "cargo test --locked --workspace --no-fail-fast").run()?;
         compare::test(sh)?;
+        conformance::Args::default().run(sh)?;
         faults::briefly(sh)?;
         eprintln!("All checks passed.");
         Ok(())

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use xshell::{Shell, cmd};
 
 /// Builds the binary that is measured, and says where it is.
@@ -26,6 +26,20 @@ pub fn go_build(sh: &Shell, module: &str, package: &str, program: &Path) -> Resu
     let program = sh.current_dir().join(program);
     cmd!(sh, "go -C {module} build -o {program} {package}").run()?;
     Ok(program)
+}
+
+/// Fetches all that the Maven project depends on into `jars`, and leaves nothing else there.
+pub fn jars(sh: &Shell, project: &str, jars: PathBuf) -> Result<PathBuf> {
+    if cmd!(sh, "mvn --version").ignore_stderr().read().is_err() {
+        debian(sh, &["maven"]).context("install Maven, and Java 17 or later")?;
+    }
+    // Or two versions of a jar would be on the class path, after an upgrade.
+    sh.remove_path(&jars)?;
+    let maven = cmd!(sh, "mvn -q -B -f {project} dependency:copy-dependencies");
+    let fetched =
+        maven.arg(format!("-DoutputDirectory={}", jars.display())).ignore_status().output()?;
+    ensure!(fetched.status.success(), "fetch jars:\n{}", String::from_utf8_lossy(&fetched.stdout));
+    Ok(jars)
 }
 
 /// For cuts and wrong clocks. Without them the fault suite goes on, and says what it left out.

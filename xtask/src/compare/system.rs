@@ -2,9 +2,9 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use serde::Deserialize;
-use xshell::{Shell, cmd};
+use xshell::Shell;
 
 use super::HOME;
 use crate::tools;
@@ -39,7 +39,9 @@ impl System {
             Self::Etcd => {
                 tools::go_build(sh, "compare", "go.etcd.io/etcd/server/v3", &home.join("etcd"))
             }
-            Self::Kafka | Self::KafkaNoFsync => kafka(sh, home.join("kafka")),
+            Self::Kafka | Self::KafkaNoFsync => {
+                tools::jars(sh, "compare/kafka", home.join("kafka"))
+            }
         }
     }
 }
@@ -54,17 +56,4 @@ fn postgres(sh: &Shell) -> Result<PathBuf> {
         tools::debian(sh, &["postgresql"])?;
     }
     newest().context("install PostgreSQL 14 or later")
-}
-
-fn kafka(sh: &Shell, jars: PathBuf) -> Result<PathBuf> {
-    if cmd!(sh, "mvn --version").ignore_stderr().read().is_err() {
-        tools::debian(sh, &["maven"]).context("install Maven, and Java 17 or later")?;
-    }
-    // Or two versions of a jar would be on the class path, after an upgrade.
-    sh.remove_path(&jars)?;
-    let maven = cmd!(sh, "mvn -q -B -f compare/kafka dependency:copy-dependencies");
-    let fetched =
-        maven.arg(format!("-DoutputDirectory={}", jars.display())).ignore_status().output()?;
-    ensure!(fetched.status.success(), "fetch Kafka:\n{}", String::from_utf8_lossy(&fetched.stdout));
-    Ok(jars)
 }

@@ -1,0 +1,119 @@
+//! Puts real Kafka clients through one [`story`], side by side on one cluster of real processes.
+//!
+//! Each has a topic and groups of its own. What it wrote is read back natively, and what it reads
+//! is held against a native read, so no client is the judge of its own work.
+
+mod member;
+mod patience;
+mod story;
+mod tools;
+mod topic;
+
+use std::path::PathBuf;
+use std::time::Instant;
+use std::{env, fs};
+
+use anyhow::{Context, Result, ensure};
+use clap::{Parser, ValueEnum};
+use futures::future::join_all;
+use kore_drivers::{Client, Drivers};
+use kore_local::{Cluster, Options};
+
+use crate::story::Story;
+
+/// Puts real Kafka clients through one story against a local cluster
+#[derive(Parser)]
+struct Args {
+    /// Try only these clients
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<Client>,
+    /// Where the clients are installed
+    #[arg(long, default_value = "target/drivers")]
+    drivers: PathBuf,
+    /// For the logs of the clients and the nodes
+    #[arg(long, default_value = "target/conformance")]
+    out: PathBuf,
+}
+
+/// The stories that have yet to fail. One that does is dropped, and the rest go on.
+struct Cast {
+    stories: Vec<Story>,
+    passed: usize,
+    failed: usize,
+    began: Instant,
+}
+
+#[tokio::main(worker_threads = 2)]
+async fn main() -> Result<()> {
+    let args = Args::parse();
+    let (logs, dir) = (args.out.join("clients"), args.out.join("cluster"));
+    for old in [&logs, &dir] {
+        _ = fs::remove_dir_all(old);
+    }
+    fs::create_dir_all(&logs)?;
+    let options = Options::new(env::current_exe()?.with_file_name("kore"));
+    let mut cluster =
+        Cluster::start(Options { partitions: 12, shards: Some(1), dir: Some(dir), ..options })?;
+    let kore = kore_client::Client::connect(cluster.addresses()).await?;
+    let drivers = Drivers::new(&args.drivers, &cluster.kafka_addresses(), &logs);
+
+    let mut cast = Cast { stories: Vec::new(), passed: 0, failed: 0, began: Instant::now() };
+    for &client in if args.only.is_empty() { Client::value_variants() } else { &args.only } {
+        cast.stories.push(Story::begin(client, &drivers, &kore).await?);
+    }
+    let tools = patience::within(tools::administer(&drivers, &kore));
+    let (tools, ()) = tokio::join!(tools, cast.play_calmly());
+    cast.judge("the tools", "administer topics and groups", tools);
+    cast.play_with_kills(&mut cluster).await?;
+    cluster.check()?;
+
+    let Cast { passed, failed, .. } = cast;
+    println!("conformance: {passed} passed, {failed} failed");
+    ensure!(failed == 0, "the logs are in {}", args.out.display());
+    Ok(())
+}
+
+impl Cast {
+    async fn play_calmly(&mut self) {
+        self.act("produces with every codec", Story::produce).await;
+        self.act("is refused a transaction", Story::transact).await;
+        self.act("consumes all, and with read_committed too", Story::consume).await;
+        self.act("shares partitions with a new member", Story::rebalance).await;
+    }
+
+    /// Each node in its turn, so that every client loses its coordinator and all its leaders.
+    async fn play_with_kills(&mut self, cluster: &mut Cluster) -> Result<()> {
+        for node in 0..cluster.nodes() {
+            self.act("is producing", Story::start_producing).await;
+            cluster.check()?;
+            cluster.kill(node);
+            self.act(&format!("goes on without node {}", node + 1), Story::resume).await;
+            cluster.restart(node)?;
+            cluster.wait_ready().context("restart a node")?;
+        }
+        self.act("takes over from a member that left", Story::take_over).await;
+        self.act("has a lag of zero, and resumes just there", Story::catch_up).await;
+        Ok(())
+    }
+
+    async fn act(&mut self, what: &str, act: impl AsyncFn(&mut Story) -> Result<()>) {
+        let mut stories = std::mem::take(&mut self.stories);
+        let acts = stories.iter_mut().map(|story| patience::within(act(story)));
+        let outcomes = join_all(acts).await;
+        for (story, outcome) in stories.into_iter().zip(outcomes) {
+            if self.judge(&story.client.to_string(), what, outcome) {
+                self.stories.push(story);
+            }
+        }
+    }
+
+    fn judge(&mut self, who: &str, what: &str, outcome: Result<()>) -> bool {
+        let seconds = self.began.elapsed().as_secs();
+        match &outcome {
+            Ok(()) => eprintln!("{seconds:3} s  ok      {who} {what}"),
+            Err(error) => eprintln!("{seconds:3} s  FAILED  {who} {what}: {error:#}"),
+        }
+        *if outcome.is_ok() { &mut self.passed } else { &mut self.failed } += 1;
+        outcome.is_ok()
+    }
+}

@@ -1,0 +1,91 @@
+"""The confluent-kafka client, behind the lines that ../src/lines.rs describes."""
+
+import sys
+from threading import Thread
+from urllib.parse import quote_plus, unquote_to_bytes
+
+from confluent_kafka import Consumer, Producer
+
+
+def produce(brokers, topic, codec):
+    producer = Producer({"bootstrap.servers": brokers, "compression.type": codec})
+
+    def send(number, time, headers, key, value):
+        def report(error, placed):
+            if error:
+                say("failed", number, error)
+            else:
+                say("acked", number, placed.partition(), placed.offset())
+
+        pairs = (header.split("=") for header in headers.split(",") if header)
+        producer.produce(
+            topic,
+            key=decode(key),
+            value=decode(value),
+            headers=[(name, decode(field)) for name, field in pairs],
+            timestamp=int(time),
+            on_delivery=report,
+        )
+
+    reader = read_lines(send)
+    while reader.is_alive():
+        producer.poll(0.1)
+    producer.flush()
+
+
+def consume(brokers, topic, group, isolation):
+    consumer = Consumer(
+        {
+            "bootstrap.servers": brokers,
+            "group.id": group,
+            "isolation.level": isolation,
+            "auto.offset.reset": "earliest",
+        }
+    )
+    consumer.subscribe([topic])
+    reader = read_lines(lambda *_: None)
+    while reader.is_alive():
+        record = consumer.poll(0.1)
+        if record is None:
+            continue
+        if record.error():
+            sys.exit(str(record.error()))
+        _, time = record.timestamp()
+        headers = ",".join(f"{name}={encode(value)}" for name, value in record.headers() or [])
+        key, value = encode(record.key()), encode(record.value())
+        say("record", time, record.partition(), record.offset(), headers, key, value)
+    consumer.close()
+
+
+def transact(brokers, topic):
+    producer = Producer({"bootstrap.servers": brokers, "transactional.id": topic})
+    producer.init_transactions()
+    producer.begin_transaction()
+    producer.produce(topic, b"transaction")
+    producer.commit_transaction()
+
+
+def read_lines(take):
+    def read():
+        for line in sys.stdin:
+            take(*line.rstrip("\n").split("\t"))
+
+    reader = Thread(target=read, daemon=True)
+    reader.start()
+    return reader
+
+
+def say(*fields):
+    print(*fields, sep="\t", flush=True)
+
+
+def encode(data):
+    return "NULL" if data is None else quote_plus(data)
+
+
+def decode(field):
+    return None if field == "NULL" else unquote_to_bytes(field)
+
+
+if __name__ == "__main__":
+    {"produce": produce, "consume": consume, "transact": transact}[sys.argv[1]](*sys.argv[2:])

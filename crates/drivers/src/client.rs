@@ -1,0 +1,200 @@
+//! The clients, and the command line for each thing that they are asked to do.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Result;
+use derive_more::Display;
+use kore_model::Header;
+use tokio::process::Command;
+
+use crate::Child;
+use crate::lines::NULL;
+
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, clap::ValueEnum)]
+#[display(rename_all = "kebab-case")]
+pub enum Client {
+    /// Apache Kafka's own
+    Java,
+    /// Its console producer and consumer
+    Console,
+    /// confluent-kafka, over a recent librdkafka
+    Python,
+    /// Over the system's librdkafka
+    Kcat,
+    FranzGo,
+}
+
+#[derive(Clone, Copy, Debug, Display)]
+#[display(rename_all = "lowercase")]
+pub enum Codec {
+    None,
+    Gzip,
+    Snappy,
+    Lz4,
+    Zstd,
+}
+
+#[derive(Clone, Copy, Debug, Display)]
+#[display(rename_all = "snake_case")]
+pub enum Isolation {
+    ReadUncommitted,
+    ReadCommitted,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Role<'a> {
+    /// `kcat` can only give all records the same headers: these. The rest read them from each line.
+    Produce {
+        codec: Codec,
+        headers: &'a [Header],
+    },
+    Consume {
+        group: &'a str,
+        isolation: Isolation,
+    },
+    /// Commits one record in a Kafka transaction, or ends in failure.
+    Transact,
+}
+
+/// The installed clients, aimed at one cluster.
+#[derive(Clone, Debug)]
+pub struct Drivers {
+    home: PathBuf,
+    brokers: String,
+    logs: PathBuf,
+}
+
+impl Client {
+    /// A tool, unlike a driver, cannot choose a timestamp or carry just any bytes.
+    pub fn is_tool(self) -> bool {
+        matches!(self, Self::Console | Self::Kcat)
+    }
+
+    /// Whether, by default, it numbers its records so that a retry is known for one.
+    pub fn is_idempotent(self) -> bool {
+        !matches!(self, Self::Python | Self::Kcat)
+    }
+}
+
+impl Codec {
+    pub const ALL: [Self; 5] = [Self::None, Self::Gzip, Self::Snappy, Self::Lz4, Self::Zstd];
+}
+
+impl Drivers {
+    /// `home` is where they are installed, and `logs` where each child's complaints go.
+    pub fn new(home: &Path, brokers: &[String], logs: &Path) -> Self {
+        Self { home: home.into(), brokers: brokers.join(","), logs: logs.into() }
+    }
+
+    /// `name` is for its log.
+    pub fn start(&self, name: &str, client: Client, topic: &str, role: Role) -> Result<Child> {
+        let command = match client {
+            Client::Java => self.driver(self.java("Driver"), topic, role),
+            Client::Python => self.driver(self.python(), topic, role),
+            Client::FranzGo => self.driver(self.franz_go(), topic, role),
+            Client::Console => self.console(topic, role),
+            Client::Kcat => self.kcat(topic, role),
+        };
+        Child::spawn(command, &self.logs.join(format!("{client}-{name}.log")))
+    }
+
+    /// A consumer of franz-go's that commits and polls once for each line that it is told, and says
+    /// what it is granted and what it saves. Its session is 3 s.
+    pub fn start_saver(&self, name: &str, topic: &str, group: &str) -> Result<Child> {
+        let mut command = self.franz_go();
+        command.args(["save", &self.brokers, topic, group]);
+        Child::spawn(command, &self.logs.join(format!("{}-{name}.log", Client::FranzGo)))
+    }
+
+    /// Runs a class of `org.apache.kafka.tools` to its end, and gives what it printed.
+    pub async fn run_tool(&self, class: &str, flags: &str) -> Result<Vec<String>> {
+        let mut command = self.tool(class);
+        command.args(flags.split_whitespace());
+        Child::spawn(command, &self.logs.join(format!("{class}.log")))?.finish().await
+    }
+
+    fn driver(&self, mut command: Command, topic: &str, role: Role) -> Command {
+        let words = match role {
+            Role::Produce { codec, .. } => format!("produce {} {topic} {codec}", self.brokers),
+            Role::Consume { group, isolation } => {
+                format!("consume {} {topic} {group} {isolation}", self.brokers)
+            }
+            Role::Transact => format!("transact {} {topic}", self.brokers),
+        };
+        command.args(words.split(' '));
+        command
+    }
+
+    fn console(&self, topic: &str, role: Role) -> Command {
+        let (class, flags) = match role {
+            Role::Produce { codec, .. } => (
+                "ConsoleProducer",
+                format!(
+                    "--compression-codec {codec} --reader-property null.marker={NULL} \
+                     --reader-property parse.key=true --reader-property parse.headers=true \
+                     --reader-property headers.key.separator=="
+                ),
+            ),
+            Role::Consume { group, isolation } => (
+                "consumer.ConsoleConsumer",
+                ["timestamp", "partition", "offset", "headers", "key"].iter().fold(
+                    format!(
+                        "--group {group} --isolation-level {isolation} --from-beginning \
+                         --formatter-property null.literal={NULL}"
+                    ),
+                    |flags, part| flags + &format!(" --formatter-property print.{part}=true"),
+                ),
+            ),
+            Role::Transact => (
+                "ProducerPerformance",
+                "--num-records 1 --record-size 1 --throughput -1 --transactional-id console".into(),
+            ),
+        };
+        let mut command = self.tool(class);
+        command.args(["--topic", topic]).args(flags.split(' '));
+        command
+    }
+
+    fn kcat(&self, topic: &str, role: Role) -> Command {
+        let mut command = Command::new("kcat");
+        command.args(["-b", &self.brokers, "-Z"]);
+        match role {
+            Role::Produce { codec, headers } => {
+                for Header { name, value } in headers {
+                    let value = value.as_ref().map(|value| format!("={}", value.escape_ascii()));
+                    command.arg(format!("-H{name}{}", value.unwrap_or_default()));
+                }
+                command.args(["-P", "-t", topic, "-K", "\t", "-z", &codec.to_string()])
+            }
+            Role::Consume { group, isolation } => command
+                .args(["-u", "-f", "%T\t%p\t%o\t%h\t%k\t%s\n", "-Xauto.offset.reset=earliest"])
+                .args([&format!("-Xisolation.level={isolation}"), "-G", group, topic]),
+            Role::Transact => command.args(["-P", "-t", topic, "-Xtransactional.id=kcat"]),
+        };
+        command
+    }
+
+    fn tool(&self, class: &str) -> Command {
+        let mut command = self.java(&format!("org.apache.kafka.tools.{class}"));
+        command.args(["--bootstrap-server", &self.brokers]);
+        command
+    }
+
+    fn java(&self, class: &str) -> Command {
+        let mut command = Command::new("java");
+        // Dozens of these start at once, and none lives long enough to repay a clever compiler.
+        command.args(["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx256m"]);
+        command.arg("-cp").arg(format!("{0}/java:{0}/java/*", self.home.display())).arg(class);
+        command
+    }
+
+    fn franz_go(&self) -> Command {
+        Command::new(self.home.join("franz-go"))
+    }
+
+    fn python(&self) -> Command {
+        let mut command = Command::new("python3");
+        command.arg(self.home.join("python/driver.py"));
+        command
+    }
+}

@@ -1,0 +1,49 @@
+//! Installs the Kafka clients that `kore-drivers` runs.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use xshell::{Shell, cmd};
+
+use crate::tools;
+
+pub const HOME: &str = "target/drivers";
+
+pub fn all(sh: &Shell) -> Result<()> {
+    java(sh)?;
+    python(sh)?;
+    kcat(sh)?;
+    franz_go(sh)
+}
+
+pub fn franz_go(sh: &Shell) -> Result<()> {
+    let built = tools::go_build(sh, "crates/drivers/go", ".", &Path::new(HOME).join("franz-go"));
+    built.map(drop).context("build franz-go's driver, which needs Go 1.26 or later")
+}
+
+fn java(sh: &Shell) -> Result<()> {
+    if cmd!(sh, "javac --version").ignore_stderr().read().is_err() {
+        tools::debian(sh, &["default-jdk-headless"]).context("install Java 17 or later")?;
+    }
+    let jars = tools::jars(sh, "crates/drivers/java", sh.current_dir().join(HOME).join("java"))?;
+    let all = jars.join("*");
+    Ok(cmd!(sh, "javac -proc:none -cp {all} -d {jars} crates/drivers/java/Driver.java").run()?)
+}
+
+fn python(sh: &Shell) -> Result<()> {
+    if cmd!(sh, "python3 -m pip --version").ignore_stderr().read().is_err() {
+        tools::debian(sh, &["python3-pip"]).context("install Python 3 and pip")?;
+    }
+    let (source, home) = (Path::new("crates/drivers/python"), Path::new(HOME).join("python"));
+    let requirements = source.join("requirements.txt");
+    sh.remove_path(&home)?;
+    cmd!(sh, "python3 -m pip install -qq --target {home} -r {requirements}").run()?;
+    Ok(sh.copy_file(source.join("driver.py"), home)?)
+}
+
+fn kcat(sh: &Shell) -> Result<()> {
+    if cmd!(sh, "kcat -V").read().is_ok() {
+        return Ok(());
+    }
+    tools::debian(sh, &["kcat"]).context("install kcat")
+}
