@@ -3,7 +3,7 @@
 use anyhow::Result;
 use xshell::{Shell, cmd};
 
-use crate::tools;
+use crate::{drivers, tools};
 
 /// Harm a real cluster under load and check the history; `--help` lists the scenarios
 #[derive(clap::Args)]
@@ -25,8 +25,10 @@ pub fn briefly(sh: &Shell) -> Result<()> {
 }
 
 fn run(sh: &Shell, profile: &str, flags: &[String]) -> Result<()> {
-    tools::go(sh)?;
+    let home = drivers::HOME;
+    drivers::franz_go(sh)?;
     tools::for_faults(sh);
     cmd!(sh, "cargo build --locked --profile {profile} -p kore-cli").run()?;
-    Ok(cmd!(sh, "cargo run --locked --profile {profile} -p kore-faults -- run {flags...}").run()?)
+    let suite = cmd!(sh, "cargo run --locked --profile {profile} -p kore-faults -- run");
+    Ok(suite.args(["--drivers", home]).args(flags).run()?)
 }

@@ -9,6 +9,7 @@ mod drivers;
 mod faults;
 mod figures;
 mod fuzz;
+mod ledger;
 mod mutants;
 mod sim;
 mod targets;
@@ -30,6 +31,7 @@ enum Chore {
     Conformance(conformance::Args),
     Faults(faults::Args),
     Fuzz(fuzz::Args),
+    Ledger(ledger::Args),
     Mutants(mutants::Args),
     Sim(sim::Args),
     Targets(targets::Args),
@@ -52,6 +54,7 @@ fn run() -> Result<()> {
         Chore::Conformance(args) => args.run(&sh),
         Chore::Faults(args) => args.run(&sh),
         Chore::Fuzz(args) => args.run(&sh),
+        Chore::Ledger(args) => args.run(&sh),
         Chore::Mutants(args) => args.run(&sh),
         Chore::Sim(args) => args.run(&sh),
         Chore::Targets(args) => args.run(&sh),

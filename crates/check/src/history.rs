@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use rayon::prelude::*;
 
 use crate::Error;
-use crate::record::{Call, Delivery, Fault, Micros, Record, Spell, Terms};
+use crate::record::{Call, Delivery, Fault, Grant, Micros, Record, Spell, Terms};
 
 /// Where there are several recorders, every call has been stretched at both ends by its
 /// recorder's clock error. So if one call ends before another begins here, it truly did.
@@ -18,6 +18,7 @@ pub struct History {
     pub calls: Vec<Call>,
     /// Each reader's are in the order in which it got them.
     pub deliveries: Vec<Delivery>,
+    pub grants: Vec<Grant>,
     pub faults: Vec<Fault>,
     pub outages: Vec<Spell>,
     pub services: Vec<Spell>,
@@ -45,6 +46,7 @@ impl History {
             terms: terms_of(recordings.first().ok_or(Error::NoTerms)?)?,
             calls: Vec::new(),
             deliveries: Vec::new(),
+            grants: Vec::new(),
             faults: Vec::new(),
             outages: Vec::new(),
             services: Vec::new(),
@@ -71,6 +73,9 @@ impl History {
             }),
             Record::Delivery(delivery) => {
                 self.deliveries.push(Delivery { received: delivery.received + error, ..delivery });
+            }
+            Record::Grant(grant) => {
+                self.grants.push(Grant { learned: grant.learned + error, ..grant })
             }
             Record::TimeInDoubt { from, until } => self.times_in_doubt.push(from..until),
             Record::Fault(fault) => self.faults.push(fault),

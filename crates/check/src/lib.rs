@@ -6,13 +6,15 @@
 //! - The tables and streams start empty, and every client's calls are in the history.
 //! - No two batches put the same value or emit the same event, so each names its writer.
 //! - A key is either a counter, and only added to, or is never added to.
-//! - When the load is over, every key is read and every stream is replayed twice.
+//! - A group starts at offset 0, and nobody resets it.
+//! - When the load is over, every key and position is read and every stream is replayed twice.
 
 mod availability;
 mod chain;
 mod counters;
 mod coverage;
 mod cycles;
+mod groups;
 mod history;
 mod keys;
 mod operations;
@@ -63,6 +65,7 @@ pub fn check(history: &History) -> Result<Report, Error> {
         scope.spawn(|_| counters::check(keys, operations, findings));
         scope.spawn(|_| cycles::check(chains, operations, findings));
         scope.spawn(|_| logs.check(chains, operations, findings));
+        scope.spawn(|_| groups::check(history, logs, operations, findings));
         scope.spawn(|_| coverage::check(keys, logs, operations, findings));
         porcupine::check(chains, operations, findings)
     });

@@ -271,7 +271,7 @@ impl<'h> Saw<'h> {
             Rejection::OutOfBounds { write, current } => {
                 Some((&batch.writes[*write].0, Self::Sum(*current)))
             }
-            Rejection::NextOffset { .. } | Rejection::Other(_) => None,
+            Rejection::NextOffset { .. } | Rejection::Fenced | Rejection::Other(_) => None,
         }
     }
 }
@@ -284,6 +284,7 @@ impl fmt::Display for Operation<'_> {
             }
             Request::Get(key) => write!(f, "[get {key}"),
             Request::End(log) => write!(f, "[end of {log}"),
+            Request::Position(seat) => write!(f, "[position of {seat}"),
         }?;
         write!(f, ", {:?}, sent {}", self.fate, self.sent)?;
         if self.known != NEVER {
@@ -294,8 +295,8 @@ impl fmt::Display for Operation<'_> {
 }
 
 fn is_final(call: &Call) -> bool {
-    use Answer::{Committed, End, Rejected, Row};
-    matches!(call.answer, Committed(_) | Rejected(_) | Row(_) | End(_))
+    use Answer::{Committed, End, Position, Rejected, Row};
+    matches!(call.answer, Committed(_) | Rejected(_) | Row(_) | End(_) | Position(_))
 }
 
 /// Whether the answer has the right shape. All other checks rely on this.
@@ -312,11 +313,12 @@ fn fits(request: &Request, answer: &Answer) -> bool {
             | Rejection::Present { condition, .. }
             | Rejection::NextOffset { condition, .. } => *condition < batch.conditions.len(),
             Rejection::OutOfBounds { write, .. } => *write < batch.writes.len(),
-            Rejection::Other(_) => true,
+            Rejection::Fenced | Rejection::Other(_) => true,
         },
         (Request::Batch(_), Answer::IdReused | Answer::TooOld)
         | (Request::Get(_), Answer::Row(_))
         | (Request::End(_), Answer::End(_))
+        | (Request::Position(_), Answer::Position(_))
         | (_, Answer::Refused(_) | Answer::Unknown) => true,
         _ => false,
     }

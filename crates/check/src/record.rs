@@ -15,6 +15,7 @@ pub enum Record {
     Terms(Terms),
     Call(Call),
     Delivery(Delivery),
+    Grant(Grant),
     /// For people to read. No promise is excused by it.
     Fault(Fault),
     /// These partitions certainly had no majority, so they may commit nothing new.
@@ -55,12 +56,19 @@ pub enum Request {
     Batch(Box<Batch>),
     Get(Text),
     End(Log),
+    /// Asked for, or shown by where a new member starts.
+    Position(Seat),
 }
 
 /// One partition of one stream.
 #[derive(Clone, Debug, Display, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[display("{_0}/{_1}")]
 pub struct Log(pub Text, pub u32);
+
+/// One group's place at one log, which one member holds at a time.
+#[derive(Clone, Debug, Display, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[display("{_0} on {_1}")]
+pub struct Seat(pub Text, pub Log);
 
 /// A key's text includes the name of its table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -82,6 +90,32 @@ pub struct Batch {
     pub writes: Vec<(Text, Change)>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub events: Vec<(Log, Event)>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub advances: Vec<Advance>,
+    /// Its number among the client's, if that is an idempotent producer, whose order is kept.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sequence: Option<u64>,
+}
+
+/// Saves a position. A save by itself is a batch with nothing else in it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Advance {
+    pub seat: Seat,
+    pub member: Text,
+    pub generation: u64,
+    /// The first event that the batch took in, if the group means to take each exactly once.
+    /// Such a batch must have an event, to show whether it committed.
+    pub from: Option<u64>,
+    pub to: u64,
+}
+
+/// A member has learned that a seat is its own.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    pub seat: Seat,
+    pub member: Text,
+    pub generation: u64,
+    pub learned: Micros,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -115,6 +149,8 @@ pub enum Answer {
     Rejected(Rejection),
     Row(Option<Row>),
     End(u64),
+    /// It is 0 if none was ever saved.
+    Position(u64),
     /// This call changed nothing, for the reason given.
     Refused(Text),
     /// Refused, because another batch has the same ID.
@@ -134,6 +170,11 @@ pub struct Receipt {
     /// The stream partition and the offset of each event.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub events: Vec<(u32, u64)>,
+}
+
+impl Receipt {
+    /// In place of an offset, for an event that was acknowledged without one.
+    pub const UNTOLD: u64 = u64::MAX;
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -156,17 +197,34 @@ pub struct Written {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Rejection {
-    Absent { condition: usize },
-    Present { condition: usize, version: u64, value: Option<Text> },
-    NextOffset { condition: usize, offset: u64 },
-    OutOfBounds { write: usize, current: i64 },
+    Absent {
+        condition: usize,
+    },
+    Present {
+        condition: usize,
+        version: u64,
+        value: Option<Text>,
+    },
+    NextOffset {
+        condition: usize,
+        offset: u64,
+    },
+    OutOfBounds {
+        write: usize,
+        current: i64,
+    },
+    /// The member has lost a seat, or the position is not where the batch began.
+    Fenced,
     Other(Text),
 }
 
-/// Events that reached a reader together. Each reader starts each log at offset 0.
+/// Events that reached a reader together. Each reader starts each log at offset 0, unless it is
+/// a member of a group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delivery {
     pub reader: Text,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub group: Option<Text>,
     pub received: Micros,
     pub log: Log,
     pub events: Vec<Delivered>,

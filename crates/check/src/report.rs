@@ -9,7 +9,7 @@ use derive_more::Display;
 use crate::History;
 use crate::chain::{Chain, State};
 use crate::operations::{Fate, Operations};
-use crate::record::Answer;
+use crate::record::{Answer, Rejection};
 
 /// One broken thing tends to show a thousand times. The first few of each kind say enough.
 const EXAMPLES: usize = 5;
@@ -59,6 +59,14 @@ pub enum Anomaly {
     Window,
     #[display("one ID served two different batches, or was wrongly said to")]
     IdReused,
+    #[display("a saved position was lost, or read late")]
+    PositionLost,
+    #[display("a member saved a position after it was replaced")]
+    Unfenced,
+    #[display("two committed batches took in the same event")]
+    ProcessedTwice,
+    #[display("a group skipped an event")]
+    Skipped,
     #[display("a partition with a majority committed nothing")]
     Stuck,
     #[display("an answer does not fit its request")]
@@ -95,6 +103,12 @@ pub struct Tally {
     pub id_reused: usize,
     pub expiries: usize,
     pub deliveries: usize,
+    pub grants: usize,
+    /// Batches that saved a position, and those that were not allowed to.
+    pub saves: usize,
+    pub fenced: usize,
+    /// Events that an idempotent producer got committed.
+    pub produced: usize,
     pub keys: usize,
     /// Keys on which Porcupine ran out of time. Their versions were still checked.
     pub undecided_keys: usize,
@@ -140,6 +154,7 @@ impl Tally {
         let answered = |answer| history.calls.iter().filter(|call| call.answer == answer).count();
         let links = chains.iter().flat_map(|chain| &chain.links);
         let expired = links.filter(|link| matches!(link.state, State::Expired { .. }));
+        let committed = || operations.batches().filter(|(_, op, _)| op.happened());
         Self {
             calls: history.calls.len(),
             committed: fated(Fate::Done),
@@ -152,6 +167,10 @@ impl Tally {
             id_reused: answered(Answer::IdReused),
             expiries: expired.filter(|link| !link.readers.is_empty()).count(),
             deliveries: history.deliveries.iter().map(|delivery| delivery.events.len()).sum(),
+            grants: history.grants.len(),
+            saves: committed().filter(|(.., batch)| !batch.advances.is_empty()).count(),
+            fenced: answered(Answer::Rejected(Rejection::Fenced)),
+            produced: committed().filter(|(.., batch)| batch.sequence.is_some()).count(),
             keys: chains.len(),
             undecided_keys,
             faults: history.faults.len(),
@@ -170,6 +189,7 @@ impl fmt::Display for Tally {
         let Self { calls, deliveries, keys, faults, undecided_keys, .. } = self;
         let Self { committed, rejected, refused, seen, unknown, .. } = self;
         let Self { repeated, too_old, id_reused, expiries, .. } = self;
+        let Self { grants, saves, fenced, produced, .. } = self;
         writeln!(
             f,
             "history    {calls} calls, {deliveries} deliveries, {keys} keys, {faults} faults"
@@ -178,6 +198,8 @@ impl fmt::Display for Tally {
         writeln!(f, "{seen} unanswered but seen, {unknown} unknown")?;
         write!(f, "reached    {repeated} repeated verdicts, {too_old} IDs too old, ")?;
         writeln!(f, "{id_reused} IDs reused, {expiries} expiries")?;
+        write!(f, "groups     {grants} seats granted, {saves} saves, {fenced} fenced, ")?;
+        writeln!(f, "{produced} events from Kafka producers")?;
         writeln!(f, "porcupine  ran out of time on {undecided_keys} keys")
     }
 }

@@ -71,6 +71,7 @@ fn is_reason(rejection: &Rejection, batch: &Batch) -> bool {
             }
             _ => false,
         },
+        Rejection::Fenced => !batch.advances.is_empty(),
         // Overflows, dropped tables and the like: a history of the kind asked for has none.
         Rejection::Other(_) => false,
     }

@@ -30,7 +30,7 @@ impl<'h> Logs<'h> {
     pub fn gather(history: &'h History, operations: &Operations<'h>, findings: &Findings) -> Self {
         let mut logs: HashMap<&Log, Rebuilt> = HashMap::new();
         let mut offsets = HashMap::new();
-        for delivery in &history.deliveries {
+        for delivery in history.deliveries.iter().filter(|delivery| delivery.group.is_none()) {
             let (log, reader) = (&delivery.log, &*delivery.reader);
             let Rebuilt { events, readers, .. } = logs.entry(log).or_default();
             let next = readers.entry(reader).or_default();
@@ -78,6 +78,7 @@ impl<'h> Logs<'h> {
     pub fn check(&self, chains: &[Chain], operations: &Operations, findings: &Findings) {
         for (log, rebuilt) in &self.logs {
             rebuilt.check_order(log, operations, findings);
+            rebuilt.check_sequences(log, operations, findings);
             rebuilt.check_ends(log, operations, findings);
             self.check_owed(log, rebuilt, operations, findings);
         }
@@ -176,6 +177,10 @@ impl<'h> Logs<'h> {
 }
 
 impl Rebuilt<'_> {
+    pub fn event(&self, offset: u64) -> Option<&Delivered> {
+        self.events.get(offset as usize).map(|&(delivered, _)| delivered)
+    }
+
     fn emitter<'a, 'h>(
         &self,
         offset: usize,
@@ -198,6 +203,18 @@ impl Rebuilt<'_> {
                 );
             }
             later_placed = later_placed.min(op.answered()).min(delivered);
+        }
+    }
+
+    /// A producer's events keep its order, though it sent each before the last was answered.
+    fn check_sequences(&self, log: &Log, operations: &Operations, findings: &Findings) {
+        let mut last: HashMap<&str, u64> = HashMap::new();
+        for op in (0..self.events.len()).filter_map(|offset| self.emitter(offset, operations)) {
+            let Some(sequence) = op.batch().and_then(|batch| batch.sequence) else { continue };
+            let producer = &op.calls[0].client;
+            if let Some(before) = last.insert(producer, sequence).filter(|&it| it > sequence) {
+                found!(findings, EventOrder, "{log} has {sequence} of {producer} after {before}");
+            }
         }
     }
 

@@ -85,7 +85,7 @@ async fn replay(
             Ok(events)
         });
         let Some(events) = page.await? else { break };
-        clients.deliver(&reader, log, &events);
+        clients.deliver(&reader, None, log, &events);
         next = events.iter().map(|(offset, ..)| offset + 1).fold(next + 1, u64::max);
     }
     Ok(())

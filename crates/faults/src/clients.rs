@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kore_check::record::{Call, Delivered, Delivery, Record, Terms};
+use kore_check::record::{self, Answer, Call, Delivered, Delivery, Micros, Record, Terms};
 use kore_client::{Client, Error};
 use kore_control::ClusterMap;
 use kore_model::{
@@ -188,19 +188,29 @@ impl Clients {
         response
     }
 
+    /// For a call that has just been answered, by a client that sets its own deadline or none.
+    pub fn record(&self, client: &str, sent: Micros, request: record::Request, answer: Answer) {
+        let (client, answered) = (format_smolstr!("{}/{client}", self.name), self.recorder.now());
+        let call = Call { client, sent, answered, due: answered, request, answer };
+        self.recorder.write(&Record::Call(call));
+    }
+
     pub fn deliver(
         &self,
         reader: &str,
+        group: Option<&Name>,
         (stream, partition): (&Name, StreamPartition),
         events: &[Stamped],
     ) {
         let delivered = |(offset, time, event): &Stamped| {
-            Delivered(*offset, *time, payload::event_label(event))
+            // Kafka's clients see a producer's own timestamp in place of the cluster's.
+            Delivered(*offset, event.created.map_or(*time, |it| it.0), payload::event_label(event))
         };
         let events: Vec<Delivered> = events.iter().map(delivered).collect();
         if !events.is_empty() {
             self.recorder.write(&Record::Delivery(Delivery {
                 reader: format_smolstr!("{}/{reader}", self.name),
+                group: group.cloned(),
                 received: self.recorder.now(),
                 log: transcribe::log(stream, partition),
                 events,

@@ -3,10 +3,13 @@
 //! The [`load`] and the [`audit`] make calls through [`clients`], which records them. The [`lab`]
 //! does harm, as each [`scenario`] tells it. `kore-check` alone says whether an answer was right.
 //! A run also fails if a node ends by itself, or if the cluster does not recover without help.
+//!
+//! The [`ledger`] is a test of its own, of an application as a user would write it.
 
 mod audit;
 mod clients;
 mod lab;
+mod ledger;
 mod load;
 mod node;
 mod patience;
@@ -28,6 +31,7 @@ enum Command {
     Run(run::Args),
     Record(record::Args),
     Check(verdict::Args),
+    Ledger(ledger::Args),
 }
 
 #[tokio::main(worker_threads = 4)]
@@ -37,5 +41,6 @@ async fn main() -> Result<()> {
         Command::Run(args) => args.run().await,
         Command::Record(args) => args.run().await,
         Command::Check(args) => args.run(),
+        Command::Ledger(args) => args.run().await,
     }
 }

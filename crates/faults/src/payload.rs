@@ -49,7 +49,7 @@ pub fn event(key: &str, label: &str) -> Event {
 pub fn event_label(sent: &Event) -> kore_check::record::Event {
     let key = String::from_utf8_lossy(sent.key.as_deref().unwrap_or_default());
     let label = label(sent.value.as_deref().unwrap_or_default());
-    let is_whole = *sent == event(&key, &label);
+    let is_whole = *sent == Event { created: sent.created, ..event(&key, &label) };
     let value = if is_whole { label } else { format_smolstr!("damaged: {sent:?}") };
     kore_check::record::Event { key: key.into(), value }
 }

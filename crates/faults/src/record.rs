@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
+use kore_drivers::Drivers;
 
 use crate::audit;
 use crate::clients::{Clients, Naming};
@@ -26,6 +27,9 @@ pub struct Args {
     /// Workloads started each second. Each makes two or three calls
     #[arg(long, default_value_t = 800)]
     rate: u32,
+    /// Where franz-go's driver is installed, to add Kafka clients to the load
+    #[arg(long)]
+    drivers: Option<PathBuf>,
     #[command(flatten)]
     naming: Naming,
 }
@@ -34,13 +38,15 @@ impl Args {
     pub async fn run(self) -> Result<()> {
         fs::create_dir_all(&self.out)?;
         let clients = Clients::connect(&self.servers, &self.naming, &self.out).await?;
-        let load = Load::start(clients.clone(), self.rate, rand::random());
+        let brokers: Vec<_> = clients.map.nodes().filter_map(|(_, it)| it.kafka.clone()).collect();
+        let drivers = self.drivers.map(|home| Drivers::new(&home, &brokers, &self.out));
+        let mut load = Load::start(clients.clone(), drivers, self.rate, rand::random());
         eprintln!("{} load", clients.recorder.now());
         tokio::time::sleep(self.duration).await;
 
         eprintln!("{} audit", clients.recorder.now());
-        load.end().await;
-        let audited = audit::run(&clients).await.and(load.drain().await);
+        let ended = load.end().await;
+        let audited = ended.and(audit::run(&clients).await).and(load.drain().await);
         clients.recorder.flush()?;
         audited.inspect(|()| eprintln!("{} recorded", clients.recorder.now()))
     }

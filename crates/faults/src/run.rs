@@ -55,6 +55,9 @@ pub struct Args {
     /// The server [default: the `kore` beside this program]
     #[arg(long)]
     kore: Option<PathBuf>,
+    /// Where franz-go's driver is installed, to add Kafka clients to the load
+    #[arg(long)]
+    drivers: Option<PathBuf>,
 }
 
 impl Args {
@@ -91,8 +94,8 @@ impl Args {
             flags: vec![format!("--log-size={}", self.log_size)],
             ..Options::new(kore)
         };
-        let is_enclosed = network::is_enclosed();
-        let mut lab = Lab::start(options, &self.out(seed)?, is_enclosed, self.rate, seed).await?;
+        let (out, drivers) = (self.out(seed)?, self.drivers.as_deref());
+        let mut lab = Lab::start(options, &out, drivers, self.rate, seed).await?;
 
         // Even after a failure, the audit can tell a cluster that is stuck from one that lies.
         let played = self.play(&mut lab).await;
@@ -146,8 +149,9 @@ impl Args {
 
 async fn conclude(lab: &mut Lab) -> Result<()> {
     say!(lab, "audit");
-    lab.load.end().await;
+    let ended = lab.load.end().await;
     audit::run(&lab.load.clients).await?;
+    ended?;
     lab.load.drain().await?;
     lab.expect_rest().await?;
     lab.expect_no_panic()

@@ -1,6 +1,6 @@
 //! Puts Kore's requests and responses into the checker's words.
 
-use kore_check::record::{self, Answer, Log, Text};
+use kore_check::record::{self, Answer, Log, Seat, Text};
 use kore_model::{
     Batch, Catalog, Change, Condition, Doubt, Expect, Found, Invalid, Key, Name, Receipt, Refusal,
     Rejection, Request, RequestId, Response, Row, StreamPartition, Written,
@@ -36,11 +36,15 @@ pub fn log(stream: &Name, partition: StreamPartition) -> Log {
     Log(stream.clone(), partition.0)
 }
 
+pub fn seat(group: &Name, stream: &Name, partition: StreamPartition) -> Seat {
+    Seat(group.clone(), log(stream, partition))
+}
+
 fn key(key: &Key) -> Text {
     format_smolstr!("{}:{}", key.table, key.bytes.escape_ascii())
 }
 
-fn batch(batch: &Batch, catalog: &Catalog) -> record::Batch {
+pub fn batch(batch: &Batch, catalog: &Catalog) -> record::Batch {
     let mut partitions: Vec<u32> =
         batch.writes.iter().map(|write| catalog.partition_of_key(&write.key.bytes).0).collect();
     let mut events = Vec::new();
@@ -61,6 +65,7 @@ fn batch(batch: &Batch, catalog: &Catalog) -> record::Batch {
         reads: batch.reads.iter().map(key).collect(),
         writes: batch.writes.iter().map(|write| (key(&write.key), change(&write.change))).collect(),
         events,
+        ..record::Batch::default()
     }
 }
 
@@ -111,7 +116,7 @@ fn receipt(receipt: &Receipt) -> record::Receipt {
 }
 
 fn rejection(rejection: &Rejection) -> record::Rejection {
-    use record::Rejection::{Absent, NextOffset, Other, OutOfBounds, Present};
+    use record::Rejection::{Absent, Fenced, NextOffset, Other, OutOfBounds, Present};
     match *rejection {
         Rejection::ConditionFailed { condition, ref found } => {
             let condition = condition as usize;
@@ -124,6 +129,7 @@ fn rejection(rejection: &Rejection) -> record::Rejection {
             }
         }
         Rejection::OutOfBounds { write, current } => OutOfBounds { write: write as usize, current },
+        Rejection::Fenced { .. } | Rejection::Moved { .. } => Fenced,
         _ => Other(rejection.to_smolstr()),
     }
 }

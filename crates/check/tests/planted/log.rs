@@ -1,5 +1,5 @@
 use kore_check::Anomaly::*;
-use kore_check::record::Answer;
+use kore_check::record::{Answer, Request};
 
 use crate::story::{SECOND, Story};
 
@@ -110,6 +110,27 @@ fn events_against_the_order_of_their_key() {
     story.run("order=paid 1:paid");
     swap(&mut story);
     story.shows(EventOrder);
+}
+
+#[test]
+fn events_against_the_order_of_their_producer() {
+    let mut story = Story::new();
+    for (sequence, words) in (0..).zip(["1:a", "1:b"]) {
+        let call = story.run(words);
+        call.answered += SECOND;
+        let Request::Batch(batch) = &mut call.request else { panic!() };
+        batch.sequence = Some(sequence);
+    }
+    swap(&mut story);
+    story.shows(EventOrder);
+}
+
+#[test]
+fn an_event_that_a_retry_appended_again() {
+    let mut story = Story::new();
+    story.run("1:a");
+    story.apply("1:a");
+    story.shows(AppliedTwice);
 }
 
 #[test]

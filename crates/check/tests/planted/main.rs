@@ -3,6 +3,7 @@
 
 mod atomicity;
 mod clean;
+mod groups;
 mod log;
 mod requests;
 mod story;

@@ -110,7 +110,7 @@ impl Story {
     pub fn deliver(&mut self, reader: &str, partition: u32) -> &mut Vec<Delivered> {
         let events = self.logs[partition as usize].clone();
         let (reader, received, log) = (reader.into(), self.now, log(partition));
-        self.others.push(Record::Delivery(Delivery { reader, received, log, events }));
+        self.others.push(Record::Delivery(Delivery { reader, group: None, received, log, events }));
         let Some(Record::Delivery(delivery)) = self.others.last_mut() else { unreachable!() };
         &mut delivery.events
     }

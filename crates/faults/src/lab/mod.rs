@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use kore_check::record::{Record, Spell};
+use kore_drivers::Drivers;
 use kore_local::{Cluster, Options, network};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -57,11 +58,11 @@ impl Lab {
     pub async fn start(
         mut options: Options,
         out: &Path,
-        is_enclosed: bool,
+        drivers: Option<&Path>,
         rate: u32,
         seed: u64,
     ) -> Result<Self> {
-        let (sh, dir) = (Shell::new()?, out.join("cluster"));
+        let (sh, dir, is_enclosed) = (Shell::new()?, out.join("cluster"), network::is_enclosed());
         sh.create_dir(&dir)?;
         let clocks = Clocks::find(&dir).filter(|_| is_enclosed);
         if is_enclosed {
@@ -79,9 +80,11 @@ impl Lab {
         let cluster = Cluster::start(Options { dir: Some(dir), ..options })?;
         let clients = Clients::connect(&cluster.addresses(), &Naming::default(), out).await?;
 
+        let drivers =
+            drivers.map(|home| Drivers::new(home, &cluster.kafka_addresses(), cluster.dir()));
         let replicas = health::placement(&clients.map, &cluster);
         Ok(Self {
-            load: Load::start(clients, rate, seed),
+            load: Load::start(clients, drivers, rate, seed),
             rng: StdRng::seed_from_u64(seed),
             is_enclosed,
             replicas,

@@ -141,7 +141,7 @@ impl Consumer {
     }
 
     fn take(&self, partition: StreamPartition, events: Vec<Stamped>) {
-        self.stage.clients.deliver(self.reader, (&self.stream, partition), &events);
+        self.stage.clients.deliver(self.reader, None, (&self.stream, partition), &events);
         let mut rng = rand::rng();
         for (offset, _, event) in events {
             self.progress

@@ -1,8 +1,11 @@
 //! The load: workloads started at a steady rate, whether or not earlier ones have finished, and
-//! consumers that follow the streams.
+//! consumers that follow the streams, alone and in groups.
 
 mod actor;
 mod consumers;
+mod folder;
+mod groups;
+mod kafka;
 mod probes;
 mod workloads;
 
@@ -10,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use kore_drivers::Drivers;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::sync::{Semaphore, watch};
@@ -18,6 +22,7 @@ use tokio::time::{Instant, interval};
 
 use self::actor::Actor;
 use self::consumers::Consumers;
+use self::groups::Groups;
 use crate::clients::Clients;
 
 /// In an outage, workloads beyond this many are skipped.
@@ -29,6 +34,7 @@ pub struct Load {
     rate: u32,
     stage: Stage,
     consumers: Consumers,
+    groups: Groups,
     _pacer: JoinSet<()>,
 }
 
@@ -62,12 +68,14 @@ impl Stage {
 
 impl Load {
     /// `rate` is in workloads a second. Each makes two or three calls.
-    pub fn start(clients: Arc<Clients>, rate: u32, seed: u64) -> Self {
+    pub fn start(clients: Arc<Clients>, drivers: Option<Drivers>, rate: u32, seed: u64) -> Self {
         let places = Arc::new(Semaphore::new(ACTORS_MAX as usize));
         let stage = Stage { clients: clients.clone(), places, ending: watch::Sender::new(false) };
         let mut pacer = JoinSet::new();
         pacer.spawn(pace(stage.clone(), rate, seed));
-        Self { clients, rate, consumers: Consumers::start(&stage), stage, _pacer: pacer }
+        let (consumers, groups) =
+            (Consumers::start(&stage), Groups::start(&clients, drivers, rate / 2));
+        Self { clients, rate, consumers, groups, stage, _pacer: pacer }
     }
 
     /// Starts two seconds' worth of actors at one instant, however many are at work already.
@@ -81,11 +89,13 @@ impl Load {
         }
     }
 
-    /// Starts no more actors, and waits for those at work. The consumers go on.
-    pub async fn end(&self) {
+    /// Starts no more actors, and waits for those at work and then for the groups. The lone
+    /// consumers go on.
+    pub async fn end(&mut self) -> Result<()> {
         self.stage.places.close();
         self.stage.ending.send_replace(true);
         self.stage.ending.closed().await;
+        self.groups.end().await
     }
 
     /// Waits until the consumers have got all that is in the streams.

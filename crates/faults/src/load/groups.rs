@@ -1,0 +1,176 @@
+//! Two consumer groups on `payments`, one native and one of Kafka's, whose members come and go.
+//!
+//! They do so all the time, whatever is being done to the nodes, until the load is ending. Each
+//! group must then catch up, and its positions are read for the last time.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use kore_check::record::{Answer, Request};
+use kore_drivers::Drivers;
+use kore_model::Name;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use smol_str::format_smolstr;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use super::{folder, kafka};
+use crate::clients::Clients;
+use crate::patience::{self, PATIENCE};
+use crate::{audit, transcribe};
+
+/// As franz-go's driver has it too.
+pub const SESSION: Duration = Duration::from_secs(3);
+const MEMBERS: usize = 2;
+const LOOK_PERIOD: Duration = Duration::from_millis(250);
+
+/// How a member's life ends.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Exit {
+    Leave,
+    Crash,
+    /// It falls silent for longer than its session, and then tries to save.
+    Doze,
+}
+
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub enum Phase {
+    Churn,
+    CatchUp,
+    Over,
+}
+
+pub struct Groups {
+    clients: Arc<Clients>,
+    names: Vec<Name>,
+    phase: watch::Sender<Phase>,
+    producer: JoinSet<Result<()>>,
+    tasks: JoinSet<Result<()>>,
+}
+
+impl Groups {
+    /// `rate` is of the Kafka producer's events. With no `drivers` there is only the native group.
+    pub fn start(clients: &Arc<Clients>, drivers: Option<Drivers>, rate: u32) -> Self {
+        let (phase, mut producer, mut tasks) =
+            (watch::Sender::new(Phase::Churn), JoinSet::new(), JoinSet::new());
+        // Each recorder has groups of its own, since it must see them to their end.
+        let name = |kind| format_smolstr!("{}-{kind}-{}", clients.names.payments, clients.label());
+        let mut names = vec![name("native")];
+        for _ in 0..MEMBERS {
+            tasks.spawn(fold(clients.clone(), names[0].clone(), phase.subscribe()));
+        }
+        if let Some(drivers) = drivers {
+            names.push(name("kafka"));
+            for _ in 0..MEMBERS {
+                let (clients, drivers, group) =
+                    (clients.clone(), drivers.clone(), names[1].clone());
+                tasks.spawn(consume(clients, drivers, group, phase.subscribe()));
+            }
+            producer.spawn(kafka::produce(clients.clone(), drivers, rate, phase.subscribe()));
+        }
+        for group in &names {
+            tasks.spawn(watch_positions(clients.clone(), group.clone(), phase.subscribe()));
+        }
+        Self { clients: clients.clone(), names, phase, producer, tasks }
+    }
+
+    /// For when nothing else writes to `payments` any more.
+    pub async fn end(&mut self) -> Result<()> {
+        self.phase.send_replace(Phase::CatchUp);
+        let caught_up = self.catch_up().await;
+        self.phase.send_replace(Phase::Over);
+        finish(&mut self.tasks, "the groups' members end").await?;
+        for group in &self.names {
+            let what = format!("the positions of {group} are read");
+            patience::until(&what, || positions(&self.clients, group)).await?;
+        }
+        caught_up
+    }
+
+    async fn catch_up(&mut self) -> Result<()> {
+        finish(&mut self.producer, "the Kafka producer has all its answers").await?;
+        let (clients, mut ends) = (&self.clients, Vec::new());
+        for partition in clients.partitions(&clients.names.payments) {
+            ends.push(audit::end(clients, &clients.names.payments, partition).await?);
+        }
+        for group in &self.names {
+            patience::until(&format!("{group} has no lag"), || async {
+                let positions = positions(clients, group).await?;
+                ensure!(positions == ends, "it is at {positions:?} of {ends:?}");
+                Ok(())
+            })
+            .await?;
+        }
+        Ok(())
+    }
+}
+
+async fn finish(tasks: &mut JoinSet<Result<()>>, what: &str) -> Result<()> {
+    loop {
+        let ended = timeout(PATIENCE, tasks.join_next()).await;
+        ensure!(ended.is_ok(), "waited {PATIENCE:?} until {what}");
+        let Some(outcome) = ended? else { return Ok(()) };
+        outcome??;
+    }
+}
+
+async fn fold(clients: Arc<Clients>, group: Name, phase: watch::Receiver<Phase>) -> Result<()> {
+    while *phase.borrow() < Phase::Over {
+        folder::live(&clients, &group, fate(phase.clone())).await?;
+    }
+    Ok(())
+}
+
+async fn consume(
+    clients: Arc<Clients>,
+    drivers: Drivers,
+    group: Name,
+    phase: watch::Receiver<Phase>,
+) -> Result<()> {
+    while *phase.borrow() < Phase::Over {
+        kafka::Member::start(&clients, &drivers, &group)?.live(fate(phase.clone())).await?;
+    }
+    Ok(())
+}
+
+/// Waits out one member's life.
+async fn fate(mut phase: watch::Receiver<Phase>) -> Exit {
+    let span = SESSION.mul_f64(rand::rng().random_range(0.5..4.0));
+    _ = timeout(span, phase.wait_for(|&phase| phase == Phase::Over)).await;
+    if *phase.borrow() == Phase::Churn {
+        let exits = [Exit::Leave, Exit::Crash, Exit::Doze, Exit::Doze];
+        return *exits.choose(&mut rand::rng()).expect("there are exits");
+    }
+    _ = phase.wait_for(|&phase| phase == Phase::Over).await;
+    Exit::Leave
+}
+
+async fn watch_positions(
+    clients: Arc<Clients>,
+    group: Name,
+    phase: watch::Receiver<Phase>,
+) -> Result<()> {
+    while *phase.borrow() < Phase::Over {
+        _ = positions(&clients, &group).await;
+        sleep(LOOK_PERIOD).await;
+    }
+    Ok(())
+}
+
+/// By partition. A read that fails tells nothing, and is not recorded.
+async fn positions(clients: &Clients, group: &Name) -> Result<Vec<u64>> {
+    let (stream, sent) = (&clients.names.payments, clients.recorder.now());
+    let library = rand::random_range(0..clients.libraries.len());
+    let saved = clients.libraries[library].positions(group.clone()).await?;
+    let read = |partition| {
+        let position = saved.iter().find(|(lane, _)| lane.partition == partition);
+        let offset = position.map_or(0, |(_, offset)| offset.0);
+        let request = Request::Position(transcribe::seat(group, stream, partition));
+        clients.record("positions", sent, request, Answer::Position(offset));
+        offset
+    };
+    Ok(clients.partitions(stream).map(read).collect())
+}

@@ -1,0 +1,180 @@
+//! A real Kafka client, franz-go: an idempotent producer, and the members of a group.
+//!
+//! Each is a process that speaks in lines. A call is timed from before its line was written until
+//! after its answer was read, which can only widen it.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use kore_check::record::{self, Advance, Answer, Grant, Micros, Receipt, Record, Request};
+use kore_drivers::lines::{self, Said};
+use kore_drivers::{Child, Client, Codec, Drivers, Role};
+use kore_model::{Batch, Name, StreamPartition, Timestamp};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rustix::process::Signal;
+use tokio::sync::watch;
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use super::groups::{Exit, Phase, SESSION};
+use crate::clients::Clients;
+use crate::{payload, transcribe};
+
+/// Fewer than the library buffers, so that it always reads its input.
+const UNANSWERED_MAX: usize = 2000;
+const SAVE_PERIOD: Duration = Duration::from_millis(100);
+
+/// Sends `rate` events a second, without waiting for answers, until the load is ending.
+pub async fn produce(
+    clients: Arc<Clients>,
+    drivers: Drivers,
+    rate: u32,
+    phase: watch::Receiver<Phase>,
+) -> Result<()> {
+    let codec = *Codec::ALL.choose(&mut rand::rng()).expect("there are codecs");
+    let (stream, name) = (&clients.names.payments, clients.label());
+    let role = Role::Produce { codec, headers: &[] };
+    let mut child = drivers.start(&name, Client::FranzGo, stream, role)?;
+    let mut unanswered: HashMap<u64, (Micros, record::Batch)> = HashMap::new();
+    let (mut number, mut beats) = (0, interval(Duration::from_secs(1) / rate.max(1)));
+    beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
+
+    let is_sending = || *phase.borrow() == Phase::Churn;
+    while is_sending() || !unanswered.is_empty() {
+        tokio::select! {
+            _ = beats.tick() => if is_sending() && unanswered.len() < UNANSWERED_MAX {
+                number += 1;
+                // Few keys, so that requests queue up for one partition.
+                let event = payload::event(&format!("m{}", number % 7), &clients.label());
+                let sent = clients.recorder.now();
+                let line = lines::send(Client::FranzGo, number, Timestamp(sent / 1000), &event);
+                let batch = Batch::new().append(stream.clone(), event);
+                let batch = transcribe::batch(&batch, &clients.map.catalog);
+                unanswered.insert(number, (sent, record::Batch { sequence: Some(number), ..batch }));
+                child.tell(&line).await?;
+            },
+            line = child.hear() => {
+                let (number, answer) = match line?.parse()? {
+                    Said::Acked { number, partition, offset } => {
+                        let events = vec![(partition.0, offset.map_or(Receipt::UNTOLD, |it| it.0))];
+                        (number, Answer::Committed(Receipt { events, ..Receipt::default() }.into()))
+                    }
+                    Said::Failed { number, .. } => (number, Answer::Unknown),
+                    other => bail!("the producer said {other:?}"),
+                };
+                let (sent, batch) = unanswered.remove(&number).expect("it is answered once");
+                clients.record(&name, sent, Request::Batch(batch.into()), answer);
+            }
+        }
+    }
+    Ok(())
+}
+
+/// One life of one member.
+pub struct Member {
+    clients: Arc<Clients>,
+    group: Name,
+    name: String,
+    child: Child,
+    /// When the last line that it has obeyed was written. All that it says next happened later.
+    obeyed: Micros,
+    /// When the line that it is obeying was written, and what it has said that it is saving.
+    saving: Option<(Micros, Vec<Advance>)>,
+    /// New partitions, each with a time before it asked for the position there.
+    starting: HashMap<StreamPartition, Micros>,
+}
+
+impl Member {
+    pub fn start(clients: &Arc<Clients>, drivers: &Drivers, group: &Name) -> Result<Self> {
+        let (name, obeyed) = (clients.label(), clients.recorder.now());
+        let child = drivers.start_saver("member", &clients.names.payments, group)?;
+        let (clients, group, starting) = (clients.clone(), group.clone(), HashMap::new());
+        Ok(Self { clients, group, name, child, obeyed, saving: None, starting })
+    }
+
+    /// Consumes and saves until `until` is done, and is then as good as its `exit`.
+    pub async fn live(mut self, until: impl Future<Output = Exit>) -> Result<()> {
+        let exit = tokio::select! {
+            exit = until => exit,
+            failed = self.work(None) => return failed,
+        };
+        if exit == Exit::Doze {
+            self.child.signal(Signal::STOP);
+            sleep(2 * SESSION).await;
+            self.prompt().await?;
+            self.child.signal(Signal::CONT);
+            self.work(Some(Instant::now() + SESSION)).await?;
+        }
+        // A member that leaves has a session's time to do it in, and may be waiting out an outage.
+        if exit == Exit::Leave {
+            self.child.close();
+            _ = self.work(Some(Instant::now() + SESSION)).await;
+        }
+        self.child.signal(Signal::KILL);
+        for line in self.child.drain().await? {
+            self.note(line.parse()?)?;
+        }
+        self.note(Said::Saved(false))
+    }
+
+    async fn work(&mut self, until: Option<Instant>) -> Result<()> {
+        let mut beats = interval(SAVE_PERIOD.mul_f64(rand::rng().random_range(0.5..1.5)));
+        beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        while until.is_none_or(|until| Instant::now() < until) {
+            tokio::select! {
+                _ = beats.tick() => self.prompt().await?,
+                line = self.child.hear() => self.note(line?.parse()?)?,
+            }
+        }
+        Ok(())
+    }
+
+    async fn prompt(&mut self) -> Result<()> {
+        if self.saving.is_some() || self.child.is_closed() {
+            return Ok(());
+        }
+        self.saving = Some((self.clients.recorder.now(), Vec::new()));
+        self.child.tell("").await
+    }
+
+    fn note(&mut self, said: Said) -> Result<()> {
+        let (clients, stream) = (&self.clients, &self.clients.names.payments);
+        let seat = |partition| transcribe::seat(&self.group, stream, partition);
+        match said {
+            Said::Granted(lines::Seat { member, generation, partition }) => {
+                self.starting.insert(partition, self.obeyed);
+                let (seat, member, learned) =
+                    (seat(partition), member.into(), clients.recorder.now());
+                clients.recorder.write(&Record::Grant(Grant { seat, member, generation, learned }));
+            }
+            Said::Record(lines::Record { partition, offset, time, event }) => {
+                if let Some(asked) = self.starting.remove(&partition) {
+                    let (request, answer) = (Request::Position(seat(partition)), offset.0);
+                    clients.record(&self.name, asked, request, Answer::Position(answer));
+                }
+                let events = [(offset.0, time.0, event)];
+                clients.deliver(&self.name, Some(&self.group), (stream, partition), &events);
+            }
+            Said::Saving(lines::Seat { member, generation, partition }, offset) => {
+                let (seat, member) = (seat(partition), member.into());
+                let advance = Advance { seat, member, generation, from: None, to: offset.0 };
+                self.saving.iter_mut().for_each(|(_, advances)| advances.push(advance.clone()));
+            }
+            Said::Saved(is_saved) => {
+                let Some((sent, advances)) = self.saving.take() else { return Ok(()) };
+                self.obeyed = sent;
+                // An error may be of a retry, so it does not say that nothing was saved.
+                let answer =
+                    if is_saved { Answer::Committed(Box::default()) } else { Answer::Unknown };
+                if !advances.is_empty() {
+                    let batch = record::Batch { advances, ..record::Batch::default() };
+                    clients.record(&self.name, sent, Request::Batch(batch.into()), answer);
+                }
+            }
+            other => bail!("a member said {other:?}"),
+        }
+        Ok(())
+    }
+}
