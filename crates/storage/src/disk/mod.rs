@@ -59,6 +59,9 @@ pub trait File: Debug + Send + Sync {
     /// Fills `buffer`, unless the file ends first. Returns how many bytes were read.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize>;
 
+    /// From now on a read takes from the device only what it asks for, so its caller can pace it.
+    fn forgo_read_ahead(&self) {}
+
     /// After an error, any part of `bytes` may have been written.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()>;
 

@@ -154,6 +154,11 @@ impl File for RealFile {
         Ok(filled)
     }
 
+    #[cfg(target_os = "linux")]
+    fn forgo_read_ahead(&self) {
+        _ = rustix::fs::fadvise(&*self.cached, 0, None, rustix::fs::Advice::Random);
+    }
+
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         if let Some(trickle) = &self.trickle {
             return trickle.write(&self.cached, &self.path, offset, bytes);

@@ -225,6 +225,8 @@ impl Segment {
     ) -> Result<(Bytes, Vec<(usize, RecordBatch)>)> {
         let path = self.name().path();
         let file = disk.open(&path)?;
+        // The kernel would read megabytes at once, and the log's flushes would wait behind them.
+        file.forgo_read_ahead();
         if !has_header(&*file, &path, self.label)? {
             return Err(self.damage(0));
         }
