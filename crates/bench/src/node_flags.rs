@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use clap::builder::RangedU64ValueParser;
 
 use crate::plan::Local;
 
@@ -42,4 +43,8 @@ impl NodeFlags {
             ..usual
         }
     }
+}
+
+pub fn between(least: u64, most: u64) -> RangedU64ValueParser<usize> {
+    RangedU64ValueParser::new().range(least..=most)
 }

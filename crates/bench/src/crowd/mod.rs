@@ -11,7 +11,6 @@ mod writer;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clap::builder::RangedU64ValueParser;
 use futures::future::try_join_all;
 use humantime::parse_duration;
 use kore_client::Client;
@@ -27,7 +26,7 @@ use crate::Error;
 use crate::job::STREAM;
 use crate::load::{Clock, Lane, Work};
 use crate::measure::Latencies;
-use crate::node_flags::NodeFlags;
+use crate::node_flags::{NodeFlags, between};
 use crate::plan::cores;
 use crate::progress::Progress;
 use crate::run::{Meter, Testbed, own_cpu};
@@ -163,8 +162,4 @@ impl<T: Send + 'static> Side<T> {
         }
         all
     }
-}
-
-fn between(least: u64, most: u64) -> RangedU64ValueParser<usize> {
-    RangedU64ValueParser::new().range(least..=most)
 }

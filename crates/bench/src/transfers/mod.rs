@@ -11,7 +11,6 @@ mod teller;
 use std::sync::Arc;
 use std::time::Duration;
 
-use clap::builder::RangedU64ValueParser;
 use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -27,7 +26,7 @@ use self::teller::Teller;
 use crate::Error;
 use crate::job::STREAM;
 use crate::load::{Clock, Lane, audit, setup};
-use crate::node_flags::NodeFlags;
+use crate::node_flags::{NodeFlags, between};
 use crate::plan::cores;
 use crate::run::{Meter, Testbed};
 
@@ -181,8 +180,4 @@ async fn close(client: &Client, books: &Books) -> Result<(), kore_client::Error>
     }
     books.close();
     Ok(())
-}
-
-fn between(least: u64, most: u64) -> RangedU64ValueParser<usize> {
-    RangedU64ValueParser::new().range(least..=most)
 }
