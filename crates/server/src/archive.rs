@@ -14,9 +14,10 @@ use tokio::task::spawn_blocking;
 use crate::pace;
 
 const READS_AT_ONCE: usize = 2;
-/// So under full load, old events get half of one thread's time. From the page cache that is still
-/// several times what a node can be written.
+/// So on a busy node, old events get half of one thread's time.
 const REST_PER_READ: f64 = 3.0;
+/// Of the node's busyness, from which on the rest is taken in full.
+const BUSY: f64 = 0.25;
 /// A read that met an accident must not hold up the rest for three times as long.
 const REST_MAX: Duration = Duration::from_millis(50);
 
@@ -34,7 +35,8 @@ impl Archive {
         spawn_blocking(move || {
             let began = Instant::now();
             _ = sender.send(read());
-            sleep(began.elapsed().mul_f64(REST_PER_READ * pace::busyness()).min(REST_MAX));
+            let rest = REST_PER_READ * (pace::busyness() / BUSY).min(1.0);
+            sleep(began.elapsed().mul_f64(rest).min(REST_MAX));
             drop(turn);
         });
         result.await.expect("a panic ends the process")
