@@ -26,6 +26,8 @@ pub struct Slot {
     /// It ends at the furthest end that has been heard of.
     kept: Range<Offset>,
     told: Option<Range<Offset>>,
+    /// By this node, when the slot was last idle.
+    was_led: bool,
     haul: Haul,
 }
 
@@ -65,8 +67,9 @@ impl Order {
 
 impl Slot {
     pub fn new(host: &impl Host, title: Title, place: Place, order: Order) -> Self {
-        let (kept, (bell, mark, told, haul)) = (host.kept(&place), Default::default());
-        Self { place, title, bell, mark, is_due: true, order, is_wanted: true, kept, told, haul }
+        let (kept, was_led) = (host.kept(&place), host.leader(place.carrier) == Some(host.id()));
+        let ((is_due, is_wanted), (bell, mark, told, haul)) = ((true, true), Default::default());
+        Self { place, title, bell, mark, is_due, order, is_wanted, kept, told, was_led, haul }
     }
 
     pub fn rank(&self) -> (StreamId, StreamPartition) {
@@ -179,10 +182,17 @@ impl Slot {
         })
     }
 
-    /// Whether there is truly nothing to do but wait. A replica that is cut off would wait for ever.
-    /// One that lags must not call an offset out of range, for the client would then jump.
+    /// Whether there is truly nothing to do but wait.
+    ///
+    /// - A replica that is cut off would wait for ever.
+    /// - A follower hears of commits late, so a former leader has its client look again, once.
+    /// - A replica that lags must not call an offset out of range, for the client would then jump.
     async fn check_idle<H: Host>(&mut self, broker: &Broker<H>, from: Offset) -> Result<(), Code> {
-        broker.host.leader(self.place.carrier).ok_or(Code::NotLeaderOrFollower)?;
+        let leader = broker.host.leader(self.place.carrier);
+        let was_led = std::mem::replace(&mut self.was_led, leader == Some(broker.host.id()));
+        if leader.is_none() || (was_led && !self.was_led) {
+            return Err(Code::NotLeaderOrFollower);
+        }
         if from > self.kept.end {
             self.kept.end = Box::pin(broker.end(&self.place)).await?;
         }

@@ -7,7 +7,7 @@ use kafka_protocol::messages::fetch_request::ForgottenTopic;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, MetadataRequest};
 use kore_local::Options;
-use kore_model::{Event, Retention, Timestamp};
+use kore_model::{Event, PartitionId, Retention, Timestamp};
 
 use super::wire::*;
 use crate::support::{Kore, STREAM, until};
@@ -158,6 +158,23 @@ async fn a_client_is_sent_to_its_own_rack_and_away_from_a_node_that_is_cut_off()
         code == Code::NotLeaderOrFollower.code() && metadata.topics[0].partitions[0].leader_id.0 > 1
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_former_leader_sends_its_client_to_look_again_and_serves_it_if_it_stays() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    kore.nodes.kill(0);
+    kore.client.append(STREAM, kore.event_on(0, "paid")).await.unwrap();
+    let stand_in = kore.client.status().await.leaders()[&PartitionId(0).into()];
+    let mut wire = Wire::to(&kore, stand_in.0 as usize - 1).await;
+    let idle = fetch(&[(0, 1)]).with_max_wait_ms(0);
+    assert_eq!(result(wire.fetch(&idle).await[0].error_code), Ok(()));
+
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    assert_eq!(result(wire.fetch(&idle).await[0].error_code), Err(Code::NotLeaderOrFollower));
+    until("it is served", async || wire.fetch(&idle).await[0].error_code == 0).await;
 }
 
 #[tokio::test]

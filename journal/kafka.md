@@ -1,0 +1,83 @@
+# Speaking Kafka's protocol
+
+## The problem
+
+Hundreds of consumer groups already run Kafka's clients, and should move by changing an address. Those
+clients assume much that Kore did not have: sequence numbers, the producer's own timestamps, record
+batches of 10,000 events, and brokers that know every leader. None of it may slow a native batch.
+
+The choices below are argued unless they have numbers. Rivals were not built, except as noted.
+
+## Idempotent producers are made of ordinary batches
+
+A new kind of part, checked by every replica as Kafka's log does, would have touched the hot path. So a
+producer's progress is a row, on the partition of its events, which the batch compares and sets. The
+batch's request ID is made from that step, so a retry gets the first offsets. Checkpoints, transfers
+and expiry needed no change.
+
+The catch is that a rejection is final for its ID. A record batch that comes too early must therefore
+never be run, and those for one partition go one after another. Different partitions go side by side.
+
+**A wrong guess.** We first answered `UNKNOWN_PRODUCER_ID` whenever there was no row and the connection
+had seen no failure. A review found that a second record batch can overtake the first when leadership
+moves. The client then numbers both anew, and the first may be appended twice. A producer's ID now
+holds its time of issue, and a young one is never called unknown (`8c18a49`). The race remains for a
+producer that is a day old when it first writes to a partition.
+
+## Long record batches stay whole
+
+librdkafka sends up to 10,000 records at once, and a batch had at most 4,096 parts. Split in three,
+they could be interleaved with other writers' events, and the client computes each offset from the
+first. So events that all name one stream partition, and take one lock, may number 65,536.
+
+## Two times for an event
+
+The index and retention need a time that only rises, and a producer's does not. The header of a stored
+record batch keeps the time of the commit, and each record's delta leads from it to the producer's. So
+a fetch still does nothing for each event, and a native event grew by one byte in the log. The price is
+that a look-up by time must scan from where the index points, and is exact only within bounds.
+
+## Lengths are not believed
+
+The codec checks a list's length against the bytes that remain. But a 100 MiB request of empty names
+still asks for gigabytes. It is now given a buffer that seems to end after 512 KiB of structure, with
+strings and records not counted. Reading our own code, we also found a topic's name being copied for
+each partition of a fetch, which a 10 MiB name would have made fatal.
+
+## Measured
+
+At `8c18a49`: three nodes, 512 partitions and the clients, on one 32-core VM with other work paused.
+Values have 300 bytes. CPU is that of the Kafka threads of all three nodes. Each figure is one short run.
+
+Producing 500,000 events, timed with the client's start:
+
+| client | partitions | events a second | CPU for each |
+|---|--:|--:|--:|
+| Java, idempotent | 1 | 62,000 | 2.6 µs |
+| Java, not idempotent | 1 | 59,000 | 2.9 µs |
+| Java, idempotent | 512 | 251,000 | 1.7 µs |
+| kcat, LZ4 | 1 | 378,000 | 0.7 µs |
+| kcat | 512 | 630,000 and 528,000 | 3.5 and 4.0 µs |
+| kcat, idempotent | 512 | 533,000 and 441,000 | 1.4 and 2.2 µs |
+| kcat, one request in flight | 512 | 311,000 and 292,000 | 1.6 µs |
+
+Idempotence costs nothing that shows. The last row stands in for a connection that runs one request at a
+time: librdkafka sends one for each partition, so running them side by side nearly doubles its rate. The
+first row is the cost of the relay: Java's record batches have 16 KiB, and each waits for the commit of
+the one before. A slower disk would lower it in proportion, and a larger `batch.size` would raise it.
+
+A producer that spreads 20,000 events a second over 512 partitions sends nearly each one alone. That
+took 90 and 120 µs of the Kafka threads for each, over half of it in the kernel, and 300 and 430 µs of
+the other threads.
+
+Consuming:
+
+| who | what | CPU for each delivery | delay |
+|---|---|--:|---|
+| 10 of librdkafka | the main job at 25,000 a second | 1.2 µs | p50 12 ms, p99 21 ms, from the commit's timestamp |
+| 4 of Java | the same | 2.6 µs | not measured |
+| 100 of librdkafka | one partition, 20,000 a second | 0.2 µs | p50 11 ms, p99 26 ms, from the producer |
+| 1 kcat | a replay of 3.5 million, at 1.75 million a second | 0.3 µs | |
+
+In the run of the first two rows, the writers' p99 was 9 to 14 ms in each of the five samples that the
+job printed, but 143 ms over the whole. We did not find the stall. Four JVMs started during it.
