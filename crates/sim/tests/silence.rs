@@ -30,6 +30,17 @@ fn a_leader_that_is_cut_off_is_soon_replaced() -> Judgement {
 }
 
 #[test]
+fn the_survivors_share_what_a_node_led() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 12), 0)?;
+    world.run_for(LONG)?;
+    world.cluster.kill(A);
+    world.run_for(SOON)?;
+    let leaders = (0..12).flat_map(|p| world.cluster.leaders(PartitionId(p).into()));
+    assert_eq!(leaders.filter(|&host| host == HostId(1)).count(), 6);
+    Ok(())
+}
+
+#[test]
 fn a_leader_stays_while_only_one_of_its_workers_is_held_up() -> Judgement {
     let mut world = led_by_a()?;
     for _ in 0..20 {

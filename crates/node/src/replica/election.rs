@@ -2,7 +2,7 @@
 //!
 //! Followers that have reason to think their leader gone do not wait for chance to pick one of
 //! them. They all canvass at once, and each makes way for a better rival: one with a longer log, or
-//! else one that the map names first.
+//! else one that is earlier in the succession.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -127,10 +127,22 @@ impl Replica {
         self.fitness(turn) >= Fitness::Spent && is_synced && self.raft.promotable()
     }
 
+    /// Who should lead, other things being equal. After the first, the order differs from group to
+    /// group, or one node would get all that another leaves.
+    pub(super) fn succession(&self, turn: &Turn) -> Vec<NodeId> {
+        let mut nodes = turn.replicas(self.group).to_vec();
+        // Nodes lead partitions in turn, and this counts the turns.
+        let lap = self.group.partition().map_or(0, |it| it.0 as usize / nodes.len().max(1));
+        if let Some(heirs @ [_, ..]) = nodes.get_mut(1..) {
+            heirs.rotate_left(lap % heirs.len());
+        }
+        nodes
+    }
+
     /// Whether to ignore a rival's canvass, as we would do better. If not, we drop our own.
     pub(super) fn outranks(&mut self, rival: NodeId, theirs: Tip, turn: &Turn) -> bool {
-        let replicas = turn.replicas(self.group);
-        let place = |node| Reverse(replicas.iter().take_while(|&&it| it != node).count());
+        let succession = self.succession(turn);
+        let place = |node| Reverse(succession.iter().take_while(|&&it| it != node).count());
         let is_better = (self.tip(), place(turn.id())) > (theirs, place(rival))
             && self.fitness(turn) >= Fitness::Spent
             && self.raft.promotable();

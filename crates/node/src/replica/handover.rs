@@ -128,8 +128,8 @@ impl Replica {
         if self.heir().is_some() || (ours >= Fitness::Loading && !is_leaving) {
             return;
         }
-        let heirs = replicas.iter().chain(voters.into_iter().flatten());
-        let offers = heirs.filter_map(|&node| Some((node, self.offer(node)?)));
+        let heirs = self.succession(turn).into_iter().chain(voters.into_iter().flatten().copied());
+        let offers = heirs.filter_map(|node| Some((node, self.offer(node)?)));
         // Of equals, the first.
         let best = offers.rev().max_by_key(|&(_, fitness)| fitness);
         if let Some((heir, _)) = best.filter(|&(_, theirs)| is_leaving || theirs > ours) {
