@@ -8,6 +8,7 @@ use std::time::Duration;
 use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
 use kore_model::{Instant, NodeId, PartitionId};
+use rand::seq::IndexedRandom;
 
 use crate::envelope::Letter;
 use crate::turn::Turn;
@@ -59,6 +60,17 @@ impl Routes {
 
     pub fn lose(&mut self, peer: NodeId, now: Instant) {
         self.down.insert(peer, now);
+    }
+
+    /// For a letter that may rightly get no answer. It must find a new leader in the end, but
+    /// must not lead other letters away from one that is well.
+    pub fn sound_out(&mut self, to: PartitionId, turn: &mut Turn) -> Option<NodeId> {
+        let guess = self.choose(to, false, turn)?;
+        if turn.now.instant - self.routes[&to].since < GRACE {
+            return Some(guess);
+        }
+        let replicas = &turn.node.map.placement(to.into())?.replicas;
+        replicas.choose(&mut turn.node.rng).copied()
     }
 
     /// Moves on to the next replica if the last letter went unanswered, or the node is gone.

@@ -193,8 +193,12 @@ fn carry_out(
     match action {
         Action::Propose(command) => drafts.push(&command, turn.now.instant),
         Action::Send { to, message, again } => {
+            let node = match message {
+                _ if to == from => Some(turn.id()),
+                Message::Inquire { .. } if again => routes.sound_out(to, turn),
+                _ => routes.choose(to, again, turn),
+            };
             let letter = Letter { from, author: turn.id(), relayed: false, message };
-            let node = if to == from { Some(turn.id()) } else { routes.choose(to, again, turn) };
             if let Some(detour) = routes.detour(to).filter(|&detour| Some(detour) != node) {
                 turn.send(detour, to.into(), Body::Commit(letter.clone()));
             }
