@@ -12,7 +12,7 @@ use kore_model::{
     Batch, Doubt, Instant, Invalid, MintedId, NodeId, Refusal, Request, RequestId, Response,
     Timestamp, limits,
 };
-use kore_wire::{Amend, Call, Description};
+use kore_wire::{Amend, Call, Description, Leadership};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -92,13 +92,7 @@ impl<W> Dispatcher<W> {
             Input::Described { node, description } => {
                 self.described(now, node, description, effects);
             }
-            Input::News { node, leaders } => {
-                self.router.take_news(node, leaders);
-                // Not at once: the answers behind it may say that a copy was not run.
-                if !self.calls.is_empty() {
-                    self.review_by(now);
-                }
-            }
+            Input::News { node, leaders } => self.take_news(now, node, leaders),
             Input::Broken(node) => {
                 self.surveys.note_break(node);
                 self.lose(now, node, INTERRUPTED, effects);
@@ -245,6 +239,16 @@ impl<W> Dispatcher<W> {
             self.proceed(now, call, response, effects);
         }
         self.review(now, effects);
+    }
+
+    fn take_news(&mut self, now: Instant, node: NodeId, leaders: Vec<Leadership>) {
+        self.router.take_news(node, leaders);
+        // One of them is about to be answered, and one more is no backlog.
+        if self.calls.len() > 2 {
+            self.calls.values_mut().for_each(|call| call.errand.stagger(now, &mut self.rng));
+        }
+        // Not at once: the answers behind it may say that a copy was not run.
+        self.review_by(now);
     }
 
     fn ring(&mut self, now: Instant, effects: &mut Vec<Effect<W>>) {

@@ -18,6 +18,9 @@ use super::shedding::Kind;
 
 /// A batch can meet the handovers of its home and of another partition, one after the other.
 const PROMPT_RETRIES: u32 = 2;
+/// A call that is younger has met no more than a handover.
+const BACKLOG_AGE: Duration = Duration::from_millis(40);
+const STAGGER_MAX: Duration = Duration::from_millis(400);
 
 #[derive(Debug)]
 pub struct Errand {
@@ -28,6 +31,9 @@ pub struct Errand {
     /// It has been without a leader. Such a backlog is finite, so it may wait out a new leader that
     /// is busy with the rest of it, and leave the budget to the calls that come after.
     pub is_displaced: bool,
+    made: Instant,
+    /// Its place in a backlog: it is not sent again any sooner.
+    staggered: Option<Instant>,
     /// A retry after this would likely be cut short, and so turn a refusal into a doubt.
     last_retry: Instant,
     doubt: Option<Doubt>,
@@ -65,6 +71,8 @@ impl Errand {
             deadline: now + timeout,
             attempts: 0,
             is_displaced: false,
+            made: now,
+            staggered: None,
             last_retry: now + (timeout - timeout / 8),
             doubt: None,
             refusal: None,
@@ -108,6 +116,19 @@ impl Errand {
         Some((if is_batch { Kind::BatchFor(partition) } else { Kind::ReadAt(node) }, partition))
     }
 
+    /// Every client hears of a new leader at about the same time. Were they all to send what has
+    /// piled up at once, calls that never needed the old leader would wait behind it.
+    pub fn stagger(&mut self, now: Instant, rng: &mut impl Rng) {
+        let waited = now - self.made;
+        if waited > BACKLOG_AGE && self.staggered.is_none() {
+            let spread = (2 * waited).min(STAGGER_MAX).min((self.deadline - now) / 4);
+            let place = *self.staggered.insert(now + rng.random_range(Duration::ZERO..=spread));
+            if let Stage::Ready(at) = &mut self.stage {
+                *at = place.max(*at);
+            }
+        }
+    }
+
     /// The node gets less time than is left, so that its refusal can arrive before the deadline.
     pub fn send(&mut self, now: Instant, node: NodeId, group: GroupId) -> Options {
         self.stage = Stage::Sent { node, group, at: now };
@@ -146,6 +167,7 @@ impl Errand {
         self.is_displaced |= is_free;
         let is_prompt = is_free && self.attempts <= PROMPT_RETRIES;
         let at = if is_prompt { now } else { now + at_least + backoff(self.attempts - 1, rng) };
+        let at = at.max(self.staggered.unwrap_or(at));
         let is_affordable = at < self.last_retry && (self.is_displaced || budget.spend());
         let failure = (!is_affordable).then(|| self.failure(self.sent_to()));
         self.stage = Stage::Ready(at);

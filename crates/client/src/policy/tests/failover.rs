@@ -33,6 +33,22 @@ fn news_moves_a_call_from_a_frozen_leader_with_no_survey() {
 }
 
 #[test]
+fn a_backlog_is_spread_out_after_news_and_fresh_calls_go_first() {
+    let mut story = Story::new();
+    story.freeze(A);
+    (0..100).for_each(|_| _ = story.put());
+    story.wait_ms(200);
+    story.sent.clear();
+    story.tell(B, B, 2);
+    story.put();
+    assert_eq!(story.sent_to(), [B]);
+    story.wait_ms(200);
+    assert!((30..70).contains(&story.sent.len()));
+    story.wait_ms(210);
+    assert_eq!(story.sent_to(), [B; 101]);
+}
+
+#[test]
 fn a_node_that_was_gone_is_tried_as_soon_as_it_wins_an_election() {
     let mut story = Story::new();
     story.step(Input::Broken(C));
