@@ -14,7 +14,11 @@ func save(brokers, topic, group string) {
 	client := connect(brokers,
 		kgo.ConsumeTopics(topic), kgo.ConsumerGroup(group),
 		kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(), kgo.OnPartitionsAssigned(sayGrants),
-		kgo.SessionTimeout(3*time.Second), kgo.HeartbeatInterval(300*time.Millisecond))
+		kgo.SessionTimeout(3*time.Second), kgo.HeartbeatInterval(300*time.Millisecond),
+		// With the defaults it would sit out one fault after another, and test nothing.
+		kgo.RetryBackoffFn(func(int) time.Duration { return 100 * time.Millisecond }),
+		kgo.MetadataMinAge(250*time.Millisecond), kgo.RequestTimeoutOverhead(2*time.Second),
+		kgo.RebalanceTimeout(5*time.Second), kgo.FetchMaxWait(time.Second))
 	defer client.CloseAllowingRebalance()
 	for range lines() {
 		commit(client)

@@ -12,7 +12,6 @@ use futures::FutureExt;
 use kore_check::record::{self, Advance, Grant, Record};
 use kore_client::{Consumer, Delivery};
 use kore_model::{Add, Batch, Key, Name, Outcome, Progress, Request, Response, StreamPartition};
-use rand::Rng;
 use tokio::time::{sleep, timeout};
 
 use super::groups::{Exit, SESSION};
@@ -30,11 +29,10 @@ struct Folder<'a> {
     grants: HashSet<(StreamPartition, u64)>,
 }
 
-/// A batch that is ready to be sent, with the positions that go in it.
+/// What one poll gave, as the library would save it and as the history has it.
 struct Fold {
-    batch: Batch,
     progress: Progress,
-    transcript: record::Request,
+    advances: Vec<Advance>,
 }
 
 /// One life of one member, which ends once `fate` has come. No commit is abandoned half way.
@@ -56,10 +54,15 @@ pub async fn live(clients: &Clients, group: &Name, fate: impl Future<Output = Ex
         }
         let Some(fold) = fold else { continue };
         sleep(PAUSE.mul_f64(rand::random_range(0.0..2.0))).await;
-        let sent = clients.recorder.now();
-        let outcome = consumer.commit(fold.batch).await;
+        let ((batch, transcript), sent) = (folder.batch(&fold), clients.recorder.now());
+        let outcome = consumer.commit(batch).await;
+        let is_committed = matches!(outcome, Outcome::Committed(_));
         is_in_doubt |= matches!(outcome, Outcome::Unknown(_));
-        clients.record("folder", sent, fold.transcript, transcribe::answer(&response(outcome)));
+        clients.record("folder", sent, transcript, transcribe::answer(&response(outcome)));
+        // Another batch for the same events, as one that was given up for lost would be.
+        if is_committed && rand::random_ratio(1, 50) {
+            folder.send(fold).await;
+        }
     };
     if exit == Exit::Leave {
         _ = consumer.leave().await;
@@ -78,17 +81,8 @@ impl Folder<'_> {
         if events.is_empty() {
             return Ok(None);
         }
-        let era = clients.recorder.now() / 10_000_000;
-        let counter = Key::new(names.tables[0].clone(), format!("folded/{era}"));
-        clients.written.lock().insert(counter.clone());
-        let batch = Batch::new()
-            .add(counter, Add::unbounded(events.len() as i64))
-            .append(names.notices.clone(), payload::event(&clients.label(), &clients.label()));
         let progress = consumer.progress().context("a poll gave events, and made no progress")?;
-        let id = clients.libraries[self.library].mint_id(&batch.clone().save(progress.clone()));
-        let batch = batch.with_id(id);
-
-        let mut transcript = transcribe::batch(&batch, &clients.map.catalog);
+        let mut advances = Vec::new();
         for (partition, taken) in self.take(events) {
             let saving = progress.advances.iter().find(|it| it.partition == partition);
             let generation =
@@ -101,9 +95,34 @@ impl Folder<'_> {
                 clients.recorder.write(&Record::Grant(grant));
             }
             let (from, to) = (Some(taken.start), taken.end);
-            transcript.advances.push(Advance { seat, member, generation, from, to });
+            advances.push(Advance { seat, member, generation, from, to });
         }
-        Ok(Some(Fold { batch, progress, transcript: record::Request::Batch(transcript.into()) }))
+        Ok(Some(Fold { progress, advances }))
+    }
+
+    /// A new batch, which lacks only the positions, and its transcript.
+    fn batch(&self, Fold { progress, advances }: &Fold) -> (Batch, record::Request) {
+        let (clients, names) = (self.clients, &self.clients.names);
+        let era = clients.recorder.now() / 10_000_000;
+        let counter = Key::new(names.tables[0].clone(), format!("folded/{era}"));
+        clients.written.lock().insert(counter.clone());
+        let events = advances.iter().map(|it| it.to - it.from.unwrap_or(0)).sum::<u64>();
+        let batch = Batch::new()
+            .add(counter, Add::unbounded(events as i64))
+            .append(names.notices.clone(), payload::event(&clients.label(), &clients.label()));
+        let id = clients.libraries[self.library].mint_id(&batch.clone().save(progress.clone()));
+        let batch = batch.with_id(id);
+        let transcript = transcribe::batch(&batch, &clients.map.catalog);
+        let transcript = record::Batch { advances: advances.clone(), ..transcript };
+        (batch, record::Request::Batch(transcript.into()))
+    }
+
+    /// Behind the consumer's back.
+    async fn send(&self, fold: Fold) {
+        let ((batch, transcript), sent) = (self.batch(&fold), self.clients.recorder.now());
+        let request = Request::Batch(batch.save(fold.progress));
+        let response = self.clients.libraries[self.library].call(request, SESSION).await;
+        self.clients.record("ghost", sent, transcript, transcribe::answer(&response));
     }
 
     /// Records the deliveries, and says which offsets of each partition they span.
@@ -122,15 +141,12 @@ impl Folder<'_> {
     ///
     /// It does not say where it moves the positions from, so that only the fence can stop it. That
     /// would be unfair if an earlier batch of its own might yet commit.
-    async fn haunt(&self, Fold { batch, mut progress, transcript }: Fold, is_in_doubt: bool) {
+    async fn haunt(&self, mut fold: Fold, is_in_doubt: bool) {
         if !is_in_doubt {
-            progress.advances.iter_mut().for_each(|advance| advance.from = None);
+            fold.progress.advances.iter_mut().for_each(|advance| advance.from = None);
         }
-        let delay = SESSION.mul_f64(rand::rng().random_range(0.0..2.0));
-        sleep(delay).await;
-        let (sent, request) = (self.clients.recorder.now(), Request::Batch(batch.save(progress)));
-        let response = self.clients.libraries[self.library].call(request, SESSION).await;
-        self.clients.record("ghost", sent, transcript, transcribe::answer(&response));
+        sleep(SESSION.mul_f64(rand::random_range(0.0..2.0))).await;
+        self.send(fold).await;
     }
 }
 

@@ -10,7 +10,6 @@ use anyhow::{Result, ensure};
 use kore_check::record::{Answer, Request};
 use kore_drivers::Drivers;
 use kore_model::Name;
-use rand::Rng;
 use rand::seq::IndexedRandom;
 use smol_str::format_smolstr;
 use tokio::sync::watch;
@@ -24,7 +23,6 @@ use crate::{audit, transcribe};
 
 /// As franz-go's driver has it too.
 pub const SESSION: Duration = Duration::from_secs(3);
-const MEMBERS: usize = 2;
 const LOOK_PERIOD: Duration = Duration::from_millis(250);
 
 /// How a member's life ends.
@@ -43,6 +41,13 @@ pub enum Phase {
     Over,
 }
 
+/// How the lives of one member after another end.
+#[derive(Clone)]
+struct Fate {
+    exits: &'static [Exit],
+    phase: watch::Receiver<Phase>,
+}
+
 pub struct Groups {
     clients: Arc<Clients>,
     names: Vec<Name>,
@@ -59,15 +64,16 @@ impl Groups {
         // Each recorder has groups of its own, since it must see them to their end.
         let name = |kind| format_smolstr!("{}-{kind}-{}", clients.names.payments, clients.label());
         let mut names = vec![name("native")];
-        for _ in 0..MEMBERS {
-            tasks.spawn(fold(clients.clone(), names[0].clone(), phase.subscribe()));
+        for fate in fates(&phase) {
+            tasks.spawn(fold(clients.clone(), names[0].clone(), fate));
         }
         if let Some(drivers) = drivers {
             names.push(name("kafka"));
-            for _ in 0..MEMBERS {
+            let latest = watch::Sender::new(0);
+            for fate in fates(&phase) {
                 let (clients, drivers, group) =
                     (clients.clone(), drivers.clone(), names[1].clone());
-                tasks.spawn(consume(clients, drivers, group, phase.subscribe()));
+                tasks.spawn(consume(clients, drivers, group, latest.clone(), fate));
             }
             producer.spawn(kafka::produce(clients.clone(), drivers, rate, phase.subscribe()));
         }
@@ -117,9 +123,9 @@ async fn finish(tasks: &mut JoinSet<Result<()>>, what: &str) -> Result<()> {
     }
 }
 
-async fn fold(clients: Arc<Clients>, group: Name, phase: watch::Receiver<Phase>) -> Result<()> {
-    while *phase.borrow() < Phase::Over {
-        folder::live(&clients, &group, fate(phase.clone())).await?;
+async fn fold(clients: Arc<Clients>, group: Name, fate: Fate) -> Result<()> {
+    while *fate.phase.borrow() < Phase::Over {
+        folder::live(&clients, &group, fate.clone().come()).await?;
     }
     Ok(())
 }
@@ -128,24 +134,34 @@ async fn consume(
     clients: Arc<Clients>,
     drivers: Drivers,
     group: Name,
-    phase: watch::Receiver<Phase>,
+    latest: watch::Sender<u64>,
+    fate: Fate,
 ) -> Result<()> {
-    while *phase.borrow() < Phase::Over {
-        kafka::Member::start(&clients, &drivers, &group)?.live(fate(phase.clone())).await?;
+    while *fate.phase.borrow() < Phase::Over {
+        let member = kafka::Member::start(&clients, &drivers, &group, latest.clone())?;
+        member.live(fate.clone().come()).await?;
     }
     Ok(())
 }
 
-/// Waits out one member's life.
-async fn fate(mut phase: watch::Receiver<Phase>) -> Exit {
-    let span = SESSION.mul_f64(rand::rng().random_range(0.5..4.0));
-    _ = timeout(span, phase.wait_for(|&phase| phase == Phase::Over)).await;
-    if *phase.borrow() == Phase::Churn {
-        let exits = [Exit::Leave, Exit::Crash, Exit::Doze, Exit::Doze];
-        return *exits.choose(&mut rand::rng()).expect("there are exits");
+/// One for each member of a group. The first stays, so that the others have a successor.
+fn fates(phase: &watch::Sender<Phase>) -> [Fate; 3] {
+    let exits: [&[Exit]; 3] = [&[], &[Exit::Doze], &[Exit::Leave, Exit::Crash, Exit::Doze]];
+    exits.map(|exits| Fate { exits, phase: phase.subscribe() })
+}
+
+impl Fate {
+    /// Waits out one life.
+    async fn come(mut self) -> Exit {
+        let span = SESSION.mul_f64(rand::random_range(0.5..4.0));
+        _ = timeout(span, self.phase.wait_for(|&phase| phase == Phase::Over)).await;
+        let exit = self.exits.choose(&mut rand::rng());
+        if let Some(&exit) = exit.filter(|_| *self.phase.borrow() == Phase::Churn) {
+            return exit;
+        }
+        _ = self.phase.wait_for(|&phase| phase == Phase::Over).await;
+        Exit::Leave
     }
-    _ = phase.wait_for(|&phase| phase == Phase::Over).await;
-    Exit::Leave
 }
 
 async fn watch_positions(

@@ -16,7 +16,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 use tokio::sync::watch;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
 
 use super::groups::{Exit, Phase, SESSION};
 use crate::clients::Clients;
@@ -25,6 +25,9 @@ use crate::{payload, transcribe};
 /// Fewer than the library buffers, so that it always reads its input.
 const UNANSWERED_MAX: usize = 2000;
 const SAVE_PERIOD: Duration = Duration::from_millis(100);
+/// A member dozes off with something to save, and wakes once it has a successor. It waits no longer
+/// than this for either.
+const DOZE_MAX: Duration = Duration::from_secs(10);
 
 /// Sends `rate` events a second, without waiting for answers, until the load is ending.
 pub async fn produce(
@@ -76,41 +79,63 @@ pub async fn produce(
 pub struct Member {
     clients: Arc<Clients>,
     group: Name,
+    /// The latest generation in which any member of the group has been granted anything.
+    latest: watch::Sender<u64>,
     name: String,
     child: Child,
     /// When the last line that it has obeyed was written. All that it says next happened later.
     obeyed: Micros,
     /// When the line that it is obeying was written, and what it has said that it is saving.
     saving: Option<(Micros, Vec<Advance>)>,
+    /// Whether it has been given records since it was last told to save.
+    has_unsaved: bool,
     /// New partitions, each with a time before it asked for the position there.
     starting: HashMap<StreamPartition, Micros>,
 }
 
 impl Member {
-    pub fn start(clients: &Arc<Clients>, drivers: &Drivers, group: &Name) -> Result<Self> {
+    pub fn start(
+        clients: &Arc<Clients>,
+        drivers: &Drivers,
+        group: &Name,
+        latest: watch::Sender<u64>,
+    ) -> Result<Self> {
         let (name, obeyed) = (clients.label(), clients.recorder.now());
         let child = drivers.start_saver("member", &clients.names.payments, group)?;
         let (clients, group, starting) = (clients.clone(), group.clone(), HashMap::new());
-        Ok(Self { clients, group, name, child, obeyed, saving: None, starting })
+        Ok(Self {
+            clients,
+            group,
+            latest,
+            name,
+            child,
+            obeyed,
+            saving: None,
+            has_unsaved: false,
+            starting,
+        })
     }
 
-    /// Consumes and saves until `until` is done, and is then as good as its `exit`.
-    pub async fn live(mut self, until: impl Future<Output = Exit>) -> Result<()> {
+    /// Consumes and saves until its `fate` has come.
+    pub async fn live(mut self, fate: impl Future<Output = Exit>) -> Result<()> {
         let exit = tokio::select! {
-            exit = until => exit,
-            failed = self.work(None) => return failed,
+            exit = fate => exit,
+            failed = self.work(|_| false) => return failed,
         };
         if exit == Exit::Doze {
+            self.work_for(DOZE_MAX, |it| it.has_unsaved && it.saving.is_none()).await?;
             self.child.signal(Signal::STOP);
-            sleep(2 * SESSION).await;
+            let (mut latest, dozed_in) = (self.latest.subscribe(), *self.latest.borrow());
+            sleep(SESSION).await;
+            _ = timeout(DOZE_MAX, latest.wait_for(|&latest| latest > dozed_in)).await;
             self.prompt().await?;
             self.child.signal(Signal::CONT);
-            self.work(Some(Instant::now() + SESSION)).await?;
+            self.work_for(SESSION, |_| false).await?;
         }
         // A member that leaves has a session's time to do it in, and may be waiting out an outage.
         if exit == Exit::Leave {
             self.child.close();
-            _ = self.work(Some(Instant::now() + SESSION)).await;
+            _ = self.work_for(SESSION, |_| false).await;
         }
         self.child.signal(Signal::KILL);
         for line in self.child.drain().await? {
@@ -119,10 +144,15 @@ impl Member {
         self.note(Said::Saved(false))
     }
 
-    async fn work(&mut self, until: Option<Instant>) -> Result<()> {
+    async fn work_for(&mut self, span: Duration, is_done: fn(&Self) -> bool) -> Result<()> {
+        let deadline = Instant::now() + span;
+        self.work(|it| is_done(it) || Instant::now() > deadline).await
+    }
+
+    async fn work(&mut self, is_done: impl Fn(&Self) -> bool) -> Result<()> {
         let mut beats = interval(SAVE_PERIOD.mul_f64(rand::rng().random_range(0.5..1.5)));
         beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        while until.is_none_or(|until| Instant::now() < until) {
+        while !is_done(self) {
             tokio::select! {
                 _ = beats.tick() => self.prompt().await?,
                 line = self.child.hear() => self.note(line?.parse()?)?,
@@ -136,6 +166,7 @@ impl Member {
             return Ok(());
         }
         self.saving = Some((self.clients.recorder.now(), Vec::new()));
+        self.has_unsaved = false;
         self.child.tell("").await
     }
 
@@ -144,6 +175,7 @@ impl Member {
         let seat = |partition| transcribe::seat(&self.group, stream, partition);
         match said {
             Said::Granted(lines::Seat { member, generation, partition }) => {
+                self.latest.send_modify(|latest| *latest = generation.max(*latest));
                 self.starting.insert(partition, self.obeyed);
                 let (seat, member, learned) =
                     (seat(partition), member.into(), clients.recorder.now());
@@ -154,6 +186,7 @@ impl Member {
                     let (request, answer) = (Request::Position(seat(partition)), offset.0);
                     clients.record(&self.name, asked, request, Answer::Position(answer));
                 }
+                self.has_unsaved = true;
                 let events = [(offset.0, time.0, event)];
                 clients.deliver(&self.name, Some(&self.group), (stream, partition), &events);
             }
