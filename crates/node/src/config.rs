@@ -51,7 +51,7 @@ pub struct WorkerId(pub usize);
 impl WorkerId {
     pub const STEWARD: Self = Self(0);
 
-    /// The worker that hosts the group's replica.
+    /// The worker that hosts the group's replica when the node starts.
     pub fn of(group: GroupId, shards: usize) -> Self {
         let Some(partition) = group.partition() else { return Self::STEWARD };
         // Nodes lead partitions in turn, so a remainder could give one shard all a node's leaders.

@@ -12,7 +12,7 @@ use kore_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Job, Notice, Status, WorkerId};
+use crate::{Envelope, Job, Notice, Parcel, Status, WorkerId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Now {
@@ -21,7 +21,7 @@ pub struct Now {
     pub wall: Timestamp,
 }
 
-/// The driver's own name for somebody who waits for a reply.
+/// The driver's own name for somebody who waits for a reply, which may come from any worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Caller(pub u64);
 
@@ -61,7 +61,7 @@ pub enum Input {
     Job { caller: Caller, job: Job, deadline: Instant },
     /// Gets one [`Effect::Status`] at once.
     Status { caller: Caller },
-    /// For the worker that [`WorkerId::of`] gives for the envelope's group. The sender may be a
+    /// For the worker of the envelope's group, or for one that was. The sender may be a
     /// member that our map does not have yet.
     Peer { from: NodeId, envelope: Envelope },
     /// For the steward.
@@ -100,8 +100,28 @@ pub enum Input {
     Stopping,
     /// For the steward: an operator vouches that this node's disk has forgotten nothing.
     TrustDisk,
+    /// For a shard: give that one a partition, if it can. Unless it `is_pressed`, only one that
+    /// began there.
+    Cede { to: WorkerId, is_pressed: bool },
+    /// From an [`Effect::Cede`].
+    Adopt(Parcel),
     /// From another worker of this node.
     Notice(Notice),
+}
+
+impl Input {
+    /// The partition whose shard must get it.
+    pub(crate) fn partition(&self) -> Option<PartitionId> {
+        match *self {
+            Self::Job { ref job, .. } => job.group().partition(),
+            Self::Peer { ref envelope, .. } => envelope.group().partition(),
+            Self::Read { group, .. } => group.partition(),
+            Self::Saved { partition }
+            | Self::CheckpointRead { partition, .. }
+            | Self::CheckpointLost { partition } => Some(partition),
+            _ => None,
+        }
+    }
 }
 
 /// What the driver has learned of a peer. Evidence about old disks rests on these meaning
@@ -151,6 +171,18 @@ pub enum Effect {
         to: WorkerId,
         notice: Notice,
     },
+    /// The partition is now that shard's, which must get [`Input::Adopt`]. Never lost, and in order
+    /// with what is told and passed.
+    Cede {
+        partition: PartitionId,
+        to: WorkerId,
+        parcel: Parcel,
+    },
+    /// An input for a partition that has been ceded. Never lost, and in order.
+    Pass {
+        to: WorkerId,
+        input: Box<Input>,
+    },
     /// Append this chunk to the node's write-ahead log, and sync it. A crash keeps or loses a
     /// chunk whole, and keeps none that follows a lost one. A node that cannot sync must stop.
     Write(Bytes),
@@ -161,7 +193,8 @@ pub enum Effect {
         spans: Vec<Span>,
     },
     /// This worker needs nothing before this position of the write-ahead log. What no worker
-    /// needs may be dropped. Until it says so, a worker needs everything.
+    /// needs may be dropped. Until it says so, a worker needs everything. It may come to need
+    /// more, but only what another still needs.
     Trim {
         before: u64,
     },

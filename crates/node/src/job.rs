@@ -7,7 +7,7 @@ use kore_partition::RowKey;
 
 #[derive(Debug)]
 pub struct Job {
-    group: GroupId,
+    pub(crate) group: GroupId,
     pub(crate) work: Work,
 }
 

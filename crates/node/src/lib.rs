@@ -25,6 +25,7 @@ pub use io::{Caller, Cursor, Effect, Incarnation, Input, Link, Now, Piece, Span}
 pub use job::Job;
 pub use notice::Notice;
 pub use rare::RARE_PATHS;
+pub use shard::Parcel;
 pub use status::{Intake, ReplicaStatus, Status};
 pub use wal::Corrupt;
 pub use worker::Worker;

@@ -22,6 +22,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a new leader took over a record",
     "a node did not answer when hailed",
     "a partition was restored from a peer",
+    "a partition went to another shard",
     "a position had moved",
     "a queued home entry got its locks",
     "a queued prepare got its locks",

@@ -15,7 +15,9 @@ use crate::envelope::Body;
 use crate::notice::News;
 use crate::steward::{Clock, Trust};
 use crate::wal::{Location, Wal};
-use crate::{Caller, Config, DiskState, Effect, Envelope, Intake, Notice, Now, TICK, WorkerId};
+use crate::{
+    Caller, Config, DiskState, Effect, Envelope, Input, Intake, Notice, Now, TICK, WorkerId,
+};
 
 /// What a worker knows of its node and of the cluster. The steward keeps the shards' up to date.
 #[derive(Debug)]
@@ -92,7 +94,7 @@ impl Setting {
             News::Unaware(witnesses) => self.unaware.clone_from(witnesses),
             News::Cramped(node, Some(resource)) => _ = self.cramped.insert(*node, *resource),
             News::Cramped(node, None) => _ = self.cramped.remove(node),
-            News::Down(_) | News::Elected(..) | News::Proven { .. } => {}
+            News::Adopted(_) | News::Down(_) | News::Elected(..) | News::Proven { .. } => {}
         }
     }
 }
@@ -161,6 +163,10 @@ impl Turn<'_> {
 
     pub fn tell_shards(&mut self, news: &News) {
         (1..=self.node.config.shards).for_each(|shard| self.tell(WorkerId(shard), news.clone()));
+    }
+
+    pub fn pass(&mut self, to: WorkerId, input: Input) {
+        self.effects.push(Effect::Pass { to, input: input.into() });
     }
 
     pub fn reply(&mut self, caller: Caller, response: Response) {

@@ -50,12 +50,13 @@ pub(crate) enum Record {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Chunk(usize);
 
-/// Where a record is, known before its chunk has a position.
+/// Where a record is.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Location {
-    pub chunk: Chunk,
-    offset: u32,
-    pub len: u32,
+pub(crate) enum Location {
+    /// Known before the chunk has a position, but only to the worker that wrote it.
+    InChunk { chunk: Chunk, offset: u32, len: u32 },
+    /// For any worker. With how far the log had grown when it was written.
+    Fixed { position: u64, grown: u64, len: u32 },
 }
 
 #[derive(Debug, Default)]
@@ -98,9 +99,29 @@ impl Wal {
         if self.open_groups.last() != Some(&group) {
             self.open_groups.push(group);
         }
-        let chunk = Chunk(self.next_synced().0 + self.unsynced.len());
         let offset = start.try_into().expect("a turn writes less than 4 GiB");
-        Location { chunk, offset, len: (self.open.len() - start) as u32 }
+        Location::InChunk {
+            chunk: self.open_chunk(),
+            offset,
+            len: (self.open.len() - start) as u32,
+        }
+    }
+
+    /// The one that this turn's records go in.
+    pub fn open_chunk(&self) -> Chunk {
+        Chunk(self.next_synced().0 + self.unsynced.len())
+    }
+
+    /// Whether all that the group has written is synced.
+    pub fn has_synced(&self, group: GroupId) -> bool {
+        let mut waiting = self.unsynced.iter().map(|(_, groups)| groups).chain([&self.open_groups]);
+        !waiting.any(|groups| groups.contains(&group))
+    }
+
+    /// The record must be synced.
+    pub fn fix(&self, location: Location) -> Location {
+        let (Span { position, len }, grown) = self.find(location).expect("it is synced");
+        Location::Fixed { position, grown, len }
     }
 
     /// Hands over the turn's chunk, if anything was written.
@@ -131,12 +152,14 @@ impl Wal {
 
     /// How many bytes the node has written since.
     pub fn age(&self, location: Location) -> u64 {
-        self.chunk(location).map_or(0, |(_, grown)| self.grown - grown)
+        self.find(location).map_or(0, |(_, grown)| self.grown.saturating_sub(grown))
     }
 
-    /// Of the record's chunk, if that is synced.
+    /// From where the log must be kept for the record, once that is synced: the start of its chunk,
+    /// if it is found by that.
     pub fn position(&self, location: Location) -> Option<u64> {
-        self.chunk(location).map(|(position, _)| position)
+        let offset = if let Location::InChunk { offset, .. } = location { offset } else { 0 };
+        self.span(location).map(|span| span.position - u64::from(offset))
     }
 
     /// Gives up all that lies before the least of `needs`.
@@ -146,6 +169,14 @@ impl Wal {
             let chunks = self.synced.partition_point(|&(position, _)| position < before);
             self.synced.drain(..chunks);
             (self.trimmed, self.needed_from) = (self.trimmed + chunks, before);
+            effects.push(Effect::Trim { before });
+        }
+    }
+
+    /// Takes over a need of another worker's.
+    pub fn keep_from(&mut self, before: u64, effects: &mut Vec<Effect>) {
+        if before < self.needed_from {
+            self.needed_from = before;
             effects.push(Effect::Trim { before });
         }
     }
@@ -161,8 +192,7 @@ impl Wal {
 
     /// `None` until the record is synced.
     pub fn span(&self, location: Location) -> Option<Span> {
-        let position = self.position(location)? + u64::from(location.offset);
-        Some(Span { position, len: location.len })
+        self.find(location).map(|(span, _)| span)
     }
 
     /// The records of an old chunk that belong to the groups that are `ours`.
@@ -181,7 +211,7 @@ impl Wal {
             if ours(postcard::from_bytes(body)?) {
                 let (offset, len) = ((bytes.len() - rest.len()) as u32, framed.len() as u32);
                 let (group, record) = read_record(framed)?;
-                records.push((group, record, Location { chunk, offset, len }));
+                records.push((group, record, Location::InChunk { chunk, offset, len }));
             }
             rest = &rest[framed.len()..];
         }
@@ -196,9 +226,15 @@ impl Wal {
         Chunk(self.trimmed + self.synced.len())
     }
 
-    fn chunk(&self, location: Location) -> Option<(u64, u64)> {
-        let kept = location.chunk.0.checked_sub(self.trimmed).expect("what is needed is kept");
-        self.synced.get(kept).copied()
+    fn find(&self, location: Location) -> Option<(Span, u64)> {
+        match location {
+            Location::InChunk { chunk, offset, len } => {
+                let kept = chunk.0.checked_sub(self.trimmed).expect("what is needed is kept");
+                let &(start, grown) = self.synced.get(kept)?;
+                Some((Span { position: start + u64::from(offset), len }, grown))
+            }
+            Location::Fixed { position, grown, len } => Some((Span { position, len }, grown)),
+        }
     }
 }
 

@@ -29,7 +29,7 @@ impl Worker {
         let worker = |id| {
             let role = match id {
                 WorkerId::STEWARD => Role::Steward(Box::new(Steward::new(config, &map))),
-                _ => Role::Shard(Box::default()),
+                _ => Role::Shard(Shard::new(map.settings.partitions, id, config.shards).into()),
             };
             Self { node: Setting::new(config, id, Arc::clone(&map)), role }
         };

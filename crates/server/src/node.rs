@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, PartitionId, Refusal, Response};
@@ -22,6 +22,8 @@ pub struct Node {
     pub incarnation: Incarnation,
     /// By [`WorkerId`].
     pub inboxes: &'static [Inbox],
+    /// By partition: its worker, or one that will pass on what is for it.
+    workers: Box<[AtomicU16]>,
     pub view: View,
     pub events: EventStore,
     pub archive: Archive,
@@ -40,7 +42,10 @@ impl Node {
         checkpoints: Checkpoints,
     ) -> io::Result<Self> {
         let inboxes = (0..=config.shards).map(WorkerId).map(Inbox::new);
+        let partitions = (0..map.settings.partitions).map(PartitionId);
+        let workers = partitions.map(|id| WorkerId::of(id.into(), config.shards).0 as u16);
         Ok(Self {
+            workers: workers.map(AtomicU16::new).collect(),
             id: config.id,
             incarnation: config.incarnation,
             // Each call in flight names one, and they last as long as the process.
@@ -57,7 +62,14 @@ impl Node {
     }
 
     pub fn worker_of(&self, group: GroupId) -> WorkerId {
-        WorkerId::of(group, self.inboxes.len() - 1)
+        match group.partition().and_then(|id| self.workers.get(id.0 as usize)) {
+            Some(worker) => WorkerId(worker.load(Relaxed).into()),
+            None => WorkerId::of(group, self.shards().len()),
+        }
+    }
+
+    pub fn set_worker(&self, partition: PartitionId, worker: WorkerId) {
+        self.workers[partition.0 as usize].store(worker.0 as u16, Relaxed);
     }
 
     pub fn inbox(&self, worker: WorkerId) -> &'static Inbox {

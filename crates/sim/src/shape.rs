@@ -23,6 +23,8 @@ pub struct Shape {
     pub slice_bytes: usize,
     pub scrubs_log: bool,
     pub jobs_per_turn: usize,
+    /// Whether partitions keep going from shard to shard.
+    pub is_restless: bool,
     /// Whether one node's wall clock may go wrong.
     pub wrong_clock: bool,
     /// Whether nodes come and go, and the planner runs.
@@ -46,6 +48,7 @@ impl Shape {
             slice_bytes: 256 << 10,
             scrubs_log: false,
             jobs_per_turn: 128,
+            is_restless: false,
             wrong_clock: false,
             churns: false,
             spares: 0,
@@ -77,6 +80,7 @@ impl Shape {
             // It takes two sound clocks to outvote a wrong one.
             wrong_clock: nodes >= 3 && chance.percent(30),
             jobs_per_turn: chance.pick(&[1, 2, 128, 128]),
+            is_restless: chance.percent(40),
             ..Self::plain(nodes, settings.partitions)
         }
     }

@@ -96,6 +96,11 @@ impl Replica {
         self.reading_for.values().copied().fold(self.needs_from, u64::min)
     }
 
+    /// Readies it for another worker. All that it has written must be synced.
+    pub fn fix_locations(&mut self, turn: &Turn) {
+        self.raft.mut_store().locations_mut().for_each(|it| *it = turn.node.wal.fix(*it));
+    }
+
     /// Lets go of what has grown old, and writes again what is old but still needed.
     pub(super) fn release_log(&mut self, turn: &mut Turn) {
         let Some((_, anchor)) = self.raft.store().anchor else {
@@ -162,7 +167,7 @@ impl Replica {
         let log = self.raft.mut_store();
         log.restart(summary.applied);
         log.take_up(summary.clone());
-        self.write_anchor(Anchor { base: summary.applied, starts_over: true, summary }, turn).chunk
+        self.write_anchor(Anchor { base: summary.applied, starts_over: true, summary }, turn)
     }
 
     fn forget_old_entries(&mut self, turn: &Turn) {
@@ -216,12 +221,11 @@ impl Replica {
     }
 
     /// With the ballot, as the last one written may be trimmed along with the last anchor.
-    fn write_anchor(&mut self, anchor: Anchor, turn: &mut Turn) -> Location {
+    fn write_anchor(&mut self, anchor: Anchor, turn: &mut Turn) -> Chunk {
         let index = anchor.base.index;
         let location = turn.node.wal.append(self.group, &Record::Anchor(anchor.into()));
         self.raft.mut_store().anchor = Some((index, location));
         let commit = self.applied();
-        self.write_ballot(HardState { commit, ..self.raft.store().ballot.clone() }, turn);
-        location
+        self.write_ballot(HardState { commit, ..self.raft.store().ballot.clone() }, turn)
     }
 }

@@ -23,7 +23,7 @@ use crate::turn::Turn;
 /// waits for a follower to apply, and it is far cheaper to do that for many entries together.
 const COMMIT_PERIOD: Duration = Duration::from_millis(25);
 /// But not so many that applying them makes a long turn.
-const UNHEEDED_MAX: u64 = 24;
+const UNHEEDED_BYTES_MAX: usize = 16 << 10;
 
 /// An append of one entry, which has the leader's term, as does the entry before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -99,9 +99,11 @@ impl Replica {
             return self.step(message, turn);
         }
         self.raft.election_elapsed = 0;
+        self.unheeded_bytes += next.payload.len();
         self.extend(next.into_entry(), turn).accepted = Some((leader, tip));
-        let is_far_behind = commit > self.raft.raft_log.committed + UNHEEDED_MAX;
+        let is_far_behind = self.unheeded_bytes > UNHEEDED_BYTES_MAX;
         if is_far_behind || self.commits.is_due(turn.now.instant, COMMIT_PERIOD) {
+            self.unheeded_bytes = 0;
             self.raft.raft_log.commit_to(commit.min(tip.index));
             self.update_ballot(turn);
         }

@@ -84,6 +84,10 @@ impl Log {
         self.locations.get(index.checked_sub(self.first())? as usize).copied()
     }
 
+    pub(super) fn locations_mut(&mut self) -> impl Iterator<Item = &mut Location> {
+        self.locations.iter_mut().chain(self.anchor.as_mut().map(|(_, location)| location))
+    }
+
     pub(super) fn tip_at(&self, index: u64) -> Option<Tip> {
         let term = self.terms.iter().rfind(|&&(first, _)| first <= index).map(|&(_, term)| term);
         let tip = Tip { term: term.unwrap_or(self.base.term), index };

@@ -59,6 +59,8 @@ pub(crate) struct Replica {
     /// The one that a restart would bring back, until this chunk is synced.
     old_roster: Option<(Roster, Chunk)>,
     commits: Metronome,
+    /// Of the entries that we have accepted since we last heeded the commit index.
+    unheeded_bytes: usize,
     /// The followers for which old entries are being read, and `needs_from` when that began.
     reading_for: BTreeMap<u64, u64>,
     /// Entries before this one may lie in a damaged part of the write-ahead log.
@@ -116,6 +118,7 @@ impl Replica {
             unsynced: VecDeque::new(),
             old_roster: None,
             commits: Metronome::default(),
+            unheeded_bytes: 0,
             reading_for: BTreeMap::new(),
             readable_from: 0,
             restoring_peers: BTreeSet::new(),

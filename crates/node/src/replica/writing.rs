@@ -114,14 +114,14 @@ impl Replica {
         let location = turn.node.wal.append(self.group, &record);
         let Record::Entry(entry) = record else { unreachable!("it was made just above") };
         self.raft.mut_store().append(entry, location);
-        location.chunk
+        turn.node.wal.open_chunk()
     }
 
     pub(super) fn write_ballot(&mut self, ballot: HardState, turn: &mut Turn) -> Chunk {
         let HardState { term, vote, commit, .. } = ballot;
         let location = turn.node.wal.append(self.group, &Record::Ballot { term, vote, commit });
         self.raft.mut_store().set_ballot(ballot, location);
-        location.chunk
+        turn.node.wal.open_chunk()
     }
 
     /// The roster that we would have after a restart. Others are let go on the strength of it.

@@ -59,6 +59,10 @@ impl Host {
         }
     }
 
+    pub fn id(&self) -> PartitionId {
+        self.ledger.partition.id()
+    }
+
     pub fn receive(
         &mut self,
         from: NodeId,

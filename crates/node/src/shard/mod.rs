@@ -1,7 +1,9 @@
 //! A worker that hosts some of the node's partitions.
 
+mod ceding;
 mod entry;
 mod host;
+mod hosts;
 mod ledger;
 mod lobby;
 mod reads;
@@ -19,7 +21,10 @@ use kore_model::{NodeId, PartitionId, Refusal};
 use kore_partition::{Loader, Partition, rare};
 use rand::Rng;
 
+use self::ceding::Ceded;
+pub use self::ceding::Parcel;
 use self::host::{Arrival, Host};
+use self::hosts::{Hosts, Place};
 use self::ledger::Ledger;
 use self::lobby::{Lobby, Visitor};
 use self::routes::Routes;
@@ -31,17 +36,16 @@ use crate::notice::News;
 use crate::replica::{self, Log, RAFT_TICK};
 use crate::turn::{Metronome, Setting, Turn};
 use crate::wal::{Location, Record};
-use crate::{Corrupt, Effect, Envelope, Input, Status, WorkerId};
+use crate::{Corrupt, Effect, Envelope, Input, Job, Status, WorkerId};
 
 #[derive(Default)]
 pub(crate) struct Shard {
-    hosts: BTreeMap<PartitionId, Box<Host>>,
+    hosts: Hosts,
+    ceded: BTreeMap<PartitionId, Ceded>,
     /// Read from the disk, and waiting for the first map.
     replayed: BTreeMap<PartitionId, Replayed>,
     /// Discarded with a save still at the disk.
     closing: BTreeSet<PartitionId>,
-    /// The hosts that this turn has touched.
-    stirred: Vec<PartitionId>,
     /// The partitions whose new leaders this turn has heard of.
     moved: BTreeSet<PartitionId>,
     lobby: Lobby,
@@ -70,6 +74,10 @@ impl Replayed {
 }
 
 impl Shard {
+    pub fn new(partitions: u32, worker: WorkerId, shards: usize) -> Self {
+        Self { hosts: Hosts::new(partitions, worker, shards), ..Self::default() }
+    }
+
     pub fn load(
         &mut self,
         id: PartitionId,
@@ -114,13 +122,16 @@ impl Shard {
     }
 
     pub fn step(&mut self, input: Input, turn: &mut Turn) {
+        if let Some(Place::Elsewhere(to)) = input.partition().map(|id| self.hosts.place(id)) {
+            return turn.pass(to, input);
+        }
         match input {
             Input::Tick => self.tick(turn),
             Input::Job { caller, job, deadline } => {
                 let id = job.group().partition().expect("a shard's jobs are for partitions");
                 let visitor = Visitor { caller, work: job.work, deadline };
                 // Whoever has come to the wrong node is told so at once.
-                let leads = self.hosts.get(&id).is_some_and(|host| host.replica.is_leader());
+                let leads = self.hosts.get(id).is_some_and(|host| host.replica.is_leader());
                 let due = if leads { self.lobby.enter(id, visitor, turn) } else { Some(visitor) };
                 due.into_iter().for_each(|visitor| self.start(id, visitor, turn));
             }
@@ -143,10 +154,14 @@ impl Shard {
                 self.with_host(partition.into(), Host::lose_checkpoint);
             }
             Input::Status { caller } => {
-                let replicas = self.hosts.values().map(|host| host.status(turn)).collect();
+                let hosted = self.hosts.iter().map(|host| host.status(turn));
+                let replicas =
+                    hosted.chain(self.ceded.values().map(|it| it.status.clone())).collect();
                 let status = Status { replicas, intake: turn.node.intake };
                 turn.effects.push(Effect::Status { caller, status });
             }
+            Input::Cede { to, is_pressed } => self.cede(to, is_pressed, turn),
+            Input::Adopt(parcel) => self.adopt(parcel, turn),
             Input::Notice(notice) => self.hear(notice.0, turn),
             Input::Start
             | Input::Link { .. }
@@ -165,16 +180,12 @@ impl Shard {
         }
         if !self.moved.is_empty() {
             let moved = std::mem::take(&mut self.moved);
-            self.visit_all(|host| host.follow(&moved, turn.now.instant));
+            self.hosts.visit_all(|host| host.follow(&moved, turn.now.instant));
         }
-        for id in self.stirred.drain(..) {
-            let Some(host) = self.hosts.get_mut(&id) else { continue };
-            host.stirred = false;
-            host.settle(&mut self.routes, turn);
-        }
+        self.hosts.settle(|host| host.settle(&mut self.routes, turn));
         turn.node.wal.seal(turn.now.instant, turn.effects);
         // After the write, so that the steward's next mark covers it.
-        let all_proven = |_: &mut u64| self.hosts.values().all(|host| host.replica.is_proven());
+        let all_proven = |_: &mut u64| self.hosts.iter().all(|host| host.replica.is_proven());
         if let Some(map_version) = self.unreported.take_if(all_proven) {
             turn.tell(WorkerId::STEWARD, News::Proven { shard: turn.node.worker, map_version });
         }
@@ -182,7 +193,11 @@ impl Shard {
 
     fn start(&mut self, id: PartitionId, visitor: Visitor, turn: &mut Turn) {
         let Visitor { caller, work, deadline } = visitor;
-        let Some(host) = stir(&mut self.hosts, &mut self.stirred, id.into()) else {
+        if let Place::Elsewhere(to) = self.hosts.place(id) {
+            return turn
+                .pass(to, Input::Job { caller, job: Job { group: id.into(), work }, deadline });
+        }
+        let Some(host) = self.hosts.stir(id) else {
             let leader = self.routes.choose(id, false, turn).filter(|leader| *leader != turn.id());
             return turn.refuse(caller, Refusal::NotLeader { partition: Some(id), leader });
         };
@@ -195,10 +210,10 @@ impl Shard {
         }
         // It changes nothing, so there is no need to stir the host.
         if let Body::Replica(replica::Message::RollCall(call)) = body {
-            let host = group.partition().and_then(|id| self.hosts.get(&id));
+            let host = group.partition().and_then(|id| self.hosts.get(id));
             return host.into_iter().for_each(|it| it.replica.answer_roll_call(from, call, turn));
         }
-        let Some(host) = stir(&mut self.hosts, &mut self.stirred, group) else { return };
+        let Some(host) = group.partition().and_then(|id| self.hosts.stir(id)) else { return };
         match body {
             Body::Replica(message) => host.receive(from, message, &mut self.allowance, turn),
             Body::Commit(letter) => host.admit(Arrival::Letter(letter), turn),
@@ -221,13 +236,14 @@ impl Shard {
             }
             News::Down(peer) => {
                 self.routes.lose(peer, turn.now.instant);
-                self.visit_all(|host| host.replica.lose(peer, turn));
+                self.hosts.visit_all(|host| host.replica.lose(peer, turn));
             }
             News::Silent(peer) => self.routes.lose(peer, turn.now.instant),
             News::Elected(partition, leader) => {
                 self.routes.learn(partition, leader, turn.now.instant);
                 self.moved.insert(partition);
             }
+            News::Adopted(partition) => _ = self.ceded.remove(&partition),
             // Every host is stirred at its next Raft tick, and acts on these then.
             News::Clock(_)
             | News::Heard(_)
@@ -245,9 +261,9 @@ impl Shard {
         if self.reviews.is_due(turn.now.instant, RAFT_TICK) {
             self.review(turn);
         }
-        self.hosts.values_mut().for_each(|host| host.pursue_transfer(&self.pace, turn));
+        self.hosts.iter_mut().for_each(|host| host.pursue_transfer(&self.pace, turn));
         let cache_share = self.cache_share;
-        self.visit_all(|host| {
+        self.hosts.visit_all(|host| {
             let is_due = host.raft_ticks.is_due(turn.now.instant, RAFT_TICK);
             if is_due {
                 let crowded = cache_share.is_some_and(|it| host.replica.bytes_in_memory() > it);
@@ -260,55 +276,44 @@ impl Shard {
     /// Shares out memory and the disk's time, and gives up the log that no host needs.
     fn review(&mut self, turn: &mut Turn) {
         let budget = turn.node.config.log_cache_bytes;
-        let bytes: usize = self.hosts.values().map(|host| host.replica.bytes_in_memory()).sum();
-        self.cache_share = (bytes > budget).then(|| budget / self.hosts.len());
-        let mut allowance = Allowance::left(self.hosts.values().map(|host| &**host));
+        let bytes: usize = self.hosts.iter().map(|host| host.replica.bytes_in_memory()).sum();
+        self.cache_share = (bytes > budget).then(|| budget / self.hosts.iter().len());
+        let mut allowance = Allowance::left(self.hosts.iter());
         // From a different host each time, or the last would never get a turn.
-        let mut hosts: Vec<_> = self.hosts.values_mut().collect();
+        let mut hosts: Vec<_> = self.hosts.iter_mut().collect();
         let first = turn.node.rng.random_range(0..hosts.len().max(1));
         hosts.rotate_left(first);
         hosts.into_iter().for_each(|host| host.start_upkeep(&mut allowance, turn));
         self.allowance = allowance;
-        turn.node.is_loading = self.hosts.values().any(|host| host.is_loading());
-        let needs = self.hosts.values().map(|host| host.replica.needs_from());
+        turn.node.is_loading = self.hosts.iter().any(|host| host.is_loading());
+        let needs = self.hosts.iter().map(|host| host.replica.needs_from());
+        let needs = needs.chain(self.ceded.values().map(|ceded| ceded.needs_from));
         turn.node.wal.trim(needs.chain((!self.replayed.is_empty()).then_some(0)), turn.effects);
     }
 
-    /// Stirs each host for which `visit` returns true.
-    fn visit_all(&mut self, mut visit: impl FnMut(&mut Host) -> bool) {
-        for (&id, host) in &mut self.hosts {
-            if visit(host) && !std::mem::replace(&mut host.stirred, true) {
-                self.stirred.push(id);
-            }
-        }
+    fn follow_map(&mut self, turn: &mut Turn) {
+        (0..turn.node.map.partitions.len() as u32).for_each(|id| self.place(PartitionId(id), turn));
     }
 
-    /// Opens the partitions that have come to this shard, and discards those that have left.
-    fn follow_map(&mut self, turn: &mut Turn) {
-        let (shards, worker) = (turn.node.config.shards, turn.node.worker);
-        for id in (0..turn.node.map.partitions.len() as u32).map(PartitionId) {
-            if WorkerId::of(id.into(), shards) != worker {
-                continue;
+    /// Opens the partition if it has come to this node, and discards it if it has left.
+    fn place(&mut self, id: PartitionId, turn: &mut Turn) {
+        let replayed = self.replayed.remove(&id);
+        match (turn.holds(id.into()), self.hosts.place(id)) {
+            (_, Place::Elsewhere(_)) | (true, Place::Hosted(_)) => {}
+            // A save that is under way must be answered before the partition comes back.
+            (true, Place::Vacant) if self.closing.contains(&id) => {}
+            (true, Place::Vacant) => {
+                let replayed = replayed.unwrap_or_else(|| Replayed::empty(id, turn.node));
+                self.hosts.insert(Box::new(Host::new(replayed, turn)));
             }
-            let replayed = self.replayed.remove(&id);
-            match (turn.holds(id.into()), self.hosts.get(&id)) {
-                (true, Some(_)) => {}
-                // A save that is under way must be answered before the partition comes back.
-                (true, None) if self.closing.contains(&id) => {}
-                (true, None) => {
-                    let replayed = replayed.unwrap_or_else(|| Replayed::empty(id, turn.node));
-                    self.hosts.insert(id, Box::new(Host::new(replayed, turn)));
-                    self.with_host(id.into(), |_| {});
-                }
-                (false, None) if replayed.is_none() => {}
-                (false, _) => self.discard(id, turn),
-            }
+            (false, Place::Vacant) if replayed.is_none() => {}
+            (false, _) => self.discard(id, turn),
         }
     }
 
     fn discard(&mut self, id: PartitionId, turn: &mut Turn) {
         rare!("a replica was discarded");
-        if let Some(host) = self.hosts.remove(&id) {
+        if let Some(host) = self.hosts.remove(id, Place::Vacant) {
             self.closing.extend(host.saver.is_busy().then_some(id));
             host.close(&mut self.routes, turn);
         }
@@ -318,21 +323,8 @@ impl Shard {
     }
 
     fn with_host(&mut self, group: GroupId, act: impl FnOnce(&mut Host)) {
-        if let Some(host) = stir(&mut self.hosts, &mut self.stirred, group) {
+        if let Some(host) = group.partition().and_then(|id| self.hosts.stir(id)) {
             act(host);
         }
     }
-}
-
-fn stir<'a>(
-    hosts: &'a mut BTreeMap<PartitionId, Box<Host>>,
-    stirred: &mut Vec<PartitionId>,
-    group: GroupId,
-) -> Option<&'a mut Host> {
-    let id = group.partition()?;
-    let host = hosts.get_mut(&id)?;
-    if !std::mem::replace(&mut host.stirred, true) {
-        stirred.push(id);
-    }
-    Some(host)
 }

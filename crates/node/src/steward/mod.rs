@@ -110,7 +110,9 @@ impl Steward {
             Input::Written { position } => {
                 let (chunk, _) = turn.node.wal.synced(position);
                 self.with_replica(|replica| replica.synced(chunk, turn));
-                if let Some((at, mark)) = self.marking.take_if(|(at, _)| at.chunk == chunk) {
+                if let Some((at, mark)) =
+                    self.marking.take_if(|(at, _)| turn.node.wal.position(*at).is_some())
+                {
                     self.mark_at = Some(at);
                     self.neighbours.beat(mark, turn);
                     if mark.proven && std::mem::take(&mut self.awaits_repair) {
@@ -137,7 +139,11 @@ impl Steward {
             | Input::AtDiskLimit(_)
             | Input::Stopping
             | Input::LogGrew { .. } => {}
-            Input::Saved { .. } | Input::CheckpointRead { .. } | Input::CheckpointLost { .. } => {
+            Input::Saved { .. }
+            | Input::CheckpointRead { .. }
+            | Input::CheckpointLost { .. }
+            | Input::Cede { .. }
+            | Input::Adopt(_) => {
                 unreachable!("the control group has no checkpoint")
             }
         }

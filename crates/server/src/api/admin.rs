@@ -29,6 +29,8 @@ pub async fn status(node: &Node) -> NodeStatus {
     let replicas = statuses.into_iter().flat_map(|status| status.replicas);
     let mut replicas: Vec<_> = replicas.map(|replica| replica_status(replica, &missing)).collect();
     replicas.sort_unstable_by_key(|replica| replica.group);
+    // Two shards answer for a partition while it goes from one to the other.
+    replicas.dedup_by_key(|replica| replica.group);
     let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
     let gauges = node.gauges.read();
     NodeStatus {

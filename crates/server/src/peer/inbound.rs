@@ -1,7 +1,7 @@
 //! Reads the connections on which peers' shards send, on the thread of one of our shards.
 //!
 //! Where two nodes have as many shards, what replicas say to each other arrives at the very
-//! thread that it is for. Letters between leaders are mostly for another, and are passed on.
+//! thread that it is for, unless a partition has been ceded. Letters between leaders are mostly for another, and are passed on.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;

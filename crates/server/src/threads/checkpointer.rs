@@ -16,7 +16,7 @@ use kore_storage::{Error, Place};
 use tracing::warn;
 
 use super::space::{Shortage, Space};
-use super::{met_full_disk, spawn};
+use super::{met_full_disk, spawn_chore};
 use crate::halt;
 use crate::node::Node;
 
@@ -42,7 +42,7 @@ impl Checkpointer {
         let mut queues = Vec::new();
         for _ in 0..THREADS {
             let ((queue, tasks), node, space) = (channel(), node.clone(), space.clone());
-            spawn("checkpointer", move || {
+            spawn_chore("checkpointer", move || {
                 tasks
                     .into_iter()
                     .for_each(|(partition, task)| work(partition, task, &node, &space));

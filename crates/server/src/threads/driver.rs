@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{NodeId, PartitionId, StreamId};
+use kore_model::{NodeId, PartitionId, Response, StreamId};
 use kore_node::{Caller, Effect, Envelope, Input, Now, Span, Status, Worker, WorkerId};
 use kore_storage::WalReader;
 use kore_wire::Leadership;
@@ -17,6 +17,7 @@ use tracing::warn;
 
 use super::checkpointer::{Checkpointer, Task};
 use super::chunks::Chunks;
+use super::inbox::Mail;
 use super::upkeep::{Needs, met_full_disk};
 use super::{Runtimes, log_scrub};
 use crate::api::{Replies, ReplyTo};
@@ -110,7 +111,17 @@ impl Driver {
 
     /// For a job's input. The worker's reply will go to `reply_to`.
     pub fn name(&mut self, reply_to: ReplyTo) -> Caller {
-        Caller(self.jobs.insert(reply_to) as u64)
+        Caller((self.id.0 as u64) << u32::BITS | self.jobs.insert(reply_to) as u64)
+    }
+
+    /// A job that we named may have ended on another shard, along with its partition.
+    pub fn reply(&mut self, caller: Caller, response: Response) {
+        match WorkerId((caller.0 >> u32::BITS) as usize) {
+            ours if ours == self.id => {
+                self.replies.put(self.jobs.remove(caller.0 as u32 as usize), response);
+            }
+            theirs => self.node.inbox(theirs).post_mail(Mail::Reply(caller, response)),
+        }
     }
 
     pub fn report(&mut self, now: Now, to: oneshot::Sender<Status>) {
@@ -120,10 +131,10 @@ impl Driver {
 
     /// Returns how many envelopes there were.
     pub fn open(&mut self, now: Now, from: NodeId, mut bytes: &[u8]) -> usize {
-        let mut count = 0;
+        let (is_steward, mut count) = (self.id == WorkerId::STEWARD, 0);
         while !bytes.is_empty() {
             match Envelope::take(&mut bytes) {
-                Ok(envelope) if self.node.worker_of(envelope.group()) == self.id => {
+                Ok(envelope) if is_steward == envelope.group().partition().is_none() => {
                     self.step(now, Input::Peer { from, envelope });
                 }
                 _ => {
@@ -151,9 +162,7 @@ impl Driver {
     fn carry_out(&mut self, effect: Effect) {
         let node = &self.node;
         match effect {
-            Effect::Reply { caller, response } => {
-                self.replies.put(self.jobs.remove(caller.0 as usize), response);
-            }
+            Effect::Reply { caller, response } => self.reply(caller, response),
             Effect::Status { caller, status } => {
                 _ = self.statuses.remove(caller.0 as usize).send(status);
             }
@@ -166,6 +175,11 @@ impl Driver {
             }
             Effect::Send { to, envelope } => self.outbox.put(to, &envelope),
             Effect::Tell { to, notice } => node.inbox(to).post([Input::Notice(notice)]),
+            Effect::Cede { partition, to, parcel } => {
+                node.set_worker(partition, to);
+                node.inbox(to).post([Input::Adopt(parcel)]);
+            }
+            Effect::Pass { to, input } => node.inbox(to).post([*input]),
             Effect::Write(chunk) => self.disks.chunks.write(self.id, chunk),
             Effect::Read { group, ticket, spans } => self.read(group, ticket, spans),
             Effect::Trim { before } => self.disks.needs.set(self.id, before),

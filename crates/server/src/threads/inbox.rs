@@ -9,7 +9,7 @@ use std::time::{self, Duration};
 
 use futures::future::OptionFuture;
 use kore_model::{Instant, NodeId, Refusal, Response};
-use kore_node::{Input, Job, Status, WorkerId};
+use kore_node::{Caller, Input, Job, Status, WorkerId};
 use mio::{Events, Poll, Registry, Token, Waker};
 use parking_lot::Mutex;
 use tokio::sync::futures::Notified;
@@ -51,6 +51,8 @@ pub enum Mail {
         deadline: Instant,
         reply_to: ReplyTo,
     },
+    /// To a job that this thread named.
+    Reply(Caller, Response),
     Status(oneshot::Sender<Status>),
     /// The next `len` bytes of [`Bag::envelopes`].
     Envelopes {

@@ -1,6 +1,7 @@
 //! The threads that may compute or wait for the disk at length: one for each worker, the flusher,
 //! a few for checkpoints and for upkeep. They run until the process ends.
 
+mod balance;
 mod checkpointer;
 mod chunks;
 mod driver;
@@ -38,6 +39,9 @@ use crate::args::Options;
 use crate::node::Node;
 use crate::{Error, machine};
 
+/// A third of the weight of other threads, so that a busy machine still gets its chores done.
+const CHORE_NICENESS: i32 = 5;
+
 /// Clients and peers have a runtime each, so that a flood of requests delays no heartbeat.
 #[derive(Clone)]
 pub struct Runtimes {
@@ -59,14 +63,14 @@ pub fn start(
     let space = Arc::new(Space::new(node.clone()));
     let needs = Arc::new(Needs::new(workers.len()));
     let checkpointer = Arc::new(Checkpointer::start(node, &space)?);
-    spawn("preparer", {
+    spawn_chore("preparer", {
         let needs = needs.clone();
         let (preparer, dir, space) = (wal.preparer(), options.data_dir.clone(), space.clone());
         move || upkeep::tend_log(&preparer, &needs, &dir, &space)
     })?;
     let log = wal.reader();
-    spawn("log-scrubber", move || log_scrub::run(&log))?;
-    spawn("sweeper", {
+    spawn_chore("log-scrubber", move || log_scrub::run(&log))?;
+    spawn_chore("sweeper", {
         let (node, space) = (node.clone(), space.clone());
         move || upkeep::sweep_events(&node.events, &space)
     })?;
@@ -103,7 +107,7 @@ pub fn start(
             )
         }
     })?;
-    spawn("disk-gauge", {
+    spawn_chore("disk-gauge", {
         let (node, options) = (node.clone(), options.clone());
         move || {
             let used = || machine::bytes_under(&options.data_dir);
@@ -117,7 +121,15 @@ pub fn start(
     ];
     chores.into_iter().try_for_each(|(name, chore)| {
         let node = node.clone();
-        spawn(name, move || chore(&node))
+        spawn_chore(name, move || chore(&node))
+    })
+}
+
+/// Where it shares a core with the flusher, it makes way.
+fn spawn_chore(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
+    spawn(name, || {
+        _ = rustix::process::nice(CHORE_NICENESS);
+        work();
     })
 }
 

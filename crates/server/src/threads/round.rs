@@ -2,16 +2,15 @@
 //! read sockets, drive the worker, write sockets.
 //!
 //! With no more busy threads than cores, none waits for the scheduler, and each keeps its cache.
-//! Partitions stay where they are, however hot. Clients' connections move to even out the load.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use kore_node::{Input, WorkerId};
 use mio::Events;
 use tracing::warn;
 
+use super::balance::Balance;
 use super::driver::Driver;
 use super::inbox::{Bag, Inbox, Mail};
 use crate::api::{Api, Front};
@@ -21,10 +20,6 @@ use crate::pace::Pace;
 use crate::peer::Inbound;
 
 const EVENTS_PER_ROUND: usize = 256;
-/// A thread whose mail waits less than this, in microseconds, has time enough for its clients.
-const DELAY_EASY: u32 = 30;
-/// Connections given away at one tick. Enough to be rid of them all in a fraction of a second.
-const SHED_MAX: u32 = 16;
 /// Long enough for clients to notice, and well on the way to an election.
 const ROUND_SLOW: Duration = Duration::from_millis(200);
 
@@ -32,6 +27,7 @@ pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc
     let (mut front, mut inbound) = (Front::new(api, inbox), Inbound::new(node.clone(), inbox));
     let (mut events, mut bag) = (Events::with_capacity(EVENTS_PER_ROUND), Bag::default());
     let (mut pace, mut next_tick) = (Pace::start(), clock::next_tick());
+    let mut balance = Balance::new(inbox, node.shards());
     driver.step(clock::now(), Input::Start);
     let (mut dues, mut has_more) = (Vec::new(), true);
     loop {
@@ -53,6 +49,7 @@ pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc
                     let caller = driver.name(reply_to);
                     driver.step(now, Input::Job { caller, job, deadline });
                 }
+                Mail::Reply(caller, response) => driver.reply(caller, response),
                 Mail::Status(to) => driver.report(now, to),
                 Mail::Envelopes { from, len } => {
                     let theirs = envelopes.split_off(..len).expect("they were posted together");
@@ -67,8 +64,9 @@ pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc
         if began >= next_tick {
             driver.step(now, Input::Tick);
             next_tick = clock::next_tick();
-            inbox.delay.store(pace.delay().as_micros() as u32, Relaxed);
-            front.shed_to(idler(inbox, node));
+            let relief = balance.weigh(pace.delay());
+            front.shed_to(relief.connections);
+            relief.partition.into_iter().for_each(|cede| driver.step(now, cede));
         }
         driver.finish(now);
 
@@ -82,13 +80,4 @@ pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc
             pace.nap(began);
         }
     }
-}
-
-/// The shard with the most time to spare, if it has a good deal more than we do, and how many
-/// connections to give it.
-fn idler(ours: &Inbox, node: &Node) -> Option<(&'static Inbox, u32)> {
-    let delay = |inbox: &Inbox| inbox.delay.load(Relaxed);
-    let idlest = node.shards().iter().min_by_key(|inbox| delay(inbox))?;
-    let (ours, theirs) = (delay(ours), delay(idlest).max(DELAY_EASY));
-    (ours > theirs * 5 / 4).then_some((idlest, (2 * ours / theirs).min(SHED_MAX)))
 }

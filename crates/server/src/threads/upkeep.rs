@@ -1,12 +1,12 @@
 //! Disk work that is done ahead of need, so that no flush or append has to wait for it.
 
 use std::path::Path;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use kore_node::WorkerId;
 use kore_storage::{Error, EventStore, Preparer};
+use parking_lot::Mutex;
 use rustix::fs::statvfs;
 
 use super::space::{Shortage, Space};
@@ -22,20 +22,21 @@ const SPARES_WHEN_BUSY: u32 = 4;
 /// Or a twentieth of the disk, if that is less.
 const RESERVE_BYTES: u64 = 256 << 20;
 
-/// For each worker, the position before which it needs nothing of the log.
-pub struct Needs(Vec<AtomicU64>);
+/// For each worker, the position before which it needs nothing of the log. They are read at one
+/// instant, since a need may pass from one worker to another.
+pub struct Needs(Mutex<Vec<u64>>);
 
 impl Needs {
     pub fn new(workers: usize) -> Self {
-        Self((0..workers).map(|_| AtomicU64::new(0)).collect())
+        Self(vec![0; workers].into())
     }
 
     pub fn set(&self, worker: WorkerId, from: u64) {
-        self.0[worker.0].store(from, Relaxed);
+        self.0.lock()[worker.0] = from;
     }
 
     fn least(&self) -> u64 {
-        self.0.iter().map(|from| from.load(Relaxed)).min().unwrap_or(0)
+        self.0.lock().iter().copied().min().unwrap_or(0)
     }
 }
 

@@ -39,6 +39,7 @@ pub struct Process {
     /// Amendments from those who watch the map, and ignore the replies.
     pub(super) unheeded: BTreeSet<Caller>,
     threads: Vec<Thread>,
+    ceded: BTreeMap<GroupId, WorkerId>,
     leaders: BTreeMap<GroupId, Leadership>,
 }
 
@@ -70,7 +71,7 @@ impl Process {
     }
 
     pub(super) fn worker_of(&self, group: GroupId) -> WorkerId {
-        WorkerId::of(group, self.threads.len() - 1)
+        self.ceded.get(&group).copied().unwrap_or(WorkerId::of(group, self.threads.len() - 1))
     }
 
     pub(super) fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
@@ -142,7 +143,8 @@ impl Cluster {
             Effect::Status { status, .. } => status.replicas,
             effect => panic!("asking for status did {effect:?}"),
         };
-        effects.into_iter().flat_map(replicas).collect()
+        let replicas = effects.into_iter().flat_map(replicas);
+        replicas.map(|it| (it.group, it)).collect::<BTreeMap<_, _>>().into_values().collect()
     }
 
     /// An operator vouches for the host's disk.
@@ -199,6 +201,7 @@ impl Cluster {
             planning: Planning::default(),
             unheeded: BTreeSet::new(),
             threads: threads.collect(),
+            ceded: BTreeMap::new(),
             leaders: BTreeMap::new(),
         };
         let workers = process.workers();
@@ -222,6 +225,11 @@ impl Cluster {
         let (next, workers) = (Due::Tick(host, process.incarnation), process.workers());
         if !process.is_paused {
             workers.for_each(|worker| self.post(host, worker, Input::Tick));
+        }
+        if self.shape.is_restless && self.chance.percent(20) {
+            let shards = 1..self.running(host).threads.len();
+            let [from, to] = [(); 2].map(|()| WorkerId(self.chance.within(shards.clone())));
+            self.post(host, from, Input::Cede { to, is_pressed: true });
         }
         self.agenda.after(period, next);
     }
@@ -274,6 +282,14 @@ impl Cluster {
                 }
                 Effect::Send { to, envelope } => self.send(host, worker, to, envelope),
                 Effect::Tell { to, notice } => self.post(host, to, Input::Notice(notice)),
+                Effect::Cede { partition, to, parcel } => {
+                    // Or else all that is for it must be passed on.
+                    if self.chance.percent(70) {
+                        process.ceded.insert(partition.into(), to);
+                    }
+                    self.post(host, to, Input::Adopt(parcel));
+                }
+                Effect::Pass { to, input } => self.post(host, to, *input),
                 Effect::Write(chunk) => self.write(host, worker, chunk),
                 Effect::Read { group, ticket, spans } => self.read(host, group, ticket, &spans),
                 Effect::Trim { before } => process.log.needs[worker.0] = before,

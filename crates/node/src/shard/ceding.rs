@@ -1,0 +1,77 @@
+//! Gives a partition to another shard of the same node, so that a hot one can have a thread nearly
+//! to itself. The host goes as it is, in a moment, and no other node can tell.
+//!
+//! - All that it has written is synced first, so its records stay in order in the log.
+//! - The shard that cedes it keeps the log for it, and answers for its status, until the other has
+//!   said that it does.
+
+use std::fmt;
+
+use kore_model::PartitionId;
+use kore_partition::rare;
+
+use super::Shard;
+use super::host::Host;
+use super::hosts::Place;
+use crate::notice::News;
+use crate::turn::Turn;
+use crate::{Effect, ReplicaStatus, WorkerId};
+
+/// A host on its way from one shard to another.
+pub struct Parcel {
+    host: Box<Host>,
+    from: WorkerId,
+}
+
+/// What is kept of a host that has been ceded, and not yet adopted.
+pub(super) struct Ceded {
+    pub needs_from: u64,
+    pub status: ReplicaStatus,
+}
+
+impl Shard {
+    /// What began as `to`'s goes first, since the other nodes have it on that shard too. After that
+    /// it is whichever relieves us most, but for the busiest, which would only take the trouble along.
+    pub(super) fn cede(&mut self, to: WorkerId, is_pressed: bool, turn: &mut Turn) {
+        let weight = |host: &Host| host.replica.bytes_in_memory();
+        let busiest = self.hosts.iter().max_by_key(|host| weight(host)).map(Host::id);
+        let is_theirs = |id: PartitionId| WorkerId::of(id.into(), turn.node.config.shards) == to;
+        let chosen = (self.hosts.iter())
+            .filter(|host| is_theirs(host.id()) || (is_pressed && Some(host.id()) != busiest))
+            .filter(|host| host.can_move(turn))
+            .max_by_key(|host| (is_theirs(host.id()), host.replica.is_leader(), weight(host)));
+        let Some(id) = chosen.map(Host::id).filter(|_| to != turn.node.worker) else { return };
+
+        rare!("a partition went to another shard");
+        let mut host = self.hosts.remove(id, Place::Elsewhere(to)).expect("it was just chosen");
+        let ceded = Ceded { needs_from: host.replica.needs_from(), status: host.status(turn) };
+        self.ceded.insert(id, ceded);
+        host.replica.fix_locations(turn);
+        let parcel = Parcel { host, from: turn.node.worker };
+        turn.effects.push(Effect::Cede { partition: id, to, parcel });
+    }
+
+    pub(super) fn adopt(&mut self, Parcel { host, from }: Parcel, turn: &mut Turn) {
+        let id = host.id();
+        turn.node.wal.keep_from(host.replica.needs_from(), turn.effects);
+        turn.tell(from, News::Adopted(id));
+        self.hosts.insert(host);
+        // A map may have come while it was on its way.
+        self.place(id, turn);
+    }
+}
+
+impl Host {
+    fn can_move(&self, turn: &Turn) -> bool {
+        self.replica.is_proven()
+            && self.transfer.is_none()
+            && !self.saver.is_busy()
+            && turn.node.wal.has_synced(self.id().into())
+    }
+}
+
+impl fmt::Debug for Parcel {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "partition {} from {:?}", self.host.id(), self.from)
+    }
+}
