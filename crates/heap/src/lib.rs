@@ -10,6 +10,7 @@
 //! - Near its limit it is as if there were no warmer, and resident memory is memory in use.
 
 mod allocator;
+mod shelf;
 
 use std::fs::read_to_string;
 use std::hint::black_box;
@@ -18,11 +19,11 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{Builder, sleep};
 use std::time::{Duration, Instant};
 
-pub use mimalloc::MiMalloc as Allocator;
 use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
 use self::allocator::{BLOCK_BYTES, Thrift};
+pub use self::shelf::{Allocator, with_shelves};
 
 /// With a lower limit, a reserve would be too much of it.
 const LIMIT_MIN: u64 = 2 << 30;

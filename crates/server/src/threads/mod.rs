@@ -90,7 +90,7 @@ pub fn start(
             driver.load();
             lots.for_each(|lot| driver.replay(&lot));
             replayed.wait();
-            round::run(driver, node.inbox(id), &node, api)
+            kore_heap::with_shelves(|| round::run(driver, node.inbox(id), &node, api))
         })?;
     }
     audience.read(wal.replay());

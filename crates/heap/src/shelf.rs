@@ -1,0 +1,164 @@
+//! Hands a thread the block that it freed last, which is still in its cache.
+//!
+//! mimalloc goes through all the free blocks of a page before it comes back to one, and a busy
+//! thread has more such pages than its cache holds. It also sends each block home to the thread that
+//! allocated it. A *shelf* of blocks for each small size avoids both.
+
+#![expect(unsafe_code, reason = "an allocator deals in raw memory")]
+
+use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
+use std::hint::black_box;
+use std::ptr;
+
+use mimalloc::MiMalloc;
+
+/// Small sizes are rounded up to a multiple of this, and aligned to it.
+const GRAIN: usize = 16;
+const SMALL_BYTES: usize = 2048;
+const SHELF_BYTES: usize = 32 << 10;
+const SHELF_BLOCKS: usize = 128;
+
+/// mimalloc, with shelves on the threads that [ask](with_shelves) for them.
+pub struct Allocator;
+
+struct Shelf {
+    /// Each block begins with the address of the next.
+    top: Cell<*mut u8>,
+    room: Cell<usize>,
+}
+
+thread_local! {
+    /// By size, in grains.
+    static SHELVES: [Shelf; SMALL_BYTES / GRAIN + 1] =
+        const { [const { Shelf { top: Cell::new(ptr::null_mut()), room: Cell::new(0) } }; _] };
+}
+
+/// Does a busy thread's work.
+pub fn with_shelves<T>(work: impl FnOnce() -> T) -> T {
+    SHELVES.with(|shelves| {
+        let sized = || (0..).step_by(GRAIN).zip(shelves).skip(1);
+        sized().for_each(|(size, shelf)| shelf.room.set(SHELF_BLOCKS.min(SHELF_BYTES / size)));
+        let outcome = work();
+        for (size, Shelf { top, room }) in sized() {
+            while !top.get().is_null() {
+                // It is taken off the shelf, and then finds no room there.
+                let block = Vec::<u8>::with_capacity(size);
+                room.set(0);
+                drop(black_box(block));
+            }
+            room.set(0);
+        }
+        outcome
+    })
+}
+
+/// What we ask mimalloc for in place of `layout`, if that is small.
+fn rounded(layout: Layout) -> Option<Layout> {
+    let is_small = layout.size() <= SMALL_BYTES && layout.align() <= GRAIN;
+    is_small.then(|| Layout::from_size_align(layout.size().next_multiple_of(GRAIN), GRAIN).ok())?
+}
+
+// SAFETY: a small block always comes from mimalloc with its rounded layout, and goes back with it.
+// So any block on a shelf suits any layout of that shelf, and has room and alignment for an address.
+// It is on one shelf only from its `dealloc` to an `alloc`, and only that thread sees the shelf.
+unsafe impl GlobalAlloc for Allocator {
+    #[inline]
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        let Some(small) = rounded(layout) else { return unsafe { MiMalloc.alloc(layout) } };
+        SHELVES.with(|shelves| {
+            let Shelf { top, room } = &shelves[small.size() / GRAIN];
+            if top.get().is_null() {
+                return unsafe { MiMalloc.alloc(small) };
+            }
+            room.set(room.get() + 1);
+            top.replace(unsafe { top.get().cast::<*mut u8>().read() })
+        })
+    }
+
+    #[inline]
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        let Some(small) = rounded(layout) else {
+            return unsafe { MiMalloc.dealloc(block, layout) };
+        };
+        SHELVES.with(|shelves| {
+            let Shelf { top, room } = &shelves[small.size() / GRAIN];
+            if room.get() == 0 {
+                return unsafe { MiMalloc.dealloc(block, small) };
+            }
+            room.set(room.get() - 1);
+            unsafe { block.cast::<*mut u8>().write(top.replace(block)) }
+        });
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { MiMalloc.alloc_zeroed(rounded(layout).unwrap_or(layout)) }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, old: Layout, size: usize) -> *mut u8 {
+        let new = unsafe { Layout::from_size_align_unchecked(size, old.align()) };
+        match (rounded(old), rounded(new)) {
+            (None, None) => unsafe { MiMalloc.realloc(block, old, size) },
+            (old, new) if old == new => block,
+            _ => unsafe {
+                let moved = self.alloc(new);
+                if !moved.is_null() {
+                    moved.copy_from_nonoverlapping(block, size.min(old.size()));
+                    self.dealloc(block, old);
+                }
+                moved
+            },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc::sync_channel;
+    use std::thread::scope;
+
+    use super::*;
+
+    #[global_allocator]
+    static ALLOCATOR: Allocator = Allocator;
+
+    #[test]
+    fn the_block_freed_last_is_the_next_to_be_used() {
+        with_shelves(|| {
+            let (first, second) = (vec![1_u8; 90], vec![2_u8; 96]);
+            let addresses = [second.as_ptr(), first.as_ptr()];
+            drop((first, second));
+            let again = [vec![3_u8; 81], vec![4_u8; 96]];
+            assert_eq!(again.each_ref().map(Vec::as_ptr), addresses);
+        });
+        assert!(SHELVES.with(|shelves| shelves.iter().all(|shelf| shelf.top.get().is_null())));
+    }
+
+    #[test]
+    fn blocks_keep_their_bytes_as_they_grow_and_shrink_and_change_threads() {
+        let (sender, blocks) = sync_channel::<Vec<u8>>(300);
+        let resize = |block: &mut Vec<u8>, len: usize| {
+            assert!(block.iter().all(|&byte| byte == block[0]));
+            block.reserve_exact(len.saturating_sub(block.len()));
+            block.resize(len, block[0]);
+            block.shrink_to_fit();
+        };
+        scope(|scope| {
+            scope.spawn(move || {
+                with_shelves(|| {
+                    for n in 0..50_000 {
+                        let mut block = vec![n as u8; 1 + n * 7 % 2500];
+                        resize(&mut block, 1 + n * 13 % 2500);
+                        sender.send(block).unwrap();
+                    }
+                })
+            });
+            with_shelves(|| {
+                for (n, mut block) in blocks.into_iter().enumerate() {
+                    resize(&mut block, 1 + n * 31 % 2500);
+                    assert!(block.iter().all(|&byte| byte == n as u8));
+                }
+            });
+        });
+    }
+}
