@@ -68,7 +68,7 @@ pub(crate) struct Replica {
     restoring_peers: BTreeSet<NodeId>,
     saved: u64,
     needs_from: u64,
-    /// Entries stay in memory for a tick after they are applied, in case we are soon to lead.
+    /// A follower that has as much is abreast of us.
     applied_by_last_tick: u64,
     announced: (Option<NodeId>, u64),
 }
@@ -191,9 +191,14 @@ impl Replica {
         self.poll(turn);
         self.handover.age(self.raft.lead_transferee.is_some());
         self.tick_election(turn);
-        let applied = self.applied();
-        let lingered = std::mem::replace(&mut self.applied_by_last_tick, applied);
-        let unwanted = if crowded { applied } else { lingered.min(self.replicated(turn)) };
+        self.applied_by_last_tick = self.applied();
+        self.evict(crowded, turn);
+    }
+
+    /// Frees the entries that have been applied, unless a follower still needs them. The sooner that
+    /// is, the likelier their memory is still in the cache for the next.
+    pub fn evict(&mut self, crowded: bool, turn: &Turn) {
+        let unwanted = self.applied().min(if crowded { u64::MAX } else { self.replicated(turn) });
         while self.raft.mut_store().evict(unwanted).is_some() {}
     }
 

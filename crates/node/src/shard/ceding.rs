@@ -33,7 +33,7 @@ impl Shard {
     /// What began as `to`'s goes first, since the other nodes have it on that shard too. After that
     /// it is whichever relieves us most, but for the busiest, which would only take the trouble along.
     pub(super) fn cede(&mut self, to: WorkerId, is_pressed: bool, turn: &mut Turn) {
-        let weight = |host: &Host| host.replica.bytes_in_memory();
+        let weight = |host: &Host| host.load;
         let busiest = self.hosts.iter().max_by_key(|host| weight(host)).map(Host::id);
         let is_theirs = |id: PartitionId| WorkerId::of(id.into(), turn.node.config.shards) == to;
         let chosen = (self.hosts.iter())

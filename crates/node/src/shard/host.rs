@@ -31,6 +31,8 @@ pub(super) struct Host {
     tenure: Option<Box<Tenure>>,
     held: VecDeque<(Instant, Arrival)>,
     requests: u64,
+    /// Bytes applied of late.
+    pub load: usize,
     pub raft_ticks: Metronome,
     /// Whether the shard is to call [`Self::settle`] at the end of the turn.
     pub stirred: bool,
@@ -54,6 +56,7 @@ impl Host {
             tenure: None,
             held: VecDeque::new(),
             requests: 0,
+            load: 0,
             raft_ticks: Metronome::staggered(id, turn.now.instant, RAFT_TICK),
             stirred: false,
         }
@@ -158,6 +161,7 @@ impl Host {
                 self.ledger.pass_over(index);
             }
             for entry in harvest.committed.map(|index| self.replica.entry(index)) {
+                self.load += entry.payload.len();
                 let observe = |output, partition: &Partition| {
                     if let Some(tenure) = &mut self.tenure {
                         tenure.observe(output, partition, now);
@@ -165,6 +169,7 @@ impl Host {
                 };
                 self.ledger.feed(entry, turn.effects, observe).expect("a leader wrote it");
             }
+            self.replica.evict(false, turn);
         }
     }
 

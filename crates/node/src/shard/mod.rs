@@ -268,6 +268,7 @@ impl Shard {
             if is_due {
                 let crowded = cache_share.is_some_and(|it| host.replica.bytes_in_memory() > it);
                 host.replica.tick(crowded, turn);
+                host.load /= 2;
             }
             host.tick(turn) || is_due
         });
