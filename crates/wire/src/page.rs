@@ -44,6 +44,20 @@ impl Page {
         Self { first, next: self.next.max(first), batches: self.batches.slice_ref(rest), ..*self }
     }
 
+    /// Its first record batch, and as many more as fit.
+    pub fn within(self, max_bytes: usize) -> Self {
+        if self.batches.len() <= max_bytes {
+            return self;
+        }
+        let (mut len, mut next) = (0, self.first);
+        while let Ok(batch) = RecordBatch::peek(&self.batches[len..])
+            && (len == 0 || len + batch.len <= max_bytes)
+        {
+            (len, next) = (self.batches.len().min(len + batch.len), batch.end());
+        }
+        Self { next: next.min(self.next), batches: self.batches.slice(..len), ..self }
+    }
+
     pub fn records(&self) -> PageRecords {
         let records = kore_records::decode(self.batches.clone());
         PageRecords { records, due: self.first, next: self.next }
@@ -113,5 +127,32 @@ impl TryFrom<pb::Page> for Page {
             end: Offset(page.end_offset),
             batches: page.batches,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::{Event, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn a_page_is_cut_only_between_record_batches() {
+        let (pair, mut batches) = ([Event::default(), Event::default()], Vec::new());
+        for first in [0, 2, 4].map(Offset) {
+            kore_records::encode(first, Timestamp(0), &pair, &mut batches);
+        }
+        let (each, [first, next]) = (batches.len() / 3, [0, 6].map(Offset));
+        let page =
+            Page { partition: StreamPartition(0), first, next, end: next, batches: batches.into() };
+        let cut = |first, max_bytes| {
+            let part = page.rest_from(Offset(first)).within(max_bytes);
+            let offsets: Vec<_> = part.records().map(|record| record.unwrap().offset.0).collect();
+            (offsets, part.batches.len() / each)
+        };
+        assert_eq!(cut(3, usize::MAX), (vec![3, 4, 5], 2));
+        assert_eq!(cut(1, 2 * each + 1), (vec![1, 2, 3], 2));
+        assert_eq!(cut(2, 1), (vec![2, 3], 1));
+        assert_eq!(cut(6, 1), (vec![], 0));
     }
 }

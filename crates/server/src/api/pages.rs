@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Name, Offset, PartitionId, Refusal, StreamId, StreamPartition};
-use kore_storage::{Absent, Error, EventStore, Fetched, Hole, Lookup};
+use kore_storage::{Absent, Error, Fetched, Hole, Lookup};
 use kore_wire::{Page, Position, Start};
 use tracing::warn;
 
@@ -63,20 +63,20 @@ impl Cursor {
                 Start::Offset(offset) => offset,
                 Start::End => node.events.end(stream, carrier),
                 Start::Time(time) => {
-                    let find = move |events: &EventStore| events.offset_at(stream, carrier, time);
-                    let Ok(offset) = on_disk(node, find).await else { return Ok(None) };
+                    let shared = node.clone();
+                    let find = move || or_missing(shared.events.offset_at(stream, carrier, time));
+                    let Ok(offset) = node.archive.search(find).await else { return Ok(None) };
                     offset
                 }
             };
-            let read = move |events: &EventStore| events.read(stream, carrier, first, max_bytes);
             let found = match node.events.read_from_memory(stream, carrier, first, max_bytes) {
-                Some(found) => found,
-                None => on_disk(node, read).await,
+                Some(found) => found.map(|fetched| page(partition, first, fetched)),
+                None => self.old_page(node, first, max_bytes).await,
             };
             match found {
-                Ok(fetched) => {
-                    self.at = Start::Offset(fetched.next);
-                    return Ok(Some(page(partition, first, fetched)));
+                Ok(page) => {
+                    self.at = Start::Offset(page.next);
+                    return Ok(Some(page));
                 }
                 Err(Absent::Missing) => return Ok(None),
                 Err(Absent::Dropped { first: kept }) if matches!(at, Start::Offset(_)) => {
@@ -87,15 +87,24 @@ impl Cursor {
             }
         }
     }
+
+    async fn old_page(&self, node: &Arc<Node>, first: Offset, max_bytes: usize) -> Lookup<Page> {
+        let (Self { stream, partition, carrier, .. }, shared) = (self.clone(), node.clone());
+        let read = move || {
+            let found = or_missing(shared.events.read(stream, carrier, first, max_bytes));
+            found.map(|fetched| page(partition, first, fetched))
+        };
+        let page = node.archive.page((stream, partition), first, read).await?;
+        Ok(Page {
+            end: node.events.end(stream, carrier),
+            ..page.rest_from(first).within(max_bytes)
+        })
+    }
 }
 
 /// What this disk fails to give, another replica may.
-async fn on_disk<T: Send + 'static>(
-    node: &Arc<Node>,
-    read: impl FnOnce(&EventStore) -> Result<Lookup<T>, Error> + Send + 'static,
-) -> Lookup<T> {
-    let shared = node.clone();
-    node.archive.read(move || read(&shared.events)).await.unwrap_or_else(|error| {
+fn or_missing<T>(read: Result<Lookup<T>, Error>) -> Lookup<T> {
+    read.unwrap_or_else(|error| {
         warn!(%error, "cannot read events");
         Err(Absent::Missing)
     })
