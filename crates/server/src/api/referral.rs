@@ -8,6 +8,7 @@
 //! Any replica has the same events, so a wrong choice costs only time. A reader is given a page
 //! before it is sent on, so it gets ahead however often that happens.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use kore_model::{Offset, Timestamp};
@@ -16,11 +17,13 @@ use kore_wire::Page;
 
 /// A leader serves this many readers of one partition by itself.
 const CROWD: usize = 16;
-/// A partition is busy once it has had this many events between each of so many reviews, which
-/// makes a thousand a second for a second. It is quiet again at a quarter of that.
+/// A partition is busy while it has this many events between reviews, which makes a thousand a
+/// second. It is quiet again at a quarter of that.
 const BUSY_EVENTS: u64 = 100;
-const BUSY_REVIEWS: u32 = 10;
 const QUIET_EVENTS: u64 = BUSY_EVENTS / 4;
+/// A leader waits so many reviews to see that it is no burst, but fewer the larger the crowd, which
+/// it may not be able to serve for long.
+const PATIENCE: RangeInclusive<usize> = 2..=10;
 /// A reader with this many events left is replaying: they are more than a failover leaves waiting.
 const REPLAY_EVENTS: u64 = 100_000;
 /// A follower whose newest events are this old is not keeping up.
@@ -31,7 +34,7 @@ const LATE: Duration = Duration::from_millis(500);
 pub struct Gait {
     /// Since the last review.
     given: u64,
-    busy_reviews: u32,
+    busy_reviews: usize,
     /// After its last page. `None` before the first.
     left: Option<u64>,
     has_replayed: bool,
@@ -59,7 +62,9 @@ impl Gait {
     pub fn should_refer(&mut self, crowd: impl FnOnce() -> usize) -> bool {
         let is_busy = std::mem::take(&mut self.given) >= BUSY_EVENTS;
         self.busy_reviews = if is_busy { self.busy_reviews.saturating_add(1) } else { 0 };
-        self.is_replaying() || (self.busy_reviews >= BUSY_REVIEWS && crowd() > CROWD)
+        let waited = self.busy_reviews.min(*PATIENCE.end());
+        self.is_replaying()
+            || (PATIENCE.contains(&waited) && crowd() * waited > CROWD * PATIENCE.end())
     }
 
     /// A follower's review of a guest.
@@ -100,8 +105,9 @@ mod tests {
 
     #[test]
     fn a_leader_refers_a_crowd_only_while_the_partition_is_steadily_busy() {
-        assert_eq!(referred_after(&[500], 300), Some(9));
-        assert_eq!(referred_after(&[500], 10), None);
+        assert_eq!(referred_after(&[500], 17), Some(9));
+        assert_eq!(referred_after(&[500], 300), Some(1));
+        assert_eq!(referred_after(&[500], 16), None);
         assert_eq!(referred_after(&[20], 300), None);
         assert_eq!(referred_after(&[50_000, 0, 0], 300), None);
     }
