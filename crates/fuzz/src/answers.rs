@@ -1,7 +1,7 @@
 //! Any bytes, as each message that a client may get. It routes by a map, and reads a page.
 
 use kore_model::{Batch, Event, Key, Offset, Refusal, Request, StreamPartition};
-use kore_wire::{Answer, Description, NodeStatus, Page, Push, Stop, pb};
+use kore_wire::{Answer, Description, GroupList, NodeStatus, Page, Push, Stop, pb};
 use prost::Message;
 
 use crate::{batches, records};
@@ -9,6 +9,8 @@ use crate::{batches, records};
 pub fn run(bytes: &[u8]) {
     decode::<pb::Answer, Answer>(bytes);
     decode::<pb::NodeStatus, NodeStatus>(bytes);
+    decode::<pb::GroupAnswer, kore_groups::Reply>(bytes);
+    decode::<pb::GroupList, GroupList>(bytes);
     let fetched = decode::<pb::FetchResponse, Result<Page, Refusal>>(bytes).and_then(Result::ok);
     let pushed = decode::<pb::Push, Push>(bytes).unwrap_or_default().pages;
     for page in pushed.into_iter().chain(fetched) {

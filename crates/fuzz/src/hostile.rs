@@ -8,9 +8,9 @@ use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use kore_control::{Amendment, Proposal, Standing};
 use kore_model::{
-    Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, MintedId, Name, NodeId,
-    Offset, PartitionId, Request, RequestId, Retention, StreamPartition, Timestamp, Version, Write,
-    limits,
+    Add, Advance, Append, Batch, Change, Condition, Event, Expect, Generation, Header, Key,
+    MintedId, Name, NodeId, Offset, PartitionId, Progress, Request, RequestId, Retention,
+    StreamPartition, Timestamp, Version, Write, limits,
 };
 
 use crate::rig::{ID_WINDOW, PARTITIONS, STREAM, TABLE};
@@ -63,6 +63,7 @@ impl Hostile<'_> {
         let mut batch = Batch { id, home, ..Batch::new() };
         for _ in 0..=self.choice(6)? {
             match self.choice(8)? {
+                0 if self.is_rare()? => batch.progress.push(self.progress()?),
                 0 => batch.conditions.push(self.condition()?),
                 1 => batch.reads.push(self.key()?),
                 2 | 3 => batch.events.push(self.append()?),
@@ -70,6 +71,22 @@ impl Hostile<'_> {
             }
         }
         Ok(batch)
+    }
+
+    fn progress(&mut self) -> Result<Progress> {
+        let advance = Advance {
+            partition: StreamPartition(self.partition()?),
+            generation: Generation(self.0.arbitrary()?),
+            from: self.maybe(Self::number)?.map(Offset),
+            to: Offset(self.number()?),
+        };
+        let advances = vec![advance; self.choice(3)?.into()];
+        Ok(Progress {
+            group: self.name("g")?,
+            member: self.name("m")?,
+            stream: self.name(STREAM)?,
+            advances,
+        })
     }
 
     fn id(&mut self, now: Timestamp) -> Result<RequestId> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use arbitrary::Unstructured;
 use kore_model::{Offset, StreamPartition};
-use kore_wire::{Amend, Call, Fetch, Options, Role, Start, Subscription, pb};
+use kore_wire::{Amend, Call, Fetch, GroupCall, Options, Role, Start, Subscription, pb};
 use prost::Message;
 
 use crate::hostile::Hostile;
@@ -23,6 +23,7 @@ pub fn run(bytes: &[u8]) {
     let amend = decode::<pb::AmendRequest>(bytes).and_then(|it| Amend::try_from(it).ok());
     decode::<pb::FetchRequest>(bytes).map(Fetch::try_from);
     decode::<pb::TailRequest>(bytes).map(Subscription::try_from);
+    decode::<pb::GroupRequest>(bytes).map(GroupCall::try_from);
     decode::<pb::DescribeRequest>(bytes);
     if !calls.is_empty() || amend.is_some() {
         let mut rig = Rig::new(1);

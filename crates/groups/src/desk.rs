@@ -162,12 +162,7 @@ impl Desk {
     pub fn position_keys(&self, of: Option<Vec<Lane>>, map: &ClusterMap) -> (Vec<Lane>, Vec<Key>) {
         let mut streams = self.streams.clone();
         streams.take_dropped(map);
-        let mut lanes: Vec<LaneId> = match of {
-            Some(lanes) => lanes.iter().filter_map(|lane| streams.find(lane)).collect(),
-            None => streams.lanes().collect(),
-        };
-        lanes.sort_unstable();
-        lanes.dedup();
+        let lanes = of.map_or_else(|| streams.lanes().collect(), |lanes| streams.find(&lanes));
         let locate = |lane| Some((streams.name(lane)?, self.row(GroupTable::Positions, lane)));
         lanes.into_iter().filter_map(locate).unzip()
     }

@@ -124,10 +124,8 @@ impl Members {
     }
 
     fn unsave(&self, lanes: &[Lane], turn: &mut Turn) -> Result<(), Denial> {
-        let mut lanes: Vec<_> =
-            lanes.iter().filter_map(|it| turn.estate.streams.find(it)).collect();
-        lanes.sort_unstable();
-        if self.claims().any(|claim| lanes.binary_search(&claim.lane).is_ok()) {
+        let lanes = turn.estate.streams.find(lanes);
+        if self.claims().any(|claim| lanes.contains(&claim.lane)) {
             return Err(Denial::Active);
         }
         turn.upshot.positions.extend(lanes.into_iter().map(|lane| (lane, None)));

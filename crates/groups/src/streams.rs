@@ -3,7 +3,7 @@
 //!
 //! Positions go by a stream's number. A new stream of an old name starts with none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use kore_control::ClusterMap;
 use kore_model::limits::at_most;
@@ -59,9 +59,15 @@ impl Streams {
         self.0.contains_key(&stream)
     }
 
-    pub fn find(&self, lane: &Lane) -> Option<LaneId> {
-        let (&id, followed) = self.0.iter().rfind(|(_, followed)| followed.name == lane.stream)?;
-        (lane.partition.0 < followed.partitions).then_some((id, lane.partition))
+    /// Those of the lanes that are in these streams, in order and each once.
+    pub fn find(&self, lanes: &[Lane]) -> BTreeSet<LaneId> {
+        let by_name: BTreeMap<_, _> =
+            self.0.iter().map(|(&id, it)| (&it.name, (id, it.partitions))).collect();
+        let find = |lane: &Lane| {
+            let &(id, partitions) = by_name.get(&lane.stream)?;
+            (lane.partition.0 < partitions).then_some((id, lane.partition))
+        };
+        lanes.iter().filter_map(find).collect()
     }
 
     pub fn name(&self, (stream, partition): LaneId) -> Option<Lane> {

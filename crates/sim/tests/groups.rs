@@ -7,8 +7,8 @@ use kore_groups::{
     Protocol, Reply, Request, State, Subscription, Sync,
 };
 use kore_model::{
-    Advance, Append, Batch, Event, Generation, Offset, PartitionId, Progress, RequestId, Saved,
-    StreamPartition,
+    Advance, Append, Batch, Event, Generation, Name, Offset, PartitionId, Progress, RequestId,
+    Saved, StreamPartition,
 };
 use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, STREAM, Shape, World};
 
@@ -70,6 +70,43 @@ impl Story {
             Ok(Answer::Joined(joined)) => Ok(joined),
             other => panic!("{other:?}"),
         }
+    }
+
+    /// A batch of the member `old` passes the fence, and its home does not hear so.
+    fn strand_a_batch(&mut self) -> Judgement {
+        assert!(self.ask(heartbeat("old"))?.is_ok());
+        let home = StreamPartition((self.partition().0 + 1) % 3);
+        let (coordinator, world) = (self.coordinator(), &mut self.0);
+        let (from, home_group) = (world.cluster[coordinator].node(), PartitionId(home.0).into());
+        world.cluster.network.intercept(move |parcel| {
+            let is_vote = Some(parcel.from) == from && parcel.envelope.group() == home_group;
+            if is_vote && parcel.envelope.commit_message().is_some() {
+                Fate::Drop
+            } else {
+                Fate::Pass
+            }
+        });
+        let label = world.history.next_id().label(0);
+        let advance = Advance {
+            partition: FIRST,
+            generation: Generation(1),
+            from: Some(Offset(0)),
+            to: Offset(7),
+        };
+        let progress = Progress {
+            group: GROUP.into(),
+            member: "old".into(),
+            stream: STREAM.into(),
+            advances: vec![advance],
+        };
+        let event = Event { value: Some(label.clone()), ..Event::default() };
+        let events = vec![Append { stream: STREAM.into(), partition: Some(home), event }];
+        let batch = Batch { events, ..Batch::new() }
+            .save(progress)
+            .with_id(RequestId::Chosen { name: label, keep: FOR_EVER });
+        let operation = world.history.begin(kore_model::Request::Batch(batch));
+        world.begin_call(0, operation, PATIENCE);
+        world.run_for(Duration::from_millis(50))
     }
 
     /// Two static Kafka members, of which the first leads and holds the partition.
@@ -137,38 +174,7 @@ fn save(by: Option<&Credentials>, offset: u64) -> Request {
 #[test]
 fn an_heir_is_told_only_once_the_batch_in_flight_has_ended() -> Judgement {
     let mut story = Story::new()?;
-    assert!(story.ask(heartbeat("old"))?.is_ok());
-
-    // The old holder's batch passes the fence, and its home does not hear so.
-    let home = StreamPartition((story.partition().0 + 1) % 3);
-    let (coordinator, world) = (story.coordinator(), &mut story.0);
-    let (from, home_group) = (world.cluster[coordinator].node(), PartitionId(home.0).into());
-    world.cluster.network.intercept(move |parcel| {
-        let is_vote = Some(parcel.from) == from && parcel.envelope.group() == home_group;
-        if is_vote && parcel.envelope.commit_message().is_some() { Fate::Drop } else { Fate::Pass }
-    });
-    let label = world.history.next_id().label(0);
-    let advance = Advance {
-        partition: FIRST,
-        generation: Generation(1),
-        from: Some(Offset(0)),
-        to: Offset(7),
-    };
-    let progress = Progress {
-        group: GROUP.into(),
-        member: "old".into(),
-        stream: STREAM.into(),
-        advances: vec![advance],
-    };
-    let event = Event { value: Some(label.clone()), ..Event::default() };
-    let events = vec![Append { stream: STREAM.into(), partition: Some(home), event }];
-    let batch = Batch { events, ..Batch::new() }
-        .save(progress)
-        .with_id(RequestId::Chosen { name: label, keep: FOR_EVER });
-    let operation = world.history.begin(kore_model::Request::Batch(batch));
-    world.begin_call(0, operation, PATIENCE);
-    world.run_for(Duration::from_millis(50))?;
-
+    story.strand_a_batch()?;
     story.send(Request::Leave { member: "old".into(), instance: None });
     story.0.run_for(Duration::from_millis(10))?;
     let heir = story.send(heartbeat("new"));
@@ -252,4 +258,21 @@ fn a_group_left_with_no_members_stays_only_if_it_has_a_position() -> Judgement {
         assert_eq!(story.state()?, fate);
     }
     Ok(())
+}
+
+#[test]
+fn a_group_that_waits_for_a_stuck_batch_holds_up_no_other() -> Judgement {
+    let mut story = Story::new()?;
+    story.strand_a_batch()?;
+    story.send(Request::Leave { member: "old".into(), instance: None });
+    let (coordinator, neighbour) =
+        (story.coordinator(), Name::from(format!("next to {{{GROUP}}}")));
+    let mut ask = |request, then| {
+        let caller = story.0.ask_group(coordinator, neighbour.clone(), request);
+        let reply = story.wait(caller, Duration::from_millis(100));
+        story.0.run_for(then).and(reply)
+    };
+    assert!(matches!(ask(heartbeat("silent"), SESSION + Duration::from_secs(1))?, Some(Ok(_))));
+    assert_eq!(ask(save(None, 0), Duration::ZERO)?, Some(Ok(Answer::Done)));
+    story.0.settle()
 }

@@ -189,6 +189,64 @@ fn every_kind_of_message_survives_the_wire() {
 }
 
 #[test]
+fn what_is_said_of_groups_survives_the_wire() {
+    use kore_groups::{
+        Answer, Assignment, Denial, Description, Heartbeat, Lane, Origin, Profile, State,
+        Subscription, Summary,
+    };
+
+    let (partition, origin) = (StreamPartition(1), Origin { client: "c".into(), host: "h".into() });
+    let lane = Lane { stream: "s".into(), partition };
+    let positions = vec![(lane.clone(), Saved { offset: Offset(2), note: "n".into() })];
+    let beat = Heartbeat {
+        member: "m".into(),
+        origin: origin.clone(),
+        subscription: Subscription { stream: "s".into(), partitions: vec![partition] },
+        session_timeout: Duration::from_secs(1),
+        release_timeout: Duration::from_secs(2),
+        heard: Generation(4),
+        obeyed: Generation(3),
+    };
+    let requests = [
+        GroupRequest::Heartbeat(beat),
+        GroupRequest::Leave("m".into()),
+        GroupRequest::Positions(vec![lane.clone()]),
+        GroupRequest::Reset(positions.clone()),
+        GroupRequest::Describe,
+        GroupRequest::Delete,
+    ];
+    survives::<pb::GroupRequest, _>(requests.map(|request| GroupCall {
+        group: "g".into(),
+        options: OPTIONS,
+        request,
+    }));
+
+    let summary =
+        Summary { group: "g".into(), state: State::Joining, protocol_type: "t".into(), members: 1 };
+    let members = vec![Profile {
+        instance: Some("i".into()),
+        origin,
+        lanes: vec![lane],
+        ..Profile::default()
+    }];
+    let (generation, partitions) = (Generation(4), [(partition, Generation(3))].into());
+    survives::<pb::GroupList, _>([GroupList {
+        groups: vec![summary.clone()],
+        partitions: vec![PartitionId(2)],
+    }]);
+    survives::<pb::GroupAnswer, _>([
+        Ok(Answer::Done),
+        Ok(Answer::Assigned(Assignment { generation, partitions })),
+        Ok(Answer::Positions(positions)),
+        Ok(Answer::Described(Description { summary, generation, protocol: "p".into(), members })),
+        Err(Refusal::Contended.into()),
+        Err(Denial::InDoubt),
+        Err(Denial::UnknownMember),
+        Err(Denial::Active),
+    ]);
+}
+
+#[test]
 fn a_call_written_straight_from_the_model_is_read_by_the_generated_code() {
     // Across the sizes at which each enclosing length takes one more byte.
     let large = (0..150).chain(16_300..16_400).map(|size| {
