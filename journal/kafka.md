@@ -75,9 +75,22 @@ Consuming:
 | who | what | CPU for each delivery | delay |
 |---|---|--:|---|
 | 10 of librdkafka | the main job at 25,000 a second | 1.2 µs | p50 12 ms, p99 21 ms, from the commit's timestamp |
-| 4 of Java | the same | 2.6 µs | not measured |
+| 300 of librdkafka | the same, each with a thirtieth of the partitions | 2.6 µs | p50 12 ms, p99 26 to 29 ms, likewise |
+| 4 of Java | the same, each with all partitions | 2.6 µs | not measured |
 | 100 of librdkafka | one partition, 20,000 a second | 0.2 µs | p50 11 ms, p99 26 ms, from the producer |
 | 1 kcat | a replay of 3.5 million, at 1.75 million a second | 0.3 µs | |
 
-In the run of the first two rows, the writers' p99 was 9 to 14 ms in each of the five samples that the
-job printed, but 143 ms over the whole. We did not find the stall. Four JVMs started during it.
+With the 300, the writers' p99 was 11 ms. The first and third rows are from one run, in which it was 9 to
+14 ms in each of five samples, but 143 ms over the whole. Four JVMs started during that run, and we did
+not prove that they were the cause. With them started beforehand, beside six of librdkafka and a replay
+from the start, the writers' p99 was 8.8 ms and a consumer's 31 ms. We have not tried a higher rate.
+
+## Under faults
+
+Java and librdkafka produced idempotently to five nodes of a debug build, on a busy machine, while a
+node was killed or paused every two seconds or so, and now and then all were killed. In five runs of
+30 s and some 220,000 events each, a consumer group found every event once and in its producer's order.
+
+In four runs, librdkafka reported up to nine events as delivered without their right offset. We looked
+into three, and in those it gave no offset at all: a record batch had timed out here but committed, and
+the client took the success of the next for its answer.
