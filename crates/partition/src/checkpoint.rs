@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::intent::{Intent, Intents};
 use crate::locks::{Lock, Locks, Mode, Target};
 use crate::request_ids::UnsavedId;
-use crate::table::{RowRef, Table, Unsaved};
+use crate::table::{Expiry, RowRef, Table, Unsaved};
 use crate::{Attempt, Collection, Partition, Position, Record, Stamp, Unordered};
 
 /// A block is closed once it is this large. So only a large item makes it outgrow its room.
@@ -36,6 +36,7 @@ enum Item<'a> {
     Claim(Target, Attempt, Mode),
     Record(Attempt, Record),
     Seal(Seal),
+    Expired(TableId, Expiry),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -103,6 +104,7 @@ impl Partition {
             if has_room {
                 table.save(|change| {
                     has_room = push(match change {
+                        Unsaved::Expired(last) => Item::Expired(id, last),
                         Unsaved::Tombstone(key) => Item::Tombstone(id, key),
                         Unsaved::Row(row) => Item::Row(id, row),
                     });
@@ -155,6 +157,7 @@ impl Loader {
             match item {
                 Item::Row(table, row) => tables.entry(table).or_default().load(row),
                 Item::Tombstone(table, key) => tables.entry(table).or_default().unload(key),
+                Item::Expired(table, last) => tables.entry(table).or_default().unload_expired(last),
                 Item::RequestId(change) => self.partition.request_ids.load(change),
                 Item::Intent(attempt, _) if self.intents.get(attempt).is_some() => {
                     return Err(postcard::Error::DeserializeBadEncoding);

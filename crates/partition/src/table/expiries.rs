@@ -11,7 +11,7 @@ use kore_model::{Timestamp, Version};
 use super::KeyHash;
 
 /// No two rows of a partition share a version.
-pub(super) type Expiry = (Timestamp, Version);
+pub(crate) type Expiry = (Timestamp, Version);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Expiries {
@@ -55,6 +55,11 @@ impl Expiries {
         if self.queue.len() < self.queue.capacity() / 8 {
             self.queue.shrink_to(2 * self.queue.len());
         }
+    }
+
+    pub fn first(&self) -> Option<Expiry> {
+        let queued = self.queue.front().map(|(expiry, _)| expiry);
+        queued.into_iter().chain(self.overtaken.keys().next()).min().copied()
     }
 
     /// Those whose time has come by `now`, oldest first.

@@ -15,6 +15,7 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 use kore_model::{Row, Timestamp};
 
 use self::expiries::Expiries;
+pub(crate) use self::expiries::Expiry;
 pub(crate) use self::row::RowRef;
 use self::shelves::{Place, Shelves};
 
@@ -39,10 +40,13 @@ type Found = (KeyHash, Place);
 struct Tombstones {
     keys: Vec<u8>,
     starts: Vec<usize>,
+    /// Stands for all that it has with this expiry or an earlier one.
+    expired: Option<Expiry>,
 }
 
 /// What a checkpoint lacks.
 pub(crate) enum Unsaved<'a> {
+    Expired(Expiry),
     Tombstone(&'a [u8]),
     Row(RowRef<'a>),
 }
@@ -107,6 +111,13 @@ impl Table {
         self.tidy();
     }
 
+    /// Likewise, all rows with this expiry or an earlier one.
+    pub fn unload_expired(&mut self, last: Expiry) {
+        let expired = self.expired(last.0, |_| true).take_while(|&(expiry, _)| expiry <= last);
+        expired.collect::<Vec<_>>().into_iter().for_each(|(_, found)| self.remove(found));
+        self.tidy();
+    }
+
     /// Whether [`Self::expire`] would delete anything.
     pub fn has_expired(&self, now: Timestamp, may_go: impl Fn(&[u8]) -> bool) -> bool {
         self.expired(now, may_go).next().is_some()
@@ -115,7 +126,15 @@ impl Table {
     /// Deletes rows whose time has come and that `may_go`, oldest first. Returns how many.
     pub fn expire(&mut self, now: Timestamp, most: usize, may_go: impl Fn(&[u8]) -> bool) -> usize {
         let expired: Vec<_> = self.expired(now, may_go).take(most).collect();
-        expired.iter().for_each(|&found| self.bury(found));
+        for &(expiry, found @ (_, place)) in &expired {
+            // As a rule a checkpoint has the very row, and no older one is left.
+            if !self.shelves.is_dirty(place) && self.expiries.first() == Some(expiry) {
+                self.tombstones.expired = Some(expiry);
+                self.remove(found);
+            } else {
+                self.bury(found);
+            }
+        }
         self.tidy();
         expired.len()
     }
@@ -127,13 +146,15 @@ impl Table {
     }
 
     pub fn unsaved(&self) -> usize {
-        self.tombstones.starts.len() + self.shelves.dirty()
+        let Tombstones { starts, expired, .. } = &self.tombstones;
+        starts.len() + usize::from(expired.is_some()) + self.shelves.dirty()
     }
 
     /// Gives `save` one change after another, until it returns false or none is left. Tombstones
     /// go first, as a key may have been put again since.
     pub fn save(&mut self, mut save: impl FnMut(Unsaved) -> bool) {
-        let (Tombstones { keys, starts }, mut has_room) = (&mut self.tombstones, true);
+        let Tombstones { keys, starts, expired } = &mut self.tombstones;
+        let mut has_room = expired.take().is_none_or(|last| save(Unsaved::Expired(last)));
         while has_room && let Some(start) = starts.pop() {
             has_room = save(Unsaved::Tombstone(&keys[start..]));
             keys.truncate(start);
@@ -156,12 +177,12 @@ impl Table {
         &self,
         now: Timestamp,
         may_go: impl Fn(&[u8]) -> bool,
-    ) -> impl Iterator<Item = Found> {
-        let rows = self.expiries.due(now).map(|((_, version), hash)| {
+    ) -> impl Iterator<Item = (Expiry, Found)> {
+        let rows = self.expiries.due(now).map(|(expiry @ (_, version), hash)| {
             let is_it = |it: &Found| it.0 == hash && self.shelves.get(it.1).version == version;
-            *self.index.find(hash.wide(), is_it).expect("an expiry has a row")
+            (expiry, *self.index.find(hash.wide(), is_it).expect("an expiry has a row"))
         });
-        rows.filter(move |(_, place)| may_go(self.shelves.key(*place)))
+        rows.filter(move |(_, (_, place))| may_go(self.shelves.key(*place)))
     }
 
     fn insert(&mut self, row: RowRef) -> Place {

@@ -172,6 +172,11 @@ impl Shelves {
         self.pages[page].saved >> slot & 1 == 1
     }
 
+    pub fn is_dirty(&self, place: Place) -> bool {
+        let (page, slot) = place.split();
+        self.pages[page].dirty >> slot & 1 == 1
+    }
+
     /// Notes that a checkpoint has the row as it is.
     pub fn mark_saved(&mut self, place: Place) {
         let (page, slot) = place.split();

@@ -75,6 +75,7 @@ proptest! {
                 }
                 Step::Save { mut most } => table.save(|change| {
                     match change {
+                        Unsaved::Expired(last) => loaded.unload_expired(last),
                         Unsaved::Tombstone(key) => loaded.unload(key),
                         Unsaved::Row(row) => loaded.load(row),
                     }
