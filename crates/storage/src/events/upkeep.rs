@@ -197,9 +197,11 @@ impl Series {
     fn shape(&self, retention: Retention) -> Shape {
         let config = &self.directory.config;
         let share = retention.bytes.unwrap_or(u64::MAX) / u64::from(SEGMENTS_KEPT);
+        // Or all of a stream's partitions would make and delete their files in the same second.
+        let stagger = 1.0 - f64::from(self.id.partition.0 % 32) / 64.0;
         Shape {
             bytes: share.max(SHARE_BYTES_MIN).min(config.segment_bytes),
-            span: (retention.age / SEGMENTS_KEPT).max(SPAN_MIN).min(retention.age),
+            span: (retention.age / SEGMENTS_KEPT).max(SPAN_MIN).min(retention.age).mul_f64(stagger),
             extent_bytes: config.extent_bytes,
         }
     }
