@@ -16,8 +16,9 @@ use crate::node::Node;
 /// For groups whose other replicas are down, behind or stopping too.
 const PATIENCE: Duration = Duration::from_secs(3);
 const POLL: Duration = Duration::from_millis(10);
-/// For the last answers and redirections to reach their callers.
-const FAREWELL: Duration = Duration::from_millis(200);
+/// For clients to get the news. A call that comes after it waits until the kernel has freed our
+/// memory, for only then does it close our sockets.
+const FAREWELL: Duration = Duration::from_millis(500);
 
 /// Waits for SIGTERM, and returns once other nodes lead in this one's place. One that is still
 /// starting leads nothing.

@@ -321,6 +321,7 @@ impl Replica {
             Fitness::Restoring => self.restoring_peers.insert(peer),
             _ => self.restoring_peers.remove(&peer),
         };
+        self.roll_call.is_wary |= fitness == Fitness::Unfit;
         self.handover.hear(peer, fitness);
     }
 

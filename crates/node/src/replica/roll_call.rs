@@ -32,6 +32,8 @@ pub(super) struct RollCall {
     /// Those who have answered, ourselves included.
     present: Vec<NodeId>,
     repeat_at: Instant,
+    /// A follower has said since it began that it is unfit, and so may be about to stop.
+    pub is_wary: bool,
 }
 
 impl Replica {
@@ -40,14 +42,15 @@ impl Replica {
         let term = self.established_term().expect("only an established leader has reads");
         let were_enough = self.roster().has_quorum(&self.roll_call.present);
         let mut asked = std::mem::take(&mut self.roll_call.present);
-        if !were_enough {
+        if !were_enough || self.roll_call.is_wary {
             asked = self.roster().electors().collect();
         }
         let call = Call { term, round: self.roll_call.call.round + 1 };
         self.ask(call, asked.drain(..), turn);
         asked.push(turn.id());
         let (index, repeat_at) = (self.raft.raft_log.committed, turn.now.instant + PATIENCE);
-        self.roll_call = RollCall { call, index: Some(index), present: asked, repeat_at };
+        self.roll_call =
+            RollCall { call, index: Some(index), present: asked, repeat_at, is_wary: false };
     }
 
     /// Once a majority has answered, the index up to which the log must be applied for the reads.
