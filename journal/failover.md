@@ -1,55 +1,108 @@
 # Failing over under load
 
-## A silent leader
+## The problem
 
-A killed leader's connections close, and its followers stand in turn at once. A frozen one, or one
-that is cut off, was replaced after a random timeout of 0.6 to 1 s. A node leads 171 groups, so the
-longest pause was always the top of that range: 953 and 961 ms at `46e5adf`.
+At 70,000 updates a second, `27c568e` paused writes for 159 ms when the hot leader was killed and
+676 ms when it was frozen. Updates that touched nothing of that node's took up to 187 and 541 ms to
+reach consumers, against a limit of 100. With a real table a kill paused writes for 450 ms, as the
+kernel frees a process's memory before it closes its sockets.
 
-Chance is there to keep followers from standing together, and taking turns does that too. So after
-0.6 s of silence they now do as they would for a death (`55ea5c3`). The pause is about 660 ms, and no
-leader is doubted any sooner than before. A shorter silence was not tried: it would buy the rest with
-elections in a cluster that is only busy. There were none in short runs up to capacity, and 53 and 3 in
-two longer ones at twice that ([overload.md](overload.md)).
+We had blamed the bystanders' wait on the backlog. That was one cause of five, and the last to matter.
+
+## What delayed them
+
+They were found one at a time, by noting for each tenth of a second where the slowest bystander spent
+its time, and for each shard its rounds, jobs and letters.
+
+1. **The pause was long, so the backlog was large.** A node is now *hailed* when its heartbeat is
+   20 ms overdue, and given up 80 ms later (`fe591f2`). This also bounds a kill, whatever the size of
+   the process. Followers canvass together and defer to the better rival, where they took turns
+   50 ms apart, and coordinators repeat their letters as soon as there is a winner.
+2. **2,500 clients asked who leads, at one instant and several times.** After a kill the generator
+   ran 49 ms late. Now a node puts the *news* ahead of its next answer on each connection, which costs
+   no write and no wake-up. In the second around a freeze the nodes were then asked 11 times.
+3. **One survivor got all the lost leaders.** Replicas are listed in rotation, so the next in line
+   was always the same node. It had three times the other's jobs, and its shards were 85 to 100% busy
+   beside the other's 60%. The order of succession now differs from group to group (`f0ee3c6`).
+4. **Letters for healthy partitions went to the frozen node.** Some bystanders took 115 to 130 ms
+   though their gets took 3 and no shard was busy. An intent had asked its healthy home about a batch
+   that waited for the frozen node. Home rightly said nothing, and the asker took that for a wrong
+   route. Such an inquiry now changes no route (`bd9bafc`).
+5. **The backlog came all at once.** On the news, a client with several calls waiting spreads them
+   over twice their age, and 400 ms at most (`a473ec7`).
 
 ## Measured
 
-Single runs of 5 to 8 s without preload, on one 32-core VM. Capacity was about 110,000 a second.
-Attempts are counted to the end of the run, so over less than ten seconds.
+Single runs of 2 to 4 s on one 32-core VM, whose capacity was about 100,000 a second. Times are in ms.
+Those marked * had two million records preloaded. All were verified, and no update failed.
 
-| fault | build | rate | write pause | bystanders | attempts | p99 back in | failed |
-|---|---|--:|--:|--:|--:|--:|--:|
-| kill | `55ea5c3` | 75,000 | 126 ms | 109 ms | 1.004 | 0.3 s | 0 |
-| | the change in `6ee95a3` | 80,000 | 118 ms | 137 ms | 1.003 | 0.3 s | 0 |
-| freeze | `55ea5c3` | 75,000 | 658 ms | 226 ms | 1.04 | 1.4 s | 0 |
-| | the change in `6ee95a3` | 80,000 | 659 ms | 196 ms | 1.02 | 1.3 s | 0 |
-| cut off | `55ea5c3` | 75,000 | 660 ms | 372 ms | 1.19 | not in 4 s | 26 |
-| | the change in `6ee95a3` | 80,000 | 660 ms | 283 ms | 1.10 | not in 7 s | 6 |
-| rolling restart | `55ea5c3` | 55,000 | 86 ms | | 1.01 | 6.2 s | 0 |
+| build | rate | fault | write pause | bystanders | slowest update |
+|---|--:|---|--:|--:|--:|
+| `27c568e` | 70,000 | kill | 159 | 187 | 313 |
+| | | freeze | 676 | 541 | 1,277 |
+| with 1 and most of 2 | 70,000 | kill | 150 | 125 | 246 |
+| | | freeze | 180 | 77 | 411 |
+| with 1 and 2 | 70,000 | kill | 88 | 37 | 219 |
+| | | kill* | 212 | 221 | 572 |
+| | | cut off | 205 | 122 | 440 |
+| | 80,000 | freeze, two runs | 201; 274 | 180; 239 | 540; 618 |
+| and 3 | 80,000 | freeze | 229 | 130 | 410 |
+| and 4 and 5, as in `a473ec7` | 80,000 | kill* | 84 | 93 | 521 |
+| | | freeze | 224 | 37 | 786 |
+| | | cut off | 214 | 63 | 810 |
 
-Shorter runs at `6ee95a3` itself, which shares out the cores differently, were worse: bystanders took
-346 ms after a kill and 677 after a freeze. A node is cut off on a bridge between namespaces, which
-costs more than loopback. After that fault, 0 to 3% of each second's updates stayed late.
+There were 1.007 to 1.032 attempts for each commit, and exactly the 171 elections that were needed.
 
-**Bystanders miss their 100 ms.** They do not wait for the failed node. The likely cause is that its
-whole backlog arrives at once when the new leaders are found, and fills every shard's turns. Turns of
-32 jobs rather than 128 did not cure it (143 and 713 ms). Clients could spread a backlog over as long
-as it has waited, which was not tried.
+## What was tried and dropped
 
-## Other traffic
+Neither was committed.
 
-`kore bench transfers`, 2 s each, and two variants of the main job, at the change in `61228ba`. All
-were verified, and nothing was refused.
+| idea | result |
+|---|---|
+| Start 24 jobs in a turn, not 128. | Bystanders took 313 ms against 239. |
+| Spread every backlog over three or four times its age. | It took the bystanders of the drain from 90 ms to 47, and the slowest update from 410 to 1,419. What was kept is milder, and spares a client with one call. |
 
-| traffic | a second | median | 99th percentile |
-|---|--:|--:|--:|
-| 256 clients add to 16 accounts | 3,630 | 5.4 ms | 560 ms |
-| the same by compare-and-set, which loses 10,700 races a second | 886 | 4.4 ms | 16 ms |
-| 95% gets of 20,000 accounts, beside 13,500 transfers | 258,000 | 0.8 ms | 1.5 ms |
-| two values of 100 kB, 32 clients | 1,460 | 19 ms | 43 ms |
-| batches of 500 keys, 8 clients | 1,220 | 6.1 ms | 13 ms |
-| orders, with a new hot merchant each second | 70,000 | 7.1 ms | 15 ms |
-| orders, four times 50,000 for a tenth of each second | 65,000 | 14 ms | 241 ms |
+Spreading is a trade: the updates that a failure holds up wait nearly twice as long, so that the
+others need not.
 
-The first row is lopsided: most transfers are quick and a few wait a hundred times as long, though
-every client got through. It was not looked into.
+## Why a busy node is not taken for stopped
+
+A shorter timeout for each group was the obvious way, but a long turn or a slow sync would trip it.
+To lose its leaders early, a node's steward must fail to answer, which needs no disk and no shard. The
+group's leader must have been silent for over 100 ms as well, and a majority must think both. A node
+that turns out to have only hiccuped gets the old 600 ms for the next half minute. Stories in
+`sim/tests/silence.rs` hold this. No long run at capacity was made for it here.
+
+## Handing over
+
+A handover dropped whatever was in flight, and left it to timers of 100 and 200 ms. A leader now names
+its heir, holds what arrives, and applies and answers its log before Raft is told. It gives the lead
+back only to a replica that has all that was applied 50 ms ago.
+
+Some batches still took 240 ms, and the simulator showed why. A Prepare that the old leader passed on
+could arrive after its own abort, and the batch's retry then lost to it until a routine inquiry. A
+conflict now asks at once about intents of its home's earlier terms (`107f978`).
+
+| rolling restart | rate | 99th percentile | slowest | write pause |
+|---|--:|--:|--:|--:|
+| before, as reported from full-length runs | half of capacity | about 1,000 | | 100-280 |
+| `fe591f2`, 14 s | 50,000 | 34 | 110 | 56 |
+| the same, 20 s, 500,000 records | 50,000 | 35 | 284 | 99 |
+| `a473ec7`, 16 s, 500,000 records | 55,000 | 46 | 252 | 128 |
+| with the two changes below, 14 s, 500,000 records | 55,000 | 31 | 86 | 56 |
+
+The slowest had come when the process exited. A stopping node now lingers for 500 ms and not 200, so
+that nearly every client has had the news, and leaders stop resting their roll calls on it alone.
+
+**This misses the aim of 20 ms.** The late updates are spread over the seconds in which a node is
+starting, catching up on the disk that all three share, or getting its leaders back. They were not
+looked into further.
+
+## What is left
+
+- A consumer of the failed node's own partitions waits 400 ms if it froze, and 1.1 s if it was cut off,
+  since it then leads on until Raft's own check.
+- Only a partition's replicas hear of its election at once. On a larger cluster other coordinators
+  still find out by their reminders, 100 ms or more later. No such cluster was measured.
+- A gRPC pipeline carries no news.
+- A get that meets a roll call to a follower that has just stopped waits up to 20 ms.
