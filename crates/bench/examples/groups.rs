@@ -25,6 +25,14 @@ const GROUPS: u32 = 300;
 const SECONDS: u32 = 4;
 const BACKLOG: u64 = 2_000_000;
 
+/// Where a group's positions are.
+#[derive(Clone, Copy, Debug)]
+enum Layout {
+    Together,
+    /// As if each were with the events that it counts. Plain puts stand for that, with no fence.
+    Apart,
+}
+
 #[tokio::main(worker_threads = 8)]
 async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let binary = std::env::args().nth(1).ok_or("name the `kore` binary")?;
@@ -38,14 +46,40 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     sleep(Duration::from_secs(2)).await;
     println!("no groups: {:.2} cores", (cpu(&client).await - before).as_secs_f64() / 2.0);
     for positions in [0, 17, PARTITIONS] {
-        save_each_second(&client, positions).await?;
+        save_each_second(&client, Layout::Together, positions).await?;
     }
     rebalance(&client).await?;
     fill(&client).await;
     for members in [1, 8, 64] {
         drain(&client, members).await?;
     }
+    for positions in [17, PARTITIONS] {
+        save_each_second(&client, Layout::Apart, positions).await?;
+    }
     Ok(())
+}
+
+impl Layout {
+    fn batch(self, group: &str, member: &Consumer, positions: u32, to: Offset) -> Batch {
+        let partitions = (0..positions).map(StreamPartition);
+        match self {
+            Self::Together => {
+                let advance =
+                    |partition| Advance { partition, generation: Generation(1), from: None, to };
+                let (member, advances) =
+                    (member.member().clone(), partitions.map(advance).collect());
+                Batch::new().save(Progress {
+                    group: group.into(),
+                    member,
+                    stream: STREAM.into(),
+                    advances,
+                })
+            }
+            Self::Apart => partitions.fold(Batch::new(), |batch, partition| {
+                batch.put(Key::new("balances", format!("{group}/{partition}")), to.to_string())
+            }),
+        }
+    }
 }
 
 async fn cpu(client: &Client) -> Duration {
@@ -53,8 +87,9 @@ async fn cpu(client: &Client) -> Duration {
 }
 
 /// Each group has one member, which reads nothing.
-async fn save_each_second(client: &Client, positions: u32) -> Result<(), Error> {
-    let names: Vec<_> = (0..GROUPS).map(|number| format!("{positions}-{number}")).collect();
+async fn save_each_second(client: &Client, layout: Layout, positions: u32) -> Result<(), Error> {
+    let names: Vec<_> =
+        (0..GROUPS).map(|number| format!("{layout:?}-{positions}-{number}")).collect();
     let began = Instant::now();
     let members = try_join_all(names.iter().map(|it| client.consumer(it, STREAM).join())).await?;
     let (joining, before, began) =
@@ -64,23 +99,10 @@ async fn save_each_second(client: &Client, positions: u32) -> Result<(), Error> 
         for second in 0..SECONDS {
             let due = began + Duration::from_secs(1) * (second * GROUPS + number) / GROUPS;
             sleep_until(due).await;
-            let advance = |p| Advance {
-                partition: StreamPartition(p),
-                generation: Generation(1),
-                from: None,
-                to: Offset(second.into()),
-            };
-            let (member, advances) =
-                (member.member().clone(), (0..positions).map(advance).collect());
-            let progress =
-                Progress { group: group.into(), member, stream: STREAM.into(), advances };
-            assert!(
-                positions == 0
-                    || matches!(
-                        client.commit(Batch::new().save(progress)).await,
-                        Outcome::Committed(_)
-                    )
-            );
+            let batch = layout.batch(group, member, positions, Offset(second.into()));
+            if positions > 0 && !matches!(client.commit(batch).await, Outcome::Committed(_)) {
+                break;
+            }
             latencies.push(due.elapsed());
         }
         latencies
@@ -89,9 +111,8 @@ async fn save_each_second(client: &Client, positions: u32) -> Result<(), Error> 
     latencies.sort_unstable();
     let cores = (cpu(client).await - before).as_secs_f64() / began.elapsed().as_secs_f64();
     let (p50, p99) = (latencies[latencies.len() / 2], latencies[latencies.len() * 99 / 100]);
-    println!(
-        "{GROUPS} groups joined in {joining:.0?}; {positions} positions each a second: {cores:.2} cores, p50 {p50:.1?}, p99 {p99:.1?}"
-    );
+    print!("{GROUPS} groups joined in {joining:.0?}; {positions} positions each, {layout:?}: ");
+    println!("{} saves, {cores:.2} cores, p50 {p50:.1?}, p99 {p99:.1?}", latencies.len());
     try_join_all(members.into_iter().map(Consumer::leave)).await.map(drop)
 }
 

@@ -155,6 +155,30 @@ async fn members_count_each_event_once_while_every_node_is_killed_in_turn() {
 }
 
 #[tokio::test]
+async fn a_member_finds_the_heir_of_a_frozen_coordinator() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    kore.append_to_each(1).await;
+    let mut first = kore.member().join().await.unwrap();
+    let in_hand = take(&mut first, 5).await;
+    let coordinator = kore.client.map().catalog.partition_of_group(GROUP).0 as usize % 3;
+    kore.nodes.freeze(coordinator);
+
+    let mut second = kore
+        .stranger()
+        .await
+        .consumer(GROUP, STREAM)
+        .session_timeout(PATIENCE)
+        .join()
+        .await
+        .unwrap();
+    committed(first.commit(counting(&in_hand)).await);
+    poll_until_it_holds(&mut first, 3).await;
+    poll_until_it_holds(&mut second, 2).await;
+    assert!(second.partitions().iter().all(|it| it.start == Start::Offset(Offset(1))));
+}
+
+#[tokio::test]
 async fn a_silent_member_is_replaced_and_a_start_at_the_end_is_kept() {
     let kore = Kore::start(1).await;
     kore.append_to_each(1).await;

@@ -43,7 +43,7 @@ impl Client {
         let (mut missing, mut groups) = (BTreeSet::from_iter(all.clone()), BTreeMap::new());
         let options = Options { timeout: self.timeout, direct: true };
         let gathering = async {
-            let mut patience = PATIENCE;
+            let mut patience = self.patience();
             while !missing.is_empty() {
                 let map = self.map();
                 let replicas = missing.iter().filter_map(|&it| map.placement(it.into()));
@@ -70,6 +70,11 @@ impl Client {
         GroupList { groups: groups.into_values().collect(), partitions }
     }
 
+    /// It leaves time to try another node.
+    fn patience(&self) -> Duration {
+        PATIENCE.min(self.timeout / 2)
+    }
+
     /// `is_in_doubt` says at every moment whether some copy may have been acted on unanswered.
     async fn keep_asking(
         &self,
@@ -78,7 +83,7 @@ impl Client {
         hold: Duration,
         is_in_doubt: &mut bool,
     ) -> Reply {
-        let (group, mut patience) = (GroupId::from(partition), PATIENCE);
+        let (group, mut patience) = (GroupId::from(partition), self.patience());
         loop {
             if let Some(node) = self.driver.with(|dispatcher| dispatcher.locate(group)) {
                 let was_in_doubt = *is_in_doubt;

@@ -140,6 +140,7 @@ impl Consumer {
     /// Takes back all that has been polled and neither committed nor saved, so that it comes again.
     pub fn rewind(&mut self) {
         self.holdings.stake();
+        self.catch_up();
     }
 
     /// Saves the positions after all that has been polled, with nothing else.

@@ -48,11 +48,14 @@ impl Saver {
         for some in Vec::from_iter(advances.into_values()).chunks(limits::BATCH_PARTS) {
             let batch = Batch::new().save(self.terms.progress(&member, some.to_vec()));
             let outcome = self.terms.client.receipt(batch).await;
+            // Only a member that has been replaced is fenced here, and it holds nothing.
             if matches!(outcome, Ok(_) | Err(Error::Rejected(Rejection::Fenced { .. }))) {
                 let due = &mut self.due.lock().advances;
-                some.iter().for_each(|it| {
-                    _ = (due.get(&it.partition) == Some(it)).then(|| due.remove(&it.partition))
-                });
+                for advance in some {
+                    if due.get(&advance.partition) == Some(advance) {
+                        due.remove(&advance.partition);
+                    }
+                }
             }
             outcome?;
         }
