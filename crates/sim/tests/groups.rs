@@ -7,8 +7,8 @@ use kore_groups::{
     Protocol, Reply, Request, State, Subscription, Sync,
 };
 use kore_model::{
-    Advance, Append, Batch, Event, Generation, Name, Offset, PartitionId, Progress, RequestId,
-    Saved, StreamPartition,
+    Advance, Append, Batch, Event, Generation, Name, Offset, PartitionId, Progress, Rejection,
+    RequestId, Response, Saved, StreamPartition,
 };
 use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, STREAM, Shape, World};
 
@@ -274,5 +274,34 @@ fn a_group_that_waits_for_a_stuck_batch_holds_up_no_other() -> Judgement {
     };
     assert!(matches!(ask(heartbeat("silent"), SESSION + Duration::from_secs(1))?, Some(Ok(_))));
     assert_eq!(ask(save(None, 0), Duration::ZERO)?, Some(Ok(Answer::Done)));
+    story.0.settle()
+}
+
+#[test]
+fn a_kafka_member_saves_in_a_batch_for_as_long_as_it_holds_the_partition() -> Judgement {
+    let mut story = Story::new()?;
+    let [holder, other] = story.stable_pair()?;
+    let commit = |story: &mut Story, by: &Credentials, to| {
+        let advances = vec![Advance {
+            partition: FIRST,
+            generation: by.generation,
+            from: None,
+            to: Offset(to),
+        }];
+        let progress = Progress {
+            group: GROUP.into(),
+            member: by.member.clone(),
+            stream: STREAM.into(),
+            advances,
+        };
+        let id = RequestId::Chosen { name: to.to_string().into(), keep: FOR_EVER };
+        story.0.call(kore_model::Request::Batch(Batch::new().save(progress).with_id(id)), PATIENCE)
+    };
+    let fenced = Response::Verdict(Err(Rejection::Fenced { position: 0 }));
+    assert!(matches!(commit(&mut story, &holder, 1)?, Response::Verdict(Ok(_))));
+    assert_eq!(commit(&mut story, &other, 2)?, fenced);
+    story.ask(Request::Leave { member: holder.member.clone(), instance: None })?.unwrap();
+    assert_eq!(commit(&mut story, &holder, 3)?, fenced);
+    assert_eq!(story.position()?, Some(Offset(1)));
     story.0.settle()
 }
