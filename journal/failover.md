@@ -33,7 +33,7 @@ its time, and for each shard its rounds, jobs and letters.
 
 ## Measured
 
-Single runs of 2 to 4 s on one 32-core VM, whose capacity was about 100,000 a second. Times are in ms.
+Single runs of 2 to 5 s on one 32-core VM, whose capacity was about 100,000 a second. Times are in ms.
 Those marked * had two million records preloaded. All were verified, and no update failed.
 
 | build | rate | fault | write pause | bystanders | slowest update |
@@ -50,8 +50,10 @@ Those marked * had two million records preloaded. All were verified, and no upda
 | and 4 and 5, as in `a473ec7` | 80,000 | kill* | 84 | 93 | 521 |
 | | | freeze | 224 | 37 | 786 |
 | | | cut off | 214 | 63 | 810 |
+| `43798f2`, with other gains in speed | 80,000 | kill* | 70 | 35 | 503 |
+| | | freeze* | 248 | 51 | 776 |
 
-There were 1.007 to 1.032 attempts for each commit, and exactly the 171 elections that were needed.
+There were 1.002 to 1.04 attempts for each commit, and exactly the 171 elections that were needed.
 
 ## What was tried and dropped
 
