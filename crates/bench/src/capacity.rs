@@ -1,25 +1,29 @@
 //! Carries out the search for capacity, each trial on a fresh cluster if it is a local one.
+//!
+//! The generators of a team all get the same reports, and so all make the same trials.
 
 use std::time::Duration;
 
 use crate::job::{ACKNOWLEDGED_WITHIN, DELIVERED_WITHIN};
-use crate::plan::{GiveUp, Plan};
+use crate::plan::{GiveUp, Place, Plan};
 use crate::progress::note;
 use crate::report::Limit;
 use crate::run::run;
 use crate::search::{Search, Trial};
+use crate::team::Team;
 use crate::{Error, Report};
 
 const PROBE_WARM_UP: Duration = Duration::from_secs(2);
 const PROBE_DURATION: Duration = Duration::from_secs(5);
 
 /// Returns the report of the fastest full run that passed, or of any trial that saw a wrong answer.
-pub async fn find(full: Plan) -> Result<Report, Error> {
+pub async fn find(mut full: Plan, team: &mut Team) -> Result<Report, Error> {
     let mut search = Search::default();
     let (mut best, mut limit) = (None, Limit::Latency);
     while let Some(trial) = search.next() {
         note(format_args!("== {trial}"));
-        let report = run(&plan_of(trial, &full)).await?;
+        let report = run(&plan_of(trial, &full), team).await?;
+        full.is_preloaded |= matches!((trial, &full.place), (Trial::Confirm(_), Place::Servers(_)));
         if report.findings.violations > 0 {
             return Ok(report);
         }

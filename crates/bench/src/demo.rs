@@ -5,10 +5,11 @@ use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::plan::{GiveUp, Local, Place, Plan, cores};
+use crate::plan::{GiveUp, KEPT_BYTES, Local, Place, Plan, cores};
 use crate::progress::note;
 use crate::report::or_dash;
 use crate::run::{Fault, run};
+use crate::team::Team;
 use crate::{Error, Report};
 
 const RATE_PER_CORE: u64 = 250;
@@ -48,6 +49,7 @@ impl Demo {
             reads: None,
             replay: false,
             preload: 0,
+            is_preloaded: false,
             uniform: false,
             hot_moves: None,
             burst: 1,
@@ -56,12 +58,14 @@ impl Demo {
             seed: rand::random::<u32>().into(),
             fault: Some(Fault::KillHotLeader),
             fault_after: self.duration / 3,
+            expects_faults: false,
             keep_for: None,
+            keep_bytes: KEPT_BYTES,
             keeps_diary: false,
             plant: None,
             give_up: GiveUp::Never,
         };
-        Ok(Story { report: run(&plan).await? })
+        Ok(Story { report: run(&plan, &mut Team::alone()).await? })
     }
 }
 

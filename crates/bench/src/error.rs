@@ -12,7 +12,9 @@ pub enum Error {
     Io(#[from] io::Error),
     #[error("the stream `payments` exists, and does not span all of the cluster's partitions")]
     NarrowStream,
-    #[error("the clients need {needed} open files, and the limit is {limit}; use fewer --clients")]
+    #[error(
+        "the clients need {needed} open files, and the limit is {limit}; use fewer --clients, or more --generators"
+    )]
     TooFewFiles { needed: u64, limit: u64 },
     #[error(
         "only {free_mb} MB of disk are free, and {needed_mb} MB are needed to start; see --dir"
@@ -26,6 +28,16 @@ pub enum Error {
     NoNamespaces,
     #[error("no node says that it leads the hot partition")]
     NoHotLeader,
+    #[error("there is no generator {index} among {of}; they are counted from 0")]
+    NoSuchGenerator { index: usize, of: usize },
+    #[error("generators {0:?} did not turn up")]
+    MissingGenerators(Vec<usize>),
+    #[error("generator {0} was started twice, or with other flags than the first")]
+    OddGenerator(usize),
+    #[error("lost touch with generator {generator}, whose own output may say why: {cause}")]
+    LostGenerator { generator: usize, cause: io::Error },
+    #[error("each generator needs a client of its own")]
+    TooFewClients,
     #[error("no rate passed a full-length run")]
     NoCapacity,
     #[error("interrupted")]

@@ -2,7 +2,8 @@
 //!
 //! `job` says what to send, `verify` judges the answers, `measure` makes figures of their times
 //! and `search` picks rates: these four are pure. `load` is the clients and consumers, and `run`
-//! takes a cluster through one run. All of it sees Kore as any application does.
+//! takes a cluster through one run, which a `team` of processes may share.
+//! All of it sees Kore as any application does.
 
 mod capacity;
 mod crowd;
@@ -20,6 +21,7 @@ mod report;
 mod run;
 mod search;
 mod seating;
+mod team;
 mod transfers;
 mod verify;
 

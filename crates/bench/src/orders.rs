@@ -6,6 +6,7 @@ use std::os::unix::process::CommandExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use bytesize::ByteSize;
 use clap::builder::RangedU64ValueParser;
 use clap::{ArgGroup, value_parser};
 use humantime::parse_duration;
@@ -14,8 +15,9 @@ use kore_local::network;
 use crate::job::Label;
 use crate::load::Plant;
 use crate::node_flags::NodeFlags;
-use crate::plan::{GiveUp, Place, Plan};
+use crate::plan::{GiveUp, KEPT_BYTES, Place, Plan};
 use crate::run::{self, Fault};
+use crate::team::TeamFlags;
 use crate::{Error, Report, capacity};
 
 /// The label, and enough chance to tell any two events apart.
@@ -29,7 +31,8 @@ const EVENT_BYTES_MIN: u64 = Label::BYTES as u64 + 16;
 #[command(after_help = "Examples:
   kore bench orders --local 3 --rate 10000
   kore bench orders --local 3 --find-capacity --json
-  kore bench orders --local 3 --rate 10000 --fault kill-hot-leader")]
+  kore bench orders --local 3 --rate 10000 --fault kill-hot-leader
+  kore bench orders --servers a:7420 --rate 50000 --generators 4 --generator 0 --first b:7400")]
 pub struct Orders {
     /// Start a cluster of this many nodes, and delete it afterwards
     #[arg(long, value_name = "NODES", group = "cluster", value_parser = positive())]
@@ -70,6 +73,9 @@ pub struct Orders {
     /// Lasting records of 667 bytes to put in the table first
     #[arg(long, value_name = "RECORDS", default_value_t = 2_000_000)]
     preload: u64,
+    /// An earlier run has put those records there: only read some back
+    #[arg(long, conflicts_with = "local")]
+    preloaded: bool,
     /// Make all merchants alike, rather than give one 30% of the updates
     #[arg(long)]
     uniform: bool,
@@ -91,6 +97,9 @@ pub struct Orders {
     /// Keep events for only this long [default: as long as fits the disk]
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     keep: Option<Duration>,
+    /// Keep only this much of each partition's events
+    #[arg(long, value_name = "SIZE", default_value_t = KEPT_BYTES)]
+    keep_bytes: ByteSize,
     /// Sample memory, disk and latency every five seconds, and draw them in this SVG file
     #[arg(long, value_name = "FILE")]
     timeline: Option<PathBuf>,
@@ -100,6 +109,9 @@ pub struct Orders {
     /// Spoil one update on the benchmark's side, to see verification fail
     #[arg(long, conflicts_with = "find_capacity")]
     plant: Option<Plant>,
+    /// Look out for nodes that something else kills or restarts, and say what each fault cost
+    #[arg(long, conflicts_with_all = ["local", "find_capacity"])]
+    expect_faults: bool,
 
     /// Harm the cluster a third of the way through the measurement
     #[arg(long, conflicts_with_all = ["servers", "find_capacity"], help_heading = "Local cluster")]
@@ -109,6 +121,8 @@ pub struct Orders {
     fault_after: Option<Duration>,
     #[command(flatten)]
     nodes: NodeFlags,
+    #[command(flatten)]
+    team: TeamFlags,
 }
 
 impl Orders {
@@ -121,10 +135,14 @@ impl Orders {
         }
         // Now, so that a long run is not lost to a mistyped path.
         let picture = self.timeline.as_ref().map(File::create).transpose()?;
-        let find_capacity = self.find_capacity;
-        let plan = self.plan();
-        let report =
-            if find_capacity { capacity::find(plan).await } else { run::run(&plan).await }?;
+        let (find_capacity, team, mut plan) = (self.find_capacity, self.team.clone(), self.plan());
+        let team = &mut team.assemble(&plan.terms()).await?;
+        plan.seed = team.adopt(plan.seed).await?;
+        let report = if find_capacity {
+            capacity::find(plan, team).await
+        } else {
+            run::run(&plan, team).await
+        }?;
         if let Some(mut file) = picture {
             file.write_all(report.chart().to_string().as_bytes())?;
         }
@@ -144,6 +162,7 @@ impl Orders {
             reads: self.reads,
             replay: self.replay,
             preload: self.preload,
+            is_preloaded: self.preloaded,
             uniform: self.uniform,
             hot_moves: self.hot_moves,
             burst: self.burst,
@@ -151,9 +170,11 @@ impl Orders {
             event_bytes: self.event_bytes,
             seed: self.seed.unwrap_or_else(|| rand::random::<u32>().into()),
             keep_for: self.keep,
+            keep_bytes: self.keep_bytes,
             keeps_diary: self.timeline.is_some(),
             fault: self.fault,
             fault_after: self.fault_after.unwrap_or(self.duration / 3).min(self.duration),
+            expects_faults: self.expect_faults,
             plant: self.plant,
             give_up: GiveUp::Never,
         }

@@ -11,6 +11,8 @@ use crate::run::Fault;
 
 /// A node's default, on all but a small disk.
 const LOG_SIZE: ByteSize = ByteSize::gib(4);
+/// Some twenty seconds of the hot partition at 250,000 updates a second.
+pub const KEPT_BYTES: ByteSize = ByteSize::mib(512);
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -27,6 +29,8 @@ pub struct Plan {
     pub reads: Option<usize>,
     pub replay: bool,
     pub preload: u64,
+    /// By an earlier run.
+    pub is_preloaded: bool,
     pub uniform: bool,
     pub hot_moves: Option<Duration>,
     /// The rate is this many times higher for a tenth of each second.
@@ -37,10 +41,14 @@ pub struct Plan {
     pub seed: u64,
     /// The stream's retention. By default, as long as fits the disk.
     pub keep_for: Option<Duration>,
+    /// Of each stream partition.
+    pub keep_bytes: ByteSize,
     pub keeps_diary: bool,
     pub fault: Option<Fault>,
     /// From the start of the measurement.
     pub fault_after: Duration,
+    /// From outside.
+    pub expects_faults: bool,
     pub plant: Option<Plant>,
     pub give_up: GiveUp,
 }
@@ -92,6 +100,12 @@ impl Local {
 impl Plan {
     pub fn length(&self) -> Duration {
         self.warm_up + self.duration
+    }
+
+    /// All that the generators of one run must agree on.
+    pub fn terms(&self) -> String {
+        let place = Place::Servers(Vec::new());
+        format!("{:?}", Self { place, threads: None, seed: 0, plant: None, ..self.clone() })
     }
 }
 

@@ -6,11 +6,11 @@ use std::fmt::{self, Display};
 use std::time::Duration;
 
 use kore_chart::Chart;
-use serde::{Serialize, Serializer};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::measure::Moment;
 use crate::run::diary::{self, Sample};
-use crate::run::{Fault, Rejoin};
+use crate::run::{Aftermath, Fault, Rejoin};
 use crate::verify::{Findings, Verdict};
 
 #[derive(Clone, Debug, Serialize)]
@@ -23,6 +23,7 @@ pub struct Report {
     pub(crate) failed: u64,
     pub(crate) consumer_p50_ms: Option<Millis>,
     pub(crate) consumer_p99_ms: Option<Millis>,
+    pub(crate) clock_uncertainty_ms: Option<Millis>,
     pub(crate) replayed_per_s: Option<f64>,
     pub(crate) replays: Option<u64>,
     pub(crate) lateness_p50_ms: Option<Millis>,
@@ -58,6 +59,8 @@ pub struct Report {
     pub(crate) setting: Setting,
     pub(crate) seconds: Vec<Moment>,
     pub(crate) around_fault: Option<Vec<Moment>>,
+    /// Those that came from outside.
+    pub(crate) faults: Vec<Aftermath>,
     pub(crate) timeline: Vec<Sample>,
 }
 
@@ -68,6 +71,7 @@ pub struct Setting {
     pub duration_s: f64,
     pub nodes: usize,
     pub partitions: u32,
+    pub generators: usize,
     pub clients: usize,
     pub groups: usize,
     pub reads: usize,
@@ -93,7 +97,7 @@ pub enum Limit {
 }
 
 /// May be infinite.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Deserialize)]
 pub struct Millis(pub f64);
 
 impl Millis {
@@ -193,6 +197,13 @@ impl Display for Report {
         writeln!(f, "latency     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")?;
         let [p50, p99] = [self.consumer_p50_ms, self.consumer_p99_ms].map(or_dash);
         writeln!(f, "consumers   p50 {p50}, p99 {p99}")?;
+        if let Some(doubt) = self.clock_uncertainty_ms {
+            let generators = self.setting.generators;
+            writeln!(
+                f,
+                "            give or take {doubt}, between {generators} generators' clocks"
+            )?;
+        }
         if let Some((rate, replays)) = self.replayed_per_s.zip(self.replays) {
             writeln!(f, "replays     {rate} events/s; {replays} came to the end")?;
         }
@@ -204,6 +215,7 @@ impl Display for Report {
         if self.setting.fault.is_some() {
             self.write_fault(f)?;
         }
+        self.faults.iter().try_for_each(|fault| fault.fmt(f))?;
         writeln!(
             f,
             "setting     {nodes} node(s), {partitions} partitions, {clients} clients, seed {seed}"

@@ -19,7 +19,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use cluster::Cluster;
 pub use options::{Host, Options};
-pub use ports::{Reservation, reserve_port};
+pub use ports::{Reservation, reserve, reserve_port};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

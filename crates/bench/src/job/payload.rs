@@ -38,9 +38,25 @@ const ORDERS: Kind = b"orders";
 const STORES: Kind = b"stores";
 
 /// Drawn afresh whatever the seed, so that no two runs share a key or a value, and several can
-/// share a cluster.
+/// share a cluster. The generators of one run differ in its lowest bits, which are their numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RunId(pub u64);
+
+impl RunId {
+    pub const GENERATORS_MAX: u64 = 1 << 12;
+
+    pub fn for_generator(self, generator: usize) -> Self {
+        Self(self.0 - self.0 % Self::GENERATORS_MAX + generator as u64)
+    }
+
+    pub fn generator(self) -> usize {
+        (self.0 % Self::GENERATORS_MAX) as usize
+    }
+
+    pub fn is_same_run(self, other: Self) -> bool {
+        self.for_generator(0) == other.for_generator(0)
+    }
+}
 
 /// The start of each event's value, from which a consumer times it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -131,8 +147,13 @@ impl Payloads {
         in_table(key(ORDERS, self.run, order.number).to_vec())
     }
 
+    pub fn hot_partition(&self) -> PartitionId {
+        self.catalog.partition_of_key(Merchant::HOT.to_string().as_bytes())
+    }
+
+    /// All generators add to the same one.
     pub fn balance_key(&self, merchant: Merchant) -> Key {
-        Key::new(TABLE, format!("balance/{:016x}/{{{merchant}}}", self.run.0))
+        Key::new(TABLE, format!("balance/{:016x}/{{{merchant}}}", self.run.for_generator(0).0))
     }
 }
 

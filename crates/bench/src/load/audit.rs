@@ -35,10 +35,14 @@ pub async fn status(shared: &Shared, client: &Client, order: Order) {
     key(shared, client, &shared.payloads.status_key(&order), order.status).await;
 }
 
-/// Once every update has ended: the orders that were left part-way, and the merchants' balances.
+/// Once every update has ended: the orders that were left part-way.
 pub async fn remainder(shared: &Shared, client: &Client) {
     let orders = shared.waiting.iter().flat_map(|queue| std::iter::from_fn(|| queue.lock().pop()));
     stream::iter(orders).for_each_concurrent(AT_ONCE, |order| status(shared, client, order)).await;
+}
+
+/// Once every generator's payments are known.
+pub async fn balances(shared: &Shared, client: &Client) {
     let merchants = stream::iter(shared.verifier.paid());
     merchants.for_each_concurrent(AT_ONCE, |merchant| balance(shared, client, merchant)).await;
 }

@@ -26,6 +26,10 @@ impl Clock {
         Self(std::time::Instant::now())
     }
 
+    pub fn restarted_at(self, zero: Instant) -> Self {
+        Self(self.0 + (zero - Instant(0)))
+    }
+
     pub fn now(self) -> Instant {
         Instant(0) + self.0.elapsed()
     }

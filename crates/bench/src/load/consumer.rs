@@ -107,7 +107,8 @@ impl Group {
 
 impl Examiner {
     fn take(&mut self, page: &Page) -> Result<(), Error> {
-        let Shared { clock, verifier, saboteur, struck, .. } = &*self.shared;
+        let Shared { clock, verifier, saboteur, struck, leaders, pauses, .. } = &*self.shared;
+        let leaders = pauses.as_ref().map(|_| leaders.lock().clone()).filter(|it| !it.is_empty());
         let (mut records, mut tally, now) = (page.records(), self.tally.lock(), clock.now());
         self.deliveries.clear();
         while let Some(record) = records.glimpse().transpose()? {
@@ -115,10 +116,15 @@ impl Examiner {
                 continue;
             }
             let (label, delivery) = examine(&self.shared, record);
-            if let Some(Label { intended, partitions, .. }) = label {
+            if let Some(label @ Label { partitions, .. }) = label {
+                let intended = self.shared.intended(&label);
                 let is_bystander =
                     struck.get().is_some_and(|it| !partitions.iter().any(|p| it.contains(p)));
                 tally.delivered(intended, is_bystander, now);
+                if let Some(leaders) = &leaders {
+                    let touched = partitions.map(|it| *leaders.get(it.0 as usize)?);
+                    tally.bystanders.record(touched, now - intended);
+                }
             }
             self.deliveries.push(delivery);
         }
@@ -141,7 +147,8 @@ pub fn examine(
     shared: &Shared,
     Glimpse { offset, key, value, .. }: Glimpse,
 ) -> (Option<Label>, Delivery) {
-    let label = value.and_then(Label::read).filter(|label| label.run == shared.payloads.run);
+    let label =
+        value.and_then(Label::read).filter(|label| label.run.is_same_run(shared.payloads.run));
     (label, Delivery { offset, fingerprint: label.map(|_| fingerprint(key, value)) })
 }
 

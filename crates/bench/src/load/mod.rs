@@ -14,6 +14,7 @@ mod shared;
 use std::collections::BTreeMap;
 use std::io;
 use std::iter::repeat;
+use std::ops::{Add, Sub};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -25,6 +26,7 @@ use kore_model::StreamPartition;
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use self::clock::Clock;
@@ -36,9 +38,10 @@ pub use self::plant::Plant;
 pub use self::shared::Shared;
 use crate::Error;
 use crate::job::{Audience, STREAM};
-use crate::measure::{Latencies, Tally};
+use crate::measure::{Bystanders, Latencies, Tally};
 use crate::plan::Plan;
 use crate::seating::Seating;
+use crate::team::Team;
 
 /// These keep a lane about two-thirds busy. An idler one loses its core between rounds, and with it
 /// all that was cached. What a lane adds to an update's start is reported as lateness.
@@ -71,17 +74,33 @@ pub struct Offering {
     go_on: watch::Sender<()>,
 }
 
-/// Of batches, since the run began.
-#[derive(Clone, Copy, Debug)]
+/// Of batches.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Attempts {
     copies: u64,
     verdicts: u64,
 }
 
 impl Attempts {
-    pub fn per_commit_since(self, earlier: Self) -> Option<f64> {
-        let verdicts = self.verdicts.checked_sub(earlier.verdicts).filter(|&count| count > 0)?;
-        Some((self.copies - earlier.copies) as f64 / verdicts as f64)
+    pub fn per_commit(self) -> Option<f64> {
+        (self.verdicts > 0).then(|| self.copies as f64 / self.verdicts as f64)
+    }
+}
+
+impl Add for Attempts {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        Self { copies: self.copies + other.copies, verdicts: self.verdicts + other.verdicts }
+    }
+}
+
+impl Sub for Attempts {
+    type Output = Self;
+
+    fn sub(self, earlier: Self) -> Self {
+        let verdicts = self.verdicts.saturating_sub(earlier.verdicts);
+        Self { copies: self.copies - earlier.copies, verdicts }
     }
 }
 
@@ -96,45 +115,47 @@ impl Load {
         plan: &Plan,
         client: &Client,
         seating: &Seating,
+        team: &mut Team,
     ) -> Result<(Self, Offering), Error> {
         let map = client.map();
         let seeds: Vec<String> = map.nodes().map(|(_, member)| member.address.clone()).collect();
-        let needed = ((plan.clients + 3 * plan.groups) * seeds.len()) as u64 + OTHER_FILES;
+        let share = team.share;
+        let (own_clients, own_groups) = (share.hand(plan.clients).len(), share.hand(plan.groups));
+        let own_rate = plan.rate * own_clients as u64 / plan.clients as u64;
+        let needed = ((own_clients + 3 * own_groups.len()) * seeds.len()) as u64 + OTHER_FILES;
         let limit = kore_local::raise_open_files_limit();
         if needed > limit {
             return Err(Error::TooFewFiles { needed, limit });
         }
         let seats = if seating.gateways.is_empty() { usize::MAX } else { seating.gateways.len() };
-        let threads = plan.threads.unwrap_or(Self::gateways(plan).min(seats));
+        let threads = plan.threads.unwrap_or(GATEWAYS.lanes_for(own_rate).clamp(1, seats));
         let seats = seating.gateways.chunks(1).cycle();
-        let writers = GATEWAYS.open(threads.min(plan.clients), plan.rate, seats)?;
+        let writers = GATEWAYS.open(threads.min(own_clients), own_rate, seats)?;
         if threads > 1 {
             seating.among_others(|| kore_heap::keep_warm(u64::MAX))?;
         }
         let audience = Audience::new(plan.groups, plan.reads, map.catalog.partitions);
-        let deliveries = plan.rate * audience.reads as u64;
-        let threads = CONSUMERS.lanes_for(deliveries).min(plan.groups);
+        let deliveries =
+            (plan.rate * audience.reads as u64).div_ceil(share.of.min(plan.groups) as u64);
+        let threads = CONSUMERS.lanes_for(deliveries).min(own_groups.len());
         let readers = CONSUMERS.open(threads, deliveries, repeat(&seating.others[..]))?;
 
         let starts = audit::end_offsets(client).await.map_err(Error::cannot("read the stream"))?;
         let connecting = writers.iter().enumerate().map(|(number, lane)| {
-            let count = (number..plan.clients).step_by(writers.len()).count();
+            let count = (number..own_clients).step_by(writers.len()).count();
             lane.start(connect(seeds.clone(), count))
         });
         let clients = try_join_all(connecting).await.map_err(Error::cannot("connect a client"))?;
-        let join = |group: usize| {
-            readers[group % readers.len()].start(Group::join(
-                seeds.clone(),
-                audience,
-                group,
-                starts.clone(),
-            ))
+        let join = |(group, lane): (usize, &Lane)| {
+            lane.start(Group::join(seeds.clone(), audience, group, starts.clone()))
         };
-        let joined = stream::iter(0..plan.groups).map(join).buffered(CONNECTING_AT_ONCE);
+        let joined = stream::iter(own_groups.zip(readers.iter().cycle()))
+            .map(join)
+            .buffered(CONNECTING_AT_ONCE);
         let joined: Vec<_> = joined.try_collect().await.map_err(Error::cannot("join a group"))?;
 
-        let shared =
-            Arc::new(Shared::new(plan, map.catalog.clone(), audience, &starts, writers.len()));
+        let shared = Shared::new(plan, team, map.catalog.clone(), audience, &starts, writers.len());
+        let shared = Arc::new(shared.await?);
         let tally = |_| Arc::new(Mutex::new(Tally::new(shared.measured.clone())));
         let deliveries: Vec<_> = readers.iter().map(tally).collect();
         let ((go_on, is_over), mut groups) = (watch::channel(()), Vec::new());
@@ -148,7 +169,7 @@ impl Load {
             groups.push(lane.start(replay::replay(shared.clone(), seeds.clone(), plan.groups)));
         }
         let (mut gateways, mut offers) = (Vec::new(), Vec::new());
-        let mut rng = SmallRng::seed_from_u64(plan.seed);
+        let mut rng = SmallRng::seed_from_u64(plan.seed ^ (share.index as u64).reverse_bits());
         for (number, (lane, clients)) in writers.iter().zip(clients).enumerate() {
             let rate = plan.rate as f64 * clients.len() as f64 / plan.clients as f64;
             gateways.push(Arc::new(Gateway::new(shared.clone(), number, clients)));
@@ -166,11 +187,18 @@ impl Load {
         self.shared.stopped.store(true, Ordering::Relaxed);
     }
 
-    /// Waits for the last updates and their events, and makes the checks that are left.
-    pub async fn finish(&self, offering: Offering, client: &Client) -> Result<(), Error> {
+    /// Waits for the last updates and their events, and makes the checks that are left. The first
+    /// generator then has the findings of all.
+    pub async fn finish(
+        &self,
+        offering: Offering,
+        client: &Client,
+        team: &mut Team,
+    ) -> Result<(), Error> {
         let Shared { verifier, clock, .. } = &*self.shared;
         try_join_all(offering.offers).await?;
         audit::remainder(&self.shared, client).await;
+        team.meet().await?;
         let ends = audit::end_offsets(client).await.map_err(Error::cannot("read the stream"))?;
         verifier.ends_at(&ends);
         let deadline = clock.now() + CONSUMERS_CATCH_UP_WITHIN;
@@ -183,6 +211,11 @@ impl Load {
         drop(offering.go_on);
         join_all(offering.groups).await;
         verifier.close();
+        let others = team.gather(&verifier.testimony()).await?;
+        if team.share.is_first() {
+            verifier.hear(others);
+            audit::balances(&self.shared, client).await;
+        }
         Ok(())
     }
 
@@ -200,6 +233,14 @@ impl Load {
         recent
     }
 
+    pub fn take_bystanders(&self) -> Bystanders {
+        let mut all = Bystanders::default();
+        self.deliveries
+            .iter()
+            .for_each(|it| all.absorb(&std::mem::take(&mut it.lock().bystanders)));
+        all
+    }
+
     /// How many measured updates were late so far.
     pub fn late(&self) -> u64 {
         let measured = &self.shared.measured;
@@ -212,6 +253,7 @@ impl Load {
         total
     }
 
+    /// Since the run began.
     pub fn attempts(&self) -> Attempts {
         let undecided = self.shared.undecided.load(Ordering::Relaxed);
         let counts = self.gateways.iter().flat_map(|gateway| &gateway.clients).map(Client::counts);

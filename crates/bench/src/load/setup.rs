@@ -14,8 +14,6 @@ use crate::job::{STREAM, TABLE, lasting_key, lasting_value};
 use crate::plan::Plan;
 use crate::progress::Progress;
 
-/// Of each stream partition: some twenty seconds of the hot one at 250,000 updates a second.
-const KEPT_BYTES: u64 = 512 << 20;
 /// Records are sorted by partition this many at a time, so that no batch spans two.
 const ROUND_RECORDS: u64 = 1 << 16;
 const BATCH_RECORDS: usize = 128;
@@ -25,7 +23,7 @@ const BATCHES_IN_FLIGHT: usize = 64;
 pub async fn create_names(client: &Client, plan: &Plan) -> Result<(), Error> {
     // No limit in bytes could trim the cold partitions and still leave the hot one a second.
     let age = plan.keep_for.unwrap_or(Retention::default().age);
-    let retention = Retention { age, bytes: Some(KEPT_BYTES) };
+    let retention = Retention { age, bytes: Some(plan.keep_bytes.as_u64()) };
     create_table(client).await?;
     for name in [STREAM].into_iter().chain(plan.plant.map(|_| DECOY_STREAM)) {
         create(patiently(|| client.create_stream(name, None, retention)).await)?;
@@ -44,10 +42,9 @@ pub async fn preload(
     numbers: Range<u64>,
     progress: &Progress,
 ) -> Result<(), Error> {
-    let (mut done, records) = (numbers.start, numbers.end);
+    let (mut done, records, end) = (0, numbers.end - numbers.start, numbers.end);
     let rounds = numbers.step_by(ROUND_RECORDS as usize);
-    let batches =
-        rounds.flat_map(|first| batches(client, first..records.min(first + ROUND_RECORDS)));
+    let batches = rounds.flat_map(|first| batches(client, first..end.min(first + ROUND_RECORDS)));
     // Tasks of their own, so that making the values is not the work of one thread.
     let spawn =
         async |keys| tokio::spawn(put(client.clone(), keys)).await.expect("it does not panic");

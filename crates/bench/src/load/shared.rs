@@ -1,18 +1,20 @@
 //! What all lanes share. Each lock covers one lane or one partition, and a few instructions.
 
 use std::ops::Range;
-use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use hashbrown::HashSet;
-use kore_model::{Catalog, Instant, Offset, PartitionId};
+use kore_model::{Catalog, Instant, NodeId, Offset, PartitionId};
 use parking_lot::Mutex;
 
 use super::clock::Clock;
 use super::plant::Saboteur;
-use crate::job::{Audience, Merchants, Payloads, RunId, Waiting};
+use crate::Error;
+use crate::job::{Audience, Label, Merchants, Payloads, RunId, Waiting};
 use crate::measure::WritePauses;
 use crate::plan::Plan;
+use crate::team::Team;
 use crate::verify::Verifier;
 
 #[derive(Debug)]
@@ -38,18 +40,24 @@ pub struct Shared {
     pub pauses: Option<WritePauses>,
     /// The partitions that the failed node led.
     pub struck: OnceLock<HashSet<PartitionId>>,
+    /// By partition, as they were before any recent fault. Kept only for faults from outside.
+    pub leaders: Mutex<Arc<[Option<NodeId>]>>,
+    /// By generator: what this one's clock has gained on that one's since the run started.
+    pub gains_us: Vec<AtomicI64>,
 }
 
 impl Shared {
-    /// Starts the clock.
-    pub fn new(
+    /// Starts the clock, once the whole team is ready.
+    pub async fn new(
         plan: &Plan,
+        team: &mut Team,
         catalog: Catalog,
         audience: Audience,
         starts: &[Offset],
         gateways: usize,
-    ) -> Self {
-        Self {
+    ) -> Result<Self, Error> {
+        let run = RunId(team.adopt(rand::random()).await?).for_generator(team.share.index);
+        Ok(Self {
             measured: Instant(0) + plan.warm_up..Instant(0) + plan.length(),
             merchants: if plan.uniform {
                 Merchants::Uniform
@@ -57,7 +65,7 @@ impl Shared {
                 Merchants::skewed(plan.hot_moves)
             },
             burst: plan.burst,
-            verifier: Verifier::new(starts, audience, plan.replay),
+            verifier: Verifier::new(starts, audience, plan.replay).sharing(team.share),
             audience,
             saboteur: Saboteur::new(plan.plant),
             waiting: (0..gateways).map(|_| Mutex::default()).collect(),
@@ -65,15 +73,25 @@ impl Shared {
             undecided: AtomicU64::new(0),
             replayed: AtomicU64::new(0),
             replays: AtomicU64::new(0),
-            pauses: plan.fault.map(|_| WritePauses::new(catalog.partitions)),
+            pauses: (plan.fault.is_some() || plan.expects_faults)
+                .then(|| WritePauses::new(catalog.partitions)),
             struck: OnceLock::new(),
+            leaders: Mutex::default(),
+            gains_us: (0..team.share.of).map(|_| AtomicI64::new(0)).collect(),
             payloads: Payloads {
-                run: RunId(rand::random()),
+                run,
                 catalog,
                 event_bytes: plan.event_bytes,
                 with_balance: plan.hot_balance,
             },
-            clock: Clock::start(),
-        }
+            clock: team.start_clock().await?,
+        })
+    }
+
+    /// When an update of this run should have begun, by this generator's clock.
+    pub fn intended(&self, label: &Label) -> Instant {
+        let gain = self.gains_us.get(label.run.generator());
+        let gain = gain.map_or(0, |gain| gain.load(Ordering::Relaxed));
+        Instant(label.intended.0.saturating_add_signed(gain))
     }
 }

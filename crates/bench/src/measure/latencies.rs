@@ -3,13 +3,40 @@
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
 
 const SIGNIFICANT_DIGITS: u8 = 3;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(from = "Counts", into = "Counts")]
 pub struct Latencies {
     finite_us: Histogram<u64>,
     infinite: u64,
+}
+
+/// The same, as it travels between generators.
+#[derive(Serialize, Deserialize)]
+struct Counts {
+    by_micros: Vec<(u64, u64)>,
+    infinite: u64,
+}
+
+impl From<Latencies> for Counts {
+    fn from(Latencies { finite_us, infinite }: Latencies) -> Self {
+        let counts =
+            finite_us.iter_recorded().map(|it| (it.value_iterated_to(), it.count_at_value()));
+        Self { by_micros: counts.collect(), infinite }
+    }
+}
+
+impl From<Counts> for Latencies {
+    fn from(Counts { by_micros, infinite }: Counts) -> Self {
+        let mut latencies = Self { infinite, ..Self::default() };
+        for (micros, count) in by_micros {
+            latencies.finite_us.record_n(micros, count).expect("it grows");
+        }
+        latencies
+    }
 }
 
 impl Default for Latencies {
@@ -67,5 +94,15 @@ mod tests {
         assert_eq!(latencies.quantile_ms(1.0), Some(f64::INFINITY));
         latencies.record(None);
         assert_eq!(latencies.quantile_ms(0.99), Some(f64::INFINITY));
+    }
+
+    #[test]
+    fn no_quantile_changes_on_the_way_to_another_generator() {
+        let mut sent = Latencies::default();
+        (0..1000).for_each(|n| sent.record((n > 0).then(|| Duration::from_micros(n * n))));
+        let received = Latencies::from(Counts::from(sent.clone()));
+        for quantile in [0.01, 0.5, 0.99, 0.999, 1.0] {
+            assert_eq!(received.quantile_ms(quantile), sent.quantile_ms(quantile));
+        }
     }
 }

@@ -1,10 +1,12 @@
 //! Turns the times of answers into figures. Pure.
 
+mod bystanders;
 mod latencies;
 mod pauses;
 mod tally;
 mod timeline;
 
+pub use bystanders::Bystanders;
 pub use latencies::Latencies;
 pub use pauses::WritePauses;
 pub use tally::Tally;

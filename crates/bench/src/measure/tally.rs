@@ -7,10 +7,11 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kore_model::Instant;
+use serde::{Deserialize, Serialize};
 
-use super::{Latencies, Timeline};
+use super::{Bystanders, Latencies, Timeline};
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
     measured: Range<Instant>,
     pub commits: u64,
@@ -21,6 +22,8 @@ pub struct Tally {
     /// Of the whole run, as are the rest.
     pub timeline: Timeline,
     pub slowest_bystander: Option<Duration>,
+    /// Emptied for each trace, if faults are expected from outside.
+    pub bystanders: Bystanders,
     /// Emptied by whoever shows progress.
     pub recent: Latencies,
     /// Likewise, by the diary and by a fault.

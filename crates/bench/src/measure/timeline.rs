@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kore_model::Instant;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::job::ACKNOWLEDGED_WITHIN;
 use crate::report::Millis;
@@ -15,11 +15,11 @@ const SECOND: Duration = Duration::from_secs(1);
 /// Latency has recovered when this many seconds in a row are each good.
 const GOOD_SECONDS: u32 = 3;
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Timeline(Vec<Moment>);
 
 /// The updates that were meant to start in some span, and have ended.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Moment {
     pub updates: u64,
     pub late: u64,

@@ -15,11 +15,10 @@ use super::meter::Meter;
 use super::rejoin::Rejoin;
 use super::testbed::Testbed;
 use crate::Error;
-use crate::job::Merchant;
 use crate::load::Shared;
 
 /// Retries are counted for this long after a fault.
-const AFTERMATH: Duration = Duration::from_secs(10);
+pub const AFTERMATH: Duration = Duration::from_secs(10);
 pub const POLL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -91,7 +90,7 @@ impl Run<'_> {
         };
         let count_attempts = async {
             clock.sleep_until(measured.end.min(at + AFTERMATH)).await;
-            self.load.attempts().per_commit_since(before)
+            (self.load.attempts() - before).per_commit()
         };
         let (harmed, attempts_per_commit) =
             tokio::join!(timeout(measured.end - at, harm_each), count_attempts);
@@ -104,7 +103,7 @@ impl Run<'_> {
         let Shared { payloads, struck, .. } = &*self.load.shared;
         let status = self.client.status().await;
         let leaders = status.leaders();
-        let hot = payloads.catalog.partition_of_key(Merchant::HOT.to_string().as_bytes());
+        let hot = payloads.hot_partition();
         let victim = leaders.get(&GroupId::Partition(hot)).ok_or(Error::NoHotLeader)?;
         let address = &status.map.members.get(victim).ok_or(Error::NoHotLeader)?.address;
         let led = leaders.iter().filter(|&(_, leader)| leader == victim);
@@ -163,7 +162,7 @@ impl Run<'_> {
 }
 
 /// Whether the node votes in all its groups, and has applied all that any node had a moment ago.
-fn has_caught_up(address: &str, earlier: &ClusterStatus, now: &ClusterStatus) -> bool {
+pub fn has_caught_up(address: &str, earlier: &ClusterStatus, now: &ClusterStatus) -> bool {
     let member = now.members.iter().find(|member| member.address == address);
     let Some(Ok(status)) = member.map(|member| &member.status) else { return false };
     let mut applied = BTreeMap::new();

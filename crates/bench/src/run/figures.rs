@@ -5,22 +5,28 @@ use std::time::Duration;
 
 use kore_model::Instant;
 
-use super::{Readings, Run};
+use super::{Aftermath, Readings, Run};
 use crate::job::{ACKNOWLEDGED_WITHIN, DELIVERED_WITHIN};
 use crate::load::Shared;
-use crate::measure::Latencies;
+use crate::measure::{Latencies, Tally};
 use crate::plan::{Place, cores};
 use crate::report::{Limit, Millis, Report, Setting};
+use crate::team::Team;
+use crate::verify::Findings;
+
+/// What all generators saw, added up.
+pub struct Account {
+    pub readings: Readings,
+    pub tally: Tally,
+    pub findings: Findings,
+    pub cut_short: Option<Limit>,
+    pub ended: Instant,
+}
 
 impl Run<'_> {
-    pub(super) fn report(
-        &self,
-        readings: Readings,
-        cut_short: Option<Limit>,
-        ended: Instant,
-    ) -> Report {
-        let Shared { measured, verifier, pauses, replayed, replays, .. } = &*self.load.shared;
-        let (tally, findings) = (self.load.tally(), verifier.findings());
+    pub(super) fn report(&self, account: Account, team: &Team) -> Report {
+        let Account { readings, tally, findings, cut_short, ended } = account;
+        let Shared { measured, pauses, replayed, replays, .. } = &*self.load.shared;
         let quantile = |of: &Latencies, quantile| of.quantile_ms(quantile).map(Millis);
         let commits = (tally.commits > 0).then_some(tally.commits as f64);
         let per_update = |amount: Option<f64>| Some(round(amount? / commits?, 1));
@@ -32,7 +38,7 @@ impl Run<'_> {
         let of_replays =
             |count: &AtomicU64| (self.plan.replay && ran_in_full).then(|| count.load(Relaxed));
         let per_second = |count: u64| round(count as f64 / self.plan.duration.as_secs_f64(), 1);
-        Report {
+        let report = Report {
             updates_per_s: ran_in_full.then(|| per_second(tally.commits)),
             p50_ms: quantile(&tally.updates, 0.5),
             p99_ms: p99,
@@ -41,6 +47,7 @@ impl Run<'_> {
             failed: tally.updates.infinite(),
             consumer_p50_ms: quantile(&tally.deliveries, 0.5),
             consumer_p99_ms: consumer_p99,
+            clock_uncertainty_ms: team.clock_uncertainty().map(Millis::from),
             replayed_per_s: of_replays(replayed).map(per_second),
             replays: of_replays(replays),
             lateness_p50_ms: quantile(&tally.lateness, 0.5),
@@ -49,7 +56,7 @@ impl Run<'_> {
             generator_cpu_us_per_update: per_update(micros(readings.generator_cpu)),
             disk_bytes_per_update: per_update(readings.disk_bytes.map(|bytes| bytes as f64)),
             peak_rss_mb: readings.peak_rss_bytes.map(|bytes| bytes >> 20),
-            attempts_per_commit: readings.attempts_per_commit.map(|ratio| round(ratio, 4)),
+            attempts_per_commit: readings.attempts.per_commit().map(|ratio| round(ratio, 4)),
             elections: readings.elections,
             write_pause_ms: strike.and(pauses.as_ref()).map(|pauses| pauses.take_longest().into()),
             bystander_consumer_pause_ms: tally.slowest_bystander.map(Millis::from),
@@ -72,14 +79,16 @@ impl Run<'_> {
             findings,
             cut_short,
             limited_by: None,
-            setting: self.setting(),
+            setting: self.setting(team),
             timeline: self.diary.samples(),
             seconds: tally.timeline.by_second(measured.start..measured.end.min(ended)),
             around_fault: strike.map(|strike| tally.timeline.around(strike.at)),
-        }
+            faults: self.aftermaths(&readings, &tally.timeline),
+        };
+        if report.faults.is_empty() { report } else { with_worst_of_faults(report) }
     }
 
-    fn setting(&self) -> Setting {
+    fn setting(&self, team: &Team) -> Setting {
         let (plan, map) = (self.plan, self.client.map());
         let fsync_delay = match &plan.place {
             Place::Local(local) => Some(local.fsync_delay.unwrap_or_default()),
@@ -91,6 +100,7 @@ impl Run<'_> {
             duration_s: plan.duration.as_secs_f64(),
             nodes: map.nodes().count(),
             partitions: map.catalog.partitions,
+            generators: team.share.of,
             clients: plan.clients,
             groups: plan.groups,
             reads: self.load.shared.audience.reads,
@@ -108,6 +118,29 @@ impl Run<'_> {
             fsync_delay_ms: fsync_delay.map(Millis::from),
         }
     }
+}
+
+fn with_worst_of_faults(report: Report) -> Report {
+    let all = || report.faults.iter();
+    let returned = all().filter(|fault| fault.returned_at_s.is_some());
+    Report {
+        write_pause_ms: worst(all(), |it| it.write_pause_ms),
+        bystander_consumer_pause_ms: worst(all(), |it| it.bystander_consumer_pause_ms),
+        recovery_s: worst(all(), |it| it.recovery_s),
+        attempts_per_commit_after_fault: worst(all(), |it| it.attempts_per_commit_after_fault),
+        catch_up_s: worst(returned, |it| it.catch_up_s),
+        around_fault: all().next().map(|first| first.around_fault.clone()),
+        ..report
+    }
+}
+
+/// `None` if any of them lacks the figure.
+fn worst<'a, T: PartialOrd>(
+    faults: impl Iterator<Item = &'a Aftermath>,
+    figure: fn(&Aftermath) -> Option<T>,
+) -> Option<T> {
+    let figures: Vec<_> = faults.map(figure).collect::<Option<_>>()?;
+    figures.into_iter().reduce(|worst, next| if next > worst { next } else { worst })
 }
 
 pub fn seconds(span: Duration) -> f64 {

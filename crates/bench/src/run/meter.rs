@@ -1,10 +1,10 @@
 //! What the nodes and the generator use, by their own accounts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_client::Client;
+use kore_client::{Client, ClusterStatus, NodeStatus};
 use kore_control::GroupId;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -13,6 +13,8 @@ pub struct Meter {
     client: Client,
     /// By address: the CPU time that each running node last gave.
     nodes: BTreeMap<String, Duration>,
+    /// Those of them that are not asked.
+    down: BTreeSet<String>,
     /// The highest that any node has given.
     terms: BTreeMap<GroupId, u64>,
     /// `None` once a node has failed to answer, as the sum would be too low.
@@ -33,24 +35,37 @@ impl Meter {
     pub fn new(client: Client) -> Self {
         let map = client.map();
         let nodes = map.nodes().map(|(_, node)| (node.address.clone(), Duration::ZERO)).collect();
-        Self { client, nodes, terms: BTreeMap::new(), used: Some(Usage::default()) }
+        Self {
+            client,
+            nodes,
+            down: BTreeSet::new(),
+            terms: BTreeMap::new(),
+            used: Some(Usage::default()),
+        }
     }
 
     pub async fn read(&mut self) -> Option<Usage> {
-        let asked = self.nodes.keys().map(|address| self.client.node_status(address));
-        let statuses = join_all(asked).await;
-        for replica in statuses.iter().flatten().flat_map(|status| &status.replicas) {
-            let term = self.terms.entry(replica.group).or_default();
-            *term = replica.term.max(*term);
-        }
-        for (last, status) in self.nodes.values_mut().zip(statuses) {
-            self.used = self.used.zip(status.ok()).map(|(used, status)| Usage {
-                cpu: used.cpu + status.cpu.saturating_sub(std::mem::replace(last, status.cpu)),
-                peak_rss_bytes: used.peak_rss_bytes.max(status.peak_rss_bytes),
-                elections: self.terms.values().sum(),
-            });
+        let asked: Vec<_> =
+            self.nodes.keys().filter(|it| !self.down.contains(*it)).cloned().collect();
+        let statuses = join_all(asked.iter().map(|address| self.client.node_status(address))).await;
+        for (address, status) in asked.iter().zip(statuses) {
+            match status {
+                Ok(status) => self.note(address, &status),
+                Err(_) => self.used = None,
+            }
         }
         self.used
+    }
+
+    /// For a cluster that others harm: a node that did not answer is down, until it does.
+    pub fn follow(&mut self, cluster: &ClusterStatus) {
+        self.down = self.nodes.keys().cloned().collect();
+        for member in &cluster.members {
+            if let Ok(status) = &member.status {
+                self.down.remove(&member.address);
+                self.note(&member.address, status);
+            }
+        }
     }
 
     /// Takes the last reading of a node that is about to fail.
@@ -62,6 +77,21 @@ impl Meter {
     /// For a node that has been started again.
     pub fn open(&mut self, address: &str) {
         self.nodes.insert(address.into(), Duration::ZERO);
+    }
+
+    fn note(&mut self, address: &str, status: &NodeStatus) {
+        for replica in &status.replicas {
+            let term = self.terms.entry(replica.group).or_default();
+            *term = replica.term.max(*term);
+        }
+        let last = self.nodes.insert(address.into(), status.cpu).unwrap_or_default();
+        // Less than before is a new process's.
+        let spent = status.cpu.checked_sub(last).unwrap_or(status.cpu);
+        self.used = self.used.map(|used| Usage {
+            cpu: used.cpu + spent,
+            peak_rss_bytes: used.peak_rss_bytes.max(status.peak_rss_bytes),
+            elections: self.terms.values().sum(),
+        });
     }
 }
 

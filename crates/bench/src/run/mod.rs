@@ -1,34 +1,37 @@
 //! One run, from an empty directory to its report.
 
+mod aftermath;
 pub mod diary;
 pub mod disk;
 mod fault;
 mod figures;
+mod lookout;
 mod meter;
+mod pulse;
+mod readings;
 mod rejoin;
 mod testbed;
 
-use std::time::Duration;
+use std::pin::pin;
 
 use kore_client::Client;
-use kore_model::Instant;
 
+pub use self::aftermath::Aftermath;
 use self::diary::Diary;
 pub use self::fault::Fault;
-use self::fault::Strike;
+use self::figures::Account;
 pub use self::figures::round;
 pub use self::meter::{Meter, Usage, own_cpu};
+use self::readings::Readings;
 pub use self::rejoin::Rejoin;
 pub use self::testbed::Testbed;
 use crate::Error;
-use crate::load::{Load, Shared, audit, setup};
-use crate::plan::{GiveUp, Place, Plan};
+use crate::load::{Load, audit, setup};
+use crate::measure::Tally;
+use crate::plan::{Place, Plan};
 use crate::progress::Progress;
-use crate::report::{Limit, Millis, Report, or_dash};
-
-const SECOND: Duration = Duration::from_secs(1);
-/// A cluster is swamped when this many seconds' worth of updates wait for it.
-const SWAMPED_SECONDS: u64 = 1;
+use crate::report::{Limit, Report};
+use crate::team::Team;
 
 struct Run<'a> {
     plan: &'a Plan,
@@ -39,37 +42,28 @@ struct Run<'a> {
     diary: Diary,
 }
 
-/// What is known only of a run that reached its end. Costs are of the measured span.
-#[derive(Clone, Copy, Debug, Default)]
-struct Readings {
-    server_cpu: Option<Duration>,
-    generator_cpu: Option<Duration>,
-    peak_rss_bytes: Option<u64>,
-    disk_bytes: Option<u64>,
-    elections: Option<u64>,
-    attempts_per_commit: Option<f64>,
-    strike: Option<Strike>,
-}
-
-/// Cleans up after itself, on Ctrl-C too.
-pub async fn run(plan: &Plan) -> Result<Report, Error> {
+/// Cleans up after itself, on Ctrl-C too. Every generator of the team gets the same report.
+pub async fn run(plan: &Plan, team: &mut Team) -> Result<Report, Error> {
     tokio::select! {
         biased;
         _ = tokio::signal::ctrl_c() => Err(Error::Interrupted),
-        report = run_to_end(plan) => report,
+        report = run_to_end(plan, team) => report,
     }
 }
 
-async fn run_to_end(plan: &Plan) -> Result<Report, Error> {
+async fn run_to_end(plan: &Plan, team: &mut Team) -> Result<Report, Error> {
+    if plan.clients < team.share.of {
+        return Err(Error::TooFewClients);
+    }
     let progress = &Progress::new();
     match &plan.place {
-        Place::Servers(seeds) => run_on(seeds, None, plan, progress).await,
+        Place::Servers(seeds) => run_on(seeds, None, plan, team, progress).await,
         Place::Local(local) => {
             let keep_for = testbed::fit(local, plan, progress)?;
             let testbed = Testbed::start(local, Load::gateways(plan))?;
             let plan = &Plan { keep_for, ..plan.clone() };
             let seeds = testbed.cluster.lock().addresses();
-            let report = run_on(&seeds, Some(&testbed), plan, progress).await;
+            let report = run_on(&seeds, Some(&testbed), plan, team, progress).await;
             // A node's death explains more than whatever followed from it.
             testbed.cluster.lock().check()?;
             report
@@ -81,20 +75,26 @@ async fn run_on(
     seeds: &[String],
     testbed: Option<&Testbed>,
     plan: &Plan,
+    team: &mut Team,
     progress: &Progress,
 ) -> Result<Report, Error> {
     let client = &Client::connect(seeds).await.map_err(Error::cannot("reach the cluster"))?;
     setup::create_names(client, plan).await?;
-    setup::preload(client, 0..plan.preload, progress).await?;
-    if let Some(testbed) = testbed.filter(|_| plan.preload > 0) {
-        testbed.settle(progress).await;
+    if !plan.is_preloaded {
+        setup::preload(client, team.share.slice(plan.preload), progress).await?;
+    }
+    team.meet().await?;
+    let mut meter = Meter::new(client.clone());
+    match testbed {
+        Some(testbed) if plan.preload > 0 => testbed.settle(progress).await,
+        None if team.share.is_first() => meter.follow(&client.status().await),
+        _ => {}
     }
     let seating = testbed.map(|testbed| testbed.seating.clone()).unwrap_or_default();
-    let (load, offering) = Load::start(plan, client, &seating).await?;
+    let (load, offering) = Load::start(plan, client, &seating, team).await?;
     let run = Run { plan, testbed, client, load: &load, progress, diary: Diary::default() };
-    let (readings, cut_short) = tokio::select! {
-        readings = run.measure() => (readings?, None),
-        limit = run.watch() => (Readings::default(), Some(limit?)),
+    let (mut readings, cut_short) = tokio::select! {
+        ending = run.see_through(meter, team) => ending?,
         never = run.keep_diary(), if plan.keeps_diary => never,
     };
     let ended = load.shared.clock.now();
@@ -102,81 +102,38 @@ async fn run_on(
         load.stop();
     }
     progress.show(1, 1, || "verifying what is left".into());
-    load.finish(offering, client).await?;
-    audit::preloaded(&load.shared.verifier, client, plan.preload).await;
-    Ok(run.report(readings, cut_short, ended))
+    load.finish(offering, client, team).await?;
+    if team.share.is_first() {
+        audit::preloaded(&load.shared.verifier, client, plan.preload).await;
+    }
+    readings.traces.extend(plan.expects_faults.then(|| run.trace()));
+    let account = Account {
+        readings: team.sum(readings, Readings::absorb).await?,
+        tally: team.sum(load.tally(), Tally::absorb).await?,
+        findings: team.adopt(load.shared.verifier.findings()).await?,
+        cut_short,
+        ended,
+    };
+    Ok(run.report(account, team))
 }
 
 impl Run<'_> {
-    /// Takes readings at both ends of the measured span, and causes the fault in between.
-    async fn measure(&self) -> Result<Readings, Error> {
-        let Shared { clock, measured, .. } = &*self.load.shared;
-        let mut meter = Meter::new(self.client.clone());
-        let disk_used = || self.testbed.map(Testbed::disk_used);
-        clock.sleep_until(measured.start).await;
-        let (attempts, cpu) = (self.load.attempts(), own_cpu());
-        let (first, disk) = (meter.read().await, disk_used());
-        let strike = match self.plan.fault.zip(self.testbed) {
-            Some((fault, testbed)) => Some(self.strike(fault, testbed, &mut meter).await?),
-            None => None,
+    /// Watching is never broken off, as that could leave the team in the middle of an exchange.
+    async fn see_through(
+        &self,
+        meter: Meter,
+        team: &mut Team,
+    ) -> Result<(Readings, Option<Limit>), Error> {
+        let mut measuring = pin!(self.measure(team.share.is_first().then_some(meter)));
+        let mut watching = pin!(self.watch(team));
+        let (readings, limit) = tokio::select! {
+            readings = &mut measuring => (Some(readings?), watching.await?),
+            limit = &mut watching => (None, limit?),
         };
-        clock.sleep_until(measured.end).await;
-        let attempts_per_commit = self.load.attempts().per_commit_since(attempts);
-        let (generator_cpu, last) = (Some(own_cpu() - cpu), meter.read().await);
-        Ok(Readings {
-            server_cpu: first.zip(last).map(|(first, last)| last.cpu - first.cpu),
-            generator_cpu,
-            peak_rss_bytes: last.map(|last| last.peak_rss_bytes),
-            disk_bytes: disk.zip(disk_used()).map(|(first, last)| last.saturating_sub(first)),
-            elections: first.zip(last).map(|(first, last)| last.elections - first.elections),
-            attempts_per_commit,
-            strike,
-        })
-    }
-
-    /// Shows progress each second. Returns only to end the run early.
-    async fn watch(&self) -> Result<Limit, Error> {
-        let Shared { clock, verifier, .. } = &*self.load.shared;
-        let mut now = Instant(0);
-        loop {
-            now = now + SECOND;
-            clock.sleep_until(now).await;
-            verifier.sweep(now);
-            self.show(now);
-            if let Some(testbed) = self.testbed {
-                testbed.cluster.lock().check()?;
-                if testbed.is_disk_full()? {
-                    return Ok(Limit::Disk);
-                }
-            }
-            if self.is_hopeless() {
-                return Ok(Limit::Latency);
-            }
+        match (readings, limit) {
+            (_, Some(_)) => Ok((Readings::default(), limit)),
+            (Some(readings), None) => Ok((readings, None)),
+            (None, None) => Ok((measuring.await?, None)),
         }
-    }
-
-    fn is_hopeless(&self) -> bool {
-        let Plan { rate, duration, give_up, .. } = *self.plan;
-        let is_swamped = || self.load.in_flight() > rate * SWAMPED_SECONDS;
-        let has_failed = || self.load.late() as f64 > 0.011 * rate as f64 * duration.as_secs_f64();
-        match give_up {
-            GiveUp::Never => false,
-            GiveUp::Swamped => is_swamped(),
-            GiveUp::Failed => is_swamped() || has_failed(),
-        }
-    }
-
-    fn show(&self, now: Instant) {
-        let Shared { measured, verifier, .. } = &*self.load.shared;
-        let recent = self.load.take(|tally| &mut tally.recent);
-        self.progress.show(now.0, measured.end.0, || {
-            let phase = if now <= measured.start { "warming up" } else { "measuring" };
-            let (second, failed) = ((now - Instant(0)).as_secs(), recent.infinite());
-            let commits = recent.count() - failed;
-            let [p50, p99] = [0.5, 0.99].map(|q| or_dash(recent.quantile_ms(q).map(Millis)));
-            let wrong = verifier.findings().violations;
-            let trouble = format!("{failed} failed, {wrong} wrong");
-            format!("{second:3} s {phase}: {commits}/s, p50 {p50}, p99 {p99}, {trouble}")
-        });
     }
 }

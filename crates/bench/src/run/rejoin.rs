@@ -67,11 +67,9 @@ impl Run<'_> {
         let latencies = self.load.take(|tally| &mut tally.since_fault);
         rejoin.catch_up_p99_ms = latencies.quantile_ms(0.99).map(Millis);
         let status = self.wait_for(address, |_| true).await;
-        let partitions = status.replicas.iter().filter_map(|replica| replica.group.partition());
-        let is_once_each = status.transfers_finished <= partitions.count() as u64;
         rejoin.transferred_mb = Some(status.transferred_bytes >> 20);
         rejoin.transfers_restarted = Some(status.transfers_restarted);
-        rejoin.one_pass = Some(is_once_each && status.transfers_restarted == 0);
+        rejoin.one_pass = Some(is_one_pass(&status));
 
         self.wait_for(address, |status| status.replicas.iter().all(|it| it.is_whole())).await;
         rejoin.history_whole_s = Some(figures::seconds(self.load.shared.clock.now() - started));
@@ -101,6 +99,11 @@ impl Run<'_> {
             }
         }
     }
+}
+
+pub fn is_one_pass(status: &NodeStatus) -> bool {
+    let partitions = status.replicas.iter().filter_map(|replica| replica.group.partition());
+    status.transfers_finished <= partitions.count() as u64 && status.transfers_restarted == 0
 }
 
 /// The next node, which shares partitions with this one.

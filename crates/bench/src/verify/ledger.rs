@@ -70,6 +70,11 @@ impl Ledger {
         self.excused.insert(fingerprint);
     }
 
+    /// That seat's group is another generator's, and is not waited for.
+    pub fn vacate(&mut self, seat: usize) {
+        self.next[seat] = Offset(u64::MAX);
+    }
+
     pub fn next(&self, seat: usize) -> Offset {
         self.next[seat]
     }

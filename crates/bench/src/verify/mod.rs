@@ -1,11 +1,14 @@
 //! Checks every answer while the load runs. Pure: it is told what was seen, and when.
 //!
-//! - Its memory follows the work in flight, not the length of the run, unless that has replays.
+//! - Its memory follows the work in flight, not the length of the run, unless that has replays
+//!   or several generators.
 //! - What it cannot judge is counted as unchecked, never passed: such a run is not verified.
 
 mod chronicle;
+mod digests;
 mod ledger;
 mod stored;
+mod testimony;
 #[cfg(test)]
 mod tests;
 mod violation;
@@ -17,9 +20,10 @@ use std::time::Duration;
 
 use kore_model::{Instant, Key, Offset, Placed, Receipt, Row, StreamPartition, Version, Written};
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use self::chronicle::Chronicle;
+use self::digests::Digests;
 use self::ledger::Ledger;
 pub use self::stored::Stored;
 pub use self::violation::Violation;
@@ -39,13 +43,15 @@ pub struct Verifier {
     ledgers: Vec<Mutex<Ledger>>,
     /// Likewise, if there are to be replays.
     chronicles: Vec<Mutex<Chronicle>>,
+    /// Likewise, if there are other generators. The ledgers then check only the order of offsets.
+    digests: Vec<Mutex<Digests>>,
     /// By merchant: the sum of its acknowledged payments.
     balances: Vec<AtomicI64>,
     findings: Mutex<Findings>,
     has_straggler: AtomicBool,
 }
 
-#[derive(Clone, Debug, Default, Serialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     pub violations: u64,
     /// The first few of them.
@@ -77,6 +83,13 @@ impl Findings {
         if self.examples.len() < EXAMPLES_KEPT {
             self.examples.push(violation);
         }
+    }
+
+    fn absorb(&mut self, other: Self) {
+        self.violations += other.violations;
+        self.unchecked += other.unchecked;
+        self.examples.extend(other.examples);
+        self.examples.truncate(EXAMPLES_KEPT);
     }
 
     pub fn verdict(&self) -> Verdict {
@@ -122,6 +135,7 @@ impl Verifier {
             audience,
             ledgers: starts().map(ledger).collect(),
             chronicles: starts().filter(|_| has_replays).map(chronicle).collect(),
+            digests: Vec::new(),
             balances: (0..MERCHANTS).map(|_| AtomicI64::new(0)).collect(),
             findings: Mutex::default(),
             has_straggler: AtomicBool::new(false),
@@ -170,9 +184,13 @@ impl Verifier {
         if let Some(earlier) = order.status.map(|put| put.version).filter(|&was| was >= status) {
             self.flag(Violation::VersionFell { order: order.number, earlier, later: status });
         }
-        let noted =
-            self.ledger(partition).lock().acknowledged(offset, update.fingerprints.event, now);
-        noted.unwrap_or_else(|violation| self.flag(violation));
+        let event = update.fingerprints.event;
+        if let Some(digests) = self.digests(partition) {
+            digests.lock().acknowledged(offset, event);
+        } else {
+            let noted = self.ledger(partition).lock().acknowledged(offset, event, now);
+            noted.unwrap_or_else(|violation| self.flag(violation));
+        }
         if let Some((_, amount)) = update.payment {
             self.balances[order.merchant.0 as usize].fetch_add(amount, Ordering::Relaxed);
         }
@@ -185,7 +203,11 @@ impl Verifier {
 
     /// The update's outcome will never be known, so its event may turn up or not.
     pub fn unsettled(&self, update: &Update) {
-        self.ledger(partition_of(update)).lock().excuse(update.fingerprints.event);
+        let partition = partition_of(update);
+        match self.digests(partition) {
+            Some(digests) => digests.lock().excuse(),
+            None => self.ledger(partition).lock().excuse(update.fingerprints.event),
+        }
         self.unchecked();
     }
 
@@ -199,9 +221,16 @@ impl Verifier {
         let Some(seat) = self.audience.seat(group, partition) else {
             return self.flag(Violation::WrongPartition { group, partition });
         };
+        let digests = self.digests(partition);
+        let for_ledger = |&delivery: &Delivery| Delivery {
+            fingerprint: delivery.fingerprint.filter(|_| digests.is_none()),
+            ..delivery
+        };
         for deliveries in deliveries.chunks(DELIVERIES_AT_ONCE) {
+            digests.iter().for_each(|digests| digests.lock().delivered(group, deliveries));
             let mut ledger = self.ledger(partition).lock();
-            let noted = deliveries.iter().map(|&it| ledger.delivered(group, seat, it, now));
+            let noted =
+                deliveries.iter().map(|it| ledger.delivered(group, seat, for_ledger(it), now));
             noted.filter_map(Result::err).for_each(|violation| self.flag(violation));
         }
         if seat == 0 {
@@ -247,6 +276,16 @@ impl Verifier {
     pub fn ends_at(&self, ends: &[Offset]) {
         for (ledger, &end) in self.ledgers.iter().zip(ends) {
             ledger.lock().judge(|offset, _| offset >= end).for_each(|it| self.flag(it));
+        }
+        for ((partition, digests), &end) in (0..).map(StreamPartition).zip(&self.digests).zip(ends)
+        {
+            if let Some(offset) = digests.lock().last_acknowledged().filter(|&last| last >= end) {
+                self.flag(Violation::LostEvent {
+                    partition,
+                    offset,
+                    missed_by: self.audience.reads,
+                });
+            }
         }
     }
 
@@ -326,6 +365,10 @@ impl Verifier {
 
     fn ledger(&self, partition: StreamPartition) -> &Mutex<Ledger> {
         &self.ledgers[partition.0 as usize]
+    }
+
+    fn digests(&self, partition: StreamPartition) -> Option<&Mutex<Digests>> {
+        self.digests.get(partition.0 as usize)
     }
 
     fn sum(&self, merchant: Merchant) -> i64 {

@@ -1,10 +1,10 @@
 //! The ways in which answers can be wrong.
 
 use kore_model::{Offset, StreamPartition, Version};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-#[derive(Clone, Debug, PartialEq, Eq, Error, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "kebab-case")]
 pub enum Violation {
     #[error("the event acknowledged at {partition}@{offset} never reached {missed_by} group(s)")]
@@ -13,6 +13,17 @@ pub enum Violation {
     StrayEvent { partition: StreamPartition, offset: Offset },
     #[error("the writer and the consumers disagree on what is at {partition}@{offset}")]
     WrongEvent { partition: StreamPartition, offset: Offset },
+    #[error(
+        "in the block from {partition}@{from}, the {delivered} events that group {group} was given \
+         are not the {acknowledged} that were acknowledged"
+    )]
+    Unmatched {
+        group: usize,
+        partition: StreamPartition,
+        from: Offset,
+        acknowledged: u64,
+        delivered: u64,
+    },
     #[error("a replay and the live consumers disagree on what is at {partition}@{offset}")]
     WrongReplay { partition: StreamPartition, offset: Offset },
     #[error("group {group} was given events of partition {partition}, which it does not follow")]

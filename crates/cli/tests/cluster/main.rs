@@ -12,6 +12,7 @@ mod crashes;
 mod dev;
 mod edge;
 mod framed;
+mod generators;
 mod greed;
 mod groups;
 mod history;

@@ -1,0 +1,72 @@
+//! What one generator of several cannot judge alone, and hands to the first when the run is over.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use kore_model::StreamPartition;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::digests::Digests;
+use super::{Findings, Verifier, Violation};
+use crate::team::Share;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Testimony {
+    findings: Findings,
+    has_straggler: bool,
+    /// By stream partition.
+    digests: Vec<Digests>,
+    /// Merchants, and the sums of their acknowledged payments.
+    paid: Vec<(u32, i64)>,
+}
+
+impl Verifier {
+    /// For a generator that hears only its share of the acknowledgements and of the groups.
+    pub fn sharing(mut self, share: Share) -> Self {
+        if share.is_whole() {
+            return self;
+        }
+        for (partition, ledger) in (0..).map(StreamPartition).zip(&mut self.ledgers) {
+            let elsewhere = (0..self.audience.groups).filter(|&group| !share.holds(group));
+            let seats = elsewhere.filter_map(|group| self.audience.seat(group, partition));
+            seats.for_each(|seat| ledger.get_mut().vacate(seat));
+            self.digests.push(Mutex::default());
+        }
+        self
+    }
+
+    pub fn testimony(&self) -> Testimony {
+        Testimony {
+            findings: self.findings(),
+            has_straggler: self.has_straggler(),
+            digests: self.digests.iter().map(|digests| digests.lock().clone()).collect(),
+            paid: self.paid().map(|merchant| (merchant.0, self.sum(merchant))).collect(),
+        }
+    }
+
+    /// Takes in what all the others saw, and matches the acknowledgements with the events.
+    pub fn hear(&self, others: Vec<Testimony>) {
+        for Testimony { findings, has_straggler, digests, paid } in others {
+            self.findings.lock().absorb(findings);
+            self.has_straggler.fetch_or(has_straggler, Relaxed);
+            self.digests.iter().zip(digests).for_each(|(ours, theirs)| ours.lock().absorb(theirs));
+            for (merchant, sum) in paid {
+                self.balances[merchant as usize].fetch_add(sum, Relaxed);
+            }
+        }
+        for (partition, digests) in (0..).map(StreamPartition).zip(&self.digests) {
+            let follows = |&group: &usize| self.audience.seat(group, partition).is_some();
+            let groups = (0..self.audience.groups).filter(follows);
+            for violation in groups.flat_map(|group| digests.lock().judge(partition, group)) {
+                match violation {
+                    Violation::Unmatched { acknowledged, delivered, .. }
+                        if delivered < acknowledged && self.has_straggler() =>
+                    {
+                        self.unchecked()
+                    }
+                    violation => self.flag(violation),
+                }
+            }
+        }
+    }
+}
