@@ -12,7 +12,7 @@ use super::outlook::Outlook;
 use crate::Move;
 
 /// How long a change of load takes to show for the most part.
-const MEMORY: Duration = Duration::from_secs(10);
+const MEMORY: Duration = Duration::from_secs(4);
 /// Requests a second that a node's fair share of idle partitions counts for. So those are shared
 /// out too, and a load that no node would notice moves nothing.
 const IDLE_RATE: f64 = 5000.0;
@@ -20,7 +20,7 @@ const IDLE_RATE: f64 = 5000.0;
 const WIDE: f64 = 0.3;
 const NARROW: f64 = 0.1;
 /// How long a gap must stay wide.
-const PATIENCE: Duration = Duration::from_secs(10);
+const PATIENCE: Duration = Duration::from_secs(4);
 const HANDOVERS_MAX: usize = 32;
 
 #[derive(Debug, Default)]
