@@ -20,7 +20,7 @@ pub struct NodeFlags {
     /// Shards for each node [default: by cores]
     #[arg(long)]
     shards: Option<usize>,
-    /// The size of each node's write-ahead log [default: 4GiB]
+    /// The size of each node's write-ahead log [default: 2GiB]
     #[arg(long, value_name = "SIZE")]
     log_size: Option<ByteSize>,
     /// Any other flag of `kore serve`, as in --node-flag=--catch-up-rate=1GiB

@@ -10,7 +10,7 @@ use crate::load::Plant;
 use crate::run::Fault;
 
 /// A node's default, on all but a small disk.
-const LOG_SIZE: ByteSize = ByteSize::gib(4);
+const LOG_SIZE: ByteSize = ByteSize::gib(2);
 /// Some twenty seconds of the hot partition at 250,000 updates a second.
 pub const KEPT_BYTES: ByteSize = ByteSize::mib(512);
 
@@ -39,7 +39,7 @@ pub struct Plan {
     pub event_bytes: usize,
     /// For the arrivals.
     pub seed: u64,
-    /// The stream's retention. By default, as long as fits the disk.
+    /// The stream's retention. By default, what suits the run and the disk.
     pub keep_for: Option<Duration>,
     /// Of each stream partition.
     pub keep_bytes: ByteSize,

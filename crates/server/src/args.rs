@@ -14,7 +14,7 @@ use crate::{Error, machine};
 
 const LISTEN: &str = "127.0.0.1:7420";
 const DATA_DIR: &str = "kore-data";
-const LOG_SIZE: ByteSize = ByteSize::gib(4);
+const LOG_SIZE: ByteSize = ByteSize::gib(2);
 const CATCH_UP_RATE: ByteSize = ByteSize::mib(256);
 const SIZE_MIN: ByteSize = ByteSize::mib(1);
 const FOUNDING: &str = "When a cluster is founded (ignored afterwards)";
@@ -62,7 +62,7 @@ pub struct ServeArgs {
     #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
     pub other_cores: Option<Vec<usize>>,
     /// The size to which the write-ahead log is kept. More means fewer checkpoints and a slower
-    /// restart [default: 4GiB, or an eighth of the disk limit if that is less]
+    /// restart [default: 2GiB, or an eighth of the disk limit if that is less]
     #[arg(long, value_name = "SIZE")]
     pub log_size: Option<ByteSize>,
     /// Near this much resident memory, batches that add data are refused [default: the machine's
