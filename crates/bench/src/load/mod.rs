@@ -46,7 +46,7 @@ use crate::team::Team;
 /// These keep a lane about two-thirds busy. An idler one loses its core between rounds, and with it
 /// all that was cached. What a lane adds to an update's start is reported as lateness.
 const GATEWAYS: Crew =
-    Crew { name: "gateway", per_lane: 15_000, period: Duration::from_micros(800) };
+    Crew { name: "gateway", per_lane: 12_000, period: Duration::from_micros(450) };
 const CONSUMERS: Crew =
     Crew { name: "consumer", per_lane: 250_000, period: Duration::from_millis(1) };
 /// For each lane. More at once could overflow a node's queue of new connections.
