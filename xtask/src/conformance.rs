@@ -3,7 +3,7 @@
 use anyhow::Result;
 use xshell::{Shell, cmd};
 
-use crate::drivers;
+use crate::{drivers, tools};
 
 /// Install Kafka's clients and tools, and put each through the same story
 #[derive(clap::Args, Default)]
@@ -15,9 +15,8 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, sh: &Shell) -> Result<()> {
-        let flags = self.flags;
         drivers::all(sh)?;
-        cmd!(sh, "cargo build --locked -p kore-cli").run()?;
-        Ok(cmd!(sh, "cargo run --locked -p kore-conformance -- {flags...}").run()?)
+        let program = tools::testers(sh, "dev")?.join("kore-conformance");
+        Ok(cmd!(sh, "{program}").args(self.flags).run()?)
     }
 }

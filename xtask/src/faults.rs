@@ -28,7 +28,6 @@ fn run(sh: &Shell, profile: &str, flags: &[String]) -> Result<()> {
     let home = drivers::HOME;
     drivers::franz_go(sh)?;
     tools::for_faults(sh);
-    cmd!(sh, "cargo build --locked --profile {profile} -p kore-cli").run()?;
-    let suite = cmd!(sh, "cargo run --locked --profile {profile} -p kore-faults -- run");
-    Ok(suite.args(["--drivers", home]).args(flags).run()?)
+    let suite = tools::testers(sh, profile)?.join("kore-faults");
+    Ok(cmd!(sh, "{suite} run --drivers {home} {flags...}").run()?)
 }

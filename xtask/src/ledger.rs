@@ -3,6 +3,8 @@
 use anyhow::Result;
 use xshell::{Shell, cmd};
 
+use crate::tools;
+
 /// Kill and pause the ledger example and its cluster for ten minutes, and check every balance
 #[derive(clap::Args)]
 #[command(disable_help_flag = true)]
@@ -22,8 +24,6 @@ pub fn briefly(sh: &Shell) -> Result<()> {
 }
 
 fn run(sh: &Shell, profile: &str, flags: &[String]) -> Result<()> {
-    cmd!(sh, "cargo build --locked --profile {profile} -p kore-cli").run()?;
-    cmd!(sh, "cargo build --locked --profile {profile} -p kore-client --example ledger").run()?;
-    let ledger = cmd!(sh, "cargo run --locked --profile {profile} -p kore-faults -- ledger");
-    Ok(ledger.args(flags).run()?)
+    let suite = tools::testers(sh, profile)?.join("kore-faults");
+    Ok(cmd!(sh, "{suite} ledger {flags...}").run()?)
 }

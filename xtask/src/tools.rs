@@ -8,8 +8,20 @@ use xshell::{Shell, cmd};
 /// Builds the binary that is measured, and says where it is.
 pub fn kore(sh: &Shell) -> Result<PathBuf> {
     cmd!(sh, "cargo build --locked --release -p kore-cli").run()?;
-    let target = sh.var_os("CARGO_TARGET_DIR").unwrap_or("target".into());
-    Ok(sh.current_dir().join(target).join("release/kore"))
+    Ok(target(sh).join("release/kore"))
+}
+
+/// Builds the server and the programs that put it to the test, and says in which directory they are.
+pub fn testers(sh: &Shell, profile: &str) -> Result<PathBuf> {
+    // With the whole workspace's features, so that what the tests have built serves again.
+    let testers = ["--bin=kore-faults", "--bin=kore-conformance", "--example=ledger"];
+    cmd!(sh, "cargo build --locked --profile {profile} --workspace {testers...}").run()?;
+    cmd!(sh, "cargo build --locked --profile {profile} -p kore-cli").run()?;
+    Ok(target(sh).join(if profile == "dev" { "debug" } else { profile }))
+}
+
+fn target(sh: &Shell) -> PathBuf {
+    sh.current_dir().join(sh.var_os("CARGO_TARGET_DIR").unwrap_or("target".into()))
 }
 
 /// For Porcupine, which the history checker runs.
