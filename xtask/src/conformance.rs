@@ -6,7 +6,7 @@ use xshell::{Shell, cmd};
 use crate::{drivers, tools};
 
 /// Install Kafka's clients and tools, and put each through the same story
-#[derive(clap::Args, Default)]
+#[derive(clap::Args)]
 #[command(disable_help_flag = true)]
 pub struct Args {
     #[arg(allow_hyphen_values = true)]
@@ -15,8 +15,12 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, sh: &Shell) -> Result<()> {
-        drivers::all(sh)?;
-        let program = tools::testers(sh, "dev")?.join("kore-conformance");
-        Ok(cmd!(sh, "{program}").args(self.flags).run()?)
+        drivers::install(sh)?;
+        run(sh, &self.flags)
     }
+}
+
+pub fn run(sh: &Shell, flags: &[String]) -> Result<()> {
+    let program = tools::testers(sh, "dev")?.join("kore-conformance");
+    Ok(cmd!(sh, "{program} {flags...}").run()?)
 }

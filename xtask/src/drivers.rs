@@ -9,14 +9,14 @@ use crate::tools;
 
 pub const HOME: &str = "target/drivers";
 
-pub fn all(sh: &Shell) -> Result<()> {
+pub fn install(sh: &Shell) -> Result<()> {
     java(sh)?;
     python(sh)?;
     kcat(sh)?;
     franz_go(sh)
 }
 
-pub fn franz_go(sh: &Shell) -> Result<()> {
+fn franz_go(sh: &Shell) -> Result<()> {
     let built = tools::go_build(sh, "crates/drivers/go", ".", &Path::new(HOME).join("franz-go"));
     built.map(drop).context("build franz-go's driver, which needs Go 1.26 or later")
 }

@@ -15,6 +15,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self, sh: &Shell) -> Result<()> {
+        drivers::install(sh)?;
         run(sh, "release", &self.flags)
     }
 }
@@ -26,7 +27,6 @@ pub fn briefly(sh: &Shell) -> Result<()> {
 
 fn run(sh: &Shell, profile: &str, flags: &[String]) -> Result<()> {
     let home = drivers::HOME;
-    drivers::franz_go(sh)?;
     tools::for_faults(sh);
     let suite = tools::testers(sh, profile)?.join("kore-faults");
     Ok(cmd!(sh, "{suite} run --drivers {home} {flags...}").run()?)

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
-use crate::{compare, conformance, faults, ledger, tidy, tools};
+use crate::{compare, conformance, drivers, faults, ledger, tidy, tools};
 
 /// Check format, tidiness, lints, docs, tests, Kafka clients and faults, as CI does
 #[derive(clap::Args)]
@@ -23,7 +23,8 @@ impl Args {
             .run()?;
         cmd!(sh, "cargo test --locked --workspace --no-fail-fast").run()?;
         compare::test(sh)?;
-        conformance::Args::default().run(sh)?;
+        drivers::install(sh)?;
+        conformance::run(sh, &[])?;
         ledger::briefly(sh)?;
         faults::briefly(sh)?;
         eprintln!("All checks passed.");

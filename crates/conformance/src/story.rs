@@ -164,7 +164,7 @@ impl Story {
     }
 
     fn producer(&self, codec: Codec) -> Result<Production> {
-        let role = Role::Produce { codec, headers: &topic::headers() };
+        let role = Role::Produce { codec, headers: &topic::headers(), is_like_java: false };
         let child = self.start(&format!("produce-{codec}"), role)?;
         Ok(Production { client: self.client, child, sent: Vec::new() })
     }

@@ -7,15 +7,19 @@ from urllib.parse import quote_plus, unquote_to_bytes
 from confluent_kafka import Consumer, Producer
 
 
-def produce(brokers, topic, codec):
-    producer = Producer({"bootstrap.servers": brokers, "compression.type": codec})
+def produce(brokers, topic, codec, is_like_java):
+    settings = {"bootstrap.servers": brokers, "compression.type": codec}
+    if is_like_java == "true":
+        settings.update({"enable.idempotence": True, "partitioner": "murmur2_random"})
+    producer = Producer(settings)
 
     def send(number, time, headers, key, value):
         def report(error, placed):
             if error:
                 say("failed", number, error)
             else:
-                say("acked", number, placed.partition(), placed.offset())
+                offset = placed.offset()
+                say("acked", number, placed.partition(), -1 if offset is None else offset)
 
         pairs = (header.split("=") for header in headers.split(",") if header)
         producer.produce(

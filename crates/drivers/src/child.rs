@@ -38,7 +38,11 @@ impl Child {
 
     /// The next line. It is an error that there are no more. Dropping the future loses nothing.
     pub async fn hear(&mut self) -> Result<String> {
-        self.output.next_line().await?.ok_or_else(|| self.failure("it ended by itself"))
+        if let Some(line) = self.output.next_line().await? {
+            return Ok(line);
+        }
+        let status = self.process.wait().await?;
+        Err(self.failure(&format!("it ended by itself, with {status}")))
     }
 
     pub fn signal(&self, signal: Signal) {

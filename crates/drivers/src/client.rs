@@ -47,6 +47,8 @@ pub enum Role<'a> {
     Produce {
         codec: Codec,
         headers: &'a [Header],
+        /// Has Python's do what Java's and franz-go's do anyway: be idempotent, and hash with murmur2.
+        is_like_java: bool,
     },
     Consume {
         group: &'a str,
@@ -115,7 +117,7 @@ impl Drivers {
 
     fn driver(&self, mut command: Command, topic: &str, role: Role) -> Command {
         let words = match role {
-            Role::Produce { codec, .. } => format!("produce {} {topic} {codec}", self.brokers),
+            Role::Produce { codec, is_like_java, .. } => format!("produce {} {topic} {codec} {is_like_java}", self.brokers),
             Role::Consume { group, isolation } => {
                 format!("consume {} {topic} {group} {isolation}", self.brokers)
             }
@@ -159,7 +161,7 @@ impl Drivers {
         let mut command = Command::new("kcat");
         command.args(["-b", &self.brokers, "-Z"]);
         match role {
-            Role::Produce { codec, headers } => {
+            Role::Produce { codec, headers, .. } => {
                 for Header { name, value } in headers {
                     let value = value.as_ref().map(|value| format!("={}", value.escape_ascii()));
                     command.arg(format!("-H{name}{}", value.unwrap_or_default()));

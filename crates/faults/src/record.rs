@@ -27,7 +27,7 @@ pub struct Args {
     /// Workloads started each second. Each makes two or three calls
     #[arg(long, default_value_t = 800)]
     rate: u32,
-    /// Where franz-go's driver is installed, to add Kafka clients to the load
+    /// Where Kafka's clients are installed, to add them to the load
     #[arg(long)]
     drivers: Option<PathBuf>,
     #[command(flatten)]

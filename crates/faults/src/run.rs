@@ -55,7 +55,7 @@ pub struct Args {
     /// The server [default: the `kore` beside this program]
     #[arg(long)]
     kore: Option<PathBuf>,
-    /// Where franz-go's driver is installed, to add Kafka clients to the load
+    /// Where Kafka's clients are installed, to add them to the load
     #[arg(long)]
     drivers: Option<PathBuf>,
 }

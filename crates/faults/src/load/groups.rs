@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use kore_check::record::{Answer, Request};
-use kore_drivers::Drivers;
+use kore_drivers::{Client, Drivers};
 use kore_model::Name;
 use rand::seq::IndexedRandom;
 use smol_str::format_smolstr;
@@ -52,14 +52,14 @@ pub struct Groups {
     clients: Arc<Clients>,
     names: Vec<Name>,
     phase: watch::Sender<Phase>,
-    producer: JoinSet<Result<()>>,
+    producers: JoinSet<Result<()>>,
     tasks: JoinSet<Result<()>>,
 }
 
 impl Groups {
-    /// `rate` is of the Kafka producer's events. With no `drivers` there is only the native group.
+    /// `rate` is of each Kafka producer's events. With no `drivers` there is only the native group.
     pub fn start(clients: &Arc<Clients>, drivers: Option<Drivers>, rate: u32) -> Self {
-        let (phase, mut producer, mut tasks) =
+        let (phase, mut producers, mut tasks) =
             (watch::Sender::new(Phase::Churn), JoinSet::new(), JoinSet::new());
         // Each recorder has groups of its own, since it must see them to their end.
         let name = |kind| format_smolstr!("{}-{kind}-{}", clients.names.payments, clients.label());
@@ -75,12 +75,15 @@ impl Groups {
                     (clients.clone(), drivers.clone(), names[1].clone());
                 tasks.spawn(consume(clients, drivers, group, latest.clone(), fate));
             }
-            producer.spawn(kafka::produce(clients.clone(), drivers, rate, phase.subscribe()));
+            for client in [Client::Java, Client::Python, Client::FranzGo] {
+                let (clients, drivers) = (clients.clone(), drivers.clone());
+                producers.spawn(kafka::produce(clients, drivers, client, rate, phase.subscribe()));
+            }
         }
         for group in &names {
             tasks.spawn(watch_positions(clients.clone(), group.clone(), phase.subscribe()));
         }
-        Self { clients: clients.clone(), names, phase, producer, tasks }
+        Self { clients: clients.clone(), names, phase, producers, tasks }
     }
 
     /// For when nothing else writes to `payments` any more.
@@ -97,7 +100,7 @@ impl Groups {
     }
 
     async fn catch_up(&mut self) -> Result<()> {
-        finish(&mut self.producer, "the Kafka producer has all its answers").await?;
+        finish(&mut self.producers, "the Kafka producers have all their answers").await?;
         let (clients, mut ends) = (&self.clients, Vec::new());
         for partition in clients.partitions(&clients.names.payments) {
             ends.push(audit::end(clients, &clients.names.payments, partition).await?);

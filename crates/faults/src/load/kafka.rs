@@ -1,4 +1,4 @@
-//! A real Kafka client, franz-go: an idempotent producer, and the members of a group.
+//! Real Kafka clients: idempotent producers, and franz-go as the members of a group.
 //!
 //! Each is a process that speaks in lines. A call is timed from before its line was written until
 //! after its answer was read, which can only widen it.
@@ -22,7 +22,7 @@ use super::groups::{Exit, Phase, SESSION};
 use crate::clients::Clients;
 use crate::{payload, transcribe};
 
-/// Fewer than the library buffers, so that it always reads its input.
+/// Fewer than any library buffers, and their answers fit in a pipe.
 const UNANSWERED_MAX: usize = 2000;
 const SAVE_PERIOD: Duration = Duration::from_millis(100);
 /// A member dozes off with something to save, and wakes once it has a successor. It waits no longer
@@ -33,13 +33,14 @@ const DOZE_MAX: Duration = Duration::from_secs(10);
 pub async fn produce(
     clients: Arc<Clients>,
     drivers: Drivers,
+    client: Client,
     rate: u32,
     phase: watch::Receiver<Phase>,
 ) -> Result<()> {
     let codec = *Codec::ALL.choose(&mut rand::rng()).expect("there are codecs");
     let (stream, name) = (&clients.names.payments, clients.label());
-    let role = Role::Produce { codec, headers: &[] };
-    let mut child = drivers.start(&name, Client::FranzGo, stream, role)?;
+    let role = Role::Produce { codec, headers: &[], is_like_java: true };
+    let mut child = drivers.start(&name, client, stream, role)?;
     let mut unanswered: HashMap<u64, (Micros, record::Batch)> = HashMap::new();
     let (mut number, mut beats) = (0, interval(Duration::from_secs(1) / rate.max(1)));
     beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -52,7 +53,7 @@ pub async fn produce(
                 // Few keys, so that requests queue up for one partition.
                 let event = payload::event(&format!("m{}", number % 7), &clients.label());
                 let sent = clients.recorder.now();
-                let line = lines::send(Client::FranzGo, number, Timestamp(sent / 1000), &event);
+                let line = lines::send(client, number, Timestamp(sent / 1000), &event);
                 let batch = Batch::new().append(stream.clone(), event);
                 let batch = transcribe::batch(&batch, &clients.map.catalog);
                 unanswered.insert(number, (sent, record::Batch { sequence: Some(number), ..batch }));

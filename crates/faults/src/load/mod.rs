@@ -74,7 +74,7 @@ impl Load {
         let mut pacer = JoinSet::new();
         pacer.spawn(pace(stage.clone(), rate, seed));
         let (consumers, groups) =
-            (Consumers::start(&stage), Groups::start(&clients, drivers, rate / 2));
+            (Consumers::start(&stage), Groups::start(&clients, drivers, rate / 3));
         Self { clients, rate, consumers, groups, stage, _pacer: pacer }
     }
 
