@@ -21,6 +21,8 @@ use crate::{audit, verdict};
 /// Short enough that late duplicates fall on both sides of it.
 const ID_WINDOW: Duration = Duration::from_secs(15);
 const CALM: Duration = Duration::from_secs(1);
+/// With the line for each partition that a shard cedes.
+const NODES_LOG: &str = "info,kore_server::threads::driver=debug";
 const INNER_SEED: &str = "KORE_FAULTS_INNER_SEED";
 
 /// Start a local cluster, harm it under load, and check what its clients saw
@@ -70,6 +72,7 @@ impl Args {
         clear(&out)?;
         eprintln!("Seed {seed}. The history and the logs go to {}.", out.display());
         let mut inner = enclosure()?;
+        inner.env("KORE_LOG", NODES_LOG);
         let status =
             inner.args(env::args_os().skip(1)).env(INNER_SEED, seed.to_string()).status()?;
         let verdict = verdict::Args { histories: vec![out] }.run();
@@ -154,6 +157,7 @@ async fn conclude(lab: &mut Lab) -> Result<()> {
     ended?;
     lab.load.drain().await?;
     lab.expect_rest().await?;
+    say!(lab, "shards ceded partitions {} times", lab.count_logged("ceded a partition")?);
     lab.expect_no_panic()
 }
 

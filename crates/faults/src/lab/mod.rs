@@ -316,6 +316,12 @@ impl Lab {
         Ok(self.cluster.check()?)
     }
 
+    /// In all the runs of all the nodes.
+    pub fn count_logged(&self, text: &str) -> Result<usize> {
+        let logs = (0..self.nodes()).map(|node| self.sh.read_file(self.cluster.log_file(node)));
+        logs.map(|log| Ok(log?.matches(text).count())).sum()
+    }
+
     fn partitions_where(&self, test: impl Fn(&[usize]) -> bool) -> Vec<u32> {
         (0..).zip(&self.replicas).filter(|(_, replicas)| test(replicas)).map(|(p, _)| p).collect()
     }

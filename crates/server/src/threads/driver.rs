@@ -13,7 +13,7 @@ use kore_storage::WalReader;
 use kore_wire::Leadership;
 use slab::Slab;
 use tokio::sync::oneshot;
-use tracing::warn;
+use tracing::{debug, warn};
 
 use super::checkpointer::{Checkpointer, Task};
 use super::chunks::Chunks;
@@ -176,6 +176,7 @@ impl Driver {
             Effect::Send { to, envelope } => self.outbox.put(to, &envelope),
             Effect::Tell { to, notice } => node.inbox(to).post([Input::Notice(notice)]),
             Effect::Cede { partition, to, parcel } => {
+                debug!(%partition, from = self.id.0, to = to.0, "ceded a partition");
                 node.set_worker(partition, to);
                 node.inbox(to).post([Input::Adopt(parcel)]);
             }
