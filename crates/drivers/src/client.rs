@@ -117,7 +117,9 @@ impl Drivers {
 
     fn driver(&self, mut command: Command, topic: &str, role: Role) -> Command {
         let words = match role {
-            Role::Produce { codec, is_like_java, .. } => format!("produce {} {topic} {codec} {is_like_java}", self.brokers),
+            Role::Produce { codec, is_like_java, .. } => {
+                format!("produce {} {topic} {codec} {is_like_java}", self.brokers)
+            }
             Role::Consume { group, isolation } => {
                 format!("consume {} {topic} {group} {isolation}", self.brokers)
             }

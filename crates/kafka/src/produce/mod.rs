@@ -39,6 +39,9 @@ const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const TIMEOUT_MAX: Duration = Duration::from_secs(5);
 /// After unpacking more than this, a connection lets the others have the thread.
 const HEAVY_BYTES: usize = 1 << 20;
+/// The offset of a duplicate, which clients take for a success. librdkafka counts on from it for
+/// each record, so from Kafka's usual -1 it would report the second as being at offset 0.
+const FORGOTTEN: i64 = -(kore_model::limits::RUN_EVENTS as i64);
 
 /// A connection's.
 #[derive(Default)]
@@ -105,9 +108,10 @@ impl<H: Host> Broker<H> {
             Err(failure) => Err(failure),
         };
         let (code, why) = Failure::fields(&appended);
+        let unknown = if code == Code::DuplicateSequenceNumber.code() { FORGOTTEN } else { -1 };
         PartitionProduceResponse::default()
             .with_index(data.index)
-            .with_base_offset(appended.map_or(-1, |offset| offset.0 as i64))
+            .with_base_offset(appended.map_or(unknown, |offset| offset.0 as i64))
             .with_log_start_offset(first)
             .with_error_code(code)
             .with_error_message(why)
@@ -115,11 +119,11 @@ impl<H: Host> Broker<H> {
 
     async fn run(&self, mut leg: Leg, bytes: Bytes, timeout: Duration) -> Result<Offset, Failure> {
         let mut baton = match leg.before.take() {
-            Some(before) => before.await.unwrap_or(Baton::Dropped),
+            Some(before) => before.await.unwrap_or(Baton::Fresh),
             None => Baton::Fresh,
         };
         let appended = self.append(&leg, bytes, &mut baton, timeout).await;
-        _ = leg.after.send(if appended.is_ok() { baton } else { Baton::Dropped });
+        _ = leg.after.send(baton);
         appended
     }
 
@@ -131,19 +135,22 @@ impl<H: Host> Broker<H> {
         baton: &mut Baton,
         timeout: Duration,
     ) -> Result<Offset, Failure> {
+        let parcel = Parcel::check(bytes)?;
+        let before = std::mem::replace(baton, parcel.stamp.map_or(Baton::Fresh, Baton::dropped));
         let is_held = place.is_held_by(self.host.id(), &self.host.map());
         if !is_held || self.host.leader(place.carrier).is_none() {
             return Err(Code::NotLeaderOrFollower.into());
         }
-        let parcel = Parcel::check(bytes)?;
         let (events, _room) = self.unpack(&parcel, unpacking).await?;
         let (stream, partition) = (&place.name, Some(place.partition));
         let append = |event| Append { stream: stream.clone(), partition, event };
         let batch = Batch { events: events.into_iter().map(append).collect(), ..Batch::new() };
-        match parcel.stamp {
-            Some(stamp) => self.commit_in_sequence(place, stamp, batch, baton, timeout).await,
-            None => first_offset(self.host.call(Request::Batch(batch), timeout).await),
-        }
+        let Some(stamp) = parcel.stamp else {
+            return first_offset(self.host.call(Request::Batch(batch), timeout).await);
+        };
+        let first = self.commit_in_sequence(place, stamp, batch, before, timeout).await?;
+        *baton = Baton::reached(stamp);
+        Ok(first)
     }
 
     /// Waits for as much room as the events could need, and keeps what they do.

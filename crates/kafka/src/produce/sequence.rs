@@ -47,8 +47,8 @@ pub struct Progress {
 pub enum Baton {
     Fresh,
     Reached(i64, Progress),
-    /// That one failed, and its producer will send it again.
-    Dropped,
+    /// That one failed short of this, or may have, and its producer will send it again.
+    Dropped(i64, Progress),
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -79,6 +79,16 @@ impl Tags {
     }
 }
 
+impl Baton {
+    pub fn reached(by: Stamp) -> Self {
+        Self::Reached(by.producer, by.end())
+    }
+
+    pub fn dropped(by: Stamp) -> Self {
+        Self::Dropped(by.producer, by.end())
+    }
+}
+
 impl Stamp {
     fn start(&self) -> Progress {
         Progress { epoch: self.epoch, next: self.first }
@@ -90,22 +100,27 @@ impl Stamp {
 
     /// A producer that is told so numbers all that it has in flight anew. So it must not be told while
     /// its first record batch may still be on its way, as to the leader before this one.
-    fn may_be_forgotten(&self, baton: Baton) -> bool {
-        baton != Baton::Dropped && identity::age(self.producer) > YOUTH
+    fn may_be_forgotten(&self) -> bool {
+        identity::age(self.producer) > YOUTH
     }
 
+    /// One that only follows a failure is told to try again. Told that it is out of order, librdkafka
+    /// would number anew all that it has in flight, though some of that may have committed.
     fn turn(&self, progress: Option<Progress>, baton: Baton) -> Result<Turn, Code> {
+        let follows_failure = baton == Baton::Dropped(self.producer, self.start());
         let Some(Progress { next, .. }) = progress.filter(|it| it.epoch == self.epoch) else {
             return match progress {
                 Some(other) if other.epoch > self.epoch => Err(Code::InvalidProducerEpoch),
                 _ if self.first == 0 => Ok(Turn::Due),
-                None if self.may_be_forgotten(baton) => Err(Code::UnknownProducerId),
+                _ if follows_failure => Err(Code::NotEnoughReplicas),
+                None if self.may_be_forgotten() => Err(Code::UnknownProducerId),
                 _ => Err(Code::OutOfOrderSequenceNumber),
             };
         };
         match next.wrapping_sub(self.first) % SEQUENCES {
             0 => Ok(Turn::Due),
             behind if (self.count..SEQUENCES / 2).contains(&behind) => Ok(Turn::Past),
+            _ if follows_failure => Err(Code::NotEnoughReplicas),
             _ => Err(Code::OutOfOrderSequenceNumber),
         }
     }
@@ -130,23 +145,22 @@ impl<H: Host> Broker<H> {
         place: &Place,
         stamp: Stamp,
         batch: Batch,
-        baton: &mut Baton,
+        baton: Baton,
         timeout: Duration,
     ) -> Result<Offset, Failure> {
         let map = self.host.map();
         let key = self.tags.get_or_init(|| Tags::new(&map.catalog)).key(place, stamp.producer);
-        let progress = if *baton == Baton::Reached(stamp.producer, stamp.start()) {
+        let progress = if baton == Baton::Reached(stamp.producer, stamp.start()) {
             Some(stamp.start())
         } else {
             self.progress(key.clone(), timeout).await?
         };
-        let turn = stamp.turn(progress, *baton)?;
+        let turn = stamp.turn(progress, baton)?;
         let from = match turn {
             Turn::Due => progress,
             Turn::Past => Some(stamp.start()).filter(|start| start.next > 0),
         };
         let batch = step(batch, key, from, stamp.end(), map.settings.id_window);
-        *baton = Baton::Reached(stamp.producer, stamp.end());
         match self.host.call(Request::Batch(batch), timeout).await {
             Response::Verdict(Err(Rejection::ConditionFailed { .. }))
             | Response::Refused(Refusal::Invalid(Invalid::IdReused)) => Err(match turn {
@@ -199,6 +213,17 @@ mod tests {
         assert_eq!(turn(2, 0, 50), Ok(Turn::Due));
         assert_eq!(turn(2, 50, 50), Err(Code::OutOfOrderSequenceNumber));
         assert_eq!(turn(0, 50, 50), Err(Code::InvalidProducerEpoch));
+    }
+
+    #[test]
+    fn a_record_batch_behind_one_that_failed_is_only_put_off() {
+        let nth = |n: u32| Stamp { producer: 7, epoch: 1, first: 10 * n, count: 10 };
+        for progress in [None, Some(nth(0).end())] {
+            assert_eq!(nth(2).turn(progress, Baton::dropped(nth(1))), Err(Code::NotEnoughReplicas));
+        }
+        // Its own failure, or a later one's, does not explain a gap.
+        let again = nth(2).turn(Some(nth(0).end()), Baton::dropped(nth(2)));
+        assert_eq!(again, Err(Code::OutOfOrderSequenceNumber));
     }
 
     #[test]
