@@ -25,6 +25,8 @@ const PRODUCER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
 const YOUTH: Duration = Duration::from_secs(23 * 3600);
 /// Sequence numbers start again from 0 here.
 const SEQUENCES: u32 = 1 << 31;
+/// Every client takes this to mean that nothing was written, and sends the same again.
+const EARLY: Code = Code::NotEnoughReplicas;
 
 /// What a record batch says of where it comes from.
 #[derive(Clone, Copy, Debug)]
@@ -98,30 +100,34 @@ impl Stamp {
         Progress { epoch: self.epoch, next: (self.first + self.count) % SEQUENCES }
     }
 
-    /// A producer that is told so numbers all that it has in flight anew. So it must not be told while
-    /// its first record batch may still be on its way, as to the leader before this one.
-    fn may_be_forgotten(&self) -> bool {
-        identity::age(self.producer) > YOUTH
+    /// By how many records it starts before `next`, unless it starts after.
+    fn behind(&self, next: u32) -> Option<u32> {
+        Some(next.wrapping_sub(self.first) % SEQUENCES).filter(|&behind| behind < SEQUENCES / 2)
     }
 
-    /// One that only follows a failure is told to try again. Told that it is out of order, librdkafka
-    /// would number anew all that it has in flight, though some of that may have committed.
+    /// Whether the producer has gone back to it after a failure, and so has nothing older to send.
+    fn is_oldest(&self, baton: Baton) -> bool {
+        matches!(baton, Baton::Dropped(producer, Progress { epoch, next })
+            if (producer, epoch) == (self.producer, self.epoch) && self.behind(next) > Some(0))
+    }
+
+    /// A producer that is told of a gap, or that it is unknown, may number anew all that it has in
+    /// flight, though some of that has committed. So one that is only early is told to try again.
     fn turn(&self, progress: Option<Progress>, baton: Baton) -> Result<Turn, Code> {
-        let follows_failure = baton == Baton::Dropped(self.producer, self.start());
         let Some(Progress { next, .. }) = progress.filter(|it| it.epoch == self.epoch) else {
             return match progress {
                 Some(other) if other.epoch > self.epoch => Err(Code::InvalidProducerEpoch),
                 _ if self.first == 0 => Ok(Turn::Due),
-                _ if follows_failure => Err(Code::NotEnoughReplicas),
-                None if self.may_be_forgotten() => Err(Code::UnknownProducerId),
+                _ if !self.is_oldest(baton) => Err(EARLY),
+                None if identity::age(self.producer) > YOUTH => Err(Code::UnknownProducerId),
                 _ => Err(Code::OutOfOrderSequenceNumber),
             };
         };
-        match next.wrapping_sub(self.first) % SEQUENCES {
-            0 => Ok(Turn::Due),
-            behind if (self.count..SEQUENCES / 2).contains(&behind) => Ok(Turn::Past),
-            _ if follows_failure => Err(Code::NotEnoughReplicas),
-            _ => Err(Code::OutOfOrderSequenceNumber),
+        match self.behind(next) {
+            None => Err(EARLY),
+            Some(0) => Ok(Turn::Due),
+            Some(behind) if behind >= self.count => Ok(Turn::Past),
+            Some(_) => Err(Code::OutOfOrderSequenceNumber),
         }
     }
 }
@@ -205,25 +211,22 @@ mod tests {
         let last = Stamp { producer: 7, epoch: 1, first: SEQUENCES - 4, count: 10 };
         assert_eq!(last.end().next, 6);
         assert_eq!(turn(1, last.first, 6), Ok(Turn::Past));
-        assert_eq!(turn(1, 6, last.first), Err(Code::OutOfOrderSequenceNumber));
+        assert_eq!(turn(1, 6, last.first), Err(EARLY));
     }
 
     #[test]
     fn a_new_epoch_starts_from_zero_and_fences_the_old() {
         assert_eq!(turn(2, 0, 50), Ok(Turn::Due));
-        assert_eq!(turn(2, 50, 50), Err(Code::OutOfOrderSequenceNumber));
+        assert_eq!(turn(2, 50, 50), Err(EARLY));
         assert_eq!(turn(0, 50, 50), Err(Code::InvalidProducerEpoch));
     }
 
     #[test]
-    fn a_record_batch_behind_one_that_failed_is_only_put_off() {
+    fn only_a_producers_oldest_record_batch_is_told_that_its_start_is_missing() {
         let nth = |n: u32| Stamp { producer: 7, epoch: 1, first: 10 * n, count: 10 };
-        for progress in [None, Some(nth(0).end())] {
-            assert_eq!(nth(2).turn(progress, Baton::dropped(nth(1))), Err(Code::NotEnoughReplicas));
-        }
-        // Its own failure, or a later one's, does not explain a gap.
-        let again = nth(2).turn(Some(nth(0).end()), Baton::dropped(nth(2)));
-        assert_eq!(again, Err(Code::OutOfOrderSequenceNumber));
+        let after = |failed| nth(2).turn(None, Baton::dropped(nth(failed)));
+        assert_eq!([nth(2).turn(None, Baton::Fresh), after(1)], [Err(EARLY), Err(EARLY)]);
+        assert_eq!([2, 3].map(after), [const { Err(Code::OutOfOrderSequenceNumber) }; 2]);
     }
 
     #[test]
