@@ -94,7 +94,7 @@ impl<W> Dispatcher<W> {
             }
             Input::News { node, leaders } => self.take_news(now, node, leaders),
             Input::Broken(node) => {
-                self.surveys.note_break(node);
+                self.surveys.note_break(now, node);
                 self.lose(now, node, INTERRUPTED, effects);
             }
             Input::Unreachable(node) => {

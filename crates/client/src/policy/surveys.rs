@@ -4,6 +4,7 @@
 //! - A round asks one node that seems well, for news, and one suspect, to see if it is back.
 //! - A node's death breaks every client's connection at one instant. So the first round only tries
 //!   that node again, and the second waits: clients with other calls will have had the news by then.
+//!   That wait runs from the break. In a large cluster a client may not miss the node until later.
 //! - A call that needs the latest map is no sign of trouble, and waits for no round.
 //! - A node has one survey open at most, and an untroubled client sends next to none.
 
@@ -31,8 +32,8 @@ const SLOWEST_ROUND: u32 = 5;
 pub struct Surveys {
     wanted: BTreeSet<NodeId>,
     hurried: Option<NodeId>,
-    /// Its connection has broken since the last round.
-    broken: Option<NodeId>,
+    /// Its connection broke then, which was since the last round.
+    broken: Option<(NodeId, Instant)>,
     /// When each node was last asked.
     asked: BTreeMap<NodeId, Instant>,
     /// When each survey that is unanswered times out.
@@ -53,8 +54,8 @@ impl Surveys {
         (self.round, self.next_round) = (SLOWEST_ROUND, self.next_round.max(now));
     }
 
-    pub fn note_break(&mut self, node: NodeId) {
-        self.broken = Some(node);
+    pub fn note_break(&mut self, now: Instant, node: NodeId) {
+        self.broken = Some((node, now));
     }
 
     pub fn extend_timeouts(&mut self, now: Instant) {
@@ -87,10 +88,14 @@ impl Surveys {
         (self.last_round, self.next_round) = (now, now + backoff(self.round, rng));
 
         let wanted = std::mem::take(&mut self.wanted);
-        if let Some(node) = self.broken.take().filter(|&it| is_new && router.is_suspect(it))
+        if let Some((node, broke)) = self.broken.take()
+            && is_new
+            && router.is_suspect(node)
             && wanted.contains(&node)
+            && let news_due = broke + backoff(NEWS_ROUND, rng)
+            && now < news_due
         {
-            self.next_round = now + backoff(NEWS_ROUND, rng);
+            self.next_round = news_due;
             return vec![node];
         }
         // Chance breaks ties, or every client would ask the same node first.

@@ -58,6 +58,17 @@ fn a_node_that_was_gone_is_tried_as_soon_as_it_wins_an_election() {
 }
 
 #[test]
+fn a_client_that_misses_a_dead_leader_only_later_asks_for_its_successor_at_once() {
+    let mut story = Story::new();
+    story.kill(A);
+    story.elect(B, 2);
+    story.wait_ms(1000);
+    story.put();
+    story.wait_ms(5);
+    assert_eq!(story.sent_to(), [B]);
+}
+
+#[test]
 fn a_backlog_waits_for_the_election_and_is_then_sent_once() {
     let mut story = Story::new();
     story.kill(A);
