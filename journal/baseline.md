@@ -65,7 +65,10 @@ On the development VM (Intel, sync 0.13 ms), two runs of `b84d7a0` at 100,000 a 
 of 9.0 and 8.4, and 99th percentiles of 41 and 17.7. An update took 147 to 150 µs in the nodes and 45 to
 47 in the generator. The first had the default lengths. The second had 88 s measured after 1 s.
 
-## What stands between that and 150,000
+## What stood between that and 150,000
+
+Each has since had an entry: [disk-footprint.md](disk-footprint.md), [ceding.md](ceding.md) and
+[waiting-for-memory.md](waiting-for-memory.md).
 
 - **Stalls.** At 100,000 most seconds have a 99th percentile of 12 to 14 ms, and a few bad seconds
   decide the run. We have seen three kinds: the VM's disk slowing to a third for some seconds, one

@@ -60,6 +60,8 @@ quiet. Seven shards a node (`9d6b71e`) left three cores for the flushers and eve
 flusher then waited for a core longer than it ran. Spinning through a nap, rather than sleeping, made
 every figure worse: these cores are probably the two halves of 16 real ones.
 
+Later, partitions did learn to move: see [ceding.md](ceding.md).
+
 ## What it costs
 
 A slow round now delays the calls of that thread's clients too, whichever partition they are for.
