@@ -79,7 +79,8 @@ restart would keep it.
 the end of a move, and 22 ms later got an old copy of its disk. The node that had left died, and the
 other voters lost power without knowing that the entry had committed. On probation, all three waited
 for the dead one. But that entry is proposed only once it is true, so a replica now believes it as
-soon as any of them has it in its log. This rule is argued, and is not in the model of probation.
+soon as any of them has it in its log. The model of probation later
+[found a hole](review-of-groups.md) in this rule, now mended.
 
 **Losing one disk during a catch-up lost committed events.** Seed 28806; 1 in 10,000. While the third
 replica was down, a follower skipped, acknowledged the live tail, and was then restored from a

@@ -105,6 +105,7 @@ Reading these rules again as an enemy would, we found four holes. None had shown
 | 5 | 2 | 1, on any earlier disk | 225,223 | none |
 | 5 | 1, after a commit on three | 3, each losing it | 338,863 | none |
 | 3 and a leaver (added later) | 3 | 1, on any earlier disk | 380,618 | none |
+| 3 and a leaver that is denied votes and not waited for (later still) | 3 | 1, on any earlier disk | 81,380 | none |
 
 It does find a loss without the floor, without the spent vote, with a forgetful majority, and with
 the rule as we first wrote it for five replicas: reports that came at different times had never been
