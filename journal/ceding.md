@@ -50,6 +50,6 @@ We have not looked at whether that settles.
 ## Seven shards a node, again
 
 With the threads even, 21 shards were tried again, with the generator and the chores sharing the
-other 11 cores in three ways. In each the generator's threads reached 90% or more and ran hundreds of
+other 11 cores in three ways. In each the generator's threads reached 85% or more and ran hundreds of
 milliseconds late. An update costs the generator a little under half of what it costs the shards, so
 18 and 9 it stays.

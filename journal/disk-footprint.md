@@ -31,7 +31,7 @@ on their own.
 
 | change | why it stands | commit |
 |---|---|---|
-| The log is kept to 2 GiB, and not 4 | A restart replays half as much. At 100,000 a second the disk took 530 to 550 MB/s with 1, 2 or 4 GiB, and the CPU was the same with 1 and 2. | `7bc830c` |
+| The log is kept to 2 GiB, and not 4 | A restart replays half as much. At 100,000 a second the disk took 500 to 550 MB/s with 1, 2 or 4 GiB, and the CPU was the same with 1 and 2. | `7bc830c` |
 | One mark stands for all the rows that have expired | A tombstone for each was a sixth of a checkpoint, by our sums. | `3463034` |
 | A busy log has four segments ready, and writes no zeroes once it has run out | Zeroes doubled the writes just when the disk was behind, and a flush could wait for the manifest's sync. | `677a12b`, `2671603` |
 | Partitions' segments end at different times | They were all made and deleted in the same second. | `2764891` |

@@ -74,5 +74,5 @@ to 2.06-2.19 (two).
 ## Wrong guesses
 
 We blamed mimalloc's order of reuse for much of the cost, and it was 3%. CUBIC in place of BBR, with
-fewer acknowledgements between peers, was better in one pair of runs, worse in one and unclear in two.
+fewer acknowledgements between peers, was better in two pairs of runs, worse in one and no different in one.
 It was left out.

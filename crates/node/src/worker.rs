@@ -87,6 +87,14 @@ impl Worker {
         }
     }
 
+    /// Does early the part of [`Self::finish`] that clients are waiting for, which is all but
+    /// followers' applying. A driver need not call it.
+    pub fn hurry(&mut self, now: Now, effects: &mut Vec<Effect>) {
+        if let Role::Shard(shard) = &mut self.role {
+            shard.hurry(&mut Turn { now, node: &mut self.node, effects });
+        }
+    }
+
     /// Ends a run of steps: proposes, replicates, applies, and asks for at most one write. The
     /// longer the run, the more shares each entry, message and flush.
     pub fn finish(&mut self, now: Now, effects: &mut Vec<Effect>) {

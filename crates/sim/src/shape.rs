@@ -23,6 +23,8 @@ pub struct Shape {
     pub slice_bytes: usize,
     pub scrubs_log: bool,
     pub jobs_per_turn: usize,
+    /// Whether workers do the urgent part of a turn first, as the server's do.
+    pub hurries: bool,
     /// Whether partitions keep going from shard to shard.
     pub is_restless: bool,
     /// Whether one node's wall clock may go wrong.
@@ -48,6 +50,7 @@ impl Shape {
             slice_bytes: 256 << 10,
             scrubs_log: false,
             jobs_per_turn: 128,
+            hurries: false,
             is_restless: false,
             wrong_clock: false,
             churns: false,
@@ -81,6 +84,7 @@ impl Shape {
             wrong_clock: nodes >= 3 && chance.percent(30),
             jobs_per_turn: chance.pick(&[1, 2, 128, 128]),
             is_restless: chance.percent(40),
+            hurries: chance.percent(75),
             ..Self::plain(nodes, settings.partitions)
         }
     }

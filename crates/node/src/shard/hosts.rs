@@ -92,12 +92,16 @@ impl Hosts {
         }
     }
 
-    pub fn settle(&mut self, mut settle: impl FnMut(&mut Host)) {
-        for id in self.stirred.drain(..) {
-            let Place::Hosted(at) = self.places[id.0 as usize] else { continue };
+    /// Each stirred host that `is_due`. The others stay stirred.
+    pub fn settle(&mut self, is_due: fn(&Host) -> bool, mut settle: impl FnMut(&mut Host)) {
+        self.stirred.retain(|id| {
+            let Place::Hosted(at) = self.places[id.0 as usize] else { return false };
             let host = &mut self.hosts[at as usize];
-            host.stirred = false;
-            settle(host);
-        }
+            if is_due(host) {
+                host.stirred = false;
+                settle(host);
+            }
+            host.stirred
+        });
     }
 }

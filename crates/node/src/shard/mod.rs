@@ -174,6 +174,11 @@ impl Shard {
         }
     }
 
+    pub fn hurry(&mut self, turn: &mut Turn) {
+        self.hosts.settle(|host| host.replica.is_leader(), |it| it.settle(&mut self.routes, turn));
+        turn.node.wal.seal(turn.now.instant, turn.effects);
+    }
+
     pub fn finish(&mut self, turn: &mut Turn) {
         while let Some((id, visitor)) = self.lobby.call_next(turn) {
             self.start(id, visitor, turn);
@@ -182,7 +187,7 @@ impl Shard {
             let moved = std::mem::take(&mut self.moved);
             self.hosts.visit_all(|host| host.follow(&moved, turn.now.instant));
         }
-        self.hosts.settle(|host| host.settle(&mut self.routes, turn));
+        self.hosts.settle(|_| true, |host| host.settle(&mut self.routes, turn));
         turn.node.wal.seal(turn.now.instant, turn.effects);
         // After the write, so that the steward's next mark covers it.
         let all_proven = |_: &mut u64| self.hosts.iter().all(|host| host.replica.is_proven());

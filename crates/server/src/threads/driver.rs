@@ -147,6 +147,12 @@ impl Driver {
         count
     }
 
+    pub fn hurry(&mut self, now: Now) {
+        self.worker.hurry(now, &mut self.effects);
+        self.carry_out_effects();
+        self.hand_over();
+    }
+
     pub fn finish(&mut self, now: Now) {
         self.worker.finish(now, &mut self.effects);
         self.carry_out_effects();

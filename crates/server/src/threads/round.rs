@@ -59,6 +59,7 @@ pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc
                 Mail::Peer(incoming) => inbound.admit(incoming),
             }
         }
+        driver.hurry(now);
         // After the mail, so that a thread that was held up hears its peers before it judges
         // their silence.
         if began >= next_tick {

@@ -246,7 +246,7 @@ impl Cluster {
 
     pub(super) fn wake(&mut self, host: HostId, worker: WorkerId) {
         let (now, mut effects) = (self.clocks(host), Vec::new());
-        let time = self.now();
+        let (time, is_hurried) = (self.now(), self.shape.hurries);
         let process = self.running(host);
         let thread = &mut process.threads[worker.0];
         if time < thread.stalled_until {
@@ -257,6 +257,9 @@ impl Cluster {
         if !process.is_paused {
             for input in thread.inbox.drain(..) {
                 thread.worker.step(now, input, &mut effects);
+            }
+            if is_hurried {
+                thread.worker.hurry(now, &mut effects);
             }
             thread.worker.finish(now, &mut effects);
             let beats = |it: &Effect| matches!(it, Effect::Send { envelope, .. } if envelope.is_heartbeat());
