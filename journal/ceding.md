@@ -25,6 +25,8 @@ That was one enum: a place is either in a chunk that only its writer can find, o
   needs are now read under one lock, or a need could be missed as it passed between two.
 - **Mail under way.** A shard passes on what is for a partition that it gave away, and a reply goes
   back to the thread that named the job.
+- **Maps.** An independent review saw that a host could reach a shard that had yet to hear of the map
+  that opened it, and be discarded. Such a shard now sends it back.
 
 The simulator moves partitions at random in 40% of its runs.
 

@@ -4,6 +4,7 @@
 //! - All that it has written is synced first, so its records stay in order in the log.
 //! - The shard that cedes it keeps the log for it, and answers for its status, until the other has
 //!   said that it does.
+//! - No host goes by an older map than it has before. A shard that lacks the map sends it back.
 
 use std::fmt;
 
@@ -21,6 +22,7 @@ use crate::{Effect, ReplicaStatus, WorkerId};
 pub struct Parcel {
     host: Box<Host>,
     from: WorkerId,
+    map_version: u64,
 }
 
 /// What is kept of a host that has been ceded, and not yet adopted.
@@ -47,12 +49,18 @@ impl Shard {
         let ceded = Ceded { needs_from: host.replica.needs_from(), status: host.status(turn) };
         self.ceded.insert(id, ceded);
         host.replica.fix_locations(turn);
-        let parcel = Parcel { host, from: turn.node.worker };
+        let parcel = Parcel { host, from: turn.node.worker, map_version: turn.node.map.version };
         turn.effects.push(Effect::Cede { partition: id, to, parcel });
     }
 
-    pub(super) fn adopt(&mut self, Parcel { host, from }: Parcel, turn: &mut Turn) {
-        let id = host.id();
+    pub(super) fn adopt(&mut self, parcel: Parcel, turn: &mut Turn) {
+        let (id, from) = (parcel.host.id(), parcel.from);
+        if turn.node.map.version < parcel.map_version {
+            let parcel = Parcel { from: turn.node.worker, ..parcel };
+            return turn.effects.push(Effect::Cede { partition: id, to: from, parcel });
+        }
+        let Parcel { host, .. } = parcel;
+        self.ceded.remove(&id);
         turn.node.wal.keep_from(host.replica.needs_from(), turn.effects);
         turn.tell(from, News::Adopted(id));
         self.hosts.insert(host);
