@@ -105,10 +105,10 @@ impl Stamp {
         Some(next.wrapping_sub(self.first) % SEQUENCES).filter(|&behind| behind < SEQUENCES / 2)
     }
 
-    /// Whether the producer has gone back to it after a failure, and so has nothing older to send.
-    fn is_oldest(&self, baton: Baton) -> bool {
+    /// Whether an earlier one of the producer's has just failed, and is to be sent again.
+    fn follows_failure(&self, baton: Baton) -> bool {
         matches!(baton, Baton::Dropped(producer, Progress { epoch, next })
-            if (producer, epoch) == (self.producer, self.epoch) && self.behind(next) > Some(0))
+            if (producer, epoch) == (self.producer, self.epoch) && self.behind(next) <= Some(0))
     }
 
     /// A producer that is told of a gap, or that it is unknown, may number anew all that it has in
@@ -118,9 +118,11 @@ impl Stamp {
             return match progress {
                 Some(other) if other.epoch > self.epoch => Err(Code::InvalidProducerEpoch),
                 _ if self.first == 0 => Ok(Turn::Due),
-                _ if !self.is_oldest(baton) => Err(EARLY),
-                None if identity::age(self.producer) > YOUTH => Err(Code::UnknownProducerId),
-                _ => Err(Code::OutOfOrderSequenceNumber),
+                // At once, for librdkafka recovers from this only on a first try.
+                None if identity::age(self.producer) > YOUTH && !self.follows_failure(baton) => {
+                    Err(Code::UnknownProducerId)
+                }
+                _ => Err(EARLY),
             };
         };
         match self.behind(next) {
@@ -222,11 +224,12 @@ mod tests {
     }
 
     #[test]
-    fn only_a_producers_oldest_record_batch_is_told_that_its_start_is_missing() {
+    fn an_old_producer_is_told_that_it_is_unknown_unless_it_has_an_earlier_one_to_send_again() {
         let nth = |n: u32| Stamp { producer: 7, epoch: 1, first: 10 * n, count: 10 };
         let after = |failed| nth(2).turn(None, Baton::dropped(nth(failed)));
-        assert_eq!([nth(2).turn(None, Baton::Fresh), after(1)], [Err(EARLY), Err(EARLY)]);
-        assert_eq!([2, 3].map(after), [const { Err(Code::OutOfOrderSequenceNumber) }; 2]);
+        assert_eq!([0, 1].map(after), [const { Err(EARLY) }; 2]);
+        assert_eq!([2, 3].map(after), [const { Err(Code::UnknownProducerId) }; 2]);
+        assert_eq!(nth(2).turn(None, Baton::Fresh), Err(Code::UnknownProducerId));
     }
 
     #[test]

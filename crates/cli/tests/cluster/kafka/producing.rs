@@ -118,7 +118,6 @@ async fn a_late_retry_is_a_duplicate_and_an_old_epoch_is_fenced() {
     let id_window = Some(Duration::from_secs(2));
     let kore = Kore::start_with(Options { id_window, ..Kore::options(1) }).await;
     let mut wire = Wire::to(&kore, 0).await;
-    assert_eq!(wire.produce(0, ten(10)).await, Err(Code::NotEnoughReplicas));
     assert_eq!(wire.produce(0, ten(10)).await, Err(Code::UnknownProducerId));
     assert_eq!([wire.produce(0, ten(0)).await, wire.produce(0, ten(10)).await], [Ok(0), Ok(10)]);
     for first in [0, 10] {
@@ -141,7 +140,9 @@ async fn a_new_producers_second_record_batch_may_overtake_its_first_and_is_only_
     let init = InitProducerIdRequest::default().with_transactional_id(None);
     let producer = slow.call(5, &init).await.producer_id.0;
     let nth = |n| stamped(producer, 0, n, &events([n]));
-    assert_eq!(fast.produce(0, nth(1)).await, Err(Code::NotEnoughReplicas));
+    for _ in 0..2 {
+        assert_eq!(fast.produce(0, nth(1)).await, Err(Code::NotEnoughReplicas));
+    }
     assert_eq!([slow.produce(0, nth(0)).await, fast.produce(0, nth(1)).await], [Ok(0), Ok(1)]);
 }
 
