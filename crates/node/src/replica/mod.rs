@@ -265,7 +265,8 @@ impl Replica {
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
         );
         // Probation no longer asks a voter that has left, so it could hold a vote that is forgotten.
-        if is_canvass && self.roster().has_settled_without(from, turn.replicas(self.group)) {
+        // One that knows of a later commit than we have applied may have joined since.
+        if is_canvass && !self.roster().has_voter(from) && message.commit <= self.applied() {
             return;
         }
         let tip = Tip { term: message.log_term, index: message.index };

@@ -28,11 +28,6 @@ impl Roster {
         self.voters.contains(&node) || self.outgoing.contains(&node)
     }
 
-    /// Whether the voters have come to be `target`, and the node is not among them.
-    pub fn has_settled_without(&self, node: NodeId, target: &[NodeId]) -> bool {
-        !self.has_voter(node) && self.outgoing.is_empty() && self.voters == Self::of(target).voters
-    }
-
     /// Those whose word counts towards a majority.
     pub fn electors(&self) -> impl Iterator<Item = NodeId> {
         self.voters.union(&self.outgoing).copied()
