@@ -255,11 +255,15 @@ impl Cluster {
         }
         thread.is_waking = false;
         if !process.is_paused {
+            if is_hurried {
+                let is_urgent = |it: &mut Input| !matches!(it, Input::Tick | Input::Cede { .. });
+                for input in thread.inbox.extract_if(.., is_urgent) {
+                    thread.worker.step(now, input, &mut effects);
+                }
+                thread.worker.hurry(now, &mut effects);
+            }
             for input in thread.inbox.drain(..) {
                 thread.worker.step(now, input, &mut effects);
-            }
-            if is_hurried {
-                thread.worker.hurry(now, &mut effects);
             }
             thread.worker.finish(now, &mut effects);
             let beats = |it: &Effect| matches!(it, Effect::Send { envelope, .. } if envelope.is_heartbeat());

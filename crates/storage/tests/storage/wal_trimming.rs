@@ -14,7 +14,8 @@ enum Step {
     Flush(Vec<Bytes>),
     /// Up to one of the chunks, or to the end.
     Trim(Index),
-    Prepare,
+    /// So many spares.
+    Prepare(u32),
     Shed,
 }
 
@@ -32,7 +33,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
     let step = prop_oneof![
         4 => chunks().prop_map(Step::Flush),
         2 => any::<Index>().prop_map(Step::Trim),
-        2 => Just(Step::Prepare),
+        2 => (1..=4u32).prop_map(Step::Prepare),
         1 => Just(Step::Shed),
     ];
     vec(step, 0..12)
@@ -71,7 +72,7 @@ impl Story {
                     self.needed_from = *choice.get(&positions);
                     wal.preparer().trim(self.needed_from)?;
                 }
-                Step::Prepare => _ = wal.preparer().prepare_ahead(3)?,
+                Step::Prepare(spares) => _ = wal.preparer().prepare_ahead(*spares)?,
                 Step::Shed => wal.preparer().shed()?,
             }
             let spans = self.needed().map(|(position, chunk)| (*position, chunk.len() as u32));
