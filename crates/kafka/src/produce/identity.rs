@@ -38,6 +38,11 @@ pub fn age(producer: i64) -> Duration {
     Duration::from_secs(if seconds < SECONDS / 2 { seconds } else { 0 })
 }
 
+#[cfg(test)]
+pub fn issued(ago: Duration) -> i64 {
+    ((second().wrapping_sub(ago.as_secs()) % SECONDS) << 32) as i64
+}
+
 fn second() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() % SECONDS
 }

@@ -225,7 +225,8 @@ mod tests {
 
     #[test]
     fn an_old_producer_is_told_that_it_is_unknown_unless_it_has_an_earlier_one_to_send_again() {
-        let nth = |n: u32| Stamp { producer: 7, epoch: 1, first: 10 * n, count: 10 };
+        let producer = identity::issued(PRODUCER_LIFETIME);
+        let nth = |n: u32| Stamp { producer, epoch: 1, first: 10 * n, count: 10 };
         let after = |failed| nth(2).turn(None, Baton::dropped(nth(failed)));
         assert_eq!([0, 1].map(after), [const { Err(EARLY) }; 2]);
         assert_eq!([2, 3].map(after), [const { Err(Code::UnknownProducerId) }; 2]);
