@@ -39,7 +39,7 @@ pub struct Plan {
     pub event_bytes: usize,
     /// For the arrivals.
     pub seed: u64,
-    /// The stream's retention. By default, what suits the run and the disk.
+    /// The stream's retention. By default, as long as fits the disk.
     pub keep_for: Option<Duration>,
     /// Of each stream partition.
     pub keep_bytes: ByteSize,

@@ -38,12 +38,8 @@ pub fn needed_to_start(local: &Local, plan: &Plan) -> u64 {
     RESERVE_BYTES + table + (table + logged).min(local.log_size.as_u64() * local.nodes as u64)
 }
 
-/// For how long events are kept, unless it is for the whole run. In a steady state they are dropped
-/// as fast as they come, so only a short run or a replay has all that fit in `free` bytes.
-pub fn time_kept(free: u64, local: &Local, plan: &Plan) -> Option<Duration> {
-    if plan.length() > 4 * KEPT_MIN && !plan.replay {
-        return Some(KEPT_MIN);
-    }
+/// For how long events fit in `free` bytes, unless those of the whole run do.
+pub fn time_that_fits(free: u64, local: &Local, plan: &Plan) -> Option<Duration> {
     let room = free.saturating_sub(needed_to_start(local, plan));
     // Half is left for checkpoints, and for segments that are about to go.
     let fits = Duration::from_secs(room / 2 / per_second(FRAMING_BYTES, local, plan).max(1));

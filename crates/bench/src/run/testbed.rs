@@ -37,7 +37,7 @@ pub fn fit(local: &Local, plan: &Plan, progress: &Progress) -> Result<Option<Dur
     if free < needed {
         return Err(Error::TooLittleDisk { free_mb: free >> 20, needed_mb: needed >> 20 });
     }
-    let keep_for = plan.keep_for.or_else(|| disk::time_kept(free, local, plan));
+    let keep_for = plan.keep_for.or_else(|| disk::time_that_fits(free, local, plan));
     if plan.give_up == GiveUp::Never {
         if let Some(age) = keep_for {
             progress.say(format_args!("Events are kept for {age:?}."));
