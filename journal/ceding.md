@@ -49,6 +49,12 @@ A ceded partition's replicas talk through one more thread in each direction. In 
 of a run some twenty partitions a second moved, partly in answer to cores that the host had slowed.
 We have not looked at whether that settles.
 
+## Leaders first
+
+A round now settles its leaders and sends what they have, before followers apply and timers run.
+By our sums that takes half a millisecond off an update. Two pairs of short runs at 130,000 a second
+could not show it: medians of 8.8 and 9.6 ms without, and 9.4 and 8.7 with.
+
 ## Seven shards a node, again
 
 With the threads even, 21 shards were tried again, with the generator and the chores sharing the

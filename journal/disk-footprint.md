@@ -35,17 +35,13 @@ on their own.
 | One mark stands for all the rows that have expired | A tombstone for each was a sixth of a checkpoint, by our sums. | `3463034` |
 | A busy log has four segments ready, and writes no zeroes once it has run out | Zeroes doubled the writes just when the disk was behind, and a flush could wait for the manifest's sync. | `677a12b`, `2671603` |
 | Partitions' segments end at different times | They were all made and deleted in the same second. | `2764891` |
-| The benchmark keeps events for 10 s | In a steady state events are dropped as fast as they come. Before, only the hot partition ever dropped any. | `97288f8` |
-
-The last adds deletions to the job, but **on these VMs it makes the job easier**, by about 7 GB at
-100,000 a second. `--keep 1h` gives the old behaviour.
 
 A smaller log has a price: a node that is away for more than about 10 s at 150,000 a second needs
 checkpoints, where it had 20.
 
 ## What it came to
 
-Runs of 85 s on a fresh VM (AMD), a little before `97288f8`, one each. The host held back our cores
+Runs of 85 s on a fresh VM (AMD), at about `2764891`, one each. The host held back our cores
 for the seconds in the last column, summed over all 32.
 
 | offered | log | events kept | covered | slowest second's mean write | p50, p99, ms | held back |
@@ -57,6 +53,22 @@ for the seconds in the last column, summed over all 32.
 That host's disk was never throttled, even at 26 GB, so the cache is not the same everywhere, and
 these runs do not show that the changes help. They show the second cause: other tenants. Rewriting
 checkpoints sooner was not kept, as it wrote up to 900 MB/s.
+
+## A wrong turn: dropping events sooner
+
+`97288f8` had the benchmark keep events for only 10 s, to cover 7 GB less. `93fe90e` took that back.
+These file systems tell the disk of each deletion at once, and the disk does nothing else meanwhile.
+On the development VM (Intel), one run each:
+
+| offered | log | events kept | p50, p99, ms | what happened |
+|--:|--:|--:|--:|---|
+| 120,000 | 4 GiB | all | 13.7, refusals | throttled at 17 GB, and for a third of the run |
+| 120,000 | 2 GiB | 10 s | 10.5, 105 | never throttled; a write took 0.2 to 1.1 ms |
+| 105,000 | 2 GiB | 10 s | 8.6, 261 | 14 bad seconds, and a stall of 650 ms |
+| 105,000 | 2 GiB | all | 7.7, 18.7 | passed |
+
+So on such a disk, a stream that drops a hundred megabytes a second in small files will have a longer
+tail than the benchmark shows. Using those files again, as the log does, is the remedy to try.
 
 ## What is left
 

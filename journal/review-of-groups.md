@@ -73,8 +73,21 @@ partition and does not look at the map. Real shards cede often under the suite, 
 
 **Unexplained.** In two runs, both started from a shell that then ended, a franz-go member's process
 died without a word. Both histories were clean, but the runs count as failed. We suspect a hang-up
-signal sent on account of a stopped process. It has not come again in a session of its own, and the
+signal sent on account of a stopped process. It has not come again under `setsid`, and the
 suite now reports how a client ended.
+
+## A second review, of the fixes
+
+Another reader went through the fixes above, and the tests that they had changed. All of this was
+found by reading, and none of it was seen in a run.
+
+| finding | fix |
+|---|---|
+| A producer that had been idle for a day was told so only on its retry, which librdkafka takes as fatal. | It is told at once (`b176963`). |
+| A young producer could still be told of a gap, if its second record batch came twice while its first was in doubt. It might then append twice. | It never is (`b176963`). One that outlives its topic now times out instead. |
+| Two of the changed tests were weaker than before. | One is as it was, and the other sends its record batch twice. |
+| A replica with an old roster that happened to match the map could deny the only possible leader its vote. And the denial of a leaver lapsed when the next move was planned. | The rule now goes by what has committed, and not by the map (`3af9ab5`). It has no test of its own. |
+| The test of trimming no longer zeroed a segment, and the simulator never ran timers in the middle of a turn. | `0903a8e` |
 
 ## Runs
 

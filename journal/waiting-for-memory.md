@@ -40,6 +40,10 @@ blocks ten times a second, touches them and frees them (`3e1c375`, `crates/heap`
 hands out memory that is already there. This leans on mimalloc using what it has had before it takes
 more, and on two options that its bindings do not name. A test checks the options.
 
+One unit for each crate was kept at first, on the strength of that table. But its first row has no
+LTO at all. Against thin LTO with the usual sixteen units, short runs at 130,000 a second gave 112 to
+118 µs (four) and 114 (one), and the build took 170 s in place of 70. It was taken out again.
+
 Considered and not built: faulting small pages and collapsing them later, as jemalloc's huge page
 allocator does. The copy blocks everybody who touches that page, for the same 5 ms. Profile-guided
 builds would suit so flat a profile, but a profile names symbols by a hash that differs between

@@ -31,7 +31,7 @@ pub struct Mute;
 impl RigHost {
     pub fn new() -> Self {
         let mut rig = Rig::new(1);
-        let amendment = Amendment::Advertise { node: NODE, kafka: "node1:2".into() };
+        let amendment = Amendment::Advertise { node: NODE, kafka: "broker:2".into() };
         rig.run(Job::amend(Proposal { token: 0, amendment }));
         Self { rig: rig.into(), coordinator: (Coordinator::new(0), Caller(0)).into() }
     }
