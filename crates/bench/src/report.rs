@@ -34,7 +34,6 @@ pub struct Report {
     pub(crate) peak_rss_mb: Option<u64>,
     pub(crate) attempts_per_commit: Option<f64>,
     pub(crate) elections: Option<u64>,
-    pub(crate) moves: Option<u64>,
 
     pub(crate) write_pause_ms: Option<Millis>,
     pub(crate) bystander_consumer_pause_ms: Option<Millis>,
@@ -192,11 +191,7 @@ impl Display for Report {
         let Setting { rate, nodes, partitions, clients, cores, seed, fsync_ms, .. } = self.setting;
         let (commits, attempts) = (or_dash(self.updates_per_s), or_dash(self.attempts_per_commit));
         writeln!(f, "updates     {commits}/s of {rate} offered; {} failed", self.failed)?;
-        let (elections, moves) = (or_dash(self.elections), or_dash(self.moves));
-        writeln!(
-            f,
-            "attempts    {attempts} per commit; {elections} elections, {moves} planned moves"
-        )?;
+        writeln!(f, "attempts    {attempts} per commit; {} elections", or_dash(self.elections))?;
         let [p50, p99, p999, max] =
             [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms].map(or_dash);
         writeln!(f, "latency     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")?;

@@ -58,7 +58,6 @@ impl Run<'_> {
             peak_rss_mb: readings.peak_rss_bytes.map(|bytes| bytes >> 20),
             attempts_per_commit: readings.attempts.per_commit().map(|ratio| round(ratio, 4)),
             elections: readings.elections,
-            moves: readings.moves,
             write_pause_ms: strike.and(pauses.as_ref()).map(|pauses| pauses.take_longest().into()),
             bystander_consumer_pause_ms: tally.slowest_bystander.map(Millis::from),
             recovery_s: strike.and_then(|strike| tally.timeline.recovery(strike.at)).map(seconds),

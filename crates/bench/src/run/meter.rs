@@ -15,8 +15,8 @@ pub struct Meter {
     nodes: BTreeMap<String, Duration>,
     /// Those of them that are not asked.
     down: BTreeSet<String>,
-    /// The highest term, and count of moves, that any node has given.
-    groups: BTreeMap<GroupId, (u64, u64)>,
+    /// The highest that any node has given.
+    terms: BTreeMap<GroupId, u64>,
     /// `None` once a node has failed to answer, as the sum would be too low.
     used: Option<Usage>,
 }
@@ -29,7 +29,6 @@ pub struct Usage {
     pub peak_rss_bytes: u64,
     /// In all groups together, since they began. Each raised a term, as a handover does too.
     pub elections: u64,
-    pub moves: u64,
 }
 
 impl Meter {
@@ -40,7 +39,7 @@ impl Meter {
             client,
             nodes,
             down: BTreeSet::new(),
-            groups: BTreeMap::new(),
+            terms: BTreeMap::new(),
             used: Some(Usage::default()),
         }
     }
@@ -82,8 +81,8 @@ impl Meter {
 
     fn note(&mut self, address: &str, status: &NodeStatus) {
         for replica in &status.replicas {
-            let (term, moves) = self.groups.entry(replica.group).or_default();
-            (*term, *moves) = (replica.term.max(*term), u64::from(replica.moves).max(*moves));
+            let term = self.terms.entry(replica.group).or_default();
+            *term = replica.term.max(*term);
         }
         let last = self.nodes.insert(address.into(), status.cpu).unwrap_or_default();
         // Less than before is a new process's.
@@ -91,8 +90,7 @@ impl Meter {
         self.used = self.used.map(|used| Usage {
             cpu: used.cpu + spent,
             peak_rss_bytes: used.peak_rss_bytes.max(status.peak_rss_bytes),
-            elections: self.groups.values().map(|(term, _)| term).sum(),
-            moves: self.groups.values().map(|(_, moves)| moves).sum(),
+            elections: self.terms.values().sum(),
         });
     }
 }

@@ -22,7 +22,6 @@ pub struct Readings {
     pub peak_rss_bytes: Option<u64>,
     pub disk_bytes: Option<u64>,
     pub elections: Option<u64>,
-    pub moves: Option<u64>,
     pub outages: Vec<Outage>,
     /// A local cluster has one generator, so this never travels.
     #[serde(skip)]
@@ -82,7 +81,6 @@ impl Run<'_> {
             peak_rss_bytes: last.map(|last| last.peak_rss_bytes),
             disk_bytes: disk.zip(disk_used()).map(|(first, last)| last.saturating_sub(first)),
             elections: first.zip(last).map(|(first, last)| last.elections - first.elections),
-            moves: first.zip(last).map(|(first, last)| last.moves - first.moves),
             outages: lookout.outages,
             strike,
             ..Readings::default()
