@@ -1,7 +1,9 @@
 //! Finds ports that stay free while their nodes are down.
 
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::Range;
+
+use socket2::{Domain, Socket, Type};
 
 use crate::Error;
 
@@ -30,6 +32,12 @@ pub fn reserve_port(port: u16) -> Option<Reservation> {
     is_free(port).then(|| Reservation { address: format!("127.0.0.1:{port}"), _claim: claim })
 }
 
+/// Without listening. A child that another thread forks just then has the socket too, until it
+/// starts its program, and a listener would keep the node off its port meanwhile.
 fn is_free(port: u16) -> bool {
-    TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()
+    let bind = |socket: Socket| {
+        socket.set_reuse_address(true)?;
+        socket.bind(&SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())
+    };
+    Socket::new(Domain::IPV4, Type::STREAM, None).and_then(bind).is_ok()
 }
