@@ -77,3 +77,19 @@ Each has since had an entry: [disk-footprint.md](disk-footprint.md), [ceding.md]
   spells when its core seems slow. Moving those partitions off it is the next design to try.
 - **CPU.** 195 µs in all is 29 cores at 150,000. The profile is flat. Huge pages took 7% off the
   nodes' share, but their first touch stalls a thread for 10 ms or more in a VM.
+
+## After those
+
+`97288f8` against the baseline at 40,000 a second, alternately, on a fresh 32-core AMD VM. All were
+verified. That commit kept the benchmark's events for only 10 s, which `93fe90e` undid.
+
+| | `baseline` | `97288f8` |
+|---|--:|--:|
+| median | 51.5, 34.6, 13.9 | 6.6, 6.7, 6.2 |
+| 99th percentile | 770, 412, 258 | 19.0, 18.6, 10.9 |
+| server CPU for an update, µs | 449, 443, 484 | 296, 297, 289 |
+
+One search there reported 67,868 a second, and failed at 70,700 and 73,700. On the Intel VM we expected
+105,000 to hold, after one run with a 99th percentile of 18.7. Three more gave 411, 27 and 23, so that
+was luck. [The other figures](../docs/performance.md) are shares of 105,000 all the same, which is the
+harder test.
