@@ -61,3 +61,9 @@ With the threads even, 21 shards were tried again, with the generator and the ch
 other 11 cores in three ways. In each the generator's threads reached 85% or more and ran hundreds of
 milliseconds late. An update costs the generator a little under half of what it costs the shards, so
 18 and 9 it stays.
+
+## Not yet tested
+
+The mutant `sim-cede-drops-need`, in which a shard that cedes a partition does not hold on to the log
+that it needs, survived 2,000 seeds at `2bf8c36`. The rule is in place, but the simulator does not
+guard it. The other 101 mutants were caught.
