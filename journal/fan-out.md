@@ -82,6 +82,15 @@ writers' p99 varied far more from run to run than between the two.
 300 readers of everything at 5,000 a second now keep up: 37.5 ms for them and 6.4 for the writers
 (`c48228d`).
 
+## At full length
+
+`b2907e8` on a fresh 32-core AMD VM, three verified runs of each.
+
+- `crowd` kept up with 400 readers each time: 30 million events and 9.0 GB a second, at 129 to 148 ns.
+- 300 groups and a replay beside 34,000 updates a second, half of that VM's capacity, **missed**. The
+  writers' p99 was 20.1, 22.5 and 25.9 ms, and the consumers' 45.6, 51.6 and 58.0. The host kept the
+  VM's cores waiting for 649 s in all during those 357 s, which may be why.
+
 ## What went wrong
 
 Four hundred readers who joined at once were still 1.2 to 3.4 s behind after two seconds, in three
