@@ -84,7 +84,7 @@ writers' p99 varied far more from run to run than between the two.
 
 ## At full length
 
-`b2907e8` on a fresh 32-core AMD VM, three verified runs of each.
+`93fe90e` on a fresh 32-core AMD VM, three verified runs of each.
 
 - `crowd` kept up with 400 readers each time: 30 million events and 9.0 GB a second, at 129 to 148 ns.
 - 300 groups and a replay beside 34,000 updates a second, half of that VM's capacity, **missed**. The
