@@ -91,6 +91,9 @@ writers' p99 varied far more from run to run than between the two.
   writers' p99 was 20.1, 22.5 and 25.9 ms, and the consumers' 45.6, 51.6 and 58.0. The host kept the
   VM's cores waiting for 649 s in all during those 357 s, which may be why.
 
+On the Intel VM the same job beside 45,000 a second, half of its capacity, passed in three runs of
+three. The writers' p99 was 10.4, 9.0 and 8.3 ms, and the consumers' 27.7, 26.7 and 26.1.
+
 ## What went wrong
 
 Four hundred readers who joined at once were still 1.2 to 3.4 s behind after two seconds, in three
