@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use kore_control::{Amendment, ClusterMap, GroupId, Member, Proposal, Standing};
-use kore_model::{Name, NodeId, Response, Retention, Stream, StreamPartition};
+use kore_health::Health;
+use kore_model::{Name, NodeId, Response, Retention, Stream, StreamPartition, Timestamp};
 use kore_wire::{Leadership, NodeStatus};
 
 use crate::policy::Task;
@@ -33,13 +34,15 @@ pub struct MemberStatus {
 impl ClusterStatus {
     /// For each group, the node that says it leads. If two do, the one with the later term.
     pub fn leaders(&self) -> BTreeMap<GroupId, NodeId> {
-        let mut claims = Vec::new();
-        for status in self.members.iter().filter_map(|member| member.status.as_ref().ok()) {
-            let led = status.replicas.iter().filter(|replica| replica.leader == Some(status.node));
-            claims.extend(led.map(|replica| (replica.term, replica.group, status.node)));
-        }
-        claims.sort_unstable();
-        claims.into_iter().map(|(_, group, node)| (group, node)).collect()
+        kore_health::leaders(self.members.iter().flat_map(|member| &member.status))
+    }
+
+    /// Whether the cluster is healthy, and if not, why.
+    pub fn health(&self) -> Health {
+        let answers = self.members.iter();
+        let answers = answers.map(|it| (it.node, it.status.as_ref().map_err(Error::to_string)));
+        let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        kore_health::assess(&self.map, &answers.collect::<Vec<_>>(), now)
     }
 }
 

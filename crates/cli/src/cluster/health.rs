@@ -5,10 +5,10 @@ use std::fmt;
 use bytesize::ByteSize;
 use kore_client::{ClusterStatus, Gauge, MemberStatus, NodeStatus, ReplicaStatus};
 use kore_control::{GroupId, Member, Standing};
+use kore_health::Problem;
 use kore_model::NodeId;
 use serde::Serialize;
 
-use super::problem::{self, Problem};
 use crate::output::{columns, count, or_dash};
 
 #[derive(Serialize)]
@@ -38,7 +38,8 @@ struct Node {
 
 impl Health {
     pub fn of(status: &ClusterStatus) -> Self {
-        let (leaders, problems) = (status.leaders(), problem::find(status));
+        let health = status.health();
+        let leaders = &health.leaders;
         let leads = |node| {
             let led = leaders.iter().filter(|&(_, &leader)| leader == node);
             led.filter_map(|(group, _)| group.partition()).count()
@@ -48,11 +49,11 @@ impl Health {
         };
         Self {
             cluster: status.map.cluster.to_string(),
-            healthy: !problems.iter().any(Problem::is_fault),
+            healthy: health.is_healthy(),
             partitions: status.map.settings.partitions,
             control_leader: leaders.get(&GroupId::Control).copied(),
             nodes: status.members.iter().map(node).collect(),
-            problems,
+            problems: health.problems,
         }
     }
 }

@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use kore_bench::Progress;
 use kore_client::{Client, ClusterStatus, Error};
 use kore_control::{ClusterMap, GroupId, Standing};
+use kore_health::nodes;
 use kore_model::NodeId;
 use serde::Serialize;
 
-use super::problem::nodes;
 use crate::failure::{CHECK_NODES, Failure, Kind};
 use crate::output::{Output, count};
 

@@ -1,9 +1,7 @@
 //! `kore cluster`.
 
-mod fate;
 mod health;
 mod members;
-mod problem;
 
 use std::fmt;
 

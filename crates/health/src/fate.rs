@@ -1,12 +1,13 @@
 //! What the cluster will do about a node that does not answer.
 
 use std::fmt;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use kore_control::{ClusterMap, Standing};
 use kore_model::{NodeId, Timestamp};
 use serde::Serialize;
 
+/// What will become of the replicas of a node that does not answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(tag = "fate", rename_all = "snake_case")]
 pub enum Fate {
@@ -23,11 +24,10 @@ pub enum Fate {
 }
 
 impl Fate {
-    pub fn of(node: NodeId, map: &ClusterMap) -> Self {
+    pub(crate) fn of(node: NodeId, map: &ClusterMap, now: Timestamp) -> Self {
         let member = &map.members[&node];
         let held = || map.groups().map(|(_, placement)| placement).filter(|it| it.is_held_by(node));
         let room = map.nodes().filter(|(_, member)| member.is_available()).count();
-        let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let left = member.silent_since.map(|since| since + map.settings.replace_after - now);
         match left {
             _ if held().next().is_none() && map.is_formed() => Self::Replaced,

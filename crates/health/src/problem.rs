@@ -1,0 +1,149 @@
+//! What is wrong with a cluster or under way in it, worst first. Groups that share a cause share a
+//! line, so that the list stays short with thousands of partitions.
+
+use std::fmt::{self, Display};
+
+use kore_model::{NodeId, PartitionId, Resource};
+use serde::Serialize;
+
+use crate::Fate;
+
+const PARTITIONS_NAMED: usize = 6;
+
+/// One cause, and the Raft groups that it affects.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Problem {
+    #[serde(flatten)]
+    pub cause: Cause,
+    #[serde(flatten)]
+    pub groups: Groups,
+}
+
+/// A kind of problem. The order of the variants is the order in which they are shown.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Cause {
+    Forming {
+        nodes_needed: u32,
+    },
+    NoMajority {
+        missing: Vec<NodeId>,
+    },
+    NoLeader,
+    Waiting {
+        node: NodeId,
+        address: String,
+        waiting_for: Vec<NodeId>,
+    },
+    Unreachable {
+        node: NodeId,
+        why: String,
+        #[serde(flatten)]
+        fate: Fate,
+    },
+    NearLimit {
+        node: NodeId,
+        resource: Resource,
+    },
+    Undecided,
+    Restoring {
+        node: NodeId,
+    },
+    CatchingUp {
+        node: NodeId,
+    },
+    MissingHistory {
+        node: NodeId,
+    },
+    Draining {
+        node: NodeId,
+    },
+    Moving,
+}
+
+/// A set of Raft groups. It is empty for a problem of a whole node.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Groups {
+    pub control: bool,
+    pub partitions: Vec<PartitionId>,
+}
+
+impl Problem {
+    /// The others are things that the cluster is meant to do.
+    pub fn is_fault(&self) -> bool {
+        use Cause::{Draining, Moving, Unreachable};
+        !matches!(self.cause, Draining { .. } | Moving | Unreachable { fate: Fate::Replaced, .. })
+    }
+}
+
+impl Display for Problem {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let groups = &self.groups;
+        match &self.cause {
+            Cause::Forming { nodes_needed } => {
+                write!(f, "No partition is placed until {nodes_needed} nodes have joined.")
+            }
+            Cause::NoMajority { missing } => {
+                write!(f, "No majority in {groups}.\n  ")?;
+                write!(f, "Requests there wait for the return of {}.", nodes(missing))
+            }
+            Cause::NoLeader => {
+                write!(f, "No leader in {groups}.\n  ")?;
+                write!(f, "If this lasts, check that the nodes can reach each other.")
+            }
+            Cause::Waiting { node, address, waiting_for } => {
+                writeln!(f, "Node {node} waits to hear from {}, in {groups}.", nodes(waiting_for))?;
+                writeln!(
+                    f,
+                    "  It has restarted, and cannot tell that its disk is not an old copy."
+                )?;
+                write!(f, "  Start what it waits for, or see `kore cluster trust-disk {address}`.")
+            }
+            Cause::Unreachable { node, why, fate } => {
+                write!(f, "Node {node} is unreachable: {why}.\n  {fate}")
+            }
+            Cause::NearLimit { node, resource } => {
+                write!(
+                    f,
+                    "Node {node} is near its {resource} limit, so new data may be refused.\n  "
+                )?;
+                write!(f, "Delete or drop data, add nodes, or raise its --{resource}-limit.")
+            }
+            Cause::Undecided => {
+                write!(f, "Undecided batches hold keys in {groups}.\n  ")?;
+                write!(f, "They settle by themselves once their home partitions have a majority.")
+            }
+            Cause::CatchingUp { node } => write!(f, "Node {node} is catching up in {groups}."),
+            Cause::Restoring { node } => {
+                write!(f, "Node {node} is fetching the table from its peers, in {groups}.")
+            }
+            Cause::MissingHistory { node } => {
+                write!(f, "Node {node} is fetching old events from its peers, in {groups}.")
+            }
+            Cause::Draining { node } => write!(f, "Node {node} has yet to give up {groups}."),
+            Cause::Moving => write!(f, "Replicas are moving in {groups}."),
+        }
+    }
+}
+
+impl Display for Groups {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.partitions.is_empty() {
+            let named = &self.partitions[..self.partitions.len().min(PARTITIONS_NAMED)];
+            let more = if named.len() < self.partitions.len() { ", ..." } else { "" };
+            let plural = if self.partitions.len() == 1 { "" } else { "s" };
+            write!(f, "{} partition{plural} ({}{more})", self.partitions.len(), list(named))?;
+            f.write_str(if self.control { " and " } else { "" })?;
+        }
+        f.write_str(if self.control { "the control group" } else { "" })
+    }
+}
+
+/// Names nodes in a sentence, as in "nodes 1, 2".
+pub fn nodes(nodes: &[NodeId]) -> String {
+    format!("{} {}", if nodes.len() == 1 { "node" } else { "nodes" }, list(nodes))
+}
+
+fn list(items: &[impl Display]) -> String {
+    items.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ")
+}
