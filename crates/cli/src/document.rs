@@ -24,19 +24,23 @@ enum Part {
     IfAbsent {
         table: Name,
         key: Data,
+        routing_key: Option<Data>,
     },
     IfPresent {
         table: Name,
         key: Data,
+        routing_key: Option<Data>,
     },
     IfVersion {
         table: Name,
         key: Data,
+        routing_key: Option<Data>,
         version: Version,
     },
     IfValue {
         table: Name,
         key: Data,
+        routing_key: Option<Data>,
         value: Data,
     },
     IfNextOffset {
@@ -47,10 +51,12 @@ enum Part {
     Get {
         table: Name,
         key: Data,
+        routing_key: Option<Data>,
     },
     Put {
         table: Name,
         key: Data,
+        routing_key: Option<Data>,
         value: Data,
         #[serde(default, with = "humantime_serde")]
         ttl: Option<Duration>,
@@ -58,10 +64,12 @@ enum Part {
     Delete {
         table: Name,
         key: Data,
+        routing_key: Option<Data>,
     },
     Add {
         table: Name,
         key: Data,
+        routing_key: Option<Data>,
         delta: i64,
         floor: Option<i64>,
         ceiling: Option<i64>,
@@ -90,27 +98,36 @@ impl From<Document> for Batch {
     }
 }
 
+pub fn table_key(table: Name, key: Data, routing_key: Option<Data>) -> Key {
+    Key { table, bytes: key.into(), routing_key: routing_key.map(Into::into) }
+}
+
 fn with_part(mut batch: Batch, part: Part) -> Batch {
     match part {
-        Part::IfAbsent { table, key } => batch.expect(Key::new(table, key), Expect::Absent),
-        Part::IfPresent { table, key } => batch.expect(Key::new(table, key), Expect::Present),
-        Part::IfVersion { table, key, version } => {
-            batch.expect(Key::new(table, key), Expect::Version(version))
+        Part::IfAbsent { table, key, routing_key } => {
+            batch.expect(table_key(table, key, routing_key), Expect::Absent)
         }
-        Part::IfValue { table, key, value } => {
-            batch.expect(Key::new(table, key), Expect::Value(value.into()))
+        Part::IfPresent { table, key, routing_key } => {
+            batch.expect(table_key(table, key, routing_key), Expect::Present)
+        }
+        Part::IfVersion { table, key, routing_key, version } => {
+            batch.expect(table_key(table, key, routing_key), Expect::Version(version))
+        }
+        Part::IfValue { table, key, routing_key, value } => {
+            batch.expect(table_key(table, key, routing_key), Expect::Value(value.into()))
         }
         Part::IfNextOffset { stream, partition, offset } => {
             batch.conditions.push(Condition::NextOffset { stream, partition, offset });
             batch
         }
-        Part::Get { table, key } => batch.read(Key::new(table, key)),
-        Part::Put { table, key, value, ttl } => {
-            batch.write(Key::new(table, key), Change::Put { value: value.into(), ttl })
+        Part::Get { table, key, routing_key } => batch.read(table_key(table, key, routing_key)),
+        Part::Put { table, key, routing_key, value, ttl } => batch
+            .write(table_key(table, key, routing_key), Change::Put { value: value.into(), ttl }),
+        Part::Delete { table, key, routing_key } => {
+            batch.delete(table_key(table, key, routing_key))
         }
-        Part::Delete { table, key } => batch.delete(Key::new(table, key)),
-        Part::Add { table, key, delta, floor, ceiling } => {
-            batch.add(Key::new(table, key), Add { delta, floor, ceiling })
+        Part::Add { table, key, routing_key, delta, floor, ceiling } => {
+            batch.add(table_key(table, key, routing_key), Add { delta, floor, ceiling })
         }
         Part::Append { stream, partition, key, value, headers } => {
             let header =

@@ -3,12 +3,13 @@
 use std::fmt;
 use std::time::Duration;
 
-use kore_model::{Add, Batch, Change, Expect, Key, Name, Version};
+use kore_model::{Add, Batch, Change, Expect, Name, Version};
 use serde::Serialize;
 
 use crate::batch::{Lookup, Retry};
 use crate::connection::Connection;
 use crate::data::Data;
+use crate::document::table_key;
 use crate::failure::Failure;
 use crate::input::Value;
 use crate::names;
@@ -31,6 +32,9 @@ pub enum Verb {
         table: Name,
         #[arg(required = true, value_name = "KEY")]
         keys: Vec<Data>,
+        /// The routing key with which the keys were written
+        #[arg(long, value_name = "KEY")]
+        routing_key: Option<Data>,
     },
     /// Store a value
     #[command(after_help = "\
@@ -71,6 +75,9 @@ Examples:
 pub struct Target {
     table: Name,
     key: Data,
+    /// Place the key by this, and not by its own bytes. Every use of the key must give it
+    #[arg(long, value_name = "KEY")]
+    routing_key: Option<Data>,
     #[command(flatten)]
     condition: Condition,
     #[command(flatten)]
@@ -109,9 +116,11 @@ impl Verb {
                 let tables = connection.open().await?.tables().await?;
                 Ok(output.print(&Tables { tables })?)
             }
-            Self::Get { table, keys } => {
-                let keys: Vec<_> =
-                    keys.into_iter().map(|key| Key::new(table.clone(), key)).collect();
+            Self::Get { table, keys, routing_key } => {
+                let keys: Vec<_> = keys
+                    .into_iter()
+                    .map(|key| table_key(table.clone(), key, routing_key.clone()))
+                    .collect();
                 let rows = connection.open().await?.get_many(keys.clone()).await?;
                 let reads = keys.into_iter().zip(rows).map(Lookup::from).collect();
                 Ok(output.print(&Reads { reads })?)
@@ -135,7 +144,7 @@ impl Target {
         connection: &Connection,
         output: Output,
     ) -> Result<(), Failure> {
-        let key = Key::new(self.table, self.key);
+        let key = table_key(self.table, self.key, self.routing_key);
         let mut batch = Batch::new().write(key.clone(), change);
         if let Some(expect) = self.condition.expect() {
             batch = batch.expect(key, expect);

@@ -3,6 +3,7 @@
 //! The thread that plans a batch encodes all its shares into one buffer, and notes the little
 //! that a coordinator must know of each. A coordinator never looks inside one.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -45,6 +46,9 @@ pub(crate) struct Portion {
 /// A batch's parts, each with its partition and its number.
 type Parts<'a> = SmallVec<[(PartitionId, (u32, Part<'a>)); 8]>;
 
+/// The stored form of those of a batch's keys that have one of their own. See [`Key::qualified`].
+type Qualified<'a> = BTreeMap<&'a Key, Bytes>;
+
 /// One of a batch's positions, with the bytes that its parts borrow.
 struct Position {
     partition: PartitionId,
@@ -61,8 +65,10 @@ impl Plan {
             return Err(Invalid::Malformed("a batch that writes needs a request ID".into()));
         }
         let positions = Position::all(catalog, batch)?;
+        let qualified: Qualified =
+            batch.keys().filter_map(|key| Some((key, key.qualified()?))).collect();
         let (home, mut parts) = (catalog.home(batch)?, Parts::new());
-        locate_parts(catalog, batch, &mut parts)?;
+        locate_parts(catalog, batch, &qualified, &mut parts)?;
         (0..).zip(&positions).for_each(|(number, position)| position.add(number, &mut parts));
         let id_at = batch.id.as_ref().map(|id| catalog.partition_of_id(id)).transpose()?;
         let mut shares = Vec::with_capacity(size + (batch.parts() + 1) * FRAMING_BYTES);
@@ -102,8 +108,10 @@ impl Plan {
     /// twice, so it needs no ID. Groups have limits of their own, and go on when room is short.
     pub fn of_groups(home: PartitionId, batch: &Batch) -> Self {
         let tables = GroupTable::ALL.map(|table| (table.name(), table.id())).into();
+        // Their keys are stored as they are, just as a position's is.
+        let none = Qualified::new();
         let (catalog, mut parts) = (Catalog { tables, ..Catalog::new(1) }, Parts::new());
-        locate_parts(&catalog, batch, &mut parts).expect("it names only the groups' tables");
+        locate_parts(&catalog, batch, &none, &mut parts).expect("it names only the groups' tables");
         let (head, mut shares) = (Head { id: None, read_limit: Some(u32::MAX) }, Vec::new());
         let own = Portion::encode(home, head, parts.iter().map(|(_, part)| part), &mut shares);
         let own = Portion { adds: false, ..own };
@@ -178,11 +186,12 @@ impl Position {
 fn locate_parts<'a>(
     catalog: &Catalog,
     batch: &'a Batch,
+    qualified: &'a Qualified,
     parts: &mut Parts<'a>,
 ) -> Result<(), Invalid> {
     let locate = |key: &'a Key| -> Result<_, Invalid> {
-        let row = KeyRef { table: catalog.table(&key.table)?, bytes: &key.bytes };
-        Ok((catalog.partition_of_key(&key.bytes), row))
+        let bytes = qualified.get(key).unwrap_or(&key.bytes);
+        Ok((catalog.partition_of_row(key), KeyRef { table: catalog.table(&key.table)?, bytes }))
     };
     for (number, condition) in (0..).zip(&batch.conditions) {
         let (partition, part) = match condition {

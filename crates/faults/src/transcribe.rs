@@ -41,12 +41,16 @@ pub fn seat(group: &Name, stream: &Name, partition: StreamPartition) -> Seat {
 }
 
 fn key(key: &Key) -> Text {
-    format_smolstr!("{}:{}", key.table, key.bytes.escape_ascii())
+    let (table, bytes) = (&key.table, key.bytes.escape_ascii());
+    match &key.routing_key {
+        Some(routing_key) => format_smolstr!("{table}:{bytes}@{}", routing_key.escape_ascii()),
+        None => format_smolstr!("{table}:{bytes}"),
+    }
 }
 
 pub fn batch(batch: &Batch, catalog: &Catalog) -> record::Batch {
     let mut partitions: Vec<u32> =
-        batch.writes.iter().map(|write| catalog.partition_of_key(&write.key.bytes).0).collect();
+        batch.writes.iter().map(|write| catalog.partition_of_row(&write.key).0).collect();
     let mut events = Vec::new();
     for append in &batch.events {
         let stream = &catalog.streams[&append.stream];

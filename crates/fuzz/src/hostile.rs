@@ -92,7 +92,7 @@ impl Hostile<'_> {
     fn id(&mut self, now: Timestamp) -> Result<RequestId> {
         let window = ID_WINDOW.as_millis() as u64;
         let created = match self.choice(16)? {
-            0..4 => return Ok(RequestId::Chosen { name: self.key()?.bytes, keep: self.span()? }),
+            0..4 => return Ok(RequestId::chosen(self.key()?.bytes, self.span()?)),
             4 => return Ok(RequestId::Minted(MintedId(self.0.arbitrary()?))),
             5 => now.0 - window,
             6 => now.0 + window,
@@ -154,7 +154,8 @@ impl Hostile<'_> {
             63 => self.anything()?,
             number => vec![b'a' + number % 8].into(),
         };
-        Ok(Key { table: self.name(TABLE)?, bytes })
+        let routing_key = if self.choice(8)? == 7 { Some(self.anything()?) } else { None };
+        Ok(Key { table: self.name(TABLE)?, bytes, routing_key })
     }
 
     fn value(&mut self) -> Result<Bytes> {

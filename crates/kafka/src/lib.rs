@@ -37,7 +37,7 @@ pub use self::host::{Bell, Host};
 use self::leaders::Hearsay;
 pub use self::place::Place;
 pub use self::produce::Parcel;
-use self::produce::{Issuer, Tags};
+use self::produce::{Issuer, RoutingKeys};
 
 /// Requests that are arriving, or have yet to be answered.
 const REQUEST_BYTES_MAX: usize = 512 << 20;
@@ -57,7 +57,7 @@ pub struct Broker<H> {
     unpacked: Semaphore,
     hearsay: Hearsay,
     issuer: Issuer,
-    tags: OnceLock<Tags>,
+    routing_keys: OnceLock<RoutingKeys>,
 }
 
 impl<H: Host> Broker<H> {
@@ -70,7 +70,7 @@ impl<H: Host> Broker<H> {
             unpacked: Semaphore::new(UNPACKED_BYTES_MAX),
             hearsay: Hearsay::default(),
             issuer: Issuer::new(),
-            tags: OnceLock::new(),
+            routing_keys: OnceLock::new(),
         })
     }
 }

@@ -28,6 +28,9 @@ pub struct Batch {
 pub struct Key {
     pub table: Name,
     pub bytes: Bytes,
+    /// Chooses the partition in place of `bytes`. It is part of the key's identity: the same bytes
+    /// with another routing key, or with none, name another row.
+    pub routing_key: Option<Bytes>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,7 +102,17 @@ pub struct Header {
 
 impl Key {
     pub fn new(table: impl Into<Name>, bytes: impl Into<Bytes>) -> Self {
-        Self { table: table.into(), bytes: bytes.into() }
+        Self { table: table.into(), bytes: bytes.into(), routing_key: None }
+    }
+
+    /// Puts the key on the partition of the keys and events that `routing_key` names.
+    pub fn routed_by(self, routing_key: impl Into<Bytes>) -> Self {
+        Self { routing_key: Some(routing_key.into()), ..self }
+    }
+
+    /// The bytes under which its row is stored, unless they are just [`Self::bytes`].
+    pub fn qualified(&self) -> Option<Bytes> {
+        crate::routing::qualify(self.routing_key.as_deref(), &self.bytes)
     }
 }
 
@@ -175,6 +188,15 @@ impl Batch {
     pub fn save(mut self, progress: Progress) -> Self {
         self.progress.push(progress);
         self
+    }
+
+    /// The keys of its conditions, reads and writes, with repeats.
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        let checked = self.conditions.iter().filter_map(|condition| match condition {
+            Condition::Key { key, .. } => Some(key),
+            Condition::NextOffset { .. } => None,
+        });
+        checked.chain(&self.reads).chain(self.writes.iter().map(|write| &write.key))
     }
 
     pub fn parts(&self) -> usize {

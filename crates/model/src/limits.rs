@@ -6,6 +6,7 @@ use std::time::Duration;
 use crate::{Append, Batch, Change, Condition, Event, Expect, Invalid, Key, Progress, RequestId};
 
 pub const NAME_BYTES: usize = 249;
+/// With its routing key.
 pub const KEY_BYTES: usize = 4 << 10;
 pub const VALUE_BYTES: usize = 1 << 20;
 /// Key, value and headers together.
@@ -25,6 +26,7 @@ pub const READ_BYTES: usize = 4 << 20;
 /// A verdict is kept for as long as its request ID. So a batch that has an ID may read only this
 /// much beyond its own size, and a failed condition shows no larger value.
 pub const KEPT_BYTES: usize = 64 << 10;
+/// With its routing key.
 pub const CHOSEN_ID_BYTES: usize = 256;
 /// For a TTL, and for how long a chosen ID is kept.
 pub const LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -49,7 +51,16 @@ pub fn check_key(key: &Key) -> Result<usize, Invalid> {
     if key.bytes.is_empty() {
         return malformed("a key is empty");
     }
-    at_most("a key's size in bytes", key.bytes.len(), KEY_BYTES)
+    let size = key.bytes.len() + check_routing_key(key.routing_key.as_deref())?;
+    at_most("a key's size in bytes", size, KEY_BYTES)
+}
+
+/// Returns its size. An empty one is refused, as it is too easily taken for none.
+fn check_routing_key(routing_key: Option<&[u8]>) -> Result<usize, Invalid> {
+    match routing_key {
+        Some([]) => malformed("a routing key is empty"),
+        _ => Ok(routing_key.map_or(0, <[u8]>::len)),
+    }
 }
 
 /// Returns the batch's size.
@@ -57,8 +68,10 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
     if check_parts(batch)? == 0 {
         return malformed("the batch is empty");
     }
-    if let Some(RequestId::Chosen { name, keep }) = &batch.id {
-        if at_most("a request ID's size in bytes", name.len(), CHOSEN_ID_BYTES)? == 0 {
+    if let Some(RequestId::Chosen { name, routing_key, keep }) = &batch.id {
+        let size = name.len() + check_routing_key(routing_key.as_deref())?;
+        at_most("a request ID's size in bytes", size, CHOSEN_ID_BYTES)?;
+        if name.is_empty() {
             return malformed("the request ID is empty");
         }
         check_lifetime(*keep)?;

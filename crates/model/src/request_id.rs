@@ -14,7 +14,13 @@ pub enum RequestId {
     /// Made by a client library. Once older than the cluster's window it is never run again.
     Minted(MintedId),
     /// Chosen by the caller. It has no age, so after `keep` it is simply new again.
-    Chosen { name: Bytes, keep: Duration },
+    Chosen {
+        name: Bytes,
+        /// Chooses the partition that remembers the ID, in place of `name`. It is part of the
+        /// ID: the same name with another routing key, or with none, is another ID.
+        routing_key: Option<Bytes>,
+        keep: Duration,
+    },
 }
 
 /// From the top: a zero bit, 47 bits of creation time, 16 of partition and 64 of chance.
@@ -42,12 +48,18 @@ impl MintedId {
 }
 
 impl RequestId {
+    /// A chosen ID with no routing key.
+    pub fn chosen(name: Bytes, keep: Duration) -> Self {
+        Self::Chosen { name, routing_key: None, keep }
+    }
+
     /// A fixed-size stand-in, unique in practice even against a caller who seeks a collision.
     pub fn digest(&self) -> u128 {
         match self {
             Self::Minted(id) => id.0 & !CHOSEN_BIT,
-            Self::Chosen { name, .. } => {
-                let hash = blake3::hash(name);
+            Self::Chosen { name, routing_key, .. } => {
+                let qualified = crate::routing::qualify(routing_key.as_deref(), name);
+                let hash = blake3::hash(qualified.as_ref().unwrap_or(name));
                 let half = hash.as_bytes().first_chunk().expect("a hash has 32 bytes");
                 u128::from_be_bytes(*half) | CHOSEN_BIT
             }

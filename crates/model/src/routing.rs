@@ -2,21 +2,32 @@
 //!
 //! Clients and servers must agree on all of this for ever: it says where data already is.
 
+use bytes::Bytes;
+
 use crate::{
-    Append, Batch, Catalog, Condition, Invalid, PartitionId, Request, RequestId, Stream,
+    Append, Batch, Catalog, Condition, Invalid, Key, PartitionId, Request, RequestId, Stream,
     StreamPartition,
 };
 
-/// Kafka's default partitioner, applied to the key's `{tag}` if it has one.
+/// Starts the stored form of a name that has a routing key. No UTF-8 text has this byte.
+const ESCAPE: u8 = 0xff;
+
+/// The default partitioner of Kafka's Java client. No byte of a key is special.
 fn spread(key: &[u8], partitions: u32) -> u32 {
-    (murmur2::murmur2(tag(key).unwrap_or(key), murmur2::KAFKA_SEED) & 0x7fff_ffff) % partitions
+    (murmur2::murmur2(key, murmur2::KAFKA_SEED) & 0x7fff_ffff) % partitions
 }
 
-/// What lies between the first `{` and the next `}`, unless that is nothing.
-fn tag(key: &[u8]) -> Option<&[u8]> {
-    let rest = &key[key.iter().position(|&byte| byte == b'{')? + 1..];
-    let tag = &rest[..rest.iter().position(|&byte| byte == b'}')?];
-    (!tag.is_empty()).then_some(tag)
+/// Joins a routing key and a name into bytes that no other such pair has. Returns `None` if the
+/// name serves as it is, which is the usual case.
+///
+/// Two routing keys may share a partition. If only the name were stored, their keys would be the
+/// same row in some clusters and different rows in others.
+pub(crate) fn qualify(routing_key: Option<&[u8]>, name: &[u8]) -> Option<Bytes> {
+    if routing_key.is_none() && name.first() != Some(&ESCAPE) {
+        return None;
+    }
+    let length = routing_key.map_or(0, |key| key.len() as u32 + 1).to_be_bytes();
+    Some([&[ESCAPE][..], &length, routing_key.unwrap_or_default(), name].concat().into())
 }
 
 impl Stream {
@@ -36,6 +47,11 @@ impl Catalog {
         PartitionId(spread(key, self.partitions))
     }
 
+    /// Where a table's key is: by its routing key if it has one, and otherwise by its bytes.
+    pub fn partition_of_row(&self, key: &Key) -> PartitionId {
+        self.partition_of_key(key.routing_key.as_ref().unwrap_or(&key.bytes))
+    }
+
     /// Where a consumer group's rows are. Its leader coordinates the group.
     pub fn partition_of_group(&self, group: &str) -> PartitionId {
         self.partition_of_key(group.as_bytes())
@@ -46,7 +62,9 @@ impl Catalog {
     pub fn partition_of_id(&self, id: &RequestId) -> Result<PartitionId, Invalid> {
         match id {
             RequestId::Minted(id) => self.existing(id.partition()),
-            RequestId::Chosen { name, .. } => Ok(self.partition_of_key(name)),
+            RequestId::Chosen { name, routing_key, .. } => {
+                Ok(self.partition_of_key(routing_key.as_ref().unwrap_or(name)))
+            }
         }
     }
 
@@ -62,13 +80,13 @@ impl Catalog {
             return self.locate(stream, stream.partition_of(append));
         }
         if let Some(key) = batch.writes.first().map(|write| &write.key).or(batch.reads.first()) {
-            return Ok(self.partition_of_key(&key.bytes));
+            return Ok(self.partition_of_row(key));
         }
         if let Some(progress) = batch.progress.first() {
             return Ok(self.partition_of_group(&progress.group));
         }
         match batch.conditions.first() {
-            Some(Condition::Key { key, .. }) => Ok(self.partition_of_key(&key.bytes)),
+            Some(Condition::Key { key, .. }) => Ok(self.partition_of_row(key)),
             Some(Condition::NextOffset { stream, partition, .. }) => {
                 self.locate(self.stream(stream)?, *partition)
             }
@@ -80,7 +98,7 @@ impl Catalog {
     pub fn route(&self, request: &Request) -> Result<PartitionId, Invalid> {
         match request {
             Request::Batch(batch) => self.home(batch),
-            Request::Get(key) => Ok(self.partition_of_key(&key.bytes)),
+            Request::Get(key) => Ok(self.partition_of_row(key)),
             Request::EndOffset { stream, partition } => {
                 self.locate(self.stream(stream)?, *partition)
             }
@@ -109,9 +127,38 @@ mod tests {
     }
 
     #[test]
-    fn a_tag_routes_for_its_key() {
-        assert_eq!(spread(b"balance/{m7}/eur", 4096), spread(b"m7", 4096));
-        assert_eq!(tag(b"a{}b{c}"), None);
-        assert_eq!(tag(b"a}b{c"), None);
+    fn a_routing_key_places_a_key_and_a_chosen_id() {
+        let catalog = Catalog::new(4096);
+        let key = Key::new("accounts", "balance").routed_by("m7");
+        assert_eq!(catalog.partition_of_row(&key), catalog.partition_of_key(b"m7"));
+        let (name, routing_key) = ("refund".into(), Some("m7".into()));
+        let id = RequestId::Chosen { name, routing_key, keep: Default::default() };
+        assert_eq!(catalog.partition_of_id(&id), Ok(catalog.partition_of_key(b"m7")));
+    }
+
+    #[test]
+    fn different_keys_are_never_stored_alike() {
+        let plain = |bytes: Bytes| Key::new("t", bytes);
+        let mut keys = vec![
+            plain("abc".into()),
+            plain("abc".into()).routed_by("abc"),
+            plain("bc".into()).routed_by("a"),
+            plain("c".into()).routed_by("ab"),
+        ];
+        // A caller may use as a key the very bytes under which another is stored.
+        for nth in 0..8 {
+            keys.extend(keys[nth].qualified().map(plain));
+        }
+        let stored = keys.iter().map(|key| key.qualified().unwrap_or(key.bytes.clone()));
+        assert_eq!(stored.collect::<std::collections::BTreeSet<_>>().len(), keys.len());
+    }
+
+    #[test]
+    fn no_byte_of_a_key_is_special() {
+        let connect = |id| format!(r#"{{"schema":{{"type":"int32"}},"payload":{id}}}"#);
+        for key in (0..200).map(connect).chain(["balance/{m7}".into()]) {
+            let kafka = murmur2::murmur2(key.as_bytes(), murmur2::KAFKA_SEED) & 0x7fff_ffff;
+            assert_eq!(spread(key.as_bytes(), 512), kafka % 512, "{key}");
+        }
     }
 }

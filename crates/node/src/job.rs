@@ -49,7 +49,8 @@ impl Job {
             }
             Request::Get(key) => {
                 limits::check_key(key)?;
-                let row = RowKey { table: catalog.table(&key.table)?, bytes: key.bytes.clone() };
+                let bytes = key.qualified().unwrap_or_else(|| key.bytes.clone());
+                let row = RowKey { table: catalog.table(&key.table)?, bytes };
                 (catalog.route(request)?, Work::Read(Query::Row(key.table.clone(), row)))
             }
             Request::EndOffset { stream, .. } => {

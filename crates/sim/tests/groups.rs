@@ -103,7 +103,7 @@ impl Story {
         let events = vec![Append { stream: STREAM.into(), partition: Some(home), event }];
         let batch = Batch { events, ..Batch::new() }
             .save(progress)
-            .with_id(RequestId::Chosen { name: label, keep: FOR_EVER });
+            .with_id(RequestId::chosen(label, FOR_EVER));
         let operation = world.history.begin(kore_model::Request::Batch(batch));
         world.begin_call(0, operation, PATIENCE);
         world.run_for(Duration::from_millis(50))
@@ -265,8 +265,9 @@ fn a_group_that_waits_for_a_stuck_batch_holds_up_no_other() -> Judgement {
     let mut story = Story::new()?;
     story.strand_a_batch()?;
     story.send(Request::Leave { member: "old".into(), instance: None });
-    let (coordinator, neighbour) =
-        (story.coordinator(), Name::from(format!("next to {{{GROUP}}}")));
+    let (coordinator, catalog) = (story.coordinator(), story.0.cluster.map().catalog.clone());
+    let is_beside = |it: &Name| catalog.partition_of_group(it) == catalog.partition_of_group(GROUP);
+    let neighbour = (0..).map(|n| Name::from(format!("neighbour {n}"))).find(is_beside).unwrap();
     let mut ask = |request, then| {
         let caller = story.0.ask_group(coordinator, neighbour.clone(), request);
         let reply = story.wait(caller, Duration::from_millis(100));
@@ -294,7 +295,7 @@ fn a_kafka_member_saves_in_a_batch_for_as_long_as_it_holds_the_partition() -> Ju
             stream: STREAM.into(),
             advances,
         };
-        let id = RequestId::Chosen { name: to.to_string().into(), keep: FOR_EVER };
+        let id = RequestId::chosen(to.to_string().into(), FOR_EVER);
         story.0.call(kore_model::Request::Batch(Batch::new().save(progress).with_id(id)), PATIENCE)
     };
     let fenced = Response::Verdict(Err(Rejection::Fenced { position: 0 }));

@@ -54,7 +54,7 @@ fn no_batch_waits_for_a_timer_when_a_node_hands_over() -> Judgement {
 fn three_keys(name: Bytes) -> Request {
     let keys = [0, 1, 2].map(|nth| Key::new(TABLE, format!("{name:?}{nth}")));
     let batch = keys.into_iter().fold(Batch::new(), |batch, key| batch.put(key, name.clone()));
-    Request::Batch(batch.with_id(RequestId::Chosen { name, keep: FOR_EVER }))
+    Request::Batch(batch.with_id(RequestId::chosen(name, FOR_EVER)))
 }
 
 fn a_makes_way(trouble: fn(&mut Cluster)) -> Judgement {

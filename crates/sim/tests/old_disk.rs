@@ -310,7 +310,7 @@ fn order() -> Key {
 
 fn update(world: &World, status: &'static str) -> Request {
     let label = world.history.next_id().label(0);
-    let id = RequestId::Chosen { name: label.clone(), keep: FOR_EVER };
+    let id = RequestId::chosen(label.clone(), FOR_EVER);
     let event = Event::new("merchant/1", label);
     Request::Batch(Batch::new().with_id(id).put(order(), status).append(STREAM, event))
 }
@@ -332,7 +332,7 @@ fn status(world: &mut World) -> Judgement<Bytes> {
 fn nothing_is_answered(world: &mut World) -> Judgement {
     for _ in 0..10 {
         for host in [A, C] {
-            let id = RequestId::Chosen { name: world.history.next_id().label(0), keep: FOR_EVER };
+            let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
             let write = Batch::new().with_id(id).delete(Key::new(TABLE, "other"));
             for request in [Request::Batch(write), Request::Get(order())] {
                 let response = world.ask(host, request, A_MOMENT)?;

@@ -47,8 +47,8 @@ impl From<RequestId> for pb::RequestId {
             RequestId::Minted(MintedId(id)) => {
                 request_id::Kind::Minted(pb::MintedId { high: (id >> 64) as u64, low: id as u64 })
             }
-            RequestId::Chosen { name, keep } => {
-                request_id::Kind::Chosen(pb::ChosenId { name, keep_ms: millis(keep) })
+            RequestId::Chosen { name, routing_key, keep } => {
+                request_id::Kind::Chosen(pb::ChosenId { name, routing_key, keep_ms: millis(keep) })
             }
         };
         Self { kind: Some(kind) }
@@ -63,8 +63,8 @@ impl TryFrom<pb::RequestId> for RequestId {
             request_id::Kind::Minted(pb::MintedId { high, low }) => {
                 Self::Minted(MintedId(u128::from(high) << 64 | u128::from(low)))
             }
-            request_id::Kind::Chosen(pb::ChosenId { name, keep_ms }) => {
-                Self::Chosen { name, keep: Duration::from_millis(keep_ms) }
+            request_id::Kind::Chosen(pb::ChosenId { name, routing_key, keep_ms }) => {
+                Self::Chosen { name, routing_key, keep: Duration::from_millis(keep_ms) }
             }
         })
     }
@@ -72,13 +72,13 @@ impl TryFrom<pb::RequestId> for RequestId {
 
 impl From<Key> for pb::Key {
     fn from(key: Key) -> Self {
-        Self { table: key.table.into(), bytes: key.bytes }
+        Self { table: key.table.into(), bytes: key.bytes, routing_key: key.routing_key }
     }
 }
 
 impl From<pb::Key> for Key {
     fn from(key: pb::Key) -> Self {
-        Self::new(key.table, key.bytes)
+        Self { table: key.table.into(), bytes: key.bytes, routing_key: key.routing_key }
     }
 }
 

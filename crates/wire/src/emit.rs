@@ -93,14 +93,20 @@ impl Fields<'_> {
             RequestId::Minted(MintedId(id)) => {
                 self.message(1, |it| it.fixed(1, (id >> 64) as u64).fixed(2, *id as u64))
             }
-            RequestId::Chosen { name, keep } => {
-                self.message(2, |it| it.bytes(1, name).varint(2, millis(*keep)))
-            }
+            RequestId::Chosen { name, routing_key, keep } => self.message(2, |it| {
+                it.bytes(1, name)
+                    .varint(2, millis(*keep))
+                    .each(routing_key, |it, key| it.bytes(3, key))
+            }),
         }
     }
 
-    fn key(&mut self, number: u32, Key { table, bytes }: &Key) -> &mut Self {
-        self.message(number, |it| it.bytes(1, table.as_bytes()).bytes(2, bytes))
+    fn key(&mut self, number: u32, Key { table, bytes, routing_key }: &Key) -> &mut Self {
+        self.message(number, |it| {
+            it.bytes(1, table.as_bytes())
+                .bytes(2, bytes)
+                .each(routing_key, |it, key| it.bytes(3, key))
+        })
     }
 
     fn condition(&mut self, condition: &Condition) -> &mut Self {

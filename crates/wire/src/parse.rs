@@ -57,13 +57,14 @@ impl Fields<'_> {
         minted.map(RequestId::Minted).or_else(|| {
             self.message(2, |it| {
                 let name = it.bytes(1).unwrap_or_default();
-                Some(RequestId::Chosen { name, keep: Duration::from_millis(it.number(2)) })
+                let keep = Duration::from_millis(it.number(2));
+                Some(RequestId::Chosen { name, keep, routing_key: it.bytes(3) })
             })
         })
     }
 
     fn key(&mut self) -> Option<Key> {
-        Some(Key { table: self.name(1)?, bytes: self.bytes(2)? })
+        Some(Key { table: self.name(1)?, bytes: self.bytes(2)?, routing_key: self.bytes(3) })
     }
 
     fn condition(&mut self) -> Option<Condition> {
@@ -201,6 +202,7 @@ mod tests {
             .with_id(RequestId::Minted(MintedId(u128::MAX / 3)))
             .expect(key.clone(), Expect::Absent)
             .put_with_ttl(key.clone(), "paid", DEFAULT_TIMEOUT)
+            .read(key.clone().routed_by("merchant"))
             .append("payments", Event::new("merchant", vec![7; 300]));
         for request in [Request::Batch(batch), Request::Get(key)] {
             let (options, mut ours) = (Options { timeout: DEFAULT_TIMEOUT, direct: true }, vec![]);

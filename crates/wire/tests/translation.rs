@@ -41,6 +41,7 @@ fn calls() -> Vec<Call> {
         .expect(key.clone(), Expect::Version(Version(0)))
         .expect(key.clone(), Expect::Value("".into()))
         .read(key.clone())
+        .read(key.clone().routed_by("merchant"))
         .put(key.clone(), "")
         .put_with_ttl(key.clone(), "paid", Duration::from_secs(30))
         .delete(key.clone())
@@ -54,7 +55,9 @@ fn calls() -> Vec<Call> {
     batch.conditions.push(next);
     batch.home = Some(PartitionId(0));
     let minted = RequestId::Minted(MintedId::new(Timestamp(1 << 40), PartitionId(9), u64::MAX));
-    let chosen = RequestId::Chosen { name: "x".into(), keep: Duration::from_secs(1) };
+    let chosen = RequestId::chosen("x".into(), Duration::from_secs(1));
+    let (name, routing_key) = ("x".into(), Some("merchant".into()));
+    let routed = RequestId::Chosen { name, routing_key, keep: Duration::from_secs(1) };
     let advance =
         Advance { partition, generation: Generation(2), from: Some(Offset(0)), to: Offset(5) };
     let advances = vec![advance, Advance { from: None, ..advance }];
@@ -62,6 +65,7 @@ fn calls() -> Vec<Call> {
     let requests = [
         Request::Batch(batch.clone().save(progress)),
         Request::Batch(batch.clone().with_id(minted)),
+        Request::Batch(batch.clone().with_id(routed)),
         Request::Batch(batch.with_id(chosen)),
         Request::Get(key),
         Request::EndOffset { stream, partition },

@@ -1,6 +1,6 @@
 //! The bytes of an update.
 //!
-//! Values are random, so they do not compress. No key has a `{tag}`, except a merchant's balance.
+//! Values are random, so they do not compress. No key has a routing key, except a merchant's balance.
 
 use std::array;
 use std::io::Write as _;
@@ -153,7 +153,8 @@ impl Payloads {
 
     /// All generators add to the same one.
     pub fn balance_key(&self, merchant: Merchant) -> Key {
-        Key::new(TABLE, format!("balance/{:016x}/{{{merchant}}}", self.run.for_generator(0).0))
+        Key::new(TABLE, format!("balance/{:016x}", self.run.for_generator(0).0))
+            .routed_by(merchant.to_string())
     }
 }
 
@@ -287,6 +288,6 @@ mod tests {
         let (event, Update { label, payment, .. }) = (update.event(), update);
         assert_eq!(Label::read(&event.value.unwrap()), Some(label));
         let (balance, _) = payment.unwrap();
-        assert_eq!(Catalog::new(512).partition_of_key(&balance.bytes), label.partitions[2]);
+        assert_eq!(Catalog::new(512).partition_of_row(&balance), label.partitions[2]);
     }
 }

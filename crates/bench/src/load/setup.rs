@@ -67,7 +67,7 @@ fn create(result: Result<(), ClientError>) -> Result<(), Error> {
 fn batches(client: &Client, numbers: Range<u64>) -> Vec<Vec<Key>> {
     let (map, mut by_partition) = (client.map(), BTreeMap::<_, Vec<Key>>::new());
     for key in numbers.map(lasting_key) {
-        by_partition.entry(map.catalog.partition_of_key(&key.bytes)).or_default().push(key);
+        by_partition.entry(map.catalog.partition_of_row(&key)).or_default().push(key);
     }
     by_partition.values().flat_map(|keys| keys.chunks(BATCH_RECORDS)).map(<[Key]>::to_vec).collect()
 }

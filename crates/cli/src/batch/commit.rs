@@ -64,7 +64,7 @@ impl Retry {
     fn id(&self) -> Result<Option<RequestId>, Failure> {
         let Some(text) = self.request_id.clone() else { return Ok(None) };
         match (self.keep, text.parse()) {
-            (Some(keep), _) => Ok(Some(RequestId::Chosen { name: text.into(), keep })),
+            (Some(keep), _) => Ok(Some(RequestId::chosen(text.into(), keep))),
             (None, Ok(minted)) => Ok(Some(RequestId::Minted(minted))),
             (None, Err(_)) => Err(Failure::usage(format!(
                 "`{text}` is a name of your own, so say how long to remember it with --keep"

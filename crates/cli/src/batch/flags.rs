@@ -56,10 +56,22 @@ pub struct Flags {
     #[arg(long, value_names = ["STREAM", "KEY", "VALUE"], help_heading = "Parts")]
     #[arg(allow_negative_numbers = true)]
     append: Vec<Data>,
+
+    /// Give a routing key to a key, wherever the other flags name it
+    #[arg(long, value_names = ["TABLE", "KEY", "ROUTING_KEY"], help_heading = "Routing")]
+    routing_key: Vec<Data>,
 }
 
 impl Flags {
     pub fn add_to(&self, mut batch: Batch) -> Result<Batch, Failure> {
+        let routed: Vec<Key> = uses(&self.routing_key)
+            .map(|[table, bytes, routing_key]| Key::new(name(table), bytes).routed_by(routing_key))
+            .collect();
+        let key = |table: Data, bytes: Data| {
+            let plain = Key::new(name(table), bytes);
+            let is_same = |it: &&Key| (&it.table, &it.bytes) == (&plain.table, &plain.bytes);
+            routed.iter().find(is_same).cloned().unwrap_or(plain)
+        };
         for [table, bytes] in uses(&self.if_absent) {
             batch = batch.expect(key(table, bytes), Expect::Absent);
         }
@@ -104,6 +116,11 @@ impl Flags {
         for [stream, key, value] in uses(&self.append) {
             batch = batch.append(name(stream), Event::new(key, value));
         }
+        if let Some(unused) = routed.iter().find(|&it| !batch.keys().any(|key| key == it)) {
+            let key = Data(unused.bytes.clone());
+            let why = format!("--routing-key names `{key}` twice, or no other flag names it");
+            return Err(Failure::usage(why));
+        }
         Ok(batch)
     }
 }
@@ -128,10 +145,6 @@ impl FromStr for Bounds {
 /// The words of each use of a flag that takes `N`.
 fn uses<const N: usize>(words: &[Data]) -> impl Iterator<Item = [Data; N]> {
     words.as_chunks().0.iter().cloned()
-}
-
-fn key(table: Data, bytes: Data) -> Key {
-    Key::new(name(table), bytes)
 }
 
 fn name(word: Data) -> Name {

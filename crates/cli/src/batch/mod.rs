@@ -25,6 +25,8 @@ use crate::output::Output;
     --put orders order/7 paid --append payments merchant/3 'order 7 is paid'
   kore batch --add-within accounts ann -30 0.. --add accounts bob 30 \
     --request-id transfer-5 --keep 7d
+  kore batch --add accounts balance 30 --routing-key accounts balance merchant/3 \
+    --append payments merchant/3 'paid 30'
   kore batch --file refund.json
 
 A file has the same parts as the flags. Bytes are a string, or {"base64": "..."}:

@@ -25,6 +25,8 @@ pub struct Committed {
 pub struct Lookup {
     pub table: Name,
     pub key: Data,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub routing_key: Option<Data>,
     pub value: Option<Data>,
     pub version: Option<Version>,
     pub expires: Option<Time>,
@@ -35,6 +37,8 @@ struct Stored {
     change: &'static str,
     table: Name,
     key: Data,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    routing_key: Option<Data>,
     version: Option<Version>,
     sum: Option<i64>,
 }
@@ -64,6 +68,7 @@ impl From<(Key, Option<Row>)> for Lookup {
         Self {
             table: key.table,
             key: Data(key.bytes),
+            routing_key: key.routing_key.map(Data),
             version: row.as_ref().map(|row| row.version),
             expires: row.as_ref().and_then(|row| row.expires).map(Time),
             value: row.map(|row| Data(row.value)),
@@ -83,7 +88,14 @@ impl From<(Write, Written)> for Stored {
             Written::Counter { version, value } => (Some(version), Some(value)),
             Written::Added => (None, None),
         };
-        Self { change, table: key.table, key: Data(key.bytes), version, sum }
+        Self {
+            change,
+            table: key.table,
+            key: Data(key.bytes),
+            routing_key: key.routing_key.map(Data),
+            version,
+            sum,
+        }
     }
 }
 

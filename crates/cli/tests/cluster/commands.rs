@@ -188,3 +188,22 @@ async fn status_is_short_and_names_a_dead_node() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_routing_key_is_part_of_a_key_even_where_two_share_a_partition() {
+    let kore = Kore::start(1).await;
+    let [ann, bob] = ["ann", "bob"].map(|name| kore.key_on(2, name).bytes);
+    let [ann, bob] = [&ann, &bob].map(|name| str::from_utf8(name).unwrap());
+    kore.run(&format!("table put orders balance 1 --routing-key {ann}")).text();
+    kore.run(&format!("batch --add orders balance 2 --routing-key orders balance {bob}")).text();
+    for (routing_key, value) in [(ann, "1"), (bob, "2")] {
+        let get = kore.run(&format!("table get orders balance --routing-key {routing_key} --json"));
+        let read = &get.json()["reads"][0];
+        assert_eq!((&read["routing_key"], &read["value"]), (&json!(routing_key), &json!(value)));
+        let row = kore.client.get(key("balance").routed_by(routing_key.to_owned())).await;
+        assert_eq!(row.unwrap().unwrap().value, value);
+    }
+    assert_eq!(kore.client.get(key("balance")).await, Ok(None));
+    let misspelt = kore.run("batch --add orders balance 2 --routing-key orders balanse ann");
+    misspelt.failed(2, &["`balanse`"]);
+}

@@ -106,7 +106,7 @@ async fn a_request_id_keeps_little_more_than_its_batch_brought() {
     kore.client.put(large.clone(), vec![7; limits::VALUE_BYTES]).await.unwrap();
     kore.client.put(kept.clone(), vec![7; limits::KEPT_BYTES]).await.unwrap();
     let commit = async |name: &str, batch: Batch| {
-        let id = RequestId::Chosen { name: name.to_owned().into(), keep: limits::LIFETIME };
+        let id = RequestId::chosen(name.to_owned().into(), limits::LIFETIME);
         kore.client.commit(batch.put(key("mark"), "").with_id(id)).await
     };
     let shown = |outcome| match outcome {

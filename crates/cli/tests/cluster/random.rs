@@ -68,10 +68,8 @@ impl Draw {
 
     fn batch(&mut self) -> Batch {
         let home = self.maybe(|draw| PartitionId(draw.below(Kore::PARTITIONS)));
-        let id = self.maybe(|draw| RequestId::Chosen {
-            name: draw.below(200).to_string().into(),
-            keep: draw.span(),
-        });
+        let id =
+            self.maybe(|draw| RequestId::chosen(draw.below(200).to_string().into(), draw.span()));
         let mut batch = Batch { id, home, ..Batch::new() };
         for _ in 0..=self.below(5) {
             batch = match self.below(16) {

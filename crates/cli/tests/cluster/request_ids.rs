@@ -26,7 +26,7 @@ fn payment(kore: &Kore, name: &str) -> Batch {
 fn payments(kore: &Kore) -> [Batch; 2] {
     let (minted, chosen) = (payment(kore, "minted"), payment(kore, "chosen"));
     let (id, name) = (kore.client.mint_id(&minted), kore.key_on(3, "id").bytes);
-    [minted.with_id(id), chosen.with_id(RequestId::Chosen { name, keep: HOUR })]
+    [minted.with_id(id), chosen.with_id(RequestId::chosen(name, HOUR))]
 }
 
 async fn assert_paid_twice(kore: &Kore) {
@@ -116,7 +116,7 @@ async fn a_minted_id_past_the_window_is_too_old_and_is_never_run_again() {
 async fn a_chosen_id_is_new_again_only_after_the_time_that_it_was_kept_for() {
     let kore = Kore::start(3).await;
     let keep = Duration::from_secs(2);
-    let id = RequestId::Chosen { name: "daily report".into(), keep };
+    let id = RequestId::chosen("daily report".into(), keep);
     let batch = Batch::new().put(key("report"), "sent").with_id(id);
     let sent = Instant::now();
     let first = committed(kore.client.commit(batch.clone()).await);

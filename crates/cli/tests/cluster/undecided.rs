@@ -57,7 +57,7 @@ impl Stuck {
         let value = format!("stuck{round}");
         let (at_home, away) = (kore.key_on(0, &value), kore.key_on(3, &value));
         let batch = Batch::new()
-            .with_id(RequestId::Chosen { name: at_home.bytes.clone(), keep: 60 * PATIENCE })
+            .with_id(RequestId::chosen(at_home.bytes.clone(), 60 * PATIENCE))
             .put(at_home.clone(), value.clone())
             .put(away.clone(), value.clone())
             .append(STREAM, kore.event_on(0, &value))

@@ -36,11 +36,11 @@ pub fn place(word: &str) -> Result<PartitionId> {
     Ok(PartitionId(partition.parse()?))
 }
 
-/// The word, behind a tag that routes it to its partition.
+/// The word, behind a number that takes it to its partition.
 pub fn routed(word: &str) -> Result<Bytes> {
     let partition = place(word)?;
-    let mut tagged = (0..100).map(|tag| Bytes::from(format!("{{{tag}}}{word}")));
-    Ok(tagged.find(|key| CATALOG.partition_of_key(key) == partition).ok_or("no such partition")?)
+    let mut keys = (0..100).map(|number| Bytes::from(format!("{number}/{word}")));
+    Ok(keys.find(|key| CATALOG.partition_of_key(key) == partition).ok_or("no such partition")?)
 }
 
 pub fn row_key(word: &str) -> Result<RowKey> {

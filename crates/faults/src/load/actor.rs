@@ -99,10 +99,10 @@ impl Actor {
         if self.chance(85) {
             return self.mint(batch, Duration::ZERO);
         }
-        RequestId::Chosen {
-            name: format!("{}/{}", self.clients.names.ledger, self.clients.label()).into(),
-            keep: KEEP,
-        }
+        RequestId::chosen(
+            format!("{}/{}", self.clients.names.ledger, self.clients.label()).into(),
+            KEEP,
+        )
     }
 
     fn any_partition(&mut self) -> PartitionId {

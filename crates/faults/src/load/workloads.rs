@@ -59,7 +59,7 @@ async fn update_order(actor: &mut Actor) -> Option<()> {
         true => batch.put_with_ttl(claim, actor.value(), Duration::from_secs(30)),
         false => batch.put(claim, actor.value()),
     };
-    let balance = actor.key(format!("balance/{{{merchant}}}/{}", actor.era(30)));
+    let balance = actor.key(format!("balance/{}", actor.era(30))).routed_by(merchant);
     if actor.chance(10) {
         actor.get(&balance).await;
     }

@@ -29,7 +29,7 @@ use tokio::task::yield_now;
 pub use self::identity::Issuer;
 pub use self::parcel::Parcel;
 use self::sequence::Baton;
-pub use self::sequence::Tags;
+pub use self::sequence::RoutingKeys;
 use crate::failure::Failure;
 use crate::request::millis;
 use crate::{Broker, Host, Place};

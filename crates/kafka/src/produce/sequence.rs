@@ -59,25 +59,25 @@ enum Turn {
     Past,
 }
 
-/// For each of the cluster's partitions, a `{tag}` that takes a key there.
-pub struct Tags(Vec<String>);
+/// For each of the cluster's partitions, a routing key that takes a row there.
+pub struct RoutingKeys(Vec<Bytes>);
 
-impl Tags {
+impl RoutingKeys {
     fn new(catalog: &Catalog) -> Self {
-        let mut tags = vec![String::new(); catalog.partitions as usize];
-        let (mut candidates, mut lacking) = ((0..).map(|n: u64| format!("{{{n}}}")), tags.len());
-        while let Some(tag) = candidates.next().filter(|_| lacking > 0) {
-            let slot = &mut tags[catalog.partition_of_key(tag.as_bytes()).0 as usize];
+        let mut keys = vec![Bytes::new(); catalog.partitions as usize];
+        let (mut candidates, mut lacking) = ((0..).map(|n: u64| n.to_string()), keys.len());
+        while let Some(key) = candidates.next().filter(|_| lacking > 0) {
+            let slot = &mut keys[catalog.partition_of_key(key.as_bytes()).0 as usize];
             if slot.is_empty() {
-                (*slot, lacking) = (tag, lacking - 1);
+                (*slot, lacking) = (key.into(), lacking - 1);
             }
         }
-        Self(tags)
+        Self(keys)
     }
 
     fn key(&self, place: &Place, producer: i64) -> Key {
-        let tag = &self.0[place.carrier.0 as usize];
-        Key::new(PRODUCERS, format!("{tag}{}/{producer:x}", place.stream))
+        let routing_key = self.0[place.carrier.0 as usize].clone();
+        Key::new(PRODUCERS, format!("{}/{producer:x}", place.stream)).routed_by(routing_key)
     }
 }
 
@@ -157,7 +157,8 @@ impl<H: Host> Broker<H> {
         timeout: Duration,
     ) -> Result<Offset, Failure> {
         let map = self.host.map();
-        let key = self.tags.get_or_init(|| Tags::new(&map.catalog)).key(place, stamp.producer);
+        let routing_keys = self.routing_keys.get_or_init(|| RoutingKeys::new(&map.catalog));
+        let key = routing_keys.key(place, stamp.producer);
         let progress = if baton == Baton::Reached(stamp.producer, stamp.start()) {
             Some(stamp.start())
         } else {
@@ -194,7 +195,11 @@ fn step(batch: Batch, key: Key, from: Option<Progress>, to: Progress, keep: Dura
     let name =
         [&key.bytes, PRODUCERS.as_bytes(), &to, from.as_deref().unwrap_or_default()].concat();
     batch
-        .with_id(RequestId::Chosen { name: name.into(), keep })
+        .with_id(RequestId::Chosen {
+            name: name.into(),
+            routing_key: key.routing_key.clone(),
+            keep,
+        })
         .expect(key.clone(), from.map_or(Expect::Absent, Expect::Value))
         .put_with_ttl(key, to, PRODUCER_LIFETIME)
 }

@@ -36,7 +36,7 @@ impl Story {
     }
 
     fn batch(&mut self, batch: Batch, from: u64, to: u64, answer: Response) -> OperationId {
-        let id = RequestId::Chosen { name: self.0.next_id().label(0), keep: FOR_EVER };
+        let id = RequestId::chosen(self.0.next_id().label(0), FOR_EVER);
         self.call(Request::Batch(batch.with_id(id)), from, to, answer)
     }
 

@@ -60,7 +60,7 @@ impl Draft<'_> {
         let anywhere = PartitionId(chance.within(0..self.catalog.partitions));
         let (created, partition) = match chance.within(0..100) {
             0..3 if !recent_ids.is_empty() => return chance.pick(recent_ids),
-            0..25 => return RequestId::Chosen { name: self.id.label(0), keep: FOR_EVER },
+            0..25 => return RequestId::chosen(self.id.label(0), FOR_EVER),
             25..28 => {
                 let age = *id_window + chance.millis(1..20_000) - Duration::from_millis(500);
                 (Timestamp(wall_clock(now).0 - age.as_millis() as u64), home)
