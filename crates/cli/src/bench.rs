@@ -1,6 +1,6 @@
 //! `kore bench` and `kore demo`.
 
-use kore_bench::{Crowd, Demo, Footprint, Orders, Transfers, Verdict};
+use kore_bench::{Crowd, Demo, Footprint, Orders, RoundTrip, Transfers, Verdict};
 
 use crate::failure::{Failure, Kind};
 use crate::output::Output;
@@ -11,6 +11,7 @@ pub enum Job {
     Transfers(Box<Transfers>),
     Crowd(Box<Crowd>),
     Footprint(Box<Footprint>),
+    RoundTrip(RoundTrip),
 }
 
 impl Job {
@@ -35,6 +36,12 @@ impl Job {
                 let costs = footprint.run().await?;
                 output.print(&costs)?;
                 require_verified(costs.verdict)
+            }
+            Self::RoundTrip(round_trip) => {
+                if let Some(times) = round_trip.run().await? {
+                    output.print(&times)?;
+                }
+                Ok(())
             }
         }
     }
