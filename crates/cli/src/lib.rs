@@ -1,4 +1,3 @@
 //! How the `kore` command spells bytes and batches. The command itself starts in `main.rs`.
 
-pub mod data;
-pub mod document;
+pub use kore_wire::json::{data, document};

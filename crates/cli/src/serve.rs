@@ -2,7 +2,7 @@
 
 use std::io::{IsTerminal, stderr};
 
-use kore_server::ServeArgs;
+use kore_server::{LogFormat, ServeArgs};
 use tracing_subscriber::EnvFilter;
 
 use crate::failure::{Failure, Kind};
@@ -11,7 +11,10 @@ use crate::failure::{Failure, Kind};
 pub fn run(args: ServeArgs) -> Result<(), Failure> {
     let filter = EnvFilter::try_from_env("KORE_LOG").unwrap_or_else(|_| EnvFilter::new("info"));
     let log = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
-    log.with_writer(stderr).with_ansi(stderr().is_terminal()).init();
+    match args.log_format() {
+        LogFormat::Text => log.with_writer(stderr).with_ansi(stderr().is_terminal()).init(),
+        LogFormat::Json => log.with_writer(stderr).json().flatten_event(true).init(),
+    }
     kore_local::raise_open_files_limit();
     kore_server::run(args).map_err(|error| Failure::new(Kind::Failed, error))
 }

@@ -117,6 +117,11 @@ impl Client {
         Connection::ask(address, self.timeout, Connection::node_status).await
     }
 
+    /// Its recent load, its hot keys and the lag of the groups that it coordinates.
+    pub async fn node_activity(&self, address: &str) -> Result<kore_wire::pb::NodeActivity, Error> {
+        Connection::ask(address, self.timeout, Connection::node_activity).await
+    }
+
     /// Who that node believes to lead the groups of which it has replicas.
     pub async fn leaders_at(&self, address: &str) -> Result<Vec<Leadership>, Error> {
         let description = Connection::ask(address, self.timeout, |node| node.describe(u64::MAX));

@@ -30,6 +30,8 @@ pub struct Cluster {
     options: Options,
     dir: PathBuf,
     reservations: Vec<Reservation>,
+    /// By node, if [`Options::reserves_http`].
+    http_ports: Vec<Reservation>,
     _temporary: Option<TempDir>,
 }
 
@@ -59,6 +61,7 @@ impl Cluster {
             options,
             dir,
             reservations,
+            http_ports: Vec::new(),
             _temporary: temporary,
         };
         (0..cluster.nodes()).try_for_each(|node| cluster.restart(node))?;
@@ -116,6 +119,11 @@ impl Cluster {
 
     pub fn kafka_addresses(&self) -> Vec<String> {
         (0..self.nodes()).map(|node| self.kafka_address(node)).collect()
+    }
+
+    /// `None` unless [`Options::reserves_http`].
+    pub fn http_address(&self, node: usize) -> Option<&str> {
+        self.http_ports.get(node).map(|port| &*port.address)
     }
 
     pub fn node_at(&self, address: &str) -> Option<usize> {
@@ -188,6 +196,9 @@ impl Cluster {
     /// Kills the node if it runs, and starts it. Does not wait until it is ready.
     pub fn restart(&mut self, node: usize) -> Result<(), Error> {
         self.kill(node);
+        while self.options.reserves_http && self.http_ports.len() <= node {
+            self.http_ports.push(ports::reserve()?);
+        }
         let path = self.log_file(node);
         let log = File::options().create(true).append(true).open(&path);
         let mut command = self.command(node);
@@ -238,6 +249,7 @@ impl Cluster {
         command.args(&words[1..]).arg("serve");
         command.args(["--listen", address, "--seeds", &self.addresses().join(",")]);
         command.args(["--kafka-listen", &self.kafka_address(node)]);
+        command.args(self.http_address(node).map(|it| format!("--http-listen={it}")));
         command.arg("--data-dir").arg(self.data_dir(node));
         command.args(self.options.common_flags(self.nodes()));
         command.args(self.options.own_flags.get(node).into_iter().flatten());

@@ -28,6 +28,9 @@ pub struct Options {
     pub hosts: Vec<Host>,
     /// For the first node. Otherwise a node serves Kafka on the port after its own.
     pub kafka_port: Option<u16>,
+    /// Gives each node a loopback port for HTTP that it keeps when it restarts. Otherwise it
+    /// picks its own.
+    pub reserves_http: bool,
     /// How long to wait for nodes to get ready.
     pub patience: Duration,
 }
@@ -57,6 +60,7 @@ impl Options {
             own_flags: Vec::new(),
             hosts: Vec::new(),
             kafka_port: None,
+            reserves_http: false,
             patience: Duration::from_secs(120),
         }
     }

@@ -9,6 +9,19 @@ use kore_partition::RowKey;
 pub struct Job {
     pub(crate) group: GroupId,
     pub(crate) work: Work,
+    /// For metrics alone, which read it when the job first reaches a worker.
+    pub(crate) is_coordinators: bool,
+}
+
+/// What a [`Job`] asks for, by which metrics tell requests apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobKind {
+    Batch,
+    Get,
+    EndOffset,
+    Admin,
+    /// A group coordinator loads or saves its groups.
+    Coordinator,
 }
 
 #[derive(Debug)]
@@ -58,16 +71,27 @@ impl Job {
                 (catalog.route(request)?, Work::Read(query))
             }
         };
-        Ok(Self { group: partition.into(), work })
+        Ok(Self { group: partition.into(), work, is_coordinators: false })
     }
 
     /// For a group coordinator, which alone may name the groups' tables.
     pub fn of_groups(partition: PartitionId, batch: &Batch) -> Self {
-        Self { group: partition.into(), work: Work::Batch(Plan::of_groups(partition, batch)) }
+        let work = Work::Batch(Plan::of_groups(partition, batch));
+        Self { group: partition.into(), work, is_coordinators: true }
     }
 
     pub fn amend(proposal: Proposal) -> Self {
-        Self { group: GroupId::Control, work: Work::Amend(proposal) }
+        Self { group: GroupId::Control, work: Work::Amend(proposal), is_coordinators: false }
+    }
+
+    pub fn kind(&self) -> JobKind {
+        match self.work {
+            Work::Batch(_) if self.is_coordinators => JobKind::Coordinator,
+            Work::Batch(_) => JobKind::Batch,
+            Work::Read(Query::Row(..)) => JobKind::Get,
+            Work::Read(Query::EndOffset(..)) => JobKind::EndOffset,
+            Work::Amend(_) => JobKind::Admin,
+        }
     }
 
     /// Only this group's leader will do the job. Any other node refuses it.

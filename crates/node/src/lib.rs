@@ -22,7 +22,7 @@ mod worker;
 pub use config::{Config, DiskState, TICK, WorkerId};
 pub use envelope::Envelope;
 pub use io::{Caller, Cursor, Effect, Incarnation, Input, Link, Now, Piece, Span};
-pub use job::Job;
+pub use job::{Job, JobKind};
 pub use notice::Notice;
 pub use rare::RARE_PATHS;
 pub use shard::Parcel;

@@ -40,6 +40,13 @@ pub struct ServeArgs {
     /// Where Kafka's clients reach this node [default: that port, on the host where others do]
     #[arg(long, value_name = "HOST:PORT")]
     pub kafka_advertise: Option<String>,
+    /// Where to serve HTTP (metrics, probes, the JSON API and the console), or `off` [default: port
+    /// 7480 beside `--listen`, or a free one if that is taken]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub http_listen: Option<String>,
+    /// How to write the log, which goes to standard error [default: text]
+    #[arg(long, value_name = "FORMAT")]
+    pub log_format: Option<LogFormat>,
     /// The founding nodes, in the same order on each; or to join, any nodes of the cluster
     /// [default: a cluster of one]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
@@ -101,6 +108,16 @@ pub struct ServeArgs {
     pub replace_after: Option<Duration>,
 }
 
+/// How a node writes its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    /// One object on each line
+    Json,
+}
+
 /// [`ServeArgs`], checked and with every default filled in.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Options {
@@ -108,6 +125,7 @@ pub struct Options {
     pub advertise: Option<String>,
     pub kafka_listen: Option<String>,
     pub kafka_advertise: Option<String>,
+    pub http_listen: Option<String>,
     pub seeds: Vec<String>,
     pub rack: String,
     pub data_dir: PathBuf,
@@ -159,6 +177,7 @@ impl ServeArgs {
             advertise,
             kafka_listen: self.kafka_listen.or(file.kafka_listen),
             kafka_advertise,
+            http_listen: self.http_listen.or(file.http_listen),
             seeds,
             rack: self.rack.or(file.rack).unwrap_or_default(),
             data_dir,
@@ -173,6 +192,12 @@ impl ServeArgs {
             fsync_delay: self.fsync_delay.or(file.fsync_delay).unwrap_or_default(),
             settings,
         })
+    }
+
+    /// Wanted before anything is logged. [`Self::resolve`] reports a file that cannot be read.
+    pub fn log_format(&self) -> LogFormat {
+        let in_file = || Self::read(self.config.as_deref()?).ok()?.log_format;
+        self.log_format.or_else(in_file).unwrap_or_default()
     }
 
     fn read(path: &Path) -> Result<Self, Error> {

@@ -25,6 +25,7 @@ mod identity;
 mod joining;
 mod kafka_door;
 mod machine;
+mod metrics;
 mod node;
 mod pace;
 mod peer;
@@ -34,7 +35,7 @@ mod stopping;
 mod threads;
 mod view;
 
-pub use args::ServeArgs;
+pub use args::{LogFormat, ServeArgs};
 pub use error::Error;
 use error::halt;
 pub use founding::Misfit;

@@ -30,6 +30,8 @@ pub struct Node {
     pub checkpoints: Checkpoints,
     pub bells: Arc<Bells>,
     pub is_disk_full: AtomicBool,
+    /// It has been asked to stop, and is transferring its leaderships.
+    pub is_stopping: AtomicBool,
     pub gauges: Gauges,
     pub witnesses: Witnesses,
 }
@@ -56,6 +58,7 @@ impl Node {
             archive: Archive::new(),
             checkpoints,
             is_disk_full: false.into(),
+            is_stopping: false.into(),
             gauges: Gauges::default(),
             witnesses: Witnesses::default(),
         })

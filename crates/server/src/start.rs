@@ -13,7 +13,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
-use crate::api::{Api, KafkaHost};
+use crate::api::{Api, HttpGateway, KafkaHost};
 use crate::args::Options;
 use crate::door::{self, Door};
 use crate::error::halt_on_panic;
@@ -55,7 +55,9 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
     let clients = runtime("kore-clients", threads, || Servant::Clients.nap())?;
     let kafka = runtime("kore-kafka", threads, || Servant::Clients.nap())?;
+    let http = runtime("kore-http", threads, || {})?;
     let runtimes = Runtimes {
+        http: http.handle().clone(),
         clients: clients.handle().clone(),
         kafka: kafka.handle().clone(),
         peers: peers.handle().clone(),
@@ -63,7 +65,7 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     let starting = peers.spawn_blocking(move || start(&options, &runtimes));
     let stopped = peers.block_on(stopping::on_signal(signal, starting));
     // Peers take an orderly end of our connections for proof that the process has ended.
-    std::mem::forget((clients, kafka, peers));
+    std::mem::forget((clients, kafka, http, peers));
     stopped
 }
 
@@ -87,6 +89,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
         options.rack.clone(),
         options.seeds.clone(),
     ));
+    let http = runtimes.http.block_on(HttpGateway::start(options, bound, door.clone()))?;
     let (Membership { node: id, map }, wal) = match identity.membership {
         Some(membership) => {
             door.identify(membership.map.clone());
@@ -128,6 +131,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let kafka = runtimes.kafka.block_on(KafkaDoor::bind(options, bound, &address))?;
     let kafka_address = kafka.address.clone();
     runtimes.kafka.spawn(kafka.accept(door.clone(), KafkaHost(api.clone())));
+    http.open(api.clone());
     // History is the less urgent part of catching up.
     door.open(node.clone(), api.open(options.catch_up_bytes_per_second / 2));
 

@@ -2,6 +2,7 @@
 //! anyway, so nothing is saved or closed.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use kore_node::Input;
@@ -38,6 +39,7 @@ pub async fn on_signal(
 
 async fn hand_over(node: &Node) {
     info!("handing over the lead, in order to stop");
+    node.is_stopping.store(true, Relaxed);
     node.inboxes.iter().for_each(|inbox| inbox.post([Input::Stopping]));
     let handover = async {
         while groups_to_hand_over(node) > 0 {

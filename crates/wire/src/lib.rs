@@ -12,6 +12,7 @@ mod emit;
 mod field;
 pub mod framed;
 mod group;
+pub mod json;
 mod map;
 mod outcome;
 mod page;

@@ -16,6 +16,7 @@ mod generators;
 mod greed;
 mod groups;
 mod history;
+mod http;
 mod joining;
 mod kafka;
 mod limits;

@@ -64,6 +64,11 @@ impl Connection {
         self.received(status).map(Into::into)
     }
 
+    pub async fn node_activity(mut self) -> Result<pb::NodeActivity, Error> {
+        let activity = self.grpc.node_activity(pb::Unit {}).await;
+        self.received(activity)
+    }
+
     pub async fn trust_disk(mut self) -> Result<(), Error> {
         let done = self.grpc.trust_disk(pb::Unit {}).await;
         self.received(done).map(|pb::Unit {}| ())

@@ -199,8 +199,8 @@ impl Shard {
     fn start(&mut self, id: PartitionId, visitor: Visitor, turn: &mut Turn) {
         let Visitor { caller, work, deadline } = visitor;
         if let Place::Elsewhere(to) = self.hosts.place(id) {
-            return turn
-                .pass(to, Input::Job { caller, job: Job { group: id.into(), work }, deadline });
+            let job = Job { group: id.into(), work, is_coordinators: false };
+            return turn.pass(to, Input::Job { caller, job, deadline });
         }
         let Some(host) = self.hosts.stir(id) else {
             let leader = self.routes.choose(id, false, turn).filter(|leader| *leader != turn.id());

@@ -14,6 +14,7 @@ use kore_wire::{Amend, Answer, Call, GroupCall, GroupList, GroupRequest, Options
 use super::names::NEW_NAME_PATIENCE;
 use super::{Api, Room};
 use crate::clock;
+use crate::metrics::{self, hot_keys};
 use crate::threads::Charge;
 
 impl Api {
@@ -21,7 +22,8 @@ impl Api {
         let Call { number, options, mut request } = call;
         let mut minted = None;
         let response = self.respond(&mut request, options, &mut minted, room.charge).await;
-        Answer { number, minted, response: response.unwrap_or_else(Response::Refused) }
+        let response = response.inspect_err(metrics::refused).unwrap_or_else(Response::Refused);
+        Answer { number, minted, response }
     }
 
     pub(super) async fn respond(
@@ -47,7 +49,10 @@ impl Api {
             Response::Refused(Refusal::NotLeader { .. }) if !direct => {
                 self.forwarder().call(request.clone(), deadline - clock::instant()).await
             }
-            response => response,
+            response => {
+                hot_keys::observe(request);
+                response
+            }
         })
     }
 

@@ -1,5 +1,6 @@
 //! The gRPC service of `proto/`. Refusals and doubts are answers, and never gRPC errors.
 
+mod activity;
 mod admin;
 mod backlog;
 mod borrow;
@@ -8,7 +9,9 @@ mod feed;
 mod fetch;
 mod front;
 mod groups;
+mod http;
 mod kafka;
+mod lag;
 mod mender;
 mod names;
 mod pages;
@@ -39,7 +42,9 @@ use self::backlog::Backlog;
 use self::borrow::Silences;
 pub use self::front::{Connection, ConnectionId, Front};
 pub use self::groups::Groups;
+pub use self::http::HttpGateway;
 pub use self::kafka::KafkaHost;
+use self::lag::LagCache;
 pub use self::replies::{Due, Replies, ReplyTo};
 use self::service::Service;
 use crate::node::Node;
@@ -64,6 +69,7 @@ pub struct Api {
     /// Made when first needed, and again for each new map.
     forwarder: Mutex<Option<(u64, Client)>>,
     silences: Silences,
+    lags: LagCache,
 }
 
 /// A request's part of [`TASK_BYTES_MAX`], for as long as it is kept.
@@ -99,7 +105,18 @@ impl Api {
         let subscriptions = Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX));
         let (backlog, (forwarder, silences)) = (Backlog::new(), Default::default());
         let groups = Groups::new(node.clone(), runtime.clone());
-        Arc::new(Self { node, runtime, room, subscriptions, backlog, groups, forwarder, silences })
+        let lags = LagCache::default();
+        Arc::new(Self {
+            node,
+            runtime,
+            room,
+            subscriptions,
+            backlog,
+            groups,
+            forwarder,
+            silences,
+            lags,
+        })
     }
 
     /// Serves every connection that comes to the entrance, and fills holes in the node's events at

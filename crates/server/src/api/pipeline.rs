@@ -11,6 +11,7 @@ use kore_wire::{Call, Inquiry};
 use super::names::may_be_new_name;
 use super::replies::{Due, Outlet, ReplyTo};
 use super::{Api, Room};
+use crate::metrics::{self, hot_keys};
 use crate::threads::{BUSY, Charge, Offer};
 
 /// More are refused. Not reading them would let one stuck partition hold up calls to the rest.
@@ -50,7 +51,10 @@ impl Api {
                 let answer = async move { outlet.deliver(Due::Answer(api.call(call, room).await)) };
                 self.runtime.spawn(answer);
             }
-            Err(refusal) => outlet.deliver(Due::of(number, Response::Refused(refusal))),
+            Err(refusal) => {
+                metrics::refused(&refusal);
+                outlet.deliver(Due::of(number, Response::Refused(refusal)));
+            }
         }
         None
     }
@@ -58,7 +62,10 @@ impl Api {
     fn route(&self, call: Call, charge: Charge, now: Instant) -> Result<Route, Refusal> {
         if call.options.direct {
             match Job::new(&self.node.view.glance(), &call.request) {
-                Ok(job) => return Ok(Route::Worker { job, deadline: now + call.options.timeout }),
+                Ok(job) => {
+                    hot_keys::observe(&call.request);
+                    return Ok(Route::Worker { job, deadline: now + call.options.timeout });
+                }
                 Err(invalid) if may_be_new_name(&invalid) => {}
                 Err(invalid) => return Err(invalid.into()),
             }

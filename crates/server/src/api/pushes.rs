@@ -14,6 +14,7 @@ use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::Api;
+use crate::metrics::{self, Link};
 
 const OPENING_PATIENCE: Duration = Duration::from_secs(10);
 /// Ten times what it takes to name 4,096 partitions.
@@ -32,6 +33,7 @@ impl Api {
 
     /// Only what the kernel does not take at once counts against the backlog.
     async fn write(&self, frame: &Frame, socket: &mut TcpStream) -> io::Result<()> {
+        metrics::sent(Link::Tail, frame.bytes());
         let mut slices = &mut frame.slices()[..];
         let written = match socket.try_write_vectored(slices) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,

@@ -25,8 +25,9 @@ impl Service {
     where
         T: TryFrom<M, Error: Into<Refusal>>,
     {
-        let room = self.0.make_room(Charge::of(message.encoded_len()))?;
-        Ok((T::try_from(message).map_err(Into::into)?, room))
+        let room = self.0.make_room(Charge::of(message.encoded_len()));
+        let admitted = room.and_then(|room| Ok((T::try_from(message).map_err(Into::into)?, room)));
+        admitted.inspect_err(crate::metrics::refused)
     }
 
     async fn call(&self, request: Request<impl Into<pb::Call>>) -> Reply<pb::Answer> {
@@ -107,6 +108,10 @@ impl Kore for Service {
 
     async fn node_status(&self, _: Request<pb::Unit>) -> Reply<pb::NodeStatus> {
         reply(admin::status(&self.0.node).await)
+    }
+
+    async fn node_activity(&self, _: Request<pb::Unit>) -> Reply<pb::NodeActivity> {
+        reply(self.0.activity().await)
     }
 
     async fn trust_disk(&self, _: Request<pb::Unit>) -> Reply<pb::Unit> {

@@ -15,6 +15,7 @@ use slab::Slab;
 use tracing::debug;
 
 use super::frame::{Frames, malformed};
+use crate::metrics;
 use crate::node::Node;
 use crate::threads::Inbox;
 
@@ -59,6 +60,7 @@ impl Incoming {
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 read => read?,
             };
+            metrics::received(metrics::Link::Peer, len);
             while let Some(body) = self.frames.take()? {
                 let worker = node.worker_of(Envelope::peek_group(body).map_err(malformed)?);
                 sorted[worker.0].extend_from_slice(body);

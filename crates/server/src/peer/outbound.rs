@@ -23,7 +23,7 @@ use super::handshake::{self, Answer, Hello, Sender};
 use super::{frame, reset_on_close, watch};
 use crate::founding::Misfit;
 use crate::node::Node;
-use crate::{Error, clock, halt};
+use crate::{Error, clock, halt, metrics};
 
 /// Beyond this, a shard's envelopes are dropped, and a steward's connection is reset.
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
@@ -84,6 +84,7 @@ impl Outbox {
             self.due.push(peer);
         }
         if self.worker == WorkerId::STEWARD || frames.len() < ROUND_BYTES_MAX {
+            metrics::local(|it| it.peer_messages_sent.add(1));
             frame::put(frames, |out| envelope.encode(out));
         }
     }
@@ -92,6 +93,7 @@ impl Outbox {
     pub fn send(&mut self) {
         for peer in self.due.drain(..) {
             let (frames, connection) = self.peers.get_mut(&peer).expect("it was put");
+            metrics::sent(metrics::Link::Peer, frames.len());
             connection.send(frames, &self.runtime);
             frames.clear();
             frames.shrink_to(BUFFER_BYTES_KEPT);

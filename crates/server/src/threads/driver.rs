@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{NodeId, PartitionId, Response, StreamId};
-use kore_node::{Caller, Effect, Envelope, Input, Now, Span, Status, Worker, WorkerId};
+use kore_model::{Instant, NodeId, PartitionId, Response, StreamId};
+use kore_node::{Caller, Effect, Envelope, Input, JobKind, Now, Span, Status, Worker, WorkerId};
 use kore_storage::WalReader;
 use kore_wire::Leadership;
 use slab::Slab;
@@ -24,7 +24,7 @@ use crate::api::{Replies, ReplyTo};
 use crate::founding::Misfit;
 use crate::node::Node;
 use crate::peer::Outbox;
-use crate::{Error, halt};
+use crate::{Error, clock, halt, metrics};
 
 /// For one of our own workers in one round. Further envelopes go as they are, and so share their
 /// values: small reads can ask for gigabytes.
@@ -47,7 +47,7 @@ pub struct Driver {
     disks: Disks,
     runtimes: Runtimes,
     /// By [`Caller`].
-    jobs: Slab<ReplyTo>,
+    jobs: Slab<(ReplyTo, JobKind, Instant)>,
     statuses: Slab<oneshot::Sender<Status>>,
     // What this round has gathered.
     outbox: Outbox,
@@ -110,15 +110,17 @@ impl Driver {
     }
 
     /// For a job's input. The worker's reply will go to `reply_to`.
-    pub fn name(&mut self, reply_to: ReplyTo) -> Caller {
-        Caller((self.id.0 as u64) << u32::BITS | self.jobs.insert(reply_to) as u64)
+    pub fn name(&mut self, reply_to: ReplyTo, kind: JobKind, queued: Instant) -> Caller {
+        Caller((self.id.0 as u64) << u32::BITS | self.jobs.insert((reply_to, kind, queued)) as u64)
     }
 
     /// A job that we named may have ended on another shard, along with its partition.
     pub fn reply(&mut self, caller: Caller, response: Response) {
         match WorkerId((caller.0 >> u32::BITS) as usize) {
             ours if ours == self.id => {
-                self.replies.put(self.jobs.remove(caller.0 as u32 as usize), response);
+                let (reply_to, kind, queued) = self.jobs.remove(caller.0 as u32 as usize);
+                metrics::answered(kind, &response, clock::instant() - queued);
+                self.replies.put(reply_to, response);
             }
             theirs => self.node.inbox(theirs).post_mail(Mail::Reply(caller, response)),
         }
@@ -187,7 +189,10 @@ impl Driver {
                 node.inbox(to).post([Input::Adopt(parcel)]);
             }
             Effect::Pass { to, input } => node.inbox(to).post([*input]),
-            Effect::Write(chunk) => self.disks.chunks.write(self.id, chunk),
+            Effect::Write(chunk) => {
+                metrics::local(|it| it.wal_bytes.add(chunk.len() as u64));
+                self.disks.chunks.write(self.id, chunk);
+            }
             Effect::Read { group, ticket, spans } => self.read(group, ticket, spans),
             Effect::Trim { before } => self.disks.needs.set(self.id, before),
             Effect::Save { partition, fresh, blocks, seal } => {
@@ -208,6 +213,7 @@ impl Driver {
             }
             Effect::Time(time) => node.view.set_time(time),
             Effect::Publish { stream, partition, first, time, events } => {
+                metrics::local(|it| it.events_appended.add(events.len() as u64));
                 // On a full disk they stay in memory, and the sweeper stops the flow.
                 met_full_disk(node.events.append(stream, partition, first, time, &events));
                 self.published.push((stream, partition));
@@ -218,6 +224,7 @@ impl Driver {
             Effect::Map(map) if map.is_retired(node.id) => halt(Error::Misfit(Misfit::Retired)),
             Effect::Map(map) => node.view.set_map(map),
             Effect::Leader { group, leader, term } => {
+                metrics::local(|it| it.elections_won.add((leader == Some(node.id)).into()));
                 node.view.set_leader(Leadership { group, leader, term });
             }
             Effect::Repaired => self.disks.chunks.forget_damage(),

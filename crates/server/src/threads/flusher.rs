@@ -21,9 +21,9 @@ use super::space::{Shortage, Space};
 use super::spawn;
 use super::upkeep::met_full_disk;
 use crate::args::Options;
-use crate::halt;
 use crate::node::Node;
 use crate::pace::Servant;
+use crate::{halt, metrics};
 
 /// How many flushes may be under way at once.
 const SYNCERS: u64 = 4;
@@ -165,9 +165,12 @@ impl Flusher {
 impl Device {
     fn sync(&self, mut task: Task) -> Task {
         let began = Instant::now();
+        metrics::local(|it| it.syncs_started.add(1));
         self.persist(|| task.flush.carry_out());
         sleep(self.delay);
-        Task { took: began.elapsed(), ..task }
+        let took = began.elapsed();
+        metrics::local(|it| it.syncs.record(took));
+        Task { took, ..task }
     }
 
     /// Tries until the disk has room.

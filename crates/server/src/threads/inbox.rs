@@ -17,6 +17,7 @@ use tokio::sync::{Notify, oneshot};
 
 use crate::api::{Connection, ConnectionId, Due, ReplyTo};
 use crate::peer::Incoming;
+use crate::{clock, metrics};
 
 /// About 4,000 small jobs, which is tens of milliseconds of a worker's time.
 const JOB_BYTES_MAX: usize = 4 << 20;
@@ -48,6 +49,7 @@ pub enum Mail {
     Input(Input),
     Job {
         job: Job,
+        queued: Instant,
         deadline: Instant,
         reply_to: ReplyTo,
     },
@@ -140,16 +142,19 @@ impl Inbox {
 
     /// Those for which there is no room are refused at once.
     pub fn offer(&self, offers: impl IntoIterator<Item = Offer>) {
-        let mut offers = offers.into_iter();
+        let (mut offers, queued) = (offers.into_iter(), clock::instant());
         self.add(|waiting| {
             while waiting.job_bytes <= JOB_BYTES_MAX
                 && let Some(Offer { job, charge, deadline, reply_to }) = offers.next()
             {
                 waiting.job_bytes += charge.0;
-                waiting.bag.mail.push(Mail::Job { job, deadline, reply_to });
+                waiting.bag.mail.push(Mail::Job { job, queued, deadline, reply_to });
             }
         });
-        offers.for_each(|offer| offer.reply_to.deliver(Response::Refused(BUSY)));
+        for offer in offers {
+            metrics::refused(&BUSY);
+            offer.reply_to.deliver(Response::Refused(BUSY));
+        }
     }
 
     pub async fn status(&self) -> Status {

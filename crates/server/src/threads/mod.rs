@@ -47,6 +47,7 @@ const CHORE_NICENESS: i32 = 5;
 pub struct Runtimes {
     pub clients: Handle,
     pub kafka: Handle,
+    pub http: Handle,
     pub peers: Handle,
 }
 

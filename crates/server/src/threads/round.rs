@@ -14,10 +14,10 @@ use super::balance::Balance;
 use super::driver::Driver;
 use super::inbox::{Bag, Inbox, Mail};
 use crate::api::{Api, Front};
-use crate::clock;
 use crate::node::Node;
 use crate::pace::Pace;
 use crate::peer::Inbound;
+use crate::{clock, metrics};
 
 const EVENTS_PER_ROUND: usize = 256;
 /// Long enough for clients to notice, and well on the way to an election.
@@ -45,8 +45,8 @@ pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc
         for mail in bag.mail.drain(..) {
             match mail {
                 Mail::Input(input) => driver.step(now, input),
-                Mail::Job { job, deadline, reply_to } => {
-                    let caller = driver.name(reply_to);
+                Mail::Job { job, queued, deadline, reply_to } => {
+                    let caller = driver.name(reply_to, job.kind(), queued);
                     driver.step(now, Input::Job { caller, job, deadline });
                 }
                 Mail::Reply(caller, response) => driver.reply(caller, response),
@@ -73,8 +73,10 @@ pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc
 
         has_more =
             front.has_more() || inbound.has_more() || events.iter().count() == EVENTS_PER_ROUND;
-        if began.elapsed() > ROUND_SLOW {
-            warn!(worker = inbox.worker.0, inputs, took = ?began.elapsed(), "a round was slow");
+        let took = began.elapsed();
+        metrics::looped(now.instant, inputs, took);
+        if took > ROUND_SLOW {
+            warn!(worker = inbox.worker.0, inputs, ?took, "a round was slow");
         }
         pace.count(began, inputs);
         if !has_more && inbox.worker != WorkerId::STEWARD {

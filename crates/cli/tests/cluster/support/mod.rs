@@ -1,6 +1,7 @@
 //! What the tests share.
 
 pub mod command;
+pub mod http;
 mod kore;
 pub mod load;
 

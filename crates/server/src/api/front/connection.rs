@@ -19,6 +19,7 @@ use mio::net::TcpStream;
 use crate::api::Api;
 use crate::api::backlog::SMALL_BYTES;
 use crate::api::replies::Due;
+use crate::metrics::{self, Link};
 use crate::threads::Charge;
 
 pub struct Connection {
@@ -106,6 +107,7 @@ impl Connection {
             None => self.is_readable = false,
             Some(0) => self.phase = Phase::Draining,
             Some(len) => {
+                metrics::received(Link::Client, len);
                 // A short read has emptied the socket, and asking again would only prove it.
                 self.is_readable = len == buffer.len() || self.is_closing;
                 self.partial = if self.partial.is_empty() {
@@ -194,6 +196,7 @@ impl Connection {
                 None => self.is_writable = false,
             }
         }
+        metrics::sent(Link::Client, sent);
         Ok(sent)
     }
 }

@@ -9,7 +9,7 @@ use kore_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::data::Data;
+use super::data::Data;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]

@@ -1,0 +1,96 @@
+//! Metrics, probes and logs.
+
+use std::net::TcpStream;
+
+use kore_local::{Cluster, Options};
+use kore_model::{Batch, Expect, Outcome};
+use serde_json::Value;
+
+use crate::support::http::Http;
+use crate::support::{Kore, key, until};
+
+#[tokio::test]
+async fn metrics_count_each_request_once_and_by_its_outcome() {
+    let kore = Kore::start_with_http(1).await;
+    for n in 0..20 {
+        kore.client.put(key(n), "paid").await.unwrap();
+    }
+    let lost = kore.client.commit(Batch::new().expect(key(0), Expect::Absent).delete(key(0))).await;
+    assert!(matches!(lost, Outcome::Rejected(_)));
+    kore.value(&key(1)).await.unwrap();
+    kore.plain(0).await.get(kore_wire::pb::GetRequest::default()).await.unwrap();
+
+    let http = kore.http(0);
+    for (series, count) in [
+        (r#"kore_requests_total{kind="batch",outcome="ok"}"#, 20.0),
+        (r#"kore_requests_total{kind="batch",outcome="rejected"}"#, 1.0),
+        (r#"kore_requests_total{kind="get",outcome="ok"}"#, 1.0),
+        (r#"kore_request_duration_seconds_bucket{kind="batch",le="+Inf"}"#, 21.0),
+        (r#"kore_refusals_total{reason="invalid"}"#, 1.0),
+        (r#"kore_raft_groups{state="leader"}"#, 6.0),
+    ] {
+        assert_eq!(http.metric(series).await, count, "{series}");
+    }
+    for series in [
+        "kore_elections_won_total",
+        "kore_wal_sync_duration_seconds_count",
+        r#"kore_socket_bytes_total{link="client",direction="in"}"#,
+        r#"kore_worker_inputs_total{thread="kore-shard-1"}"#,
+    ] {
+        assert!(http.metric(series).await > 0.0, "{series}");
+    }
+    // Measuring lag loads each partition's group coordinator, which keeps a row of its own.
+    let keys = f64::from(20 + Kore::PARTITIONS);
+    until("all keys are counted", async || http.metric("kore_keys").await == keys).await;
+    let text = http.get("/metrics").await.text;
+    assert!(text.contains(r#"kore_thread_cpu_seconds_total{thread="kore-shard-2",mode="user"}"#));
+}
+
+#[tokio::test]
+async fn a_node_without_a_majority_is_live_but_not_ready() {
+    let mut kore = Kore::start_with_http(3).await;
+    let http = kore.http(0);
+    until("it is ready", async || http.get("/readyz").await.status == 200).await;
+
+    kore.nodes.kill(1);
+    kore.nodes.kill(2);
+    until("it is not ready", async || http.get("/readyz").await.status == 503).await;
+    assert_eq!(http.get("/livez").await.status, 200);
+    assert!(http.metric(r#"kore_raft_groups{state="leaderless"}"#).await > 0.0);
+
+    kore.nodes.restart(1).unwrap();
+    kore.nodes.restart(2).unwrap();
+    until("it is ready again", async || http.get("/readyz").await.status == 200).await;
+}
+
+#[tokio::test]
+async fn a_node_that_waits_for_its_cluster_answers_probes_and_scrapes() {
+    let options = Options { reserves_http: true, ..Kore::options(3) };
+    let mut nodes = Cluster::launch(options).unwrap();
+    (0..3).for_each(|node| nodes.wipe(node).unwrap());
+    nodes.restart(0).unwrap();
+    let address = nodes.http_address(0).unwrap();
+    until("it listens", async || TcpStream::connect(address).is_ok()).await;
+
+    let http = Http::new(address);
+    assert_eq!(http.get("/livez").await.status, 200);
+    let readiness = http.get("/readyz").await;
+    assert!(readiness.status == 503 && readiness.text.contains("joining"), "{readiness:?}");
+    let scrape = http.get("/metrics").await;
+    assert!(scrape.text.contains("\nkore_ready 0\n"));
+    assert!(scrape.headers["content-type"].to_str().unwrap().starts_with("text/plain"));
+}
+
+#[tokio::test]
+async fn the_port_can_be_off_and_the_log_can_be_json() {
+    let flags = ["--http-listen=off", "--log-format=json"].map(String::from).into();
+    let kore = Kore::start_with(Options { flags, ..Kore::options(1) }).await;
+    let log = std::fs::read_to_string(kore.nodes.log_file(0)).unwrap();
+    // The last line may be half written.
+    let whole = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
+    let lines: Vec<Value> = whole.map(|line| serde_json::from_str(line).unwrap()).collect();
+    let starting = lines.iter().find(|line| line["message"] == "starting").unwrap();
+    assert_eq!(starting["level"], "INFO");
+    assert_eq!(starting["address"], kore.nodes.address(0));
+    assert!(!log.contains("serving HTTP"));
+}

@@ -1,0 +1,96 @@
+//! A plain HTTP client, with a connection for each request.
+
+use std::error::Error;
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::body::Incoming;
+use hyper::{HeaderMap, Request, Response};
+use hyper_util::rt::TokioIo;
+use serde_json::Value;
+use tokio::net::TcpStream;
+
+use super::{Kore, soon};
+
+pub type Failure = Box<dyn Error + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Http {
+    address: String,
+    headers: Vec<(String, String)>,
+}
+
+#[derive(Debug)]
+pub struct Answer {
+    pub status: u16,
+    pub headers: HeaderMap,
+    pub text: String,
+}
+
+impl Kore {
+    /// A cluster whose HTTP ports are known.
+    pub async fn start_with_http(nodes: usize) -> Self {
+        Self::start_with(kore_local::Options { reserves_http: true, ..Self::options(nodes) }).await
+    }
+
+    pub fn http(&self, node: usize) -> Http {
+        Http::new(self.nodes.http_address(node).expect("its HTTP ports were reserved"))
+    }
+}
+
+impl Http {
+    pub fn new(address: &str) -> Self {
+        Self { address: address.into(), headers: Vec::new() }.with("host", address)
+    }
+
+    /// A client that sends this header too, in place of any of the same name.
+    pub fn with(&self, name: &str, value: &str) -> Self {
+        let mut client = self.clone();
+        client.headers.retain(|(other, _)| other != name);
+        client.headers.push((name.into(), value.into()));
+        client
+    }
+
+    pub async fn get(&self, path: &str) -> Answer {
+        self.send("GET", path, None).await.unwrap()
+    }
+
+    pub async fn send(
+        &self,
+        method: &str,
+        path: &str,
+        body: Option<&Value>,
+    ) -> Result<Answer, Failure> {
+        let (head, body) = self.open(method, path, body).await?.into_parts();
+        let text = String::from_utf8(soon(body.collect()).await?.to_bytes().into())?;
+        Ok(Answer { status: head.status.as_u16(), headers: head.headers, text })
+    }
+
+    /// Returns once the answer's headers have come.
+    pub async fn open(
+        &self,
+        method: &str,
+        path: &str,
+        body: Option<&Value>,
+    ) -> Result<Response<Incoming>, Failure> {
+        let mut request = Request::builder().method(method).uri(path);
+        for (name, value) in &self.headers {
+            request = request.header(name, value);
+        }
+        if body.is_some() && self.headers.iter().all(|(name, _)| name != "content-type") {
+            request = request.header("content-type", "application/json");
+        }
+        let body = Bytes::from(body.map(Value::to_string).unwrap_or_default());
+        let socket = TokioIo::new(TcpStream::connect(&self.address).await?);
+        let (mut sender, connection) = hyper::client::conn::http1::handshake(socket).await?;
+        tokio::spawn(connection);
+        Ok(soon(sender.send_request(request.body(Full::new(body))?)).await?)
+    }
+
+    /// The sum of the series whose lines begin so.
+    pub async fn metric(&self, beginning: &str) -> f64 {
+        let text = self.get("/metrics").await.text;
+        let lines = text.lines().filter(|line| line.starts_with(beginning));
+        lines.map(|line| line.rsplit_once(' ').unwrap().1.parse::<f64>().unwrap()).sum()
+    }
+}

@@ -1,0 +1,210 @@
+//! `GET /metrics`. `docs/monitoring.md` lists them, and a test holds it to that.
+//!
+//! - A node reports on itself alone, so that a scrape works when no other node does.
+//! - No metric has a series for each partition or peer, so a scrape is as small in a large cluster.
+
+use std::time::Duration;
+
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use kore_wire::{NodeStatus, ReplicaStatus};
+use rustix::process::{Resource, getrlimit};
+use rustix::time::{ClockId, clock_gettime};
+use tokio::time::timeout;
+
+use super::{Shared, probes};
+use crate::api::lag::GroupLag;
+use crate::api::{Api, admin};
+use crate::clock;
+use crate::metrics::exposition::{self, Exposition};
+use crate::metrics::{
+    Distribution, KINDS, LINKS, OUTCOMES, REASONS, all_threads, process, total, total_distribution,
+};
+
+/// A worker that is stuck must not take the other metrics with it.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub async fn scrape(gateway: Shared) -> impl IntoResponse {
+    let mut out = Exposition::default();
+    out.gauge("kore_build_info", "The version that the node runs.")
+        .labelled(&[("version", env!("CARGO_PKG_VERSION"))], 1);
+    out.gauge("kore_ready", "Whether /readyz succeeds.")
+        .value(u8::from(probes::readiness(gateway.api().ok()).is_ok()));
+    if let Ok(api) = gateway.api() {
+        let status = timeout(STATUS_TIMEOUT, admin::status(&api.node));
+        let (status, lags) = tokio::join!(status, api.group_lags());
+        cluster(&mut out, api);
+        if let Ok(status) = &status {
+            replicas(&mut out, status);
+        }
+        groups(&mut out, &lags);
+    }
+    let counted = tokio::task::spawn_blocking(move || {
+        requests(&mut out);
+        disk_and_network(&mut out);
+        threads(&mut out);
+        out.finish()
+    });
+    ([(CONTENT_TYPE, exposition::CONTENT_TYPE)], counted.await.expect("a panic ends the process"))
+}
+
+fn requests(out: &mut Exposition) {
+    out.counter("kore_requests_total", "Requests that a worker answered, over any protocol.");
+    for (k, kind) in KINDS.into_iter().enumerate() {
+        for (o, outcome) in OUTCOMES.into_iter().enumerate() {
+            out.labelled(&[("kind", kind), ("outcome", outcome)], total(|it| &it.requests[k][o]));
+        }
+    }
+    out.histogram(
+        "kore_request_duration_seconds",
+        "From a request's arrival in a worker's queue to its answer, unless that is a refusal.",
+    );
+    for (k, kind) in KINDS.into_iter().enumerate() {
+        out.distribution(&[("kind", kind)], &total_distribution(|it| &it.latency[k]));
+    }
+    out.counter("kore_refusals_total", "Requests that were refused, by a worker or before one.");
+    for (r, reason) in REASONS.into_iter().enumerate() {
+        out.labelled(&[("reason", reason)], total(|it| &it.refusals[r]));
+    }
+    out.counter("kore_events_appended_total", "Events that this node's replicas have stored.")
+        .value(total(|it| &it.events_appended));
+    out.counter("kore_elections_won_total", "Times that this node became a Raft group's leader.")
+        .value(total(|it| &it.elections_won));
+}
+
+fn disk_and_network(out: &mut Exposition) {
+    let syncs = total_distribution(|it| &it.syncs);
+    out.histogram("kore_wal_sync_duration_seconds", "To write and sync one flush of the log.")
+        .distribution(&[], &syncs);
+    out.gauge("kore_wal_syncs_in_progress", "Flushes of the log that have yet to finish.")
+        .value(total(|it| &it.syncs_started).saturating_sub(syncs.count()));
+    out.counter("kore_wal_written_bytes_total", "What the workers gave the log, less its framing.")
+        .value(total(|it| &it.wal_bytes));
+
+    out.counter("kore_socket_bytes_total", "On framed connections, before any encryption.");
+    for (l, link) in LINKS.into_iter().enumerate() {
+        out.labelled(&[("link", link), ("direction", "in")], total(|it| &it.received[l].bytes));
+        out.labelled(&[("link", link), ("direction", "out")], total(|it| &it.sent[l].bytes));
+    }
+    out.counter("kore_socket_calls_total", "The reads and writes that carried those bytes.");
+    for (l, link) in LINKS.into_iter().enumerate() {
+        out.labelled(&[("link", link), ("direction", "in")], total(|it| &it.received[l].calls));
+        out.labelled(&[("link", link), ("direction", "out")], total(|it| &it.sent[l].calls));
+    }
+    out.counter("kore_peer_messages_sent_total", "Messages for other nodes.")
+        .value(total(|it| &it.peer_messages_sent));
+    if let Some(segments) = process::tcp_segments() {
+        out.counter("kore_host_tcp_segments_total", "TCP packets of the whole network namespace.");
+        for (direction, count) in ["in", "out", "retransmitted"].into_iter().zip(segments) {
+            out.labelled(&[("direction", direction)], count);
+        }
+    }
+}
+
+fn threads(out: &mut Exposition) {
+    out.counter("kore_thread_cpu_seconds_total", "CPU time, by the name of the threads.");
+    for (thread, [user, system]) in process::cpu_by_thread() {
+        out.labelled(&[("thread", &thread), ("mode", "user")], user);
+        out.labelled(&[("thread", &thread), ("mode", "system")], system);
+    }
+    let mut workers = all_threads();
+    workers.retain(|thread| thread.last_loop.get() > 0);
+    let loops = workers.iter().map(|worker| {
+        let mut loops = Distribution::default();
+        loops.add(&worker.loops);
+        ([("thread", &*worker.name)], loops)
+    });
+    let loops: Vec<_> = loops.collect();
+    out.counter("kore_worker_loops_total", "Iterations of each worker's event loop.");
+    for (labels, loops) in &loops {
+        out.labelled(labels, loops.count());
+    }
+    out.counter("kore_worker_busy_seconds_total", "The time that those iterations took.");
+    for (labels, loops) in &loops {
+        out.labelled(labels, loops.sum_micros as f64 / 1e6);
+    }
+    out.counter("kore_worker_inputs_total", "Requests, messages and notices that they handled.");
+    for worker in &workers {
+        out.labelled(&[("thread", &worker.name)], worker.loop_inputs.get());
+    }
+    out.histogram("kore_worker_loop_duration_seconds", "Of one iteration, on any worker.")
+        .distribution(&[], &total_distribution(|it| &it.loops));
+
+    let cpu: Duration = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+    out.counter("process_cpu_seconds_total", "CPU time of all threads.").value(cpu.as_secs_f64());
+    out.gauge("process_resident_memory_bytes", "Resident memory.")
+        .value(kore_heap::resident_bytes().unwrap_or(0));
+    out.gauge("process_open_fds", "Open files and sockets.")
+        .value(process::open_files().unwrap_or(0));
+    out.gauge("process_max_fds", "Their limit.")
+        .value(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX));
+    out.gauge("kore_uptime_seconds", "Since the process started.")
+        .value(clock::instant().0 as f64 / 1e6);
+}
+
+fn cluster(out: &mut Exposition, api: &Api) {
+    let (node, map) = (&api.node, api.node.view.map());
+    out.gauge("kore_node_info", "The node's number and its cluster's ID.")
+        .labelled(&[("node", &node.id.to_string()), ("cluster_id", &map.cluster.to_string())], 1);
+    let silent = map.nodes().filter(|(_, member)| member.silent_since.is_some()).count();
+    out.gauge("kore_cluster_nodes", "Members that are not retired, by this node's map.")
+        .labelled(&[("state", "up")], map.nodes().count() - silent)
+        .labelled(&[("state", "silent")], silent);
+    let held = probes::HeldGroups::of(node);
+    out.gauge("kore_raft_groups", "This node's replicas, by who it believes to lead them.")
+        .labelled(&[("state", "leader")], held.led)
+        .labelled(&[("state", "follower")], held.followed)
+        .labelled(&[("state", "leaderless")], held.leaderless);
+    out.counter("kore_leader_changes_total", "New leaders that this node's replicas have seen.")
+        .value(node.view.elections());
+
+    let readings = node.gauges.read();
+    let gauges = [("memory", readings.memory), ("disk", readings.disk)];
+    out.gauge("kore_resource_used_bytes", "Resident memory, and the size of the data directory.");
+    for (resource, gauge) in gauges {
+        out.labelled(&[("resource", resource)], gauge.used);
+    }
+    out.gauge("kore_resource_limit_bytes", "At 85% of this, batches that add data are refused.");
+    for (resource, gauge) in gauges {
+        out.labelled(&[("resource", resource)], gauge.limit);
+    }
+}
+
+fn replicas(out: &mut Exposition, status: &NodeStatus) {
+    let sum = |of: fn(&ReplicaStatus) -> u64| status.replicas.iter().map(of).sum::<u64>();
+    out.gauge("kore_keys", "Keys in this node's replicas.").value(sum(|it| it.keys));
+    out.gauge("kore_table_bytes", "The size of their rows and request IDs.")
+        .value(sum(|it| it.bytes));
+    out.gauge("kore_request_ids", "Request IDs that they remember.")
+        .value(sum(|it| it.request_ids));
+    out.gauge("kore_intents", "Parts of undecided batches that hold locks here, or wait for them.")
+        .value(sum(|it| it.intents));
+    let oldest = status.replicas.iter().filter_map(|it| it.oldest_intent).max();
+    out.gauge("kore_oldest_intent_age_seconds", "The age of the oldest of those, or 0.")
+        .value(oldest.unwrap_or_default().as_secs_f64());
+    out.gauge("kore_unapplied_entries", "Entries that are in the Raft logs and not yet applied.")
+        .value(sum(|it| it.last_index.saturating_sub(it.applied_index)));
+    out.gauge("kore_replicas_recovering", "Replicas that do not yet count as a full copy.")
+        .labelled(&[("step", "probation")], sum(|it| (!it.waiting_for.is_empty()).into()))
+        .labelled(&[("step", "snapshot")], sum(|it| it.restoring.into()))
+        .labelled(&[("step", "backfill")], sum(|it| (it.missing_events > 0).into()));
+    out.gauge("kore_missing_events", "Events that this node has yet to copy from its peers.")
+        .value(sum(|it| it.missing_events));
+    out.counter("kore_snapshot_received_bytes_total", "Fetched of peers' checkpoints.")
+        .value(status.transferred_bytes);
+}
+
+fn groups(out: &mut Exposition, lags: &[GroupLag]) {
+    out.gauge("kore_group_lag_events", "Events beyond a consumer group's committed offsets.");
+    for lag in lags {
+        out.labelled(&[("group", &lag.group), ("stream", &lag.stream)], lag.events);
+    }
+    out.gauge("kore_group_members", "Its members.");
+    for lag in lags.chunk_by(|a, b| a.group == b.group).map(|lags| &lags[0]) {
+        out.labelled(&[("group", &lag.group)], lag.members);
+    }
+    out.gauge("kore_group_partitions_unanswered", "Stream partitions that its lag leaves out.");
+    for lag in lags {
+        out.labelled(&[("group", &lag.group), ("stream", &lag.stream)], lag.partitions_unanswered);
+    }
+}

@@ -1,0 +1,120 @@
+//! How far behind its streams each consumer group is, for the groups that this node coordinates.
+//!
+//! It is measured only when somebody asks. Groups share one read of each stream partition's end,
+//! and the result is kept long enough that those reads stay a trickle.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, stream};
+use kore_groups::{Answer, Lane, Request as GroupRequest, Summary};
+use kore_model::{Name, Offset, Request, Response};
+use kore_wire::Options;
+use tokio::sync::Mutex;
+use tokio::time::timeout;
+
+use super::Api;
+use crate::threads::Charge;
+
+const KEEP_MIN: Duration = Duration::from_secs(1);
+/// At most 200 reads a second, on average.
+const KEEP_PER_READ: Duration = Duration::from_millis(5);
+const READS_IN_FLIGHT: usize = 256;
+/// For each of the two steps. What has not answered by then is left out.
+const STEP_TIMEOUT: Duration = Duration::from_millis(750);
+
+/// One group's lag in one stream.
+#[derive(Clone, Debug)]
+pub struct GroupLag {
+    pub group: Name,
+    pub stream: Name,
+    pub members: u32,
+    /// Events beyond the committed offsets, in the partitions that answered.
+    pub events: u64,
+    pub partitions_unanswered: u32,
+}
+
+/// The last measurement, and when it expires.
+#[derive(Default)]
+pub struct LagCache(Mutex<Option<(Instant, Arc<[GroupLag]>)>>);
+
+impl Api {
+    pub(super) async fn group_lags(&self) -> Arc<[GroupLag]> {
+        let mut cache = self.lags.0.lock().await;
+        if let Some((_, lags)) = cache.as_ref().filter(|(expiry, _)| Instant::now() < *expiry) {
+            return lags.clone();
+        }
+        let (lags, reads) = self.measure_lags().await;
+        let keep = KEEP_MIN.max(KEEP_PER_READ * reads as u32);
+        cache.insert((Instant::now() + keep, lags.into())).1.clone()
+    }
+
+    async fn measure_lags(&self) -> (Vec<GroupLag>, usize) {
+        let listed = timeout(STEP_TIMEOUT, self.groups.list_by_partition()).await;
+        let groups: Vec<_> = listed.into_iter().flatten().flat_map(|(_, groups)| groups).collect();
+        let committed = stream::iter(groups).map(|group| self.committed_offsets(group));
+        let committed: Vec<_> = gather(committed).await;
+
+        // After the offsets, so that no end is older than an offset that it is compared with.
+        let lanes: BTreeSet<Lane> =
+            committed.iter().flat_map(|(_, offsets)| offsets.keys().cloned()).collect();
+        let reads = lanes.len();
+        let ends: BTreeMap<_, _> = gather(stream::iter(lanes).map(|it| self.end_of(it))).await;
+
+        let mut lags = Vec::<GroupLag>::new();
+        for (Summary { group, members, .. }, offsets) in committed {
+            for (lane, offset) in offsets {
+                if lags.last().is_none_or(|it| it.group != group || it.stream != lane.stream) {
+                    let (group, stream) = (group.clone(), lane.stream.clone());
+                    lags.push(GroupLag {
+                        group,
+                        stream,
+                        members,
+                        events: 0,
+                        partitions_unanswered: 0,
+                    });
+                }
+                let lag = lags.last_mut().expect("it was just pushed");
+                match ends.get(&lane) {
+                    Some(end) => lag.events += end.0.saturating_sub(offset.0),
+                    None => lag.partitions_unanswered += 1,
+                }
+            }
+        }
+        (lags, reads)
+    }
+
+    /// A partition that a member holds, and for which nothing is committed, counts from offset 0.
+    async fn committed_offsets(&self, group: Summary) -> Option<(Summary, BTreeMap<Lane, Offset>)> {
+        let ask = |request| self.groups.ask(group.group.clone(), request);
+        let Ok(Answer::Described(description)) = ask(GroupRequest::Describe).await else {
+            return None;
+        };
+        let Ok(Answer::Positions(saved)) = ask(GroupRequest::Positions(None)).await else {
+            return None;
+        };
+        let held = description.members.into_iter().flat_map(|member| member.lanes);
+        let mut offsets: BTreeMap<_, _> = held.map(|lane| (lane, Offset(0))).collect();
+        offsets.extend(saved.into_iter().map(|(lane, saved)| (lane, saved.offset)));
+        Some((group, offsets))
+    }
+
+    async fn end_of(&self, lane: Lane) -> Option<(Lane, Offset)> {
+        let mut request =
+            Request::EndOffset { stream: lane.stream.clone(), partition: lane.partition };
+        let options = Options { timeout: STEP_TIMEOUT, direct: false };
+        match self.respond(&mut request, options, &mut None, Charge::of(0)).await {
+            Ok(Response::Offset(end)) => Some((lane, end)),
+            _ => None,
+        }
+    }
+}
+
+/// The answers that come within [`STEP_TIMEOUT`].
+async fn gather<T, C: Default + Extend<T>>(
+    questions: impl futures::Stream<Item: Future<Output = Option<T>>>,
+) -> C {
+    let answers = questions.buffer_unordered(READS_IN_FLIGHT).filter_map(std::future::ready);
+    answers.take_until(tokio::time::sleep(STEP_TIMEOUT)).collect().await
+}

@@ -1,0 +1,120 @@
+//! What a node counts about itself, for Prometheus and the console.
+//!
+//! - Each thread counts in memory of its own, with plain loads and stores. A request takes no lock
+//!   and writes no cache line that another thread writes.
+//! - No thread or timer runs for the sake of metrics. Whoever asks adds the threads' counts up.
+
+mod counter;
+pub mod exposition;
+pub mod hot_keys;
+pub mod process;
+mod threads;
+
+use std::time::Duration;
+
+use kore_model::{Instant, Refusal, Resource, Response};
+use kore_node::JobKind;
+
+pub use self::counter::{BUCKET_BOUNDS_MICROS, Counter, Distribution, Histogram};
+pub use self::threads::{ThreadMetrics, all_threads, local, total, total_distribution};
+
+pub const KINDS: [&str; 5] = ["batch", "get", "end_offset", "admin", "coordinator"];
+pub const OUTCOMES: [&str; 4] = ["ok", "rejected", "refused", "unknown"];
+pub const REASONS: [&str; 8] = [
+    "not_leader",
+    "busy",
+    "contended",
+    "unavailable",
+    "disk_full",
+    "near_memory_limit",
+    "near_disk_limit",
+    "invalid",
+];
+pub const LINKS: [&str; 3] = ["peer", "client", "tail"];
+
+/// How a request ended. It indexes [`OUTCOMES`].
+#[derive(Clone, Copy)]
+pub enum Outcome {
+    Ok,
+    Rejected,
+    Refused,
+    Unknown,
+}
+
+/// Who is at the other end of a socket. It indexes [`LINKS`].
+#[derive(Clone, Copy)]
+pub enum Link {
+    Peer,
+    /// A framed pipeline.
+    Client,
+    /// A framed subscription.
+    Tail,
+}
+
+/// The traffic in one direction of one kind of [`Link`].
+#[derive(Default)]
+pub struct Traffic {
+    /// System calls that moved any bytes.
+    pub calls: Counter,
+    pub bytes: Counter,
+}
+
+impl Traffic {
+    fn add(&self, bytes: usize) {
+        self.calls.add((bytes > 0).into());
+        self.bytes.add(bytes as u64);
+    }
+}
+
+fn reason_index(refusal: &Refusal) -> usize {
+    match refusal {
+        Refusal::NotLeader { .. } => 0,
+        Refusal::Busy { .. } => 1,
+        Refusal::Contended => 2,
+        Refusal::Unavailable { .. } => 3,
+        Refusal::DiskFull => 4,
+        Refusal::NearLimit { resource: Resource::Memory, .. } => 5,
+        Refusal::NearLimit { resource: Resource::Disk, .. } => 6,
+        Refusal::Invalid(_) => 7,
+    }
+}
+
+/// A worker has answered a request that was queued for it `took` ago.
+pub fn answered(kind: JobKind, response: &Response, took: Duration) {
+    let outcome = match response {
+        Response::Verdict(Err(_)) => Outcome::Rejected,
+        Response::Refused(_) => Outcome::Refused,
+        Response::Unknown(_) => Outcome::Unknown,
+        _ => Outcome::Ok,
+    };
+    local(|it| {
+        it.requests[kind as usize][outcome as usize].add(1);
+        match response {
+            // Refusals are mostly instant, and would make an overloaded node look fast.
+            Response::Refused(refusal) => it.refusals[reason_index(refusal)].add(1),
+            _ => it.latency[kind as usize].record(took),
+        }
+    });
+}
+
+/// A request was refused before it reached a worker.
+pub fn refused(refusal: &Refusal) {
+    local(|it| it.refusals[reason_index(refusal)].add(1));
+}
+
+pub fn received(link: Link, bytes: usize) {
+    local(|it| it.received[link as usize].add(bytes));
+}
+
+pub fn sent(link: Link, bytes: usize) {
+    local(|it| it.sent[link as usize].add(bytes));
+}
+
+/// A worker's event loop has been round once, beginning at about `now`.
+pub fn looped(now: Instant, inputs: usize, took: Duration) {
+    local(|it| {
+        it.last_loop.set(now.0);
+        it.loop_inputs.add(inputs as u64);
+        it.loops.record(took);
+    });
+}
