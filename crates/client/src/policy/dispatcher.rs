@@ -308,7 +308,9 @@ impl<W> Dispatcher<W> {
 
     /// Looks into a copy that is unanswered. Returns when to look again.
     fn watch(&mut self, now: Instant, node: NodeId, group: GroupId, sent: Instant) -> Instant {
-        let silent_at = sent.max(self.router.last_heard(node)).max(self.awake_since) + SILENCE;
+        // Calls with a short timeout expire one after another, and their silence must add up.
+        let owed = self.router.owes_since(node).map_or(sent, |since| since.min(sent));
+        let silent_at = owed.max(self.router.last_heard(node)).max(self.awake_since) + SILENCE;
         let overdue_at = sent.max(self.surveys.last_round()) + OVERDUE;
         if now < silent_at.min(overdue_at) {
             return silent_at.min(overdue_at);
@@ -391,7 +393,7 @@ impl<W> Dispatcher<W> {
             }
             Task::Refresh => None,
         });
-        now + SILENCE
+        self.router.expect_answer(now, node) + SILENCE
     }
 
     /// Returns when to look again.

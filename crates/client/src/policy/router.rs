@@ -30,6 +30,8 @@ struct Health {
     heard: Instant,
     /// It fell silent or its connection failed, and it has not been heard since.
     suspect: bool,
+    /// When the first call since it was last heard was sent. That call may have expired since.
+    owes_since: Option<Instant>,
 }
 
 impl Route {
@@ -75,12 +77,22 @@ impl Router {
     }
 
     pub fn suspect(&mut self, node: NodeId) {
-        self.health.entry(node).or_default().suspect = true;
+        let health = self.health.entry(node).or_default();
+        (health.suspect, health.owes_since) = (true, None);
+    }
+
+    /// Notes that a call goes to the node. Returns since when it has owed an answer.
+    pub fn expect_answer(&mut self, now: Instant, node: NodeId) -> Instant {
+        *self.health.entry(node).or_default().owes_since.get_or_insert(now)
+    }
+
+    pub fn owes_since(&self, node: NodeId) -> Option<Instant> {
+        self.health.get(&node)?.owes_since
     }
 
     /// Returns whether that cleared the node of suspicion.
     pub fn hear(&mut self, now: Instant, node: NodeId) -> bool {
-        let before = self.health.insert(node, Health { heard: now, suspect: false });
+        let before = self.health.insert(node, Health { heard: now, ..Health::default() });
         before.is_some_and(|health| health.suspect)
     }
 

@@ -156,3 +156,18 @@ fn another_cluster_at_the_same_address_is_not_believed() {
     story.wait_ms(1000);
     assert_eq!(story.sent_to(), []);
 }
+
+#[test]
+fn a_quiet_client_with_a_short_timeout_comes_to_suspect_a_frozen_leader() {
+    for (timeout_ms, gap_ms) in [(50, 50), (300, 300), (400, 400), (100, 5000)] {
+        let mut story = Story::new();
+        story.timeout = Duration::from_millis(timeout_ms);
+        story.freeze(A);
+        story.elect(B, 2);
+        for _ in 0..(1000 / gap_ms).max(2) {
+            story.put();
+            story.wait_ms(gap_ms);
+        }
+        assert_eq!(story.sent_to().last(), Some(&B), "with a timeout of {timeout_ms} ms");
+    }
+}

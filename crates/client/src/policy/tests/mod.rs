@@ -39,6 +39,7 @@ struct Story {
     hangups: Vec<NodeId>,
     finished: BTreeMap<u32, (Instant, Response)>,
     submitted: u32,
+    timeout: Duration,
 }
 
 impl Story {
@@ -59,6 +60,7 @@ impl Story {
             hangups: Vec::new(),
             finished: BTreeMap::new(),
             submitted: 0,
+            timeout: TIMEOUT,
         };
         story.dispatcher.learn(story.description(A).expect("A is up"));
         story
@@ -108,7 +110,7 @@ impl Story {
     fn submit(&mut self, task: Task) -> u32 {
         self.submitted += 1;
         let wall = Timestamp(self.now.0 / 1000);
-        self.step(Input::Submit { waiter: self.submitted, task, timeout: TIMEOUT, wall });
+        self.step(Input::Submit { waiter: self.submitted, task, timeout: self.timeout, wall });
         self.submitted
     }
 
