@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
-use kore_control::{Amendment, ClusterMap, GroupId, Member, Proposal, Standing};
+use kore_control::{Amendment, ClusterMap, GroupId, Proposal, Standing};
 use kore_health::Health;
 use kore_model::{Name, NodeId, Response, Retention, Stream, StreamPartition, Timestamp};
 use kore_wire::{Leadership, NodeStatus};
 
 use crate::policy::Task;
-use crate::transport::Connection;
+use crate::transport::{Connection, Target};
 use crate::{Client, Error};
 
 /// So that one frozen node does not hold up the status of the rest for a whole timeout.
@@ -108,29 +108,35 @@ impl Client {
     pub async fn status(&self) -> ClusterStatus {
         let quick = self.with_timeout(self.timeout.min(STATUS_TIMEOUT));
         let map = quick.describe().await.unwrap_or_else(|_| self.map());
-        let ask = |(node, member): (NodeId, &Member)| quick.member(node, member.address.clone());
-        let members: Vec<_> = map.nodes().map(ask).collect();
+        let members: Vec<_> = map.nodes().map(|(node, _)| quick.member(&map, node)).collect();
         ClusterStatus { members: join_all(members).await, map }
     }
 
+    /// Fails if the member's address leads to another node, or to another cluster.
+    pub async fn member_status(&self, map: &ClusterMap, node: NodeId) -> Result<NodeStatus, Error> {
+        Connection::ask(Target::member(map, node), self.timeout, Connection::node_status).await
+    }
+
+    /// Of whichever node is at the address.
     pub async fn node_status(&self, address: &str) -> Result<NodeStatus, Error> {
-        Connection::ask(address, self.timeout, Connection::node_status).await
+        Connection::ask(Target::any(address), self.timeout, Connection::node_status).await
     }
 
     /// Its recent load, its hot keys and the lag of the groups that it coordinates.
     pub async fn node_activity(&self, address: &str) -> Result<kore_wire::pb::NodeActivity, Error> {
-        Connection::ask(address, self.timeout, Connection::node_activity).await
+        Connection::ask(Target::any(address), self.timeout, Connection::node_activity).await
     }
 
     /// Who that node believes to lead the groups of which it has replicas.
     pub async fn leaders_at(&self, address: &str) -> Result<Vec<Leadership>, Error> {
-        let description = Connection::ask(address, self.timeout, |node| node.describe(u64::MAX));
+        let description =
+            Connection::ask(Target::any(address), self.timeout, |node| node.describe(u64::MAX));
         Ok(description.await?.leaders)
     }
 
     /// Vouches that the node's disk is not an old copy. If it is, acknowledged writes can be lost.
     pub async fn trust_disk(&self, address: &str) -> Result<(), Error> {
-        Connection::ask(address, self.timeout, Connection::trust_disk).await
+        Connection::ask(Target::any(address), self.timeout, Connection::trust_disk).await
     }
 
     /// What creating and dropping are made of.
@@ -138,8 +144,9 @@ impl Client {
         self.driver.run(Task::Amend(proposal), timeout).await
     }
 
-    async fn member(&self, node: NodeId, address: String) -> MemberStatus {
-        MemberStatus { node, status: self.node_status(&address).await, address }
+    async fn member(&self, map: &ClusterMap, node: NodeId) -> MemberStatus {
+        let status = self.member_status(map, node).await;
+        MemberStatus { node, status, address: map.members[&node].address.clone() }
     }
 
     async fn change(&self, amendment: Amendment) -> Result<(), Error> {

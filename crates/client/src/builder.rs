@@ -11,7 +11,7 @@ use kore_wire::{DEFAULT_TIMEOUT, Description};
 use rand::seq::SliceRandom;
 
 use crate::driver::Driver;
-use crate::transport::Connection;
+use crate::transport::{Connection, Target};
 use crate::{Client, Error};
 
 /// How long a seed has to itself before the next is tried as well.
@@ -58,7 +58,8 @@ impl Builder {
         let mut failure = Invalid::Malformed("no address to connect to was given".into()).into();
         let (mut untried, mut asked) = (seeds.iter(), FuturesUnordered::new());
         loop {
-            let ask = |seed| Connection::ask(seed, self.timeout, |node| node.describe(0));
+            let ask =
+                |seed| Connection::ask(Target::any(seed), self.timeout, |node| node.describe(0));
             asked.extend(untried.next().map(String::as_str).map(ask));
             match tokio::time::timeout(HEAD_START, asked.next()).await {
                 Ok(Some(Ok(description))) => return Ok(description),

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use crate::policy::{Dispatcher, Effect, Input, Task};
-use crate::transport::{Connection, Link, Report};
+use crate::transport::{Connection, Link, Report, Target};
 
 /// How often a client asks for news unprompted. Otherwise, if it were idle while every node that it
 /// knows was removed, it would be lost.
@@ -138,7 +138,7 @@ impl Driver {
                     driver.report(node, id, report);
                 }
             };
-            (id, Link::open(address(dispatcher.map(), node), report))
+            (id, Link::open(Target::member(dispatcher.map(), node), report))
         });
         link
     }
@@ -197,11 +197,6 @@ impl State {
             ringer.send_replace(due);
         }
     }
-}
-
-/// Empty, and so unreachable, for a node that the map does not have.
-pub fn address(map: &ClusterMap, node: NodeId) -> String {
-    map.members.get(&node).map(|member| member.address.clone()).unwrap_or_default()
 }
 
 pub fn wall() -> Timestamp {

@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, DiskId};
 use kore_node::Incarnation;
+use kore_wire::Destination;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
+use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
@@ -112,20 +114,33 @@ impl Door {
     }
 
     /// A client that comes too early is turned away, so that it tries another node.
-    async fn greet(&self, socket: TcpStream) -> io::Result<()> {
+    async fn greet(&self, mut socket: TcpStream) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let mut first = [0];
         timeout(SILENCE_MAX, socket.peek(&mut first)).await??;
         if first[0] == handshake::MAGIC[0] {
             return peer::serve(socket, self).await;
         }
-        if let Some((_, clients)) = self.running.get()
+        if let Some((node, clients)) = self.running.get()
             && self.takes_client(&socket)?
         {
+            if first[0] == Destination::FIRST_BYTE {
+                timeout(SILENCE_MAX, check_destination(&mut socket, node)).await??;
+                timeout(SILENCE_MAX, socket.peek(&mut first)).await??;
+            }
             clients.admit(socket.into_std()?, first[0]).await;
         }
         Ok(())
     }
+}
+
+async fn check_destination(socket: &mut TcpStream, node: &Node) -> io::Result<()> {
+    let mut meant = [0; Destination::BYTES];
+    socket.read_exact(&mut meant).await?;
+    if meant != (Destination { cluster: node.view.map().cluster, node: node.id }).to_bytes() {
+        return Err(io::Error::other("the client means to reach another node"));
+    }
+    Ok(())
 }
 
 pub async fn listen(address: &str) -> io::Result<TcpListener> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_client::Client;
-use kore_control::{Amendment, ClusterMap, GroupId, Member, Planner, Proposal, Survey};
+use kore_control::{Amendment, ClusterMap, GroupId, Planner, Proposal, Survey};
 use kore_model::{NodeId, Response};
 use kore_node::Job;
 use tokio::time::sleep;
@@ -44,12 +44,9 @@ pub async fn run(node: Arc<Node>) {
 }
 
 async fn survey(client: &Client, map: &ClusterMap) -> Survey {
-    let ask = async |node: NodeId, member: &Member| {
-        let status = client.node_status(&member.address).await.ok()?;
-        // Another disk may have taken its address.
-        (status.node == node).then(|| (node, status.conditions()))
-    };
-    let questions: Vec<_> = map.nodes().map(|(node, member)| ask(node, member)).collect();
+    let ask =
+        async |node: NodeId| Some((node, client.member_status(map, node).await.ok()?.conditions()));
+    let questions: Vec<_> = map.nodes().map(|(node, _)| ask(node)).collect();
     join_all(questions).await.into_iter().flatten().collect()
 }
 

@@ -8,6 +8,7 @@ mod batch;
 mod call;
 mod cluster;
 pub mod codec;
+mod destination;
 mod emit;
 mod field;
 pub mod framed;
@@ -29,6 +30,7 @@ pub mod pb {
 
 pub use call::{Answer, Call, DEFAULT_TIMEOUT, Inquiry, Options};
 pub use cluster::{Amend, Description, Gauge, Leadership, NodeStatus, ReplicaStatus};
+pub use destination::Destination;
 pub use group::{GroupCall, GroupList, GroupRequest};
 pub use page::{Page, PageRecords};
 pub use stream::{Fetch, KEEP_ALIVE, Position, Push, Role, Start, Stop, Subscription};

@@ -15,9 +15,8 @@ use kore_wire::{KEEP_ALIVE, Page, Position, Push, Stop, Subscription};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::driver::address;
 use crate::policy::{Opening, SubscriptionId, Subscriptions};
-use crate::transport::{Child, Pushes};
+use crate::transport::{Child, Pushes, Target};
 use crate::{Client, Error};
 
 /// After this long without a sign of life, a subscription's partitions look for another leader.
@@ -82,9 +81,9 @@ impl Follower {
         for Opening { id, node, role, from } in openings {
             let (stream, stream_id) = (self.name.clone(), Some(self.stream.id));
             let request = Subscription { stream, stream_id, from, decoded: false, role };
-            let (address, news) = (address(&map, node), news.clone());
+            let (target, news) = (Target::member(&map, node), news.clone());
             let listener = Child::spawn(async move {
-                listen(&address, request, id, &news).await;
+                listen(&target, request, id, &news).await;
                 news.send((id, News::End)).await.ok();
             });
             self.listeners.insert(id, listener);
@@ -178,13 +177,13 @@ impl Follower {
 /// Passes on pushes until the subscription fails or stays silent. Time spent waiting for the
 /// reader does not count as silence.
 async fn listen(
-    address: &str,
+    target: &Target,
     request: Subscription,
     id: SubscriptionId,
     news: &Newsline,
 ) -> Option<Infallible> {
     let next = async |mut pushes: Pushes| Some((pushes.next().await, pushes));
-    let subscribe = Pushes::open(address, request).map_ok(|pushes| stream::unfold(pushes, next));
+    let subscribe = Pushes::open(target, request).map_ok(|pushes| stream::unfold(pushes, next));
     let (mut pushes, mut silence) = (pin!(subscribe.try_flatten_stream()), Duration::ZERO);
     while silence < SILENCE_MAX {
         let latest;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hyper_util::rt::TokioIo;
 use kore_groups::Reply;
 use kore_model::{Invalid, Refusal, Response};
 use kore_wire::pb::kore_client::KoreClient;
@@ -13,7 +14,7 @@ use kore_wire::{
 use tonic::Status;
 use tonic::transport::{Channel, Endpoint};
 
-use super::{CONNECT_TIMEOUT, maps};
+use super::{Target, connect, maps};
 use crate::Error;
 
 #[derive(Clone, Debug)]
@@ -23,10 +24,15 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub async fn open(address: &str) -> Result<Self, Error> {
+    pub async fn open(target: &Target) -> Result<Self, Error> {
+        let (address, target) = (&*target.address, target.clone());
+        let connector = tower::service_fn(move |_| {
+            let target = target.clone();
+            async move { connect(&target, &[]).await.map(TokioIo::new) }
+        });
         let connect = async {
             let endpoint = Endpoint::from_shared(format!("http://{address}"))?;
-            endpoint.tcp_nodelay(true).connect_timeout(CONNECT_TIMEOUT).connect().await
+            endpoint.connect_with_connector(connector).await
         };
         let channel = connect.await.map_err(|error| unreachable(address, &error))?;
         let grpc = KoreClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
@@ -76,13 +82,13 @@ impl Connection {
 
     /// Connects, asks one question and disconnects.
     pub async fn ask<T, F: Future<Output = Result<T, Error>>>(
-        address: &str,
+        target: Target,
         timeout: Duration,
         question: impl FnOnce(Self) -> F,
     ) -> Result<T, Error> {
-        let answer = async { question(Self::open(address).await?).await };
+        let answer = async { question(Self::open(&target).await?).await };
         tokio::time::timeout(timeout, answer).await.map_err(|_| Error::Unreachable {
-            address: address.into(),
+            address: target.address.clone(),
             why: format!("it said nothing for {timeout:?}"),
         })?
     }

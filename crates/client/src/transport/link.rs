@@ -15,7 +15,7 @@ use kore_wire::{Amend, Call, Description, Leadership};
 use tokio::sync::mpsc;
 
 use super::outbox::{Message, Outbox};
-use super::{Child, Connection, answers, connect};
+use super::{Child, Connection, Target, answers, connect};
 
 const QUEUED_AMENDMENTS_MAX: usize = 1 << 10;
 
@@ -45,10 +45,10 @@ pub struct Link {
 type Grpc = Shared<BoxFuture<'static, Option<Connection>>>;
 
 impl Link {
-    pub fn open(address: String, report: impl Fn(Report) + Clone + Send + Sync + 'static) -> Self {
+    pub fn open(target: Target, report: impl Fn(Report) + Clone + Send + Sync + 'static) -> Self {
         let (amendments, queued_amendments) = mpsc::channel(QUEUED_AMENDMENTS_MAX);
-        let pipeline = address.clone();
-        let grpc = async move { Connection::open(&address).await.ok() }.boxed().shared();
+        let pipeline = target.clone();
+        let grpc = async move { Connection::open(&target).await.ok() }.boxed().shared();
         let outbox = Arc::new(Outbox::default());
         let (for_amendments, for_backlog) = (grpc.clone(), outbox.clone());
         let task = Child::spawn(async move {

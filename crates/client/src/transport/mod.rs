@@ -14,6 +14,9 @@ pub use pushes::Pushes;
 use std::io;
 use std::time::Duration;
 
+use kore_control::ClusterMap;
+use kore_model::NodeId;
+use kore_wire::Destination;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
@@ -21,10 +24,33 @@ use tokio::task::JoinHandle;
 /// Long enough for one lost SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 
-async fn connect(address: &str, opening: &[u8]) -> io::Result<TcpStream> {
-    let mut socket = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+/// Where to connect, and which node must be there.
+#[derive(Clone, Debug)]
+pub struct Target {
+    address: String,
+    /// `None` if whichever node is at the address will do.
+    destination: Option<Destination>,
+}
+
+impl Target {
+    pub fn any(address: &str) -> Self {
+        Self { address: address.into(), destination: None }
+    }
+
+    /// It has no address, and so is unreachable, if the map does not have the node.
+    pub fn member(map: &ClusterMap, node: NodeId) -> Self {
+        let address = map.members.get(&node).map(|it| it.address.clone()).unwrap_or_default();
+        Self { address, destination: Some(Destination { cluster: map.cluster, node }) }
+    }
+}
+
+/// Every connection is made here, and looks the name up afresh.
+async fn connect(target: &Target, opening: &[u8]) -> io::Result<TcpStream> {
+    let connecting = TcpStream::connect(&target.address);
+    let mut socket = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??;
     socket.set_nodelay(true)?;
-    socket.write_all(opening).await?;
+    let destination = target.destination.iter().flat_map(|it| it.to_bytes());
+    socket.write_all(&destination.chain(opening.iter().copied()).collect::<Vec<_>>()).await?;
     Ok(socket)
 }
 

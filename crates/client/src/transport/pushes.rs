@@ -8,7 +8,7 @@ use kore_wire::{Push, Subscription, codec, framed, pb, pushes};
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpStream;
 
-use super::connect;
+use super::{Target, connect};
 
 const BUFFER_BYTES_MIN: usize = 4 << 10;
 
@@ -21,8 +21,8 @@ pub struct Pushes {
 }
 
 impl Pushes {
-    pub async fn open(address: &str, subscription: Subscription) -> io::Result<Self> {
-        let socket = connect(address, &pushes::opening(subscription)).await?;
+    pub async fn open(target: &Target, subscription: Subscription) -> io::Result<Self> {
+        let socket = connect(target, &pushes::opening(subscription)).await?;
         Ok(Self { socket, buffer: BytesMut::new(), usual_bytes: 0 })
     }
 
