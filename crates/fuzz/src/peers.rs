@@ -4,7 +4,7 @@ use std::io;
 
 use futures::executor::block_on;
 use kore_control::{Amendment, DiskId, Proposal};
-use kore_node::{Envelope, Incarnation};
+use kore_node::{Envelope, Epoch, Incarnation};
 use kore_server::formats::{Answer, Frames, Hello, put_frame};
 
 use crate::batches;
@@ -19,8 +19,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let amendment =
         Amendment::Join { disk: DiskId(4), address: "newcomer:1".into(), rack: "".into() };
     let hello = Hello::Admit(histories[0].map.cluster, Proposal { token: 1, amendment });
-    let greetings =
-        [postcard::to_stdvec(&hello), postcard::to_stdvec(&Answer::Welcome(Incarnation(1)))];
+    let welcome = Answer::Welcome(Epoch { number: 1, incarnation: Incarnation(1) });
+    let greetings = [postcard::to_stdvec(&hello), postcard::to_stdvec(&welcome)];
     let mut bodies: Vec<_> = greetings.into_iter().flatten().collect();
     bodies.extend(histories.iter().flat_map(|rig| &rig.envelopes).map(encode));
     // Most are heartbeats and the like, which differ only in their numbers.

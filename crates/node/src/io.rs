@@ -26,7 +26,9 @@ pub struct Now {
 pub struct Caller(pub u64);
 
 /// One run of a node's process, from start to end. Drawn at random.
-#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct Incarnation(pub u64);
 
 /// A run of bytes in the write-ahead log, inside one chunk. A chunk's bytes have consecutive
@@ -62,7 +64,8 @@ pub enum Input {
     /// Gets one [`Effect::Status`] at once.
     Status { caller: Caller },
     /// For the worker of the envelope's group, or for one that was. The sender may be a
-    /// member that our map does not have yet.
+    /// member that our map does not have yet. A driver exchanges envelopes only with the process
+    /// whose epoch is the latest that it has saved: see [`crate::Epochs`].
     Peer { from: NodeId, envelope: Envelope },
     /// For the steward.
     Link { peer: NodeId, link: Link },

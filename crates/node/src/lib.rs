@@ -7,6 +7,7 @@
 
 mod config;
 mod envelope;
+mod epochs;
 mod io;
 mod job;
 mod notice;
@@ -21,6 +22,7 @@ mod worker;
 
 pub use config::{Config, DiskState, TICK, WorkerId};
 pub use envelope::Envelope;
+pub use epochs::{Epoch, EpochOrder, Epochs};
 pub use io::{Caller, Cursor, Effect, Incarnation, Input, Link, Now, Piece, Span};
 pub use job::{Job, JobKind};
 pub use notice::Notice;

@@ -21,8 +21,28 @@ pub enum Error {
     Listen { address: String, cause: io::Error },
     #[error("this data directory cannot be used: {0}")]
     Misfit(Misfit),
-    #[error("the data directory has lost its identity; empty it, and it will join as a new node")]
-    NoIdentity,
+    #[error(
+        "the data directory holds data ({found}) but no identity file that says whose. Do not \
+         delete it, as it may be the only copy. Restore `identity` from a backup, or move the \
+         directory aside and start the node with an empty one"
+    )]
+    NoIdentity { found: String },
+    #[error(
+        "the identity file has a good checksum, but is not laid out as format {} is in this build \
+         of Kore. Do not delete anything: run the build that wrote it",
+        kore_storage::FORMAT
+    )]
+    UnknownIdentity,
+    #[error(
+        "a peer has accepted a later process of this node, so this one is fenced. If another copy \
+         of this node is running, keep only one. If none is, start this one again"
+    )]
+    Fenced,
+    #[error(
+        "another copy of this node is running at its address. Two processes must not share copies \
+         of one data directory: to add a node, give it an empty directory and its own address"
+    )]
+    Duplicate,
     #[error(transparent)]
     Storage(#[from] kore_storage::Error),
     #[error("cannot replay the write-ahead log at position {position}: {cause}")]

@@ -85,9 +85,8 @@ pub enum Misfit {
     #[error("it belongs to cluster {ours}, and the seeds to cluster {theirs}")]
     OtherCluster { ours: ClusterId, theirs: ClusterId },
     #[error(
-        "its node has been removed from the cluster, or an empty disk has joined in its place, so \
-         its data is out of date; to bring the machine back, empty the directory and start it with \
-         --seeds that name live nodes, and it will join as a new node"
+        "its node has been removed from the cluster; to bring the machine back, move the directory \
+         aside and start it with --seeds that name live nodes, and it will join as a new node"
     )]
     Retired,
     #[error("it belongs to the node at {0}; start it with that address")]

@@ -26,11 +26,27 @@ pub struct Membership {
 
 impl Identity {
     pub fn load(disk: &dyn Disk) -> Result<Option<Self>, Error> {
-        let decode = |bytes: Vec<u8>| postcard::from_bytes(&bytes).map_err(|_| Error::NoIdentity);
+        let decode =
+            |bytes: Vec<u8>| postcard::from_bytes(&bytes).map_err(|_| Error::UnknownIdentity);
         identity::read(disk)?.map(decode).transpose()
     }
 
     pub fn save(&self, disk: &dyn Disk) -> Result<(), Error> {
         Ok(identity::write(disk, &postcard::to_stdvec(self).expect("an identity can be encoded"))?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_storage::MemoryDisk;
+
+    use super::*;
+
+    #[test]
+    fn sound_bytes_that_this_build_cannot_read_are_not_called_lost() {
+        let disk = MemoryDisk::new();
+        identity::write(&disk, &[1, 1, 1]).unwrap();
+        let message = Identity::load(&disk).unwrap_err().to_string();
+        assert!(message.contains("Do not delete") && !message.contains("empty"), "{message}");
     }
 }

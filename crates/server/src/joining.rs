@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use kore_control::{Amendment, ClusterId, ClusterMap, Proposal, Settings};
 use tokio::time::{sleep, timeout};
-use tracing::info;
+use tracing::{info, warn};
 
 use crate::founding::{self, Misfit, Presence, Step};
 use crate::node::Node;
@@ -82,6 +82,10 @@ async fn ask_all(addresses: &[String], hello: &Hello, patience: Duration) -> Vec
     let ask =
         async |address: &String| match timeout(patience, handshake::dial(address, hello)).await {
             Ok(Ok((_, Answer::Presence(presence)))) => Some(*presence),
+            Ok(Err(error)) if error.kind() == std::io::ErrorKind::InvalidData => {
+                warn!(%address, %error, "cannot talk with a node");
+                None
+            }
             _ => None,
         };
     join_all(addresses.iter().map(ask)).await

@@ -6,20 +6,20 @@ use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, PartitionId, Refusal, Response};
-use kore_node::{Config, Incarnation, Job, WorkerId};
+use kore_node::{Config, Job, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
 use tokio::sync::oneshot;
 
 use crate::api::ReplyTo;
 use crate::archive::Archive;
 use crate::bells::Bells;
-use crate::peer::Witnesses;
+use crate::peer::{Fence, Witnesses};
 use crate::threads::{Charge, Gauges, Inbox, Offer};
 use crate::view::View;
 
 pub struct Node {
     pub id: NodeId,
-    pub incarnation: Incarnation,
+    pub fence: Fence,
     /// By [`WorkerId`].
     pub inboxes: &'static [Inbox],
     /// By partition: its worker, or one that will pass on what is for it.
@@ -40,6 +40,7 @@ impl Node {
     pub fn new(
         config: &Config,
         map: ClusterMap,
+        fence: Fence,
         events: EventStore,
         checkpoints: Checkpoints,
     ) -> io::Result<Self> {
@@ -49,7 +50,7 @@ impl Node {
         Ok(Self {
             workers: workers.map(AtomicU16::new).collect(),
             id: config.id,
-            incarnation: config.incarnation,
+            fence,
             // Each call in flight names one, and they last as long as the process.
             inboxes: inboxes.collect::<io::Result<Vec<_>>>()?.leak(),
             bells: Arc::new(Bells::new(map.settings.partitions)),

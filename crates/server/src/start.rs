@@ -21,8 +21,9 @@ use crate::identity::{Identity, Membership};
 use crate::kafka_door::KafkaDoor;
 use crate::node::Node;
 use crate::pace::Servant;
+use crate::peer::Fence;
 use crate::threads::{self, Runtimes};
-use crate::{Error, ServeArgs, joining, machine, planning, stopping};
+use crate::{Error, ServeArgs, clock, joining, machine, planning, stopping};
 
 /// For all shards together: a second or so at full load. Less under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
@@ -120,9 +121,10 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
         transfer_bytes_per_second: options.catch_up_bytes_per_second,
     };
     let checkpoints = Checkpoints::open(disk.clone())?;
-    let events = EventStore::open(disk, EventStoreConfig::default())?;
-    let node =
-        Arc::new(Node::new(&config, map.clone(), events, checkpoints).map_err(Error::Thread)?);
+    let events = EventStore::open(disk.clone(), EventStoreConfig::default())?;
+    let fence = Fence::open(disk, id, door.incarnation, clock::wall())?;
+    let node = Node::new(&config, map.clone(), fence, events, checkpoints);
+    let node = Arc::new(node.map_err(Error::Thread)?);
     let api = Api::new(node.clone(), runtimes.clients.clone());
     let began = Instant::now();
     threads::start(&node, &api, Worker::all(&config, map), wal, runtimes, options)?;
@@ -167,10 +169,14 @@ fn wal_config(options: &Options) -> WalConfig {
 }
 
 /// A log with no member to own it holds another node's votes, which must not become this one's.
+/// Nor must that node's rows and events, which may be of another cluster altogether.
 fn open_empty_log(disk: &Arc<dyn Disk>, options: &Options) -> Result<Wal, Error> {
+    if let Some(found) = kore_storage::identity::find_data(&**disk)? {
+        return Err(Error::NoIdentity { found });
+    }
     let wal = Wal::open(disk.clone(), wal_config(options))?;
     let is_empty = wal.health() == Health::Intact && wal.replay().next().is_none();
-    if is_empty { Ok(wal) } else { Err(Error::NoIdentity) }
+    if is_empty { Ok(wal) } else { Err(Error::NoIdentity { found: "a write-ahead log".into() }) }
 }
 
 async fn join(door: &Door, disk: &dyn Disk, options: &Options) -> Result<Membership, Error> {

@@ -12,7 +12,10 @@ pub enum Error {
     Full,
     #[error("the data directory {} is in use by another process", .0.display())]
     InUse(PathBuf),
-    #[error("{path} is in format {found}, and this version of Kore knows only format {known}")]
+    #[error(
+        "{path} is in format {found}, and this version of Kore reads only format {known}. The file \
+         is not damaged. Do not delete it: run the version of Kore that wrote it"
+    )]
     UnknownFormat { path: String, found: u32, known: u32 },
     #[error("{path} is missing")]
     Missing { path: String },

@@ -1,6 +1,6 @@
 //! The bytes that say whose data directory this is.
 
-use crate::{Disk, Result, twin};
+use crate::{Disk, Error, Result, checkpoints, events, twin};
 
 const PATH: &str = "identity";
 
@@ -13,4 +13,19 @@ pub fn write(disk: &dyn Disk, bytes: &[u8]) -> Result<()> {
 /// [`crate::Error::Corrupt`].
 pub fn read(disk: &dyn Disk) -> Result<Option<Vec<u8>>> {
     twin::read(disk, PATH)
+}
+
+/// The path of some checkpoint or event file, if there is any. These do not say whose they are, so
+/// a node must not take a new identity in a directory that has one.
+pub fn find_data(disk: &dyn Disk) -> Result<Option<String>> {
+    for directory in [checkpoints::DIRECTORY, events::name::DIRECTORY] {
+        let names = match disk.list(directory) {
+            Err(Error::Missing { .. }) => continue,
+            listed => listed?,
+        };
+        if let Some(name) = names.first() {
+            return Ok(Some(format!("{directory}/{name}")));
+        }
+    }
+    Ok(None)
 }

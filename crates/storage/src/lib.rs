@@ -7,6 +7,7 @@
 
 mod checkpoints;
 mod disk;
+pub mod epochs;
 mod error;
 mod events;
 pub mod identity;
@@ -18,4 +19,5 @@ pub use checkpoints::{Checkpoints, Place};
 pub use disk::{Disk, File, MemoryDisk, RealDisk};
 pub use error::{Error, Result};
 pub use events::{Absent, EventStore, EventStoreConfig, Fetched, Hole, Lookup};
+pub use seal::FORMAT;
 pub use wal::{Flush, Health, Preparer, Replay, Wal, WalConfig, WalReader};

@@ -9,7 +9,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Error, Result};
 
 const MAGIC: &[u8] = b"KORE";
-const FORMAT: u32 = 1;
+/// The version of everything in a data directory. Raise it whenever the bytes of any file change,
+/// and that includes the cluster's map and the records in the log.
+pub const FORMAT: u32 = 2;
 
 pub fn seal(bytes: &[u8]) -> Vec<u8> {
     let mut sealed = MAGIC.to_vec();

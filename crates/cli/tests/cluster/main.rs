@@ -17,6 +17,7 @@ mod greed;
 mod groups;
 mod history;
 mod http;
+mod identity;
 mod joining;
 mod kafka;
 mod limits;

@@ -51,7 +51,7 @@ async fn three_nodes_grow_to_six_and_shrink_to_the_other_three() {
     kore.nodes.restart(0).unwrap();
     assert_eq!(block_in_place(|| kore.nodes.await_end(0)).unwrap().code(), Some(1));
     let log = std::fs::read_to_string(kore.nodes.log_file(0)).unwrap();
-    assert!(log.lines().last().unwrap().contains("empty the directory"), "{log}");
+    assert!(log.lines().last().unwrap().contains("move the directory aside"), "{log}");
     load.advance().await;
     assert_eq!(load.audit(&kore).await, 0, "errors reached callers");
 }

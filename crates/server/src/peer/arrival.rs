@@ -4,9 +4,9 @@ use std::io;
 use std::time::Duration;
 
 use kore_control::Proposal;
-use kore_model::NodeId;
-use kore_node::{Envelope, Input, Job, Link, WorkerId};
+use kore_node::{Envelope, EpochOrder, Input, Job, Link, WorkerId};
 use tokio::net::TcpStream;
+use tracing::warn;
 
 use super::frame::{Frames, malformed};
 use super::handshake::{self, Answer, Hello, Sender};
@@ -26,25 +26,58 @@ pub async fn serve(mut socket: TcpStream, door: &Door) -> io::Result<()> {
             Answer::Presence(door.presence().into())
         }
         (Hello::WhoAreYou | Hello::Admit(..), _) => Answer::Presence(door.presence().into()),
-        (Hello::Envelopes(sender), _) if sender.expects != door.disk() => {
+        (Hello::Envelopes(Sender { expects, .. }) | Hello::WhichEpoch(expects), _)
+            if expects != door.disk() =>
+        {
             if door.is_blank() {
                 Answer::Blank
             } else {
                 Answer::Stranger
             }
         }
-        (Hello::Envelopes(_), None) => Answer::Starting(door.incarnation),
+        (Hello::Envelopes(_) | Hello::WhichEpoch(_), None) => Answer::Starting(door.incarnation),
+        (Hello::WhichEpoch(_), Some(node)) => Answer::Epoch(node.fence.epoch),
         (Hello::Envelopes(sender), Some(node)) => {
             let map = node.view.map();
             if sender.cluster != map.cluster || sender.node == node.id {
                 return Err(malformed("the caller is no peer in this cluster"));
-            } else if !map.is_retired(sender.node) {
-                return listen(socket, sender, node).await;
+            } else if let Some(later) = sender.accepted.filter(|&it| it > node.fence.epoch) {
+                node.fence.stop(later).await
             }
-            Answer::Retired
+            match refusal(&sender, node).await? {
+                Some(refusal) => refusal,
+                None => return listen(socket, sender, node).await,
+            }
         }
     };
     handshake::answer(&mut socket, &answer).await
+}
+
+/// `None` if the sender is the process of its node that we talk with from now on.
+///
+/// A newer process is accepted only if it is the one at the node's address. A clone that was
+/// started somewhere else could be sent nothing, so it must not fence the original.
+async fn refusal(sender: &Sender, node: &Node) -> io::Result<Option<Answer>> {
+    let map = node.view.map();
+    if map.is_retired(sender.node) {
+        return Ok(Some(Answer::Retired));
+    }
+    match (node.fence.compare(sender.node, sender.epoch), map.members.get(&sender.node)) {
+        (EpochOrder::Fenced(later), _) => return Ok(Some(Answer::Fenced(later))),
+        (EpochOrder::Newer, Some(member)) => {
+            match handshake::dial(&member.address, &Hello::WhichEpoch(member.disk)).await?.1 {
+                Answer::Epoch(epoch) if epoch == sender.epoch => {}
+                Answer::Epoch(_) => {
+                    warn!(peer = %sender.node, "refused a second live copy of a node");
+                    return Ok(Some(Answer::Duplicate));
+                }
+                _ => return Err(io::Error::other("the caller is not at its node's address")),
+            }
+        }
+        // A member that our map does not have yet has no address to try.
+        (EpochOrder::Newer, None) | (EpochOrder::Current, _) => {}
+    }
+    node.fence.accept(sender.node, sender.epoch).await.map(|()| None)
 }
 
 /// Only the control group's leader can. The newcomer asks all its voters.
@@ -57,16 +90,16 @@ async fn listen(mut socket: TcpStream, sender: Sender, node: &Node) -> io::Resul
     let shard = sender.worker.0.checked_sub(1);
     watch(&socket, shard.is_none())?;
     reset_on_close(&socket, true)?;
-    handshake::answer(&mut socket, &Answer::Welcome(node.incarnation)).await?;
+    handshake::answer(&mut socket, &Answer::Welcome(node.fence.epoch)).await?;
     if let Some(shard) = shard {
-        let incoming = Incoming::new(sender.node, socket.into_std()?);
+        let incoming = Incoming::new(sender.node, sender.epoch, socket.into_std()?);
         node.shards()[shard % node.shards().len()].post_mail(Mail::Peer(incoming));
         return Ok(());
     }
-    let outcome = hear_steward(&mut socket, sender.node, node).await;
+    let outcome = hear_steward(&mut socket, sender, node).await;
     let link = match outcome {
-        Ok(Some(flushed)) => Link::Ended { run: sender.incarnation, flushed },
-        _ => Link::Broken(sender.incarnation),
+        Ok(Some(flushed)) => Link::Ended { run: sender.epoch.incarnation, flushed },
+        _ => Link::Broken(sender.epoch.incarnation),
     };
     node.inbox(WorkerId::STEWARD).post([Input::Link { peer: sender.node, link }]);
     outcome.map(drop)
@@ -76,7 +109,7 @@ async fn listen(mut socket: TcpStream, sender: Sender, node: &Node) -> io::Resul
 /// If there was a heartbeat, returns the sender's last flush.
 async fn hear_steward(
     socket: &mut TcpStream,
-    from: NodeId,
+    Sender { node: from, epoch, .. }: Sender,
     node: &Node,
 ) -> io::Result<Option<u64>> {
     let (mut had_heartbeat, mut flushed) = (false, None);
@@ -87,6 +120,7 @@ async fn hear_steward(
             return Ok(None);
         }
         while let Some(body) = frames.take()? {
+            node.fence.check(from, epoch)?;
             let envelope = Envelope::decode(body).map_err(malformed)?;
             had_heartbeat |= envelope.is_heartbeat();
             if let Some(position) = envelope.flushed() {

@@ -1,4 +1,4 @@
-//! How a connection between nodes opens: [`MAGIC`], one [`Hello`], and one [`Answer`].
+//! How a connection between nodes opens: one [`Hello`] and one [`Answer`], each after [`MAGIC`].
 //!
 //! Nothing follows the answer in that direction, so the dialler never has unread bytes. A process
 //! that died with some would reset the connection, and its peer could be no witness.
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterId, DiskId, Proposal};
 use kore_model::NodeId;
-use kore_node::{Incarnation, WorkerId};
+use kore_node::{Epoch, Incarnation, WorkerId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -18,8 +18,10 @@ use tokio::time::timeout;
 use super::frame::{self, Frames, malformed};
 use crate::founding::Presence;
 
-/// No HTTP request starts with this letter. The last byte is the protocol's version.
-pub const MAGIC: [u8; 5] = *b"KORE\x01";
+/// The version of all that nodes say to each other. Raise it whenever any of those bytes change.
+const VERSION: u8 = 2;
+/// No HTTP request starts with this letter. Every version opens with these five bytes and a frame.
+pub const MAGIC: [u8; 5] = [b'K', b'O', b'R', b'E', VERSION];
 /// For a whole handshake, connecting included.
 pub const PATIENCE: Duration = Duration::from_secs(3);
 const HELLO_BYTES_MAX: usize = 4 << 10;
@@ -33,22 +35,26 @@ pub enum Hello {
     Admit(ClusterId, Proposal),
     /// Envelopes will follow.
     Envelopes(Sender),
+    /// Asks which process of the node with this disk is at the address.
+    WhichEpoch(DiskId),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sender {
     pub cluster: ClusterId,
     pub node: NodeId,
-    pub incarnation: Incarnation,
+    pub epoch: Epoch,
     pub worker: WorkerId,
     /// The disk of the node that the envelopes are for.
     pub expects: DiskId,
+    /// The latest epoch of that node that the sender has accepted.
+    pub accepted: Option<Epoch>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Answer {
     Presence(Box<Presence>),
-    Welcome(Incarnation),
+    Welcome(Epoch),
     /// The right node, but its workers do not run yet.
     Starting(Incarnation),
     /// Another disk, which has joined no cluster.
@@ -57,6 +63,12 @@ pub enum Answer {
     Stranger,
     /// The sender is no member any more.
     Retired,
+    /// To `WhichEpoch`.
+    Epoch(Epoch),
+    /// A later process of the sender's node has been accepted.
+    Fenced(Epoch),
+    /// Another process of the sender's node answers at its address.
+    Duplicate,
 }
 
 /// Fails with `ConnectionRefused` only if nothing listens at any address that the name has.
@@ -66,7 +78,7 @@ pub async fn dial(address: &str, hello: &Hello) -> io::Result<(TcpStream, Answer
         socket.set_nodelay(true)?;
         // Until its owner says otherwise, closing it resets it.
         super::reset_on_close(&socket, true)?;
-        send(&mut socket, &MAGIC, hello).await?;
+        send(&mut socket, hello).await?;
         let answer = receive(&mut socket, ANSWER_BYTES_MAX).await?;
         Ok((socket, answer))
     };
@@ -75,18 +87,18 @@ pub async fn dial(address: &str, hello: &Hello) -> io::Result<(TcpStream, Answer
 
 pub async fn hear(socket: &mut TcpStream) -> io::Result<Hello> {
     let handshake = async {
-        let mut magic = [0; MAGIC.len()];
-        socket.read_exact(&mut magic).await?;
-        if magic != MAGIC {
-            return Err(malformed("the caller speaks another protocol, or another version of it"));
+        let hello = receive(socket, HELLO_BYTES_MAX).await;
+        if hello.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
+            // So that a caller of another version can name ours.
+            _ = send(socket, &()).await;
         }
-        receive(socket, HELLO_BYTES_MAX).await
+        hello
     };
     timeout(PATIENCE, handshake).await?
 }
 
 pub async fn answer(socket: &mut TcpStream, answer: &Answer) -> io::Result<()> {
-    timeout(PATIENCE, send(socket, &[], answer)).await?
+    timeout(PATIENCE, send(socket, answer)).await?
 }
 
 async fn connect(address: &str) -> io::Result<TcpStream> {
@@ -103,18 +115,29 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
     Err(failure.unwrap_or_else(|| io::ErrorKind::NotFound.into()))
 }
 
-async fn send(socket: &mut TcpStream, prefix: &[u8], message: &impl Serialize) -> io::Result<()> {
+async fn send(socket: &mut TcpStream, message: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(message).expect("a handshake can be encoded");
-    let mut bytes = prefix.to_vec();
+    let mut bytes = MAGIC.to_vec();
     frame::put(&mut bytes, |out| out.extend(body));
     socket.write_all(&bytes).await
 }
 
 /// Reads no further than the message, because the other side is waiting for us.
 async fn receive<T: DeserializeOwned>(socket: &mut TcpStream, limit: usize) -> io::Result<T> {
+    let mut magic = [0; MAGIC.len()];
+    socket.read_exact(&mut magic).await?;
+    let [b'K', b'O', b'R', b'E', version] = magic else {
+        return Err(malformed("the other side is not a Kore node"));
+    };
     let mut frames = Frames::new(limit);
     while frames.fill(socket).await? {
         if let Some(body) = frames.take()? {
+            if version != VERSION {
+                return Err(malformed(format!(
+                    "the other node speaks version {version} of the peer protocol, and this one \
+                     only version {VERSION}; run the same release of Kore on both"
+                )));
+            }
             return postcard::from_bytes(body).map_err(malformed);
         }
     }

@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use kore_model::NodeId;
-use kore_node::Envelope;
+use kore_node::{Envelope, Epoch};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Token};
@@ -25,6 +25,7 @@ const ROUND_BYTES_MAX: usize = 256 << 10;
 /// A connection whose handshake is done.
 pub struct Incoming {
     from: NodeId,
+    epoch: Epoch,
     socket: TcpStream,
     frames: Frames,
     /// The socket says only once that its end is coming, however much lies before that.
@@ -42,9 +43,9 @@ pub struct Inbound {
 }
 
 impl Incoming {
-    pub(super) fn new(from: NodeId, socket: std::net::TcpStream) -> Self {
+    pub(super) fn new(from: NodeId, epoch: Epoch, socket: std::net::TcpStream) -> Self {
         let (socket, frames) = (TcpStream::from_std(socket), Frames::new(Envelope::BYTES_MAX));
-        Self { from, socket, frames, is_closing: false }
+        Self { from, epoch, socket, frames, is_closing: false }
     }
 
     /// Returns whether there may be more.
@@ -61,6 +62,7 @@ impl Incoming {
                 read => read?,
             };
             metrics::received(metrics::Link::Peer, len);
+            node.fence.check(self.from, self.epoch)?;
             while let Some(body) = self.frames.take()? {
                 let worker = node.worker_of(Envelope::peek_group(body).map_err(malformed)?);
                 sorted[worker.0].extend_from_slice(body);

@@ -5,6 +5,7 @@
 //! send: at every other moment the socket is set to reset when it closes.
 
 mod arrival;
+mod fence;
 pub mod frame;
 pub mod handshake;
 mod inbound;
@@ -20,6 +21,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 
 pub use arrival::serve;
+pub use fence::Fence;
 pub use inbound::{Inbound, Incoming};
 pub use outbound::Outbox;
 pub use witnesses::Witnesses;

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use kore_model::NodeId;
-use kore_node::{Envelope, Input, Link, WorkerId};
+use kore_node::{Envelope, Epoch, Input, Link, WorkerId};
 use parking_lot::Mutex;
 use rustix::net::SendFlags;
 use tokio::io::Interest;
@@ -59,6 +59,8 @@ pub(super) struct Connection {
 #[derive(Default)]
 struct State {
     has_task: bool,
+    /// Of the process at the other end, once it has answered.
+    epoch: Option<Epoch>,
     /// Set while there is no backlog. Only then does closing the socket not reset it.
     clear: Option<Arc<TcpStream>>,
     backlog: BytesMut,
@@ -125,7 +127,9 @@ impl Connection {
         if let Some(socket) = state.clear.take() {
             // The task will meet an error too, and deal with it.
             let write = || Ok(rustix::net::send(&*socket, frames, flags)?);
-            frames.advance(socket.try_io(Interest::WRITABLE, write).unwrap_or(0));
+            let written =
+                self.check_fence(state).and_then(|()| socket.try_io(Interest::WRITABLE, write));
+            frames.advance(written.unwrap_or(0));
             if frames.is_empty() {
                 state.clear = Some(socket);
                 return;
@@ -164,9 +168,10 @@ impl Connection {
         let hello = Hello::Envelopes(Sender {
             cluster: map.cluster,
             node: self.node.id,
-            incarnation: self.node.incarnation,
+            epoch: self.node.fence.epoch,
             worker: self.worker,
             expects: member.disk,
+            accepted: self.node.fence.of(self.peer),
         });
         let dialled = clock::instant();
         let (socket, answer) =
@@ -176,17 +181,26 @@ impl Connection {
                 }
             })?;
         match answer {
-            Answer::Welcome(incarnation) => {
-                self.report(Link::Reached(incarnation));
+            Answer::Welcome(epoch) => {
+                self.report(Link::Reached(epoch.incarnation));
+                self.node.fence.accept(self.peer, epoch).await?;
+                self.state.lock().epoch = Some(epoch);
                 watch(&socket, self.is_steward())?;
                 return Ok(Some(Arc::new(socket)));
             }
             Answer::Starting(incarnation) => self.report(Link::Reached(incarnation)),
             Answer::Blank => self.report(Link::Blank),
             Answer::Retired => halt(Error::Misfit(Misfit::Retired)),
-            Answer::Stranger | Answer::Presence(_) => {}
+            Answer::Fenced(later) => self.node.fence.stop(later).await,
+            Answer::Duplicate => halt(Error::Duplicate),
+            Answer::Stranger | Answer::Presence(_) | Answer::Epoch(_) => {}
         }
         Ok(None)
+    }
+
+    /// A vote or an acknowledgement for one process of the peer must not reach an earlier one.
+    fn check_fence(&self, state: &State) -> io::Result<()> {
+        state.epoch.map_or(Ok(()), |epoch| self.node.fence.check(self.peer, epoch))
     }
 
     fn is_steward(&self) -> bool {
@@ -213,6 +227,7 @@ impl Connection {
 
     fn write_backlog(&self, socket: &Arc<TcpStream>) -> io::Result<bool> {
         let mut state = self.state.lock();
+        self.check_fence(&state)?;
         if state.overflowed {
             return Err(io::Error::other("the peer is too far behind"));
         }

@@ -4,16 +4,18 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kore_control::{ClusterId, ClusterMap, DiskId, Member, Settings};
-use kore_model::NodeId;
-use kore_node::{Config, DiskState, Effect, Envelope, Incarnation, Input, Link, Worker, WorkerId};
-use kore_storage::{Checkpoints, EventStore, EventStoreConfig, RealDisk};
-use tokio::io::AsyncWriteExt;
+use kore_model::{NodeId, Timestamp};
+use kore_node::{
+    Config, DiskState, Effect, Envelope, Epoch, Incarnation, Input, Link, Worker, WorkerId,
+};
+use kore_storage::{Checkpoints, EventStore, EventStoreConfig, MemoryDisk, RealDisk};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use tokio::task::block_in_place;
 
 use super::handshake::{self, Answer, Hello, Sender};
-use super::{Outbox, frame, reset_on_close};
+use super::{Fence, Outbox, frame, reset_on_close};
 use crate::api::Api;
 use crate::clock;
 use crate::door::Door;
@@ -21,6 +23,8 @@ use crate::node::Node;
 use crate::threads::{Bag, Mail};
 
 const INCARNATION: Incarnation = Incarnation(7);
+const EPOCH: Epoch = Epoch { number: 1, incarnation: INCARNATION };
+const LATER: Epoch = Epoch { number: 2, incarnation: Incarnation(3) };
 
 /// Node 1 sends, and node 2 is at `address`.
 fn map(address: &str) -> ClusterMap {
@@ -47,11 +51,16 @@ fn config(id: u32) -> Config {
 
 /// Its workers do not run, so their mail can be read.
 fn node(id: u32, address: &str) -> Arc<Node> {
+    node_with(id, map(address), &MemoryDisk::new())
+}
+
+fn node_with(id: u32, map: ClusterMap, epochs: &MemoryDisk) -> Arc<Node> {
+    let fence = Fence::open(Arc::new(epochs.clone()), NodeId(id), INCARNATION, Timestamp(1));
     let dir = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(dir.path()).unwrap());
     let events = EventStore::open(disk.clone(), EventStoreConfig::default()).unwrap();
     let checkpoints = Checkpoints::open(disk).unwrap();
-    Arc::new(Node::new(&config(id), map(address), events, checkpoints).unwrap())
+    Arc::new(Node::new(&config(id), map, fence.unwrap(), events, checkpoints).unwrap())
 }
 
 async fn door(disk: DiskId) -> (Arc<Door>, String) {
@@ -66,6 +75,7 @@ async fn door(disk: DiskId) -> (Arc<Door>, String) {
 async fn witness() -> (Arc<Node>, String) {
     let (door, address) = door(DiskId(2)).await;
     let witness = node(2, &address);
+    witness.fence.accept(NodeId(1), EPOCH).await.unwrap();
     door.open(witness.clone(), Api::new(witness.clone(), Handle::current()).open(1 << 20));
     (witness, address)
 }
@@ -122,11 +132,15 @@ fn next_link(node: &Node) -> (usize, Link) {
     panic!("the steward was told nothing");
 }
 
-async fn dial_as_steward(address: &str) -> TcpStream {
+async fn dial_as(epoch: Epoch, address: &str) -> (TcpStream, Answer) {
     let (cluster, node, expects) = (ClusterId(1), NodeId(1), DiskId(2));
     let sender =
-        Sender { cluster, node, incarnation: INCARNATION, worker: WorkerId::STEWARD, expects };
-    let (socket, answer) = handshake::dial(address, &Hello::Envelopes(sender)).await.unwrap();
+        Sender { cluster, node, epoch, worker: WorkerId::STEWARD, expects, accepted: None };
+    handshake::dial(address, &Hello::Envelopes(sender)).await.unwrap()
+}
+
+async fn dial_as_steward(address: &str) -> TcpStream {
+    let (socket, answer) = dial_as(EPOCH, address).await;
     assert!(matches!(answer, Answer::Welcome(_)));
     socket
 }
@@ -181,7 +195,7 @@ async fn a_steward_resets_its_connection_rather_than_drop_an_envelope() {
     let mut outbox = send_heartbeat(&node(1, &listener.local_addr().unwrap().to_string()));
     let (mut stalled, _) = listener.accept().await.unwrap();
     handshake::hear(&mut stalled).await.unwrap();
-    handshake::answer(&mut stalled, &Answer::Welcome(INCARNATION)).await.unwrap();
+    handshake::answer(&mut stalled, &Answer::Welcome(EPOCH)).await.unwrap();
 
     let heartbeat = heartbeat();
     let error = loop {
@@ -212,4 +226,86 @@ async fn a_node_with_no_workers_yet_says_whether_it_is_the_one_expected() {
         let told = if disk == DiskId(2) { Link::Reached(door.incarnation) } else { Link::Blank };
         assert_eq!(next_link(&sender), (0, told));
     }
+}
+
+/// Node 2, which finds the process `at_address` when it dials node 1.
+async fn receiver(at_address: Epoch, epochs: &MemoryDisk) -> (Arc<Node>, String) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (door, address) = door(DiskId(2)).await;
+    let mut map = map(&address);
+    map.members.get_mut(&NodeId(1)).unwrap().address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        while let Ok((mut socket, _)) = listener.accept().await {
+            assert!(matches!(handshake::hear(&mut socket).await, Ok(Hello::WhichEpoch(_))));
+            handshake::answer(&mut socket, &Answer::Epoch(at_address)).await.unwrap();
+        }
+    });
+    let node = node_with(2, map, epochs);
+    door.open(node.clone(), Api::new(node.clone(), Handle::current()).open(1 << 20));
+    (node, address)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clone_fences_the_original_on_open_connections_and_across_a_restart() {
+    let epochs = MemoryDisk::new();
+    let (node, address) = receiver(LATER, &epochs).await;
+    node.fence.accept(NodeId(1), EPOCH).await.unwrap();
+    let mut original = dial_as_steward(&address).await;
+    let (_clone, answer) = dial_as(LATER, &address).await;
+    assert!(matches!(answer, Answer::Welcome(_)));
+
+    let mut bytes = Vec::new();
+    frame::put(&mut bytes, |out| heartbeat().encode(out));
+    original.write_all(&bytes).await.unwrap();
+    drop(original);
+    assert_eq!(next_link(&node), (0, Link::Broken(INCARNATION)));
+
+    epochs.crash(0);
+    let (_, address) = receiver(EPOCH, &epochs).await;
+    assert!(matches!(dial_as(EPOCH, &address).await.1, Answer::Fenced(LATER)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clone_that_is_not_at_the_address_fences_nobody() {
+    let (_node, address) = receiver(EPOCH, &MemoryDisk::new()).await;
+    assert!(matches!(dial_as(LATER, &address).await.1, Answer::Duplicate));
+    dial_as_steward(&address).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nothing_more_is_sent_to_a_process_that_has_been_fenced() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let sender = node(1, &listener.local_addr().unwrap().to_string());
+    let mut outbox = Outbox::new(sender.clone(), WorkerId(1), Handle::current());
+    let mut send = || {
+        outbox.put(NodeId(2), &heartbeat());
+        outbox.send();
+    };
+    send();
+    let (mut original, _) = listener.accept().await.unwrap();
+    handshake::hear(&mut original).await.unwrap();
+    handshake::answer(&mut original, &Answer::Welcome(EPOCH)).await.unwrap();
+    let mut frames = frame::Frames::new(Envelope::BYTES_MAX);
+    while frames.take().unwrap().is_none() {
+        assert!(frames.fill(&mut original).await.unwrap());
+    }
+
+    sender.fence.accept(NodeId(2), LATER).await.unwrap();
+    send();
+    assert!(original.read(&mut [0]).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_of_two_versions_each_name_both() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut older = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let mut hello = b"KORE\x01".to_vec();
+    frame::put(&mut hello, |out| out.push(0));
+    older.write_all(&hello).await.unwrap();
+    let error = handshake::hear(&mut listener.accept().await.unwrap().0).await.unwrap_err();
+    let message = error.to_string();
+    assert!(message.contains("version 1 ") && message.contains("only version 2"), "{message}");
+    let mut reply = [0; handshake::MAGIC.len()];
+    older.read_exact(&mut reply).await.unwrap();
+    assert_eq!(reply, handshake::MAGIC);
 }

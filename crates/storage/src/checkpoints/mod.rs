@@ -20,7 +20,7 @@ use self::frame::{Frame, HEADER_BYTES};
 use crate::seal::{seal, unseal};
 use crate::{Disk, Error, File, Result};
 
-const DIRECTORY: &str = "checkpoints";
+pub(crate) const DIRECTORY: &str = "checkpoints";
 
 /// One thread at a time may load, save or remove a given partition. Any may read.
 #[derive(Debug)]

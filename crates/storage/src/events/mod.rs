@@ -12,7 +12,7 @@
 mod directory;
 mod index;
 mod inventory;
-mod name;
+pub(crate) mod name;
 mod run;
 mod segment;
 mod series;

@@ -1,6 +1,6 @@
 //! The identity is replaced whole, and outlives damage to either copy.
 
-use kore_storage::{Error, MemoryDisk, identity};
+use kore_storage::{Disk, Error, MemoryDisk, epochs, identity};
 
 fn written() -> MemoryDisk {
     let disk = MemoryDisk::new();
@@ -46,4 +46,43 @@ fn damage_to_both_copies_is_not_taken_for_a_new_directory() {
     disk.delete("identity");
     disk.truncate("identity.copy", 0);
     assert!(matches!(identity::read(&disk), Err(Error::Corrupt { .. })));
+}
+
+#[test]
+fn a_directory_of_the_first_format_is_refused_by_both_versions_and_left_alone() {
+    let mut sealed = [&b"KORE"[..], &1_u32.to_le_bytes(), &3_u32.to_le_bytes(), b"old"].concat();
+    sealed.extend(xxhash_rust::xxh3::xxh3_64(&sealed).to_le_bytes());
+    let disk = MemoryDisk::new();
+    disk.create("identity").unwrap().write_at(0, &sealed).unwrap();
+    let before = disk.files();
+    let message = identity::read(&disk).unwrap_err().to_string();
+    for phrase in ["in format 1", "only format 2", "Do not delete"] {
+        assert!(message.contains(phrase), "{message}");
+    }
+    assert_eq!(disk.files(), before);
+}
+
+#[test]
+fn checkpoints_and_events_are_found_in_a_directory_with_no_identity() {
+    assert_eq!(identity::find_data(&MemoryDisk::new()).unwrap(), None);
+    for directory in ["checkpoints", "events"] {
+        let (disk, path) = (MemoryDisk::new(), format!("{directory}/left"));
+        disk.create_directory(directory).unwrap();
+        assert_eq!(identity::find_data(&disk).unwrap(), None);
+        disk.create(&path).unwrap();
+        assert_eq!(identity::find_data(&disk).unwrap(), Some(path));
+    }
+}
+
+#[test]
+fn a_crash_leaves_a_copy_of_the_old_epochs_or_of_the_new() {
+    for (halt, seed) in (0..=6).flat_map(|halt| (0..32).map(move |seed| (halt, seed))) {
+        let disk = MemoryDisk::new();
+        epochs::write(&disk, b"old").unwrap();
+        disk.halt_after(halt);
+        let finished = epochs::write(&disk, b"new").is_ok();
+        disk.crash(seed);
+        let copies = epochs::read(&disk);
+        assert!(!copies.is_empty() && (!finished || copies == [b"new", b"new"]));
+    }
 }

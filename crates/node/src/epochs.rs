@@ -1,0 +1,106 @@
+//! Fencing, which keeps two live copies of one node from each joining a majority.
+//!
+//! Every process of a node takes an epoch when it starts, much as a Kafka broker does. A node talks
+//! only with the latest process of each peer that it has accepted, in both directions, and saves
+//! that epoch before it says a word to it.
+//!
+//! This is enough because of probation. A clone takes no part in a group until every other replica
+//! has answered it, and each of those has by then fenced the original, for good. The original can
+//! come back only by restarting, which puts it on probation in its turn.
+//!
+//! See `journal/identity.md`.
+
+use std::collections::BTreeMap;
+
+use kore_model::{NodeId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::Incarnation;
+
+/// Orders the processes of one node. No two have the same epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch {
+    pub number: u64,
+    /// Breaks the tie between two processes that started from copies of one disk.
+    pub incarnation: Incarnation,
+}
+
+/// How a process's epoch compares with the latest that is known of its node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EpochOrder {
+    /// A later process has been accepted. This one must stop.
+    Fenced(Epoch),
+    Current,
+    /// It may be accepted, if it is the process that answers at the node's address.
+    Newer,
+}
+
+/// The latest epoch of each node, this one included. Each only ever rises.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epochs(BTreeMap<NodeId, Epoch>);
+
+impl Epochs {
+    /// Takes the epoch of a process that is starting.
+    ///
+    /// The clock lets an old copy of a disk get past the epochs that it has forgotten. If the clock
+    /// is wrong too, a peer says so: the process then saves that peer's epoch, and stops.
+    pub fn begin(&mut self, node: NodeId, incarnation: Incarnation, wall: Timestamp) -> Epoch {
+        let next = self.of(node).map_or(0, |last| last.number.saturating_add(1));
+        let epoch = Epoch { number: next.max(wall.0), incarnation };
+        self.raise(node, epoch);
+        epoch
+    }
+
+    pub fn of(&self, node: NodeId) -> Option<Epoch> {
+        self.0.get(&node).copied()
+    }
+
+    pub fn compare(&self, node: NodeId, epoch: Epoch) -> EpochOrder {
+        match self.of(node) {
+            Some(latest) if latest > epoch => EpochOrder::Fenced(latest),
+            Some(latest) if latest == epoch => EpochOrder::Current,
+            _ => EpochOrder::Newer,
+        }
+    }
+
+    pub fn raise(&mut self, node: NodeId, epoch: Epoch) {
+        let latest = self.0.entry(node).or_insert(epoch);
+        *latest = epoch.max(*latest);
+    }
+
+    pub fn merge(mut self, other: Self) -> Self {
+        for (node, epoch) in other.0 {
+            self.raise(node, epoch);
+        }
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE: NodeId = NodeId(1);
+
+    #[test]
+    fn an_epoch_rises_though_the_clock_goes_back_or_the_disk_is_old() {
+        let mut disk = Epochs::default();
+        let mut old_disk = disk.clone();
+        let first = disk.begin(NODE, Incarnation(9), Timestamp(100));
+        let second = disk.begin(NODE, Incarnation(8), Timestamp(50));
+        let third = old_disk.begin(NODE, Incarnation(7), Timestamp(200));
+        assert!(first < second && second < third);
+    }
+
+    #[test]
+    fn of_two_copies_that_start_together_one_is_fenced_for_good() {
+        let begin = |it| Epochs::default().begin(NODE, Incarnation(it), Timestamp(100));
+        let (loser, winner, mut peer) = (begin(1), begin(2), Epochs::default());
+        peer.raise(NODE, loser);
+        assert_eq!(peer.compare(NODE, winner), EpochOrder::Newer);
+        peer.raise(NODE, winner);
+        peer.raise(NODE, loser);
+        assert_eq!(peer.compare(NODE, loser), EpochOrder::Fenced(winner));
+        assert_eq!(peer.compare(NODE, winner), EpochOrder::Current);
+    }
+}

@@ -1,0 +1,92 @@
+//! Keeps this node's [`Epochs`] on disk, and says which process of each peer it may talk with.
+//!
+//! An epoch is saved before it counts, so a restart cannot let a fenced process back in.
+
+use std::io;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use kore_model::{NodeId, Timestamp};
+use kore_node::{Epoch, EpochOrder, Epochs, Incarnation};
+use kore_storage::{Disk, epochs};
+use tokio::sync::Mutex;
+use tokio::task::spawn_blocking;
+use tokio::time::timeout;
+
+use super::handshake::PATIENCE;
+use crate::{Error, halt};
+
+/// The epoch of this process, and the saved epochs of its peers.
+pub struct Fence {
+    pub epoch: Epoch,
+    node: NodeId,
+    saved: ArcSwap<Epochs>,
+    disk: Mutex<Arc<dyn Disk>>,
+}
+
+impl Fence {
+    /// Takes and saves an epoch for this process.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        node: NodeId,
+        incarnation: Incarnation,
+        wall: Timestamp,
+    ) -> Result<Self, Error> {
+        let copies = epochs::read(&*disk);
+        let copies = copies.iter().filter_map(|bytes| postcard::from_bytes(bytes).ok());
+        let mut saved = copies.fold(Epochs::default(), Epochs::merge);
+        let epoch = saved.begin(node, incarnation, wall);
+        match save(&*disk, &saved) {
+            // Our own epoch need not be durable: a peer that knows a later one will tell us.
+            Ok(()) | Err(kore_storage::Error::Full) => {}
+            Err(error) => return Err(error.into()),
+        }
+        Ok(Self { epoch, node, saved: ArcSwap::from_pointee(saved), disk: Mutex::new(disk) })
+    }
+
+    pub fn of(&self, peer: NodeId) -> Option<Epoch> {
+        self.saved.load().of(peer)
+    }
+
+    pub fn compare(&self, peer: NodeId, epoch: Epoch) -> EpochOrder {
+        self.saved.load().compare(peer, epoch)
+    }
+
+    /// Fails unless this is the process of the peer that we may talk with.
+    pub fn check(&self, peer: NodeId, epoch: Epoch) -> io::Result<()> {
+        match self.compare(peer, epoch) {
+            EpochOrder::Current => Ok(()),
+            _ => Err(io::Error::other("another process has taken the peer's place")),
+        }
+    }
+
+    /// Fences every earlier process of the peer. Fails if this one has been fenced itself.
+    pub async fn accept(&self, peer: NodeId, epoch: Epoch) -> io::Result<()> {
+        if self.compare(peer, epoch) == EpochOrder::Newer {
+            // Callers must not pile up behind a disk that hangs.
+            let disk = timeout(PATIENCE, self.disk.lock()).await?;
+            let mut raised = Epochs::clone(&self.saved.load());
+            raised.raise(peer, epoch);
+            if raised != **self.saved.load() {
+                let disk = Arc::clone(&disk);
+                match spawn_blocking(move || save(&*disk, &raised).map(|()| raised)).await? {
+                    Ok(raised) => self.saved.store(Arc::new(raised)),
+                    Err(full @ kore_storage::Error::Full) => return Err(io::Error::other(full)),
+                    Err(error) => halt(error),
+                }
+            }
+        }
+        self.check(peer, epoch)
+    }
+
+    /// Stops the process, as a peer has accepted a `later` one of this node. That epoch is saved
+    /// first, so that the next start gets past it whatever the clock says.
+    pub async fn stop(&self, later: Epoch) -> ! {
+        _ = self.accept(self.node, later).await;
+        halt(Error::Fenced)
+    }
+}
+
+fn save(disk: &dyn Disk, epochs: &Epochs) -> kore_storage::Result<()> {
+    epochs::write(disk, &postcard::to_stdvec(epochs).expect("numbers can be encoded"))
+}
