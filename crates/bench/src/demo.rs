@@ -51,6 +51,7 @@ impl Demo {
             preload: 0,
             is_preloaded: false,
             uniform: false,
+            hot_share: crate::job::HOT_SHARE,
             hot_moves: None,
             burst: 1,
             hot_balance: true,

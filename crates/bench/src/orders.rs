@@ -12,7 +12,7 @@ use clap::{ArgGroup, value_parser};
 use humantime::parse_duration;
 use kore_local::network;
 
-use crate::job::Label;
+use crate::job::{HOT_SHARE, Label};
 use crate::load::Plant;
 use crate::node_flags::NodeFlags;
 use crate::plan::{GiveUp, KEPT_BYTES, Place, Plan};
@@ -79,6 +79,10 @@ pub struct Orders {
     /// Make all merchants alike, rather than give one 30% of the updates
     #[arg(long)]
     uniform: bool,
+    /// The hot merchant's share of the updates
+    #[arg(long, value_name = "PERCENT", default_value_t = (HOT_SHARE * 100.0).round() as u8)]
+    #[arg(value_parser = value_parser!(u8).range(1..=100), conflicts_with = "uniform")]
+    hot_share: u8,
     /// Make another merchant the hot one this often
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     #[arg(conflicts_with_all = ["uniform", "fault"])]
@@ -164,6 +168,7 @@ impl Orders {
             preload: self.preload,
             is_preloaded: self.preloaded,
             uniform: self.uniform,
+            hot_share: f64::from(self.hot_share) / 100.0,
             hot_moves: self.hot_moves,
             burst: self.burst,
             hot_balance: self.hot_balance,

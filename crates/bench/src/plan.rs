@@ -32,6 +32,7 @@ pub struct Plan {
     /// By an earlier run.
     pub is_preloaded: bool,
     pub uniform: bool,
+    pub hot_share: f64,
     pub hot_moves: Option<Duration>,
     /// The rate is this many times higher for a tenth of each second.
     pub burst: u32,

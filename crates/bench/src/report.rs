@@ -21,6 +21,9 @@ pub struct Report {
     pub(crate) p999_ms: Option<Millis>,
     pub(crate) max_ms: Option<Millis>,
     pub(crate) failed: u64,
+    /// Of the updates that were not the hot merchant's.
+    pub(crate) others_failed: u64,
+    pub(crate) others_p99_ms: Option<Millis>,
     pub(crate) consumer_p50_ms: Option<Millis>,
     pub(crate) consumer_p99_ms: Option<Millis>,
     pub(crate) clock_uncertainty_ms: Option<Millis>,
@@ -58,6 +61,7 @@ pub struct Report {
     #[serde(flatten)]
     pub(crate) setting: Setting,
     pub(crate) seconds: Vec<Moment>,
+    pub(crate) p99_ms_by_second: Vec<Option<Millis>>,
     pub(crate) around_fault: Option<Vec<Moment>>,
     /// Those that came from outside.
     pub(crate) faults: Vec<Aftermath>,
@@ -78,6 +82,7 @@ pub struct Setting {
     pub replay: bool,
     pub preload: u64,
     pub uniform: bool,
+    pub hot_share: Option<f64>,
     pub hot_moves_s: Option<f64>,
     pub burst: u32,
     pub hot_balance: bool,
@@ -195,6 +200,10 @@ impl Display for Report {
         let [p50, p99, p999, max] =
             [self.p50_ms, self.p99_ms, self.p999_ms, self.max_ms].map(or_dash);
         writeln!(f, "latency     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")?;
+        if self.failed > 0 && !self.setting.uniform {
+            let (failed, p99) = (self.others_failed, or_dash(self.others_p99_ms));
+            writeln!(f, "            without the hot merchant: {failed} failed, p99 {p99}")?;
+        }
         let [p50, p99] = [self.consumer_p50_ms, self.consumer_p99_ms].map(or_dash);
         writeln!(f, "consumers   p50 {p50}, p99 {p99}")?;
         if let Some(doubt) = self.clock_uncertainty_ms {

@@ -13,7 +13,7 @@ pub use audience::Audience;
 pub use order::{Order, STATES, Waiting};
 pub use payload::{LASTING_BYTES, Label, Payloads, RunId, Update};
 pub use payload::{fingerprint, is_lasting_value, lasting_key, lasting_value};
-pub use traffic::{Arrivals, MERCHANTS, Merchant, Merchants};
+pub use traffic::{Arrivals, HOT_SHARE, Heat, MERCHANTS, Merchant, Merchants};
 
 pub const TABLE: &str = "orders";
 pub const STREAM: &str = "payments";

@@ -9,7 +9,7 @@ use std::time::Duration;
 use kore_model::{Instant, Offset};
 use rand::Rng;
 
-use super::Merchant;
+use super::{Heat, Merchant};
 use crate::verify::Stored;
 
 pub const STATES: u8 = 4;
@@ -20,6 +20,7 @@ const DWELL: Duration = Duration::from_secs(1);
 pub struct Order {
     pub number: u64,
     pub merchant: Merchant,
+    pub heat: Heat,
     /// The state that its next update enters, counted from 0.
     pub state: u8,
     pub status: Option<Stored>,
@@ -30,9 +31,9 @@ pub struct Order {
 impl Order {
     /// Orders made in a run's first second begin part-way through life. Otherwise all would march
     /// in step for ever: a second of nothing but first states, then one of second states.
-    pub fn new(merchant: Merchant, now: Instant, rng: &mut impl Rng) -> Self {
+    pub fn new(merchant: Merchant, heat: Heat, now: Instant, rng: &mut impl Rng) -> Self {
         let state = if now < Instant(0) + DWELL { rng.random_range(0..STATES) } else { 0 };
-        Self { number: rng.random(), merchant, state, status: None, offset: None }
+        Self { number: rng.random(), merchant, heat, state, status: None, offset: None }
     }
 
     pub fn is_finished(&self) -> bool {
@@ -43,20 +44,24 @@ impl Order {
 /// Orders between two states, oldest first. A new order is made only when none here is ready, so
 /// they number about a second's worth of updates.
 #[derive(Debug, Default)]
-pub struct Waiting(VecDeque<(Instant, Order)>);
+pub struct Waiting {
+    /// By [`Heat`].
+    queues: [VecDeque<(Instant, Order)>; 2],
+}
 
 impl Waiting {
     pub fn push(&mut self, now: Instant, order: Order) {
-        self.0.push_back((now + DWELL, order));
+        self.queues[order.heat as usize].push_back((now + DWELL, order));
     }
 
-    pub fn pop_ready(&mut self, now: Instant) -> Option<Order> {
-        self.0.front().filter(|(ready, _)| *ready <= now)?;
-        self.pop()
+    pub fn pop_ready(&mut self, heat: Heat, now: Instant) -> Option<Order> {
+        let queue = &mut self.queues[heat as usize];
+        queue.front().filter(|(ready, _)| *ready <= now)?;
+        queue.pop_front().map(|(_, order)| order)
     }
 
     pub fn pop(&mut self) -> Option<Order> {
-        self.0.pop_front().map(|(_, order)| order)
+        self.queues.iter_mut().find_map(VecDeque::pop_front).map(|(_, order)| order)
     }
 }
 
@@ -72,8 +77,9 @@ mod tests {
         let (mut waiting, mut rng) = (Waiting::default(), SmallRng::seed_from_u64(1));
         let mut by_second = [[0; STATES as usize]; 10];
         for now in (0..10_000_000).step_by(100).map(Instant) {
-            let ready = waiting.pop_ready(now);
-            let mut order = ready.unwrap_or_else(|| Order::new(Merchant::HOT, now, &mut rng));
+            let ready = waiting.pop_ready(Heat::Hot, now);
+            let mut order =
+                ready.unwrap_or_else(|| Order::new(Merchant::HOT, Heat::Hot, now, &mut rng));
             by_second[now.0 as usize / 1_000_000][usize::from(order.state)] += 1;
             order.state += 1;
             if !order.is_finished() {

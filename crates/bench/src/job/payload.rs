@@ -252,7 +252,14 @@ mod tests {
     fn update(state: u8) -> Update {
         let catalog = Catalog::new(512);
         let payloads = Payloads { run: RunId(7), catalog, event_bytes: 300, with_balance: true };
-        let order = Order { number: 1, merchant: Merchant(42), state, status: None, offset: None };
+        let order = Order {
+            number: 1,
+            merchant: Merchant(42),
+            heat: crate::job::Heat::Other,
+            state,
+            status: None,
+            offset: None,
+        };
         payloads.update(&order, Instant(5), &mut rand::rng())
     }
 

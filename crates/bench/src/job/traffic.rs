@@ -9,7 +9,7 @@ use rand_distr::{Exp1, Zipf};
 
 /// One hot merchant, and 100,000 others.
 pub const MERCHANTS: u32 = 100_001;
-const HOT_SHARE: f64 = 0.3;
+pub const HOT_SHARE: f64 = 0.3;
 const ZIPF_EXPONENT: f64 = 0.99;
 /// A burst opens each second, and lasts this long.
 const BURST_US: f64 = 100_000.0;
@@ -24,29 +24,49 @@ impl Merchant {
     pub const HOT: Self = Self(0);
 }
 
+/// Whether an update is the hot merchant's or another's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Heat {
+    Hot,
+    Other,
+}
+
 #[derive(Clone, Copy, Debug)]
 pub enum Merchants {
-    Skewed(Zipf<f64>),
-    /// The same, but another merchant is the hot one after each such span.
-    Moving(Zipf<f64>, Duration),
+    Skewed {
+        hot_share: f64,
+        /// Another merchant becomes the hot one after each such span.
+        moves_every: Option<Duration>,
+        others: Zipf<f64>,
+    },
     Uniform,
 }
 
 impl Merchants {
-    pub fn skewed(moves_every: Option<Duration>) -> Self {
-        let rest = Zipf::new((MERCHANTS - 1).into(), ZIPF_EXPONENT).expect("both are positive");
-        moves_every.map_or(Self::Skewed(rest), |span| Self::Moving(rest, span))
+    pub fn skewed(hot_share: f64, moves_every: Option<Duration>) -> Self {
+        let others = Zipf::new((MERCHANTS - 1).into(), ZIPF_EXPONENT).expect("both are positive");
+        Self::Skewed { hot_share, moves_every, others }
     }
 
-    pub fn draw(&self, now: Instant, rng: &mut impl Rng) -> Merchant {
-        match self {
-            Self::Skewed(_) if rng.random_bool(HOT_SHARE) => Merchant::HOT,
-            Self::Moving(_, span) if rng.random_bool(HOT_SHARE) => {
-                let moves = (now - Instant(0)).div_duration_f64(*span) as u32;
+    /// Drawn for each update, and not for each order. An order whose update fails needs another,
+    /// so a hot merchant whose updates fail would otherwise come to have nearly all the traffic.
+    pub fn draw_heat(&self, rng: &mut impl Rng) -> Heat {
+        match *self {
+            Self::Skewed { hot_share, .. } if rng.random_bool(hot_share) => Heat::Hot,
+            _ => Heat::Other,
+        }
+    }
+
+    /// The merchant of a new order.
+    pub fn draw(&self, heat: Heat, now: Instant, rng: &mut impl Rng) -> Merchant {
+        match (*self, heat) {
+            (Self::Skewed { moves_every: None, .. }, Heat::Hot) => Merchant::HOT,
+            (Self::Skewed { moves_every: Some(span), .. }, Heat::Hot) => {
+                let moves = (now - Instant(0)).div_duration_f64(span) as u32;
                 Merchant(MERCHANTS - 1 - moves % MERCHANTS)
             }
-            Self::Skewed(rest) | Self::Moving(rest, _) => Merchant(rng.sample(rest) as u32),
-            Self::Uniform => Merchant(rng.random_range(0..MERCHANTS)),
+            (Self::Skewed { others, .. }, Heat::Other) => Merchant(rng.sample(others) as u32),
+            (Self::Uniform, _) => Merchant(rng.random_range(0..MERCHANTS)),
         }
     }
 }
@@ -115,9 +135,12 @@ mod tests {
 
     #[test]
     fn one_merchant_takes_three_tenths_and_the_rest_fall_off_by_rank() {
-        let (merchants, mut rng) = (Merchants::skewed(None), SmallRng::seed_from_u64(1));
+        let (merchants, mut rng) = (Merchants::skewed(HOT_SHARE, None), SmallRng::seed_from_u64(1));
         let mut counts = vec![0.0_f64; MERCHANTS as usize];
-        (0..1_000_000).for_each(|_| counts[merchants.draw(Instant(0), &mut rng).0 as usize] += 1.0);
+        for _ in 0..1_000_000 {
+            let heat = merchants.draw_heat(&mut rng);
+            counts[merchants.draw(heat, Instant(0), &mut rng).0 as usize] += 1.0;
+        }
         assert!((counts[0] / 1e6 - HOT_SHARE).abs() < 0.005);
         assert!((counts[1] / counts[10] - 10_f64.powf(ZIPF_EXPONENT)).abs() < 0.5);
     }

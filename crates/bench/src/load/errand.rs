@@ -67,7 +67,7 @@ impl Errand {
 
         let (committed, now) =
             (matches!(answer, Ok((_, Outcome::Committed(_)))), shared.clock.now());
-        tally.lock().ended(intended, committed, now);
+        tally.lock().ended(intended, order.heat, committed, now);
         shared.pauses.iter().for_each(|pauses| pauses.ended(partitions, committed, now));
         match answer {
             Ok((sent, outcome)) => self.follow_up(order, &sent, outcome).await,

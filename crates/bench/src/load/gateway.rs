@@ -74,14 +74,18 @@ impl Gateway {
     /// ahead of it are set aside.
     fn arrive(self: &Arc<Self>, intended: Instant, finished: &mut Vec<Order>, rng: &mut SmallRng) {
         let shared = &self.shared;
+        let heat = shared.merchants.draw_heat(rng);
         if self.in_flight() >= IN_FLIGHT_MAX {
-            return self.tally.lock().ended(intended, false, shared.clock.now());
+            return self.tally.lock().ended(intended, heat, false, shared.clock.now());
         }
         let order = loop {
-            match shared.waiting[self.number].lock().pop_ready(intended) {
+            match shared.waiting[self.number].lock().pop_ready(heat, intended) {
                 Some(order) if order.is_finished() => finished.push(order),
                 Some(order) => break order,
-                None => break Order::new(shared.merchants.draw(intended, rng), intended, rng),
+                None => {
+                    let merchant = shared.merchants.draw(heat, intended, rng);
+                    break Order::new(merchant, heat, intended, rng);
+                }
             }
         };
         tokio::spawn(self.errand(rng).update(order, intended));

@@ -62,7 +62,7 @@ impl Shared {
             merchants: if plan.uniform {
                 Merchants::Uniform
             } else {
-                Merchants::skewed(plan.hot_moves)
+                Merchants::skewed(plan.hot_share, plan.hot_moves)
             },
             burst: plan.burst,
             verifier: Verifier::new(starts, audience, plan.replay).sharing(team.share),

@@ -46,6 +46,11 @@ impl Default for Latencies {
 }
 
 impl Latencies {
+    /// Right to within a few percent, in a few kilobytes.
+    pub fn coarse() -> Self {
+        Self { finite_us: Histogram::new(1).expect("at most 5"), infinite: 0 }
+    }
+
     /// `None` is a refusal or a timeout, which is infinitely slow.
     pub fn record(&mut self, latency: Option<Duration>) {
         match latency {

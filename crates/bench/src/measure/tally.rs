@@ -10,12 +10,17 @@ use kore_model::Instant;
 use serde::{Deserialize, Serialize};
 
 use super::{Bystanders, Latencies, Timeline};
+use crate::job::Heat;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tally {
     measured: Range<Instant>,
     pub commits: u64,
     pub updates: Latencies,
+    /// Those of them that were not the hot merchant's.
+    pub others: Latencies,
+    /// All of them again, by the second in which they were meant to start.
+    pub by_second: Vec<Latencies>,
     pub deliveries: Latencies,
     /// From each update's intended start to its real one: the generator's own share of latency.
     pub lateness: Latencies,
@@ -42,11 +47,15 @@ impl Tally {
         }
     }
 
-    pub fn ended(&mut self, intended: Instant, committed: bool, now: Instant) {
+    pub fn ended(&mut self, intended: Instant, heat: Heat, committed: bool, now: Instant) {
         let latency = committed.then(|| now - intended);
         if self.measured.contains(&intended) {
             self.commits += u64::from(committed && self.measured.contains(&now));
             self.updates.record(latency);
+            self.second((intended - self.measured.start).as_secs() as usize).record(latency);
+            if heat == Heat::Other {
+                self.others.record(latency);
+            }
         }
         self.timeline.record(intended, latency);
         for latencies in [&mut self.recent, &mut self.since_sample, &mut self.since_fault] {
@@ -66,10 +75,21 @@ impl Tally {
     pub fn absorb(&mut self, other: &Self) {
         self.commits += other.commits;
         self.updates.absorb(&other.updates);
+        self.others.absorb(&other.others);
+        for (nth, theirs) in other.by_second.iter().enumerate() {
+            self.second(nth).absorb(theirs);
+        }
         self.deliveries.absorb(&other.deliveries);
         self.lateness.absorb(&other.lateness);
         self.timeline.absorb(&other.timeline);
         self.slowest_bystander = self.slowest_bystander.max(other.slowest_bystander);
+    }
+
+    fn second(&mut self, nth: usize) -> &mut Latencies {
+        if self.by_second.len() <= nth {
+            self.by_second.resize_with(nth + 1, Latencies::coarse);
+        }
+        &mut self.by_second[nth]
     }
 }
 
@@ -81,7 +101,7 @@ mod tests {
     fn a_backlog_at_either_end_adds_nothing_to_the_rate() {
         let mut tally = Tally::new(Instant(10)..Instant(20));
         for (intended, acknowledged) in [(5, 12), (11, 13), (19, 25)] {
-            tally.ended(Instant(intended), true, Instant(acknowledged));
+            tally.ended(Instant(intended), Heat::Hot, true, Instant(acknowledged));
         }
         assert_eq!((tally.commits, tally.updates.count()), (1, 2));
     }

@@ -18,8 +18,14 @@ struct Story {
 
 impl Story {
     fn new() -> Self {
-        let order =
-            Order { number: 1, merchant: Merchant::HOT, state: 0, status: None, offset: None };
+        let order = Order {
+            number: 1,
+            merchant: Merchant::HOT,
+            heat: crate::job::Heat::Hot,
+            state: 0,
+            status: None,
+            offset: None,
+        };
         let audience = Audience::new(GROUPS, None, 1);
         Self { verifier: Verifier::new(&[Offset(0)], audience, true), order }
     }
