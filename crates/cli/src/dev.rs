@@ -28,7 +28,7 @@ Try these in another terminal. Ctrl-C here stops the cluster.
   kore batch --put orders order/7 paid --append payments merchant/3 'order 7 is paid'
   kore table get orders order/7
   kore stream fetch payments
-  kore cluster status";
+  kore cluster status --wait 30s";
 
 /// Run a local cluster of separate processes until Ctrl-C. Other commands find it by themselves
 #[derive(clap::Args)]

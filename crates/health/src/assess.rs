@@ -1,6 +1,7 @@
 //! Finds the problems in the nodes' answers.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId, Placement, Standing};
@@ -13,6 +14,8 @@ use crate::{Cause, Fate, Groups, Problem};
 const INTENT_AGE_MAX: Duration = Duration::from_secs(2);
 /// Further behind its leader than a burst of writes would explain.
 const LAG_ENTRIES_MAX: u64 = 10_000;
+/// The fewest voters of which a majority is left when one stops.
+const VOTERS_MIN: usize = 3;
 
 /// A member, and its status or the reason why it gave none.
 pub type StatusAnswer<'a> = (NodeId, Result<&'a NodeStatus, String>);
@@ -29,39 +32,64 @@ impl Health {
     pub fn is_healthy(&self) -> bool {
         !self.problems.iter().any(Problem::is_fault)
     }
+
+    /// Whether it is healthy, and is not excused by having been set up with too few replicas.
+    pub fn can_stop_any_node(&self) -> bool {
+        self.is_healthy() && self.problems.iter().all(|it| it.cause != Cause::NoRedundancy)
+    }
 }
 
-/// `answers` has one entry for each member that is not retired.
+/// Judges the whole cluster. `answers` has one entry for each member that is not retired.
 pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Health {
-    let survey = Survey::new(map, answers);
-    let mut problems: BTreeMap<Cause, Groups> = BTreeMap::new();
-    if !map.is_formed() {
-        problems.entry(Cause::Forming { nodes_needed: map.settings.nodes }).or_default();
-    }
-    for answer in answers.iter().flat_map(|(_, answer)| answer) {
-        let gauges = [(Resource::Memory, answer.memory), (Resource::Disk, answer.disk)];
-        for (resource, _) in gauges.into_iter().filter(|(_, gauge)| gauge.is_near) {
-            problems.entry(Cause::NearLimit { node: answer.node, resource }).or_default();
-        }
-    }
+    let (mut findings, mut statuses) = (Findings::new(map), BTreeMap::new());
     for (node, answer) in answers {
-        if let Err(why) = answer {
-            let (node, why) = (*node, why.clone());
-            let cause = Cause::Unreachable { node, why, fate: Fate::of(node, map, now) };
-            problems.entry(cause).or_default();
-        }
+        let why = match answer {
+            Ok(status) if status.node == *node => {
+                findings.add(node_causes(status));
+                statuses.insert(*node, *status);
+                continue;
+            }
+            Ok(status) => format!("node {} answers at its address", status.node),
+            Err(why) => why.clone(),
+        };
+        findings.add([Cause::Unreachable { node: *node, why, fate: Fate::of(*node, map, now) }]);
     }
+    let survey = Survey::new(map, statuses);
+    findings.add(survey.broken_links());
     for (group, placement) in map.groups() {
         let is_draining = |node: &NodeId| map.members[node].standing != Standing::Active;
         let draining = placement.holders().filter(is_draining).map(|node| Cause::Draining { node });
-        for cause in survey.causes(group, placement).into_iter().chain(draining) {
-            let groups = problems.entry(cause).or_default();
-            groups.control |= group == GroupId::Control;
-            groups.partitions.extend(group.partition());
-        }
+        findings.add_for(group, survey.causes(group, placement).into_iter().chain(draining));
     }
-    let problems = problems.into_iter().map(|(cause, groups)| Problem { cause, groups });
-    Health { problems: problems.collect(), leaders: survey.leaders }
+    Health { problems: findings.into_problems(), leaders: survey.leaders }
+}
+
+/// The problems that one node can see without asking any other.
+pub fn own_problems(map: &ClusterMap, status: &NodeStatus) -> Vec<Problem> {
+    let (mut findings, node) = (Findings::new(map), status.node);
+    findings.add(node_causes(status));
+    // One for each peer, so that each has its own beginning and end.
+    findings.add(status.silent_peers.iter().map(|&peer| Cause::CutOff { node, peers: vec![peer] }));
+    for replica in &status.replicas {
+        let mut causes = Vec::from_iter(replica_cause(map, node, replica));
+        let is_out = |&voter: &NodeId| match voter == node {
+            true => !takes_part(status, replica),
+            false => status.silent_peers.contains(&voter),
+        };
+        let missing: Vec<_> = replica.voters.iter().copied().filter(is_out).collect();
+        let leads = replica.leader == Some(node);
+        if replica.leader.is_none() && blocks(&missing, &replica.voters) {
+            causes.push(Cause::NoMajority { missing });
+        } else if replica.leader.is_none() || (leads && !replica.serving) {
+            causes.push(Cause::NoLeader);
+        } else if leads {
+            let heard = replica.voters.iter().filter(|it| !status.silent_peers.contains(it));
+            causes.extend(heard.filter_map(|&voter| follower_cause(voter, replica)));
+            causes.extend(has_stuck_intent(replica).then_some(Cause::Undecided));
+        }
+        findings.add_for(replica.group, causes);
+    }
+    findings.into_problems()
 }
 
 /// For each group, the node that says it leads. If two do, the one with the later term.
@@ -75,67 +103,195 @@ pub fn leaders<'a>(statuses: impl Iterator<Item = &'a NodeStatus>) -> BTreeMap<G
     claims.into_iter().map(|(_, group, node)| (group, node)).collect()
 }
 
-/// The nodes' answers, arranged by group.
+/// What is wrong with a node as a whole, by its own account.
+fn node_causes(status: &NodeStatus) -> impl Iterator<Item = Cause> {
+    let node = status.node;
+    let causes = [
+        status.disk_is_hung.then_some(Cause::DiskHung { node }),
+        status.disk_is_full.then_some(Cause::DiskFull { node }),
+        status.is_stopping.then_some(Cause::Stopping { node }),
+        status.memory.is_near.then_some(Cause::NearLimit { node, resource: Resource::Memory }),
+        status.disk.is_near.then_some(Cause::NearLimit { node, resource: Resource::Disk }),
+    ];
+    causes.into_iter().flatten()
+}
+
+/// What is wrong with a replica, by its own account.
+fn replica_cause(map: &ClusterMap, node: NodeId, replica: &ReplicaStatus) -> Option<Cause> {
+    if !replica.waiting_for.is_empty() {
+        let address = map.members.get(&node).map(|it| it.address.clone()).unwrap_or_default();
+        Some(Cause::Waiting { node, address, waiting_for: replica.waiting_for.clone() })
+    } else if replica.restoring {
+        Some(Cause::Restoring { node })
+    } else if replica.on_probation {
+        Some(Cause::CatchingUp { node })
+    } else {
+        (replica.missing_events > 0).then_some(Cause::MissingHistory { node })
+    }
+}
+
+/// What is wrong with a voter, by its leader's account.
+fn follower_cause(node: NodeId, leader: &ReplicaStatus) -> Option<Cause> {
+    if leader.silent_voters.contains(&node) {
+        Some(Cause::NotFollowing { node })
+    } else {
+        leader.lagging_voters.contains(&node).then_some(Cause::CatchingUp { node })
+    }
+}
+
+/// Whether the replica can help its group to commit.
+fn takes_part(status: &NodeStatus, replica: &ReplicaStatus) -> bool {
+    !status.disk_is_hung && replica.waiting_for.is_empty() && !replica.restoring
+}
+
+/// Whether the voters have no majority without those who are missing.
+fn blocks(missing: &[NodeId], voters: &[NodeId]) -> bool {
+    2 * missing.len() >= voters.len()
+}
+
+fn has_stuck_intent(leader: &ReplicaStatus) -> bool {
+    leader.oldest_intent > Some(INTENT_AGE_MAX)
+}
+
+/// Causes, each with the groups that it affects.
+struct Findings(BTreeMap<Cause, Groups>);
+
+impl Findings {
+    fn new(map: &ClusterMap) -> Self {
+        let mut findings = Self(BTreeMap::new());
+        findings
+            .add((!map.is_formed()).then_some(Cause::Forming { nodes_needed: map.settings.nodes }));
+        findings
+    }
+
+    fn add(&mut self, causes: impl IntoIterator<Item = Cause>) {
+        causes.into_iter().for_each(|cause| _ = self.0.entry(cause).or_default());
+    }
+
+    fn add_for(&mut self, group: GroupId, causes: impl IntoIterator<Item = Cause>) {
+        for cause in BTreeSet::from_iter(causes) {
+            let groups = self.0.entry(cause).or_default();
+            groups.control |= group == GroupId::Control;
+            groups.partitions.extend(group.partition());
+        }
+    }
+
+    fn into_problems(self) -> Vec<Problem> {
+        self.0.into_iter().map(|(cause, groups)| Problem { cause, groups }).collect()
+    }
+}
+
+/// The answers of the nodes that gave one, arranged by group.
 struct Survey<'a> {
+    map: &'a ClusterMap,
+    statuses: BTreeMap<NodeId, &'a NodeStatus>,
     replicas: BTreeMap<(GroupId, NodeId), &'a ReplicaStatus>,
     leaders: BTreeMap<GroupId, NodeId>,
-    /// Of the nodes that answered.
-    addresses: BTreeMap<NodeId, &'a str>,
+    /// Whether every partition is meant to outlast a node.
+    is_redundant: bool,
 }
 
 impl<'a> Survey<'a> {
-    fn new(map: &'a ClusterMap, answers: &'a [StatusAnswer]) -> Self {
-        let (mut replicas, mut addresses) = (BTreeMap::new(), BTreeMap::new());
-        for (node, answer) in answers {
-            let Ok(answer) = answer else { continue };
-            addresses.insert(*node, map.members[node].address.as_str());
-            replicas.extend(answer.replicas.iter().map(|it| ((it.group, *node), it)));
+    fn new(map: &'a ClusterMap, statuses: BTreeMap<NodeId, &'a NodeStatus>) -> Self {
+        let mut replicas = BTreeMap::new();
+        for (&node, status) in &statuses {
+            replicas.extend(status.replicas.iter().map(|it| ((it.group, node), it)));
         }
-        let leaders = leaders(answers.iter().flat_map(|(_, answer)| answer).copied());
-        Self { replicas, leaders, addresses }
+        let is_redundant = map.partitions.iter().all(|it| it.replicas.len() >= VOTERS_MIN);
+        Self { map, leaders: leaders(statuses.values().copied()), statuses, replicas, is_redundant }
+    }
+
+    /// Links between running nodes that carry no heartbeats. Two followers need theirs as soon as
+    /// their leader stops. Each is put down to the end that has more of them.
+    fn broken_links(&self) -> Vec<Cause> {
+        // A node sends heartbeats only as its disk syncs.
+        let should_send = |peer| self.statuses.get(peer).is_some_and(|it| !it.disk_is_hung);
+        let mut links: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
+        for (&node, status) in &self.statuses {
+            for &peer in status.silent_peers.iter().filter(|&peer| should_send(peer)) {
+                links.entry(node).or_default().insert(peer);
+                links.entry(peer).or_default().insert(node);
+            }
+        }
+        let mut links = Vec::from_iter(links);
+        links.sort_by_key(|(_, peers)| Reverse(peers.len()));
+        let mut blamed = BTreeSet::new();
+        let blame = |(node, peers): (NodeId, BTreeSet<NodeId>)| {
+            let peers: Vec<_> = peers.difference(&blamed).copied().collect();
+            blamed.insert(node);
+            (!peers.is_empty()).then_some(Cause::CutOff { node, peers })
+        };
+        links.into_iter().filter_map(blame).collect()
     }
 
     fn causes(&self, group: GroupId, placement: &Placement) -> Vec<Cause> {
         let replica = |node: &NodeId| self.replicas.get(&(group, *node)).copied();
         let leader = self.leaders.get(&group).and_then(replica);
         let is_moving = !placement.leaving.is_empty();
+        let voters = leader.map_or(&placement.replicas, |leader| &leader.voters);
+        // A newcomer is meant to be behind while it is a learner, and those who leave still vote.
+        let mut needed = BTreeSet::from_iter(voters);
+        needed.extend(placement.replicas.iter().filter(|_| !is_moving));
+        needed
+            .extend(leader.iter().flat_map(|it| it.silent_voters.iter().chain(&it.lagging_voters)));
+
         let (mut causes, mut missing) =
             (Vec::from_iter(is_moving.then_some(Cause::Moving)), Vec::new());
-        for &node in &placement.replicas {
-            match (self.addresses.get(&node), replica(&node)) {
-                (None, _) => missing.push(node),
-                // A newcomer is meant to be behind, while those who leave still hold the group.
-                (Some(_), _) if is_moving && leader.is_some() => {}
-                (Some(&address), Some(replica)) if !replica.waiting_for.is_empty() => {
-                    missing.push(node);
-                    let waiting_for = replica.waiting_for.clone();
-                    causes.push(Cause::Waiting { node, address: address.into(), waiting_for });
-                }
-                (_, Some(replica)) if replica.restoring => causes.push(Cause::Restoring { node }),
-                (_, Some(replica)) if !is_behind(node, replica, leader) => {
-                    causes.extend(
-                        (replica.missing_events > 0).then_some(Cause::MissingHistory { node }),
-                    );
-                }
-                _ => causes.push(Cause::CatchingUp { node }),
-            }
+        for &node in needed {
+            let is_member = self.map.members.contains_key(&node) && !self.map.is_retired(node);
+            let (takes_part, cause) = match (self.statuses.get(&node), replica(&node)) {
+                // A member that gave no answer has a problem of its own.
+                (None, _) => (
+                    false,
+                    (!is_member || !placement.is_held_by(node)).then_some(Cause::UnderReplicated),
+                ),
+                (Some(_), None) => (false, Some(Cause::CatchingUp { node })),
+                (Some(status), Some(_)) if status.disk_is_hung => (false, None),
+                (Some(status), Some(replica)) => (
+                    takes_part(status, replica),
+                    self.voter_cause(node, replica, leader, is_moving),
+                ),
+            };
+            missing.extend((!takes_part && voters.contains(&node)).then_some(node));
+            causes.extend(cause);
         }
-        missing.sort_unstable();
         match leader {
-            _ if 2 * missing.len() >= placement.replicas.len() => {
-                causes.push(Cause::NoMajority { missing })
+            _ if blocks(&missing, voters) => causes.push(Cause::NoMajority { missing }),
+            Some(leader) if leader.serving => {
+                causes.extend(has_stuck_intent(leader).then_some(Cause::Undecided));
             }
-            None => causes.push(Cause::NoLeader),
-            Some(led) if led.oldest_intent > Some(INTENT_AGE_MAX) => causes.push(Cause::Undecided),
-            Some(_) => {}
+            _ => causes.push(Cause::NoLeader),
+        }
+        if voters.len() < VOTERS_MIN {
+            causes.push(if self.is_redundant {
+                Cause::UnderReplicated
+            } else {
+                Cause::NoRedundancy
+            });
         }
         causes
     }
-}
 
-fn is_behind(node: NodeId, replica: &ReplicaStatus, leader: Option<&ReplicaStatus>) -> bool {
-    leader.is_some_and(|leader| {
-        let lag = leader.applied_index.saturating_sub(replica.applied_index);
-        lag > LAG_ENTRIES_MAX || !leader.voters.contains(&node)
-    })
+    fn voter_cause(
+        &self,
+        node: NodeId,
+        replica: &ReplicaStatus,
+        leader: Option<&ReplicaStatus>,
+        is_moving: bool,
+    ) -> Option<Cause> {
+        // Those who leave keep the old events until the newcomers have them.
+        let is_expected =
+            |cause: &Cause| is_moving && matches!(cause, Cause::MissingHistory { .. });
+        let own = replica_cause(self.map, node, replica).filter(|cause| !is_expected(cause));
+        own.or_else(|| {
+            let leader = leader?;
+            let lag = leader.applied_index.saturating_sub(replica.applied_index);
+            let is_behind = lag > LAG_ENTRIES_MAX || !leader.voters.contains(&node);
+            // Its own word is newer than its leader's, which may be a second old.
+            let has_left = replica.leader != leader.leader;
+            follower_cause(node, leader)
+                .or(is_behind.then_some(Cause::CatchingUp { node }))
+                .or(has_left.then_some(Cause::NotFollowing { node }))
+        })
+    }
 }

@@ -41,6 +41,26 @@ pub enum Cause {
         #[serde(flatten)]
         fate: Fate,
     },
+    DiskHung {
+        node: NodeId,
+    },
+    DiskFull {
+        node: NodeId,
+    },
+    /// Heartbeats do not get through between the node and these peers, in one direction or both.
+    CutOff {
+        node: NodeId,
+        peers: Vec<NodeId>,
+    },
+    Stopping {
+        node: NodeId,
+    },
+    /// The node is a voter, and does not answer the groups' leaders.
+    NotFollowing {
+        node: NodeId,
+    },
+    /// The groups have fewer voters than they are meant to, or count on a retired one.
+    UnderReplicated,
     NearLimit {
         node: NodeId,
         resource: Resource,
@@ -59,6 +79,8 @@ pub enum Cause {
         node: NodeId,
     },
     Moving,
+    /// The cluster is set up with too few replicas to outlast any node.
+    NoRedundancy,
 }
 
 /// A set of Raft groups. It is empty for a problem of a whole node.
@@ -69,10 +91,18 @@ pub struct Groups {
 }
 
 impl Problem {
-    /// The others are things that the cluster is meant to do.
+    /// Whether it makes the cluster unhealthy. The others are things that it is meant to do.
     pub fn is_fault(&self) -> bool {
-        use Cause::{Draining, Moving, Unreachable};
-        !matches!(self.cause, Draining { .. } | Moving | Unreachable { fate: Fate::Replaced, .. })
+        use Cause::{Draining, Moving, NoRedundancy, Unreachable};
+        !matches!(
+            self.cause,
+            Draining { .. } | Moving | NoRedundancy | Unreachable { fate: Fate::Replaced, .. }
+        )
+    }
+
+    /// The first line of its text, without the advice.
+    pub fn summary(&self) -> String {
+        self.to_string().lines().next().unwrap_or_default().into()
     }
 }
 
@@ -101,6 +131,30 @@ impl Display for Problem {
             }
             Cause::Unreachable { node, why, fate } => {
                 write!(f, "Node {node} is unreachable: {why}.\n  {fate}")
+            }
+            Cause::DiskHung { node } => {
+                write!(f, "Node {node}'s disk has not finished a write for over two seconds.\n  ")?;
+                write!(f, "Its replicas take no part until it does.")
+            }
+            Cause::DiskFull { node } => {
+                write!(f, "Node {node}'s disk is full, so it refuses new data.\n  ")?;
+                write!(f, "Make room on it, or drop data.")
+            }
+            Cause::CutOff { node, peers } => {
+                write!(f, "Node {node} has lost contact with {}.\n  ", nodes(peers))?;
+                write!(f, "If they are running, check the network between them.")
+            }
+            Cause::Stopping { node } => write!(f, "Node {node} is stopping."),
+            Cause::NotFollowing { node } => {
+                write!(f, "Node {node} does not answer its leader in {groups}.")
+            }
+            Cause::UnderReplicated => {
+                write!(f, "Too few voters to spare one in {groups}.\n  ")?;
+                write!(f, "The cluster adds more by itself, if it has nodes for them.")
+            }
+            Cause::NoRedundancy => {
+                write!(f, "Fewer than three replicas in {groups}.\n  ")?;
+                write!(f, "They are unavailable while a node that holds them is stopped.")
             }
             Cause::NearLimit { node, resource } => {
                 write!(

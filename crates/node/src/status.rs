@@ -5,10 +5,32 @@ use std::time::Duration;
 use kore_control::GroupId;
 use kore_model::NodeId;
 
+use crate::turn::Turn;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     pub replicas: Vec<ReplicaStatus>,
     pub intake: Intake,
+    /// A write to its log has waited for over two seconds.
+    pub disk_is_hung: bool,
+    pub disk_is_full: bool,
+    /// It has been told to stop, and is handing over what it leads.
+    pub is_stopping: bool,
+    /// The peers whose heartbeats it should get, and has not for two seconds.
+    pub silent_peers: Vec<NodeId>,
+}
+
+impl Status {
+    pub(crate) fn new(replicas: Vec<ReplicaStatus>, turn: &Turn) -> Self {
+        Self {
+            replicas,
+            intake: turn.node.intake,
+            disk_is_hung: turn.is_stalled(),
+            disk_is_full: turn.node.disk_full,
+            is_stopping: turn.node.stopping,
+            silent_peers: Vec::new(),
+        }
+    }
 }
 
 /// What has been fetched of peers' checkpoints since the process started.
@@ -33,6 +55,14 @@ pub struct ReplicaStatus {
     pub waiting_for: Vec<NodeId>,
     /// It follows the log, but its disk does not yet have the state before that.
     pub restoring: bool,
+    /// It has restarted, and may not stand for election until it has caught up.
+    pub on_probation: bool,
+    /// It leads, and takes requests.
+    pub serving: bool,
+    /// If it leads: the voters that have not answered it for a second.
+    pub silent_voters: Vec<NodeId>,
+    /// If it leads: the voters that are over a second behind.
+    pub lagging_voters: Vec<NodeId>,
     /// Of rows and request IDs.
     pub bytes: u64,
     pub keys: u64,

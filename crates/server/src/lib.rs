@@ -27,6 +27,7 @@ mod kafka_door;
 mod machine;
 mod metrics;
 mod node;
+mod outage_log;
 mod pace;
 mod peer;
 mod planning;

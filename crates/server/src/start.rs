@@ -23,7 +23,7 @@ use crate::node::Node;
 use crate::pace::Servant;
 use crate::peer::Fence;
 use crate::threads::{self, Runtimes};
-use crate::{Error, ServeArgs, clock, joining, machine, planning, stopping};
+use crate::{Error, ServeArgs, clock, joining, machine, outage_log, planning, stopping};
 
 /// For all shards together: a second or so at full load. Less under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
@@ -140,6 +140,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     runtimes.clients.spawn(node.bells.clone().ring());
     runtimes.clients.spawn(node.bells.clone().sweep_boards());
     runtimes.clients.spawn(planning::run(node.clone()));
+    runtimes.clients.spawn(outage_log::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
     runtimes.peers.spawn(announce_when_ready(node.clone(), address, kafka_address));
     Ok(node)

@@ -57,6 +57,13 @@ pub struct NodeStatus {
     pub transfers_finished: u64,
     /// Those that threw away what they had, and started again.
     pub transfers_restarted: u64,
+    /// A write to its log has waited for over two seconds.
+    pub disk_is_hung: bool,
+    pub disk_is_full: bool,
+    /// It has been told to stop, and is handing over what it leads.
+    pub is_stopping: bool,
+    /// The peers whose heartbeats it should get, and has not for two seconds.
+    pub silent_peers: Vec<NodeId>,
 }
 
 /// In bytes.
@@ -81,6 +88,14 @@ pub struct ReplicaStatus {
     pub waiting_for: Vec<NodeId>,
     /// It follows the log, but its disk does not yet have the state before that.
     pub restoring: bool,
+    /// It has restarted, and may not stand for election until it has caught up.
+    pub on_probation: bool,
+    /// It leads, and takes requests.
+    pub serving: bool,
+    /// If it leads: the voters that have not answered it for a second.
+    pub silent_voters: Vec<NodeId>,
+    /// If it leads: the voters that are over a second behind.
+    pub lagging_voters: Vec<NodeId>,
     /// Events that it should hold, and has yet to get from other replicas.
     pub missing_events: u64,
     /// Of rows and request IDs.
@@ -220,6 +235,10 @@ impl From<NodeStatus> for pb::NodeStatus {
             transferred_bytes: status.transferred_bytes,
             transfers_finished: status.transfers_finished,
             transfers_restarted: status.transfers_restarted,
+            disk_is_hung: status.disk_is_hung,
+            disk_is_full: status.disk_is_full,
+            is_stopping: status.is_stopping,
+            silent_peers: node_numbers(&status.silent_peers),
         }
     }
 }
@@ -236,6 +255,10 @@ impl From<pb::NodeStatus> for NodeStatus {
             transferred_bytes: status.transferred_bytes,
             transfers_finished: status.transfers_finished,
             transfers_restarted: status.transfers_restarted,
+            disk_is_hung: status.disk_is_hung,
+            disk_is_full: status.disk_is_full,
+            is_stopping: status.is_stopping,
+            silent_peers: nodes(status.silent_peers),
         }
     }
 }
@@ -267,6 +290,10 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
             request_ids: replica.request_ids,
             intents: replica.intents,
             restoring: replica.restoring,
+            on_probation: replica.on_probation,
+            serving: replica.serving,
+            silent_voters: node_numbers(&replica.silent_voters),
+            lagging_voters: node_numbers(&replica.lagging_voters),
             missing_events: replica.missing_events,
             bytes: replica.bytes,
             oldest_intent_ms: replica.oldest_intent.map(millis),
@@ -292,6 +319,10 @@ impl From<pb::ReplicaStatus> for ReplicaStatus {
             request_ids: replica.request_ids,
             intents: replica.intents,
             restoring: replica.restoring,
+            on_probation: replica.on_probation,
+            serving: replica.serving,
+            silent_voters: nodes(replica.silent_voters),
+            lagging_voters: nodes(replica.lagging_voters),
             missing_events: replica.missing_events,
             bytes: replica.bytes,
             oldest_intent: replica.oldest_intent_ms.map(Duration::from_millis),

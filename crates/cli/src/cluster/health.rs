@@ -1,6 +1,7 @@
 //! A cluster at a glance: a line for each node, and one for each kind of trouble.
 
 use std::fmt;
+use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use kore_client::{ClusterStatus, Gauge, MemberStatus, NodeStatus, ReplicaStatus};
@@ -9,12 +10,45 @@ use kore_health::Problem;
 use kore_model::NodeId;
 use serde::Serialize;
 
-use crate::output::{columns, count, or_dash};
+use crate::connection::Connection;
+use crate::failure::{Failure, Kind};
+use crate::output::{Output, columns, count, or_dash};
+
+const POLL: Duration = Duration::from_millis(250);
+
+/// Prints the status once the cluster is healthy or `wait` is over, and fails unless it is healthy.
+pub async fn show(connection: &Connection, wait: Duration, output: Output) -> Result<(), Failure> {
+    let began = Instant::now();
+    let health = loop {
+        let is_last = began.elapsed() >= wait;
+        match connection.open().await {
+            Ok(client) => {
+                let health = Health::of(&client.status().await);
+                if health.healthy || is_last {
+                    break health;
+                }
+            }
+            Err(failure) if is_last => return Err(failure),
+            Err(_) => {}
+        }
+        tokio::time::sleep(POLL).await;
+    };
+    let printed = output.print(&health);
+    // The verdict comes first: a reader that has had enough, as `head` does, must not make it a pass.
+    match health.problems.iter().find(|problem| problem.is_fault()) {
+        None => Ok(printed?),
+        Some(worst) => Err(Failure::new(Kind::Failed, "the cluster is not healthy")
+            .advise(worst.summary())
+            .after_result()),
+    }
+}
 
 #[derive(Serialize)]
 pub struct Health {
     cluster: String,
     healthy: bool,
+    /// The same as `healthy`, unless the cluster is set up with fewer than three replicas.
+    can_stop_any_node: bool,
     partitions: u32,
     control_leader: Option<NodeId>,
     nodes: Vec<Node>,
@@ -50,6 +84,7 @@ impl Health {
         Self {
             cluster: status.map.cluster.to_string(),
             healthy: health.is_healthy(),
+            can_stop_any_node: health.can_stop_any_node(),
             partitions: status.map.settings.partitions,
             control_leader: leaders.get(&GroupId::Control).copied(),
             nodes: status.members.iter().map(node).collect(),

@@ -4,11 +4,11 @@ mod health;
 mod members;
 
 use std::fmt;
+use std::time::Duration;
 
 use kore_control::Standing;
 use serde::Serialize;
 
-use self::health::Health;
 use self::members::Target;
 use crate::connection::Connection;
 use crate::failure::{CHECK_NODES, Failure, Kind};
@@ -21,8 +21,15 @@ lose acknowledged writes for good. Starting the nodes that it waits for is alway
 #[derive(clap::Subcommand)]
 pub enum Verb {
     /// Show the nodes, and what is unhealthy and why
-    #[command(after_help = "Example:\n  kore cluster status")]
-    Status,
+    ///
+    /// The exit code is 0 only if the cluster is healthy: every partition can commit, and any one
+    /// node can be stopped now.
+    #[command(after_help = "Examples:\n  kore cluster status\n  kore cluster status --wait 5m")]
+    Status {
+        /// Keep asking until the cluster is healthy, for at most this long
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        wait: Option<Duration>,
+    },
     /// Move all of a node's replicas to other nodes, and give it no more
     #[command(after_help = "Example:\n  kore cluster drain 4")]
     Drain(Target),
@@ -59,9 +66,8 @@ pub enum Verb {
 impl Verb {
     pub async fn run(self, connection: &Connection, output: Output) -> Result<(), Failure> {
         match self {
-            Self::Status => {
-                let status = connection.open().await?.status().await;
-                Ok(output.print(&Health::of(&status))?)
+            Self::Status { wait } => {
+                health::show(connection, wait.unwrap_or_default(), output).await
             }
             Self::Drain(node) => {
                 node.set_standing(Standing::Draining, &connection.open().await?, output).await

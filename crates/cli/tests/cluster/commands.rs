@@ -173,13 +173,13 @@ async fn stored_bytes_come_back_whole_in_json_and_never_command_the_terminal() {
 async fn status_is_short_and_names_a_dead_node() {
     let mut kore = Kore::start(3).await;
     kore.settle().await;
-    let status = kore.run("cluster status");
+    let status = kore.run("cluster status --wait 60s");
     assert!(status.text().contains("is healthy: 3 nodes, 5 partitions"), "{status:?}");
     assert_eq!(status.text().lines().count(), 6);
 
     kore.nodes.kill(1);
     until("the others lead, and only the dead node is a problem", async || {
-        let status = kore.run("cluster status --json").json();
+        let status = kore.run("cluster status --json").status();
         assert_eq!(
             (&status["healthy"], &status["nodes"][1]["state"]),
             (&json!(false), &json!("unreachable"))

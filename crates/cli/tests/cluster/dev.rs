@@ -27,7 +27,7 @@ impl Dev {
         for line in BufReader::new(process.stderr.take().unwrap()).lines().map(Result::unwrap) {
             eprintln!("{line}");
             suggestions.extend(line.strip_prefix("  kore ").map(String::from));
-            if line.ends_with("cluster status") {
+            if line.contains("cluster status") {
                 break;
             }
         }

@@ -73,7 +73,7 @@ async fn every_disk_is_replaced_in_turn_under_load() {
         kore.nodes.restart(node).unwrap();
         kore.settle().await;
         until("it is healthy", async || {
-            kore.run("cluster status --json").json()["healthy"] == true
+            kore.run("cluster status --json").status()["healthy"] == true
         })
         .await;
     }

@@ -15,6 +15,7 @@ mod framed;
 mod generators;
 mod greed;
 mod groups;
+mod health;
 mod history;
 mod http;
 mod identity;

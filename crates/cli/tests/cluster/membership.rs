@@ -16,7 +16,7 @@ fn run(kore: &Kore, line: &str) -> Finished {
 
 async fn until_at_rest(kore: &Kore, nodes: usize) {
     until("that many nodes hold replicas, and nothing moves", async || {
-        let health = run(kore, "cluster status --json").json();
+        let health = run(kore, "cluster status --json").status();
         let all = health["nodes"].as_array().unwrap().iter();
         let holders = all.filter(|node| node["replicas"].as_u64() > Some(0)).count();
         let is_moving =
@@ -80,7 +80,7 @@ async fn a_dead_node_is_replaced_with_no_operator_and_may_come_back() {
     load.advance().await;
     kore.nodes.kill(0);
     until_at_rest(&kore, 3).await;
-    assert!(run(&kore, "cluster status").text().contains("It holds nothing"));
+    assert!(run(&kore, "cluster status --wait 60s").text().contains("It holds nothing"));
 
     // Every partition now needs its new replica.
     kore.nodes.kill(1);

@@ -136,7 +136,7 @@ async fn it_delays_no_other_event_and_is_settled_after_its_coordinator_dies() {
     assert!(kore.replica(3, 3).await.oldest_intent > Some(BRIEFLY));
     assert!(
         kore.run("cluster status")
-            .text()
+            .stdout
             .contains("Undecided batches hold keys in 1 partition (3)")
     );
 

@@ -8,6 +8,7 @@ mod election;
 mod flow;
 mod followers;
 mod handover;
+mod in_sync;
 mod inquiry;
 mod lineage;
 mod log;
@@ -31,6 +32,7 @@ pub(crate) use self::anchor::{Anchor, Summary};
 pub(crate) use self::election::RAFT_TICK;
 use self::election::{ELECTION_TICKS, Election, HEARTBEAT_TICKS};
 use self::handover::{Fitness, Handover};
+use self::in_sync::InSync;
 pub(crate) use self::log::Log;
 use self::message::RaftMessage;
 pub(crate) use self::message::{LogEntry, Message};
@@ -55,6 +57,7 @@ pub(crate) struct Replica {
     election: Election,
     handover: Handover,
     roll_call: RollCall,
+    in_sync: InSync,
     unsynced: VecDeque<Unsynced>,
     /// The one that a restart would bring back, until this chunk is synced.
     old_roster: Option<(Roster, Chunk)>,
@@ -115,6 +118,7 @@ impl Replica {
             election: Election::default(),
             handover: Handover::default(),
             roll_call: RollCall::default(),
+            in_sync: InSync::default(),
             unsynced: VecDeque::new(),
             old_roster: None,
             commits: Metronome::default(),
@@ -191,6 +195,7 @@ impl Replica {
         self.poll(turn);
         self.handover.age(self.raft.lead_transferee.is_some());
         self.tick_election(turn);
+        self.in_sync.tick(self.tip().index, turn.now.instant);
         self.applied_by_last_tick = self.applied();
         self.evict(crowded, turn);
     }
@@ -243,6 +248,10 @@ impl Replica {
             learners,
             waiting_for: self.waiting_for(turn),
             restoring: self.is_restoring(),
+            on_probation: !self.is_proven(),
+            serving: self.established_term().is_some(),
+            silent_voters: self.silent_voters(turn),
+            lagging_voters: self.lagging_voters(),
             bytes: 0,
             keys: 0,
             request_ids: 0,
@@ -259,6 +268,11 @@ impl Replica {
         let floor = self.probation.as_ref().map(|probation| probation.floor);
         if floor == Some(None) || turn.is_stalled() {
             return;
+        }
+        if let MessageType::MsgHeartbeatResponse | MessageType::MsgAppendResponse = message.msg_type
+            && message.term == self.raft.term
+        {
+            self.in_sync.note_answer(from, turn.now.instant);
         }
         let is_canvass = matches!(
             message.msg_type,

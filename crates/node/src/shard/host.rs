@@ -184,6 +184,7 @@ impl Host {
             oldest_intent: now.zip(census.oldest_intent).map(|(now, since)| now - since),
             records: census.records as u64,
             requests: self.requests,
+            serving: self.tenure.is_some(),
             ..self.replica.status(turn)
         }
     }

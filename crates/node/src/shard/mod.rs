@@ -157,7 +157,7 @@ impl Shard {
                 let hosted = self.hosts.iter().map(|host| host.status(turn));
                 let replicas =
                     hosted.chain(self.ceded.values().map(|it| it.status.clone())).collect();
-                let status = Status { replicas, intake: turn.node.intake };
+                let status = Status::new(replicas, turn);
                 turn.effects.push(Effect::Status { caller, status });
             }
             Input::Cede { to, is_pressed } => self.cede(to, is_pressed, turn),

@@ -126,7 +126,8 @@ impl Steward {
             }
             Input::Status { caller } => {
                 let replicas = self.control.replica.iter().map(|it| it.status(turn)).collect();
-                let status = Status { replicas, intake: turn.node.intake };
+                let silent_peers = self.neighbours.silent(turn.now.instant);
+                let status = Status { silent_peers, ..Status::new(replicas, turn) };
                 turn.effects.push(Effect::Status { caller, status });
             }
             Input::ShortOf(resource) => self.pleas.plead(resource, turn),

@@ -17,6 +17,9 @@ use crate::turn::{Metronome, Turn};
 
 /// A peer that has been silent for this long has no say in the time.
 const SILENCE: Duration = Duration::from_secs(3);
+/// Status names a peer that has been silent for this long. Heartbeats wait for the disk, so this is
+/// as long as a disk may take.
+const REPORTED_SILENCE: Duration = Duration::from_secs(2);
 /// The least gap between two maps sent to a peer that is behind.
 const MAP_PERIOD: Duration = Duration::from_millis(200);
 
@@ -66,6 +69,13 @@ impl Neighbours {
 
     pub fn is_placed(&self, peer: NodeId) -> bool {
         self.placed.contains(&peer)
+    }
+
+    /// The peers whose heartbeats we should get, and lately have not.
+    pub fn silent(&self, now: Instant) -> Vec<NodeId> {
+        let last = |node| self.peers.get(node).and_then(|peer| peer.last);
+        let is_heard = |node| last(node).is_some_and(|(heard, _)| now - heard <= REPORTED_SILENCE);
+        self.placed.iter().filter(|&node| !is_heard(node)).copied().collect()
     }
 
     pub fn witness(&mut self, peer: NodeId) -> &mut Witness {

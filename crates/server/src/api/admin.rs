@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use kore_model::PartitionId;
+use kore_node::Status;
 use kore_wire::{Description, NodeStatus, ReplicaStatus};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -26,6 +27,10 @@ pub async fn status(node: &Node) -> NodeStatus {
     // Second, so that a replica that is no longer restoring has its holes counted.
     let missing = node.events.missing();
     let intakes: Vec<_> = statuses.iter().map(|status| status.intake).collect();
+    let any = |holds: fn(&Status) -> bool| statuses.iter().any(holds);
+    let (disk_is_hung, disk_is_full, is_stopping) =
+        (any(|it| it.disk_is_hung), any(|it| it.disk_is_full), any(|it| it.is_stopping));
+    let silent_peers = statuses.iter().flat_map(|it| &it.silent_peers).copied().collect();
     let replicas = statuses.into_iter().flat_map(|status| status.replicas);
     let mut replicas: Vec<_> = replicas.map(|replica| replica_status(replica, &missing)).collect();
     replicas.sort_unstable_by_key(|replica| replica.group);
@@ -43,6 +48,10 @@ pub async fn status(node: &Node) -> NodeStatus {
         transferred_bytes: intakes.iter().map(|intake| intake.bytes).sum(),
         transfers_finished: intakes.iter().map(|intake| intake.finished).sum(),
         transfers_restarted: intakes.iter().map(|intake| intake.restarted).sum(),
+        disk_is_hung,
+        disk_is_full,
+        is_stopping,
+        silent_peers,
     }
 }
 
@@ -64,6 +73,10 @@ fn replica_status(
         request_ids: replica.request_ids,
         intents: replica.intents,
         restoring: replica.restoring,
+        on_probation: replica.on_probation,
+        serving: replica.serving,
+        silent_voters: replica.silent_voters,
+        lagging_voters: replica.lagging_voters,
         missing_events: missing.copied().unwrap_or(0),
         bytes: replica.bytes,
         oldest_intent: replica.oldest_intent,

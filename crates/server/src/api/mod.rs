@@ -38,6 +38,7 @@ use tonic::codegen::http::Response;
 use tonic::transport::Server;
 use tower::util::MapResponseLayer;
 
+pub use self::admin::status;
 use self::backlog::Backlog;
 use self::borrow::Silences;
 pub use self::front::{Connection, ConnectionId, Front};

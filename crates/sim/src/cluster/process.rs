@@ -8,7 +8,7 @@ use std::time::Duration;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{NodeId, Resource};
 use kore_node::{
-    Caller, Config, DiskState, Effect, Incarnation, Input, ReplicaStatus, Worker, WorkerId,
+    Caller, Config, DiskState, Effect, Incarnation, Input, ReplicaStatus, Status, Worker, WorkerId,
 };
 use kore_storage::EventStore;
 use kore_wire::{Description, Leadership};
@@ -133,18 +133,22 @@ impl Cluster {
 
     /// What the host would tell an operator: nothing, if it has no process.
     pub fn status(&mut self, host: HostId) -> Vec<ReplicaStatus> {
+        let replicas = self.worker_statuses(host).into_iter().flat_map(|status| status.replicas);
+        replicas.map(|it| (it.group, it)).collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+
+    pub fn worker_statuses(&mut self, host: HostId) -> Vec<Status> {
         let (now, mut effects) = (self.clocks(host), Vec::new());
         if let Life::Running(process) = &mut self[host].life {
             for thread in &mut process.threads {
                 thread.worker.step(now, Input::Status { caller: Caller(0) }, &mut effects);
             }
         }
-        let replicas = |effect| match effect {
-            Effect::Status { status, .. } => status.replicas,
+        let status = |effect| match effect {
+            Effect::Status { status, .. } => status,
             effect => panic!("asking for status did {effect:?}"),
         };
-        let replicas = effects.into_iter().flat_map(replicas);
-        replicas.map(|it| (it.group, it)).collect::<BTreeMap<_, _>>().into_values().collect()
+        effects.into_iter().map(status).collect()
     }
 
     /// An operator vouches for the host's disk.

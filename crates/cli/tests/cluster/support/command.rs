@@ -63,6 +63,14 @@ impl Finished {
         serde_json::from_str(self.text()).unwrap()
     }
 
+    /// What `cluster status --json` printed, once its exit code is known to agree with its verdict.
+    #[track_caller]
+    pub fn status(&self) -> Value {
+        let status: Value = serde_json::from_str(&self.stdout).unwrap();
+        assert_eq!(self.code, i32::from(status["healthy"] != true), "{self:?}");
+        status
+    }
+
     /// Checks the exit code, and that stderr says all of this.
     #[track_caller]
     pub fn failed(&self, code: i32, phrases: &[&str]) {

@@ -1,0 +1,37 @@
+//! `kore cluster status` is the gate for a rolling restart, and a node logs its outages.
+
+use std::fs::read_to_string;
+
+use kore_local::Options;
+
+use crate::support::{Kore, until};
+
+#[tokio::test]
+async fn an_outage_fails_the_status_and_is_logged_once_at_each_end() {
+    let mut kore = Kore::start_with(Options { partitions: 64, ..Kore::options(3) }).await;
+    assert_eq!(kore.run("cluster status --wait 60s --json").status()["can_stop_any_node"], true);
+    let log = kore.nodes.log_file(0);
+    let count = |phrase: &str| read_to_string(&log).unwrap().matches(phrase).count();
+    let (began, ended) = ("problem began: No majority in", "problem ended: No majority in");
+    until("the start is over", async || count("problem began") == count("problem ended")).await;
+    let earlier = count(began);
+
+    [1, 2].into_iter().for_each(|node| kore.nodes.freeze(node));
+    until("the outage is logged", async || count(began) > earlier).await;
+    assert!(count("Requests there wait for the return of nodes 2, 3.") > 0);
+    let status = format!("cluster status --servers {}", kore.nodes.address(0));
+    kore.run(&status).failed(1, &["not healthy", "No majority in 64 partitions"]);
+    assert_eq!(count(began), earlier + 1);
+
+    [1, 2].into_iter().for_each(|node| kore.nodes.thaw(node));
+    kore.run("cluster status --wait 60s").text();
+    until("its end is logged", async || count(ended) == count(began)).await;
+}
+
+#[tokio::test]
+async fn a_lone_node_is_healthy_and_says_that_it_cannot_be_stopped() {
+    let kore = Kore::start(1).await;
+    let status = kore.run("cluster status --wait 60s --json").status();
+    assert_eq!((&status["healthy"], &status["can_stop_any_node"]), (&true.into(), &false.into()));
+    assert_eq!(status["problems"][0]["kind"], "no_redundancy");
+}

@@ -1,0 +1,57 @@
+//! Which voters a leader could count on now: what Kafka calls the in-sync replicas.
+//!
+//! Only status depends on this. Raft's own record of a follower never ages, so on an idle
+//! partition it shows a follower that was cut off an hour ago as fully caught up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kore_model::{Instant, NodeId};
+
+use super::Replica;
+use crate::turn::{Metronome, Turn};
+
+/// Ten heartbeats, and longer than a follower waits before it calls an election.
+const WINDOW: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct InSync {
+    /// When each follower last answered us as its leader, which shows that the link works both ways.
+    answered: BTreeMap<NodeId, Instant>,
+    /// The end of our log at the last two samples, oldest first.
+    log_ends: [u64; 2],
+    samples: Metronome,
+}
+
+impl InSync {
+    pub fn note_answer(&mut self, follower: NodeId, now: Instant) {
+        self.answered.insert(follower, now);
+    }
+
+    pub fn tick(&mut self, log_end: u64, now: Instant) {
+        if self.samples.is_due(now, WINDOW) {
+            self.log_ends = [self.log_ends[1], log_end];
+        }
+    }
+}
+
+impl Replica {
+    /// The voters that have not answered within the window. Empty unless we lead.
+    pub(super) fn silent_voters(&self, turn: &Turn) -> Vec<NodeId> {
+        let is_recent = |&answered: &Instant| turn.now.instant - answered <= WINDOW;
+        let is_silent = |voter: &NodeId| !self.in_sync.answered.get(voter).is_some_and(is_recent);
+        self.voters_led().filter(|&voter| voter != turn.id()).filter(is_silent).collect()
+    }
+
+    /// The voters that have yet to sync what our log held one to two windows ago. Empty unless we
+    /// lead.
+    pub(super) fn lagging_voters(&self) -> Vec<NodeId> {
+        let due = self.in_sync.log_ends[0].min(self.tip().index).max(1);
+        let matched = |voter: NodeId| self.raft.prs().get(voter.0.into()).map(|it| it.matched);
+        self.voters_led().filter(|&voter| matched(voter) < Some(due)).collect()
+    }
+
+    fn voters_led(&self) -> impl Iterator<Item = NodeId> {
+        self.roster().electors().filter(|_| self.is_leader())
+    }
+}

@@ -1,0 +1,201 @@
+//! Healthy means that every partition can commit, and that any one node can be stopped now.
+
+use std::time::Duration;
+
+use kore_control::{Amendment, GroupId, Standing};
+use kore_health::{Cause, Health, assess, own_problems};
+use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_node::Status;
+use kore_sim::{FOR_EVER, HostId, Judgement, PATIENCE, Shape, TABLE, World, wall_clock};
+use kore_wire::{NodeStatus, ReplicaStatus, pb};
+
+const A: HostId = HostId(0);
+const B: HostId = HostId(1);
+const C: HostId = HostId(2);
+const GROUP: GroupId = GroupId::Partition(PartitionId(0));
+/// The oldest that status's evidence can be, and a little more.
+const NOTICE: Duration = Duration::from_millis(2200);
+const LONG: Duration = Duration::from_secs(10);
+
+#[test]
+fn a_node_that_is_cut_off_shows_though_nothing_is_written() -> Judgement {
+    let mut world = healthy(3)?;
+    world.cluster.isolate(C);
+    world.run_for(Duration::from_millis(1100))?;
+    assert!(!health(&mut world).is_healthy());
+    world.run_for(NOTICE)?;
+    let (node, peers) = (node(&world, C), vec![node(&world, A), node(&world, B)]);
+    let cut_off = Cause::CutOff { node, peers: peers.clone() };
+    assert_eq!(causes(&mut world), [cut_off, Cause::NotFollowing { node }]);
+
+    let own = own_problems(&world.cluster.map().clone(), &status(&mut world, C));
+    assert_eq!(own[0].cause, Cause::NoMajority { missing: peers });
+    world.cluster.network.heal();
+    recovers(&mut world)
+}
+
+#[test]
+fn a_follower_whose_answers_are_lost_shows() -> Judgement {
+    let mut world = healthy(3)?;
+    world.cluster.network.cut_one_way(C, A);
+    world.run_for(Duration::from_millis(1100))?;
+    assert_eq!(causes(&mut world), [Cause::NotFollowing { node: node(&world, C) }]);
+    Ok(())
+}
+
+/// Every leader has both its followers, but they could not elect another.
+#[test]
+fn a_broken_link_between_two_followers_shows() -> Judgement {
+    let mut world = healthy(3)?;
+    world.cluster.network.cut(B, C);
+    world.run_for(NOTICE)?;
+    let cut_off = Cause::CutOff { node: node(&world, B), peers: vec![node(&world, C)] };
+    assert_eq!(causes(&mut world), [cut_off]);
+    Ok(())
+}
+
+#[test]
+fn a_hung_disk_shows() -> Judgement {
+    let mut world = healthy(3)?;
+    world.cluster[C].is_disk_hung = true;
+    world.run_for(NOTICE)?;
+    assert_eq!(causes(&mut world), [Cause::DiskHung { node: node(&world, C) }]);
+    world.cluster[C].is_disk_hung = false;
+    recovers(&mut world)
+}
+
+#[test]
+fn a_follower_that_answers_but_takes_no_entries_shows() -> Judgement {
+    let mut world = healthy(3)?;
+    world.cluster.set_at_disk_limit(C, true);
+    put(&mut world)?;
+    world.run_for(NOTICE)?;
+    assert_eq!(causes(&mut world), [Cause::CatchingUp { node: node(&world, C) }]);
+    world.cluster.set_at_disk_limit(C, false);
+    recovers(&mut world)
+}
+
+#[test]
+fn a_node_that_is_stopping_shows() -> Judgement {
+    let mut world = healthy(3)?;
+    world.cluster.begin_stopping(C);
+    world.run_for(Duration::from_millis(50))?;
+    assert_eq!(causes(&mut world), [Cause::Stopping { node: node(&world, C) }]);
+    Ok(())
+}
+
+/// The documented procedure, with the next node killed at the first instant that it allows.
+#[test]
+fn a_rolling_restart_that_waits_for_health_never_loses_a_majority() -> Judgement {
+    for seed in 0..8 {
+        let mut world = World::new(Shape::plain(3, 1), seed)?;
+        for host in [A, B, C, B, A] {
+            recovers(&mut world)?;
+            world.cluster.cut_power(host);
+            (0..20).try_for_each(|_| put(&mut world))?;
+            world.cluster.start(host);
+            assert!(!health(&mut world).is_healthy());
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_voter_that_is_leaving_still_counts() -> Judgement {
+    let mut world = healthy(4)?;
+    let (leaver, newcomer) = (node(&world, C), HostId(3));
+    // So that the newcomer never gets the log, and the move stays under way.
+    world.cluster.set_at_disk_limit(newcomer, true);
+    world.amend(Amendment::SetStanding { node: leaver, standing: Standing::Draining }, PATIENCE)?;
+    world.expect("the move begins", |it| !it.cluster.map().partitions[0].leaving.is_empty())?;
+    recovers(&mut world)?;
+    world.cluster.set_at_disk_limit(C, true);
+    put(&mut world)?;
+    world.run_for(NOTICE)?;
+    assert!(causes(&mut world).contains(&Cause::CatchingUp { node: leaver }));
+    Ok(())
+}
+
+#[test]
+fn what_a_node_says_of_its_disk_or_its_replicas_shows() -> Judgement {
+    let mut world = healthy(3)?;
+    let node = node(&world, A);
+    let mut shown = |change: fn(&mut NodeStatus)| {
+        let mut statuses = [A, B, C].map(|host| status(&mut world, host));
+        change(&mut statuses[0]);
+        let answers = [1, 2, 3].map(|n| (NodeId(n), Ok(&statuses[n as usize - 1])));
+        let health = assess(world.cluster.map(), &answers, wall_clock(world.now()));
+        assert!(!health.is_healthy());
+        health.problems[0].cause.clone()
+    };
+    assert_eq!(shown(|it| it.disk_is_full = true), Cause::DiskFull { node });
+    assert_eq!(shown(|it| it.replicas[0].on_probation = true), Cause::CatchingUp { node });
+    assert_eq!(shown(|it| it.replicas[0].serving = false), Cause::NoLeader);
+    assert_eq!(shown(|it| it.replicas[0].voters.push(NodeId(9))), Cause::UnderReplicated);
+    shown(|it| it.node = NodeId(2));
+    Ok(())
+}
+
+fn healthy(hosts: u32) -> Judgement<World> {
+    let mut world = World::new(Shape { churns: hosts > 3, ..Shape::plain(hosts, 1) }, 0)?;
+    world.run_for(LONG)?;
+    assert_eq!(world.cluster.leaders(GROUP), [A]);
+    assert_eq!(causes(&mut world), []);
+    Ok(world)
+}
+
+fn recovers(world: &mut World) -> Judgement {
+    world.expect("the cluster is healthy", |world| health(world).is_healthy())
+}
+
+fn put(world: &mut World) -> Judgement {
+    let name = format!("{:?}", world.now());
+    let id = RequestId::chosen(name.clone().into(), FOR_EVER);
+    let batch = Batch::new().put(Key::new(TABLE, name), "value").with_id(id);
+    let response = world.call(Request::Batch(batch), PATIENCE)?;
+    assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
+    Ok(())
+}
+
+fn node(world: &World, host: HostId) -> NodeId {
+    world.cluster[host].node().expect("it has joined")
+}
+
+fn causes(world: &mut World) -> Vec<Cause> {
+    health(world).problems.into_iter().map(|problem| problem.cause).collect()
+}
+
+fn health(world: &mut World) -> Health {
+    let statuses: Vec<_> = world.cluster.hosts().map(|host| status(world, host)).collect();
+    let answers: Vec<_> = statuses.iter().map(|status| (status.node, Ok(status))).collect();
+    assess(world.cluster.map(), &answers, wall_clock(world.now()))
+}
+
+/// As the server puts it together, less what only the server measures.
+fn status(world: &mut World, host: HostId) -> NodeStatus {
+    let workers = world.cluster.worker_statuses(host);
+    let any = |holds: fn(&Status) -> bool| workers.iter().any(holds);
+    let replica = |it: kore_node::ReplicaStatus| ReplicaStatus {
+        group: it.group,
+        leader: it.leader,
+        term: it.term,
+        applied_index: it.applied_index,
+        voters: it.voters,
+        waiting_for: it.waiting_for,
+        restoring: it.restoring,
+        on_probation: it.on_probation,
+        serving: it.serving,
+        silent_voters: it.silent_voters,
+        lagging_voters: it.lagging_voters,
+        ..pb::ReplicaStatus::default().into()
+    };
+    NodeStatus {
+        node: node(world, host),
+        replicas: world.cluster.status(host).into_iter().map(replica).collect(),
+        disk_is_hung: any(|it| it.disk_is_hung),
+        disk_is_full: any(|it| it.disk_is_full),
+        is_stopping: any(|it| it.is_stopping),
+        silent_peers: workers.iter().flat_map(|it| it.silent_peers.clone()).collect(),
+        ..pb::NodeStatus::default().into()
+    }
+}
