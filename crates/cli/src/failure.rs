@@ -116,6 +116,8 @@ fn remedy(refusal: &Refusal) -> &'static str {
             Invalid::UnknownNode(_) | Invalid::NodeUnavailable(_) => CHECK_NODES,
             Invalid::TooFewNodes { .. } => "Add a node first, or bring back one that is silent.",
             Invalid::CostsMajority { .. } => "Bring the silent node back, or let it be replaced.",
+            Invalid::Unauthenticated => "Give a valid token with --token-file or KORE_TOKEN.",
+            Invalid::PermissionDenied { .. } => "An admin can grant it with `kore user grant`.",
             Invalid::TooLarge { .. }
             | Invalid::UnknownPartition { .. }
             | Invalid::IdFromFuture

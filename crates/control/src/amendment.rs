@@ -11,7 +11,7 @@ use kore_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, DiskId, GroupId, Member, Move, Standing};
+use crate::{ClusterMap, DiskId, GroupId, Member, Move, Standing, UserChange};
 
 /// Far more amendments than are made while one caller is still retrying.
 const RECENT_TOKENS_MAX: usize = 1024;
@@ -66,6 +66,10 @@ pub enum Amendment {
     StartMoves(Vec<Move>),
     /// Lets go of those who are leaving each group, if it has made just that many moves.
     FinishMoves(Vec<(GroupId, u32)>),
+    AlterUser {
+        name: Name,
+        change: UserChange,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -116,6 +120,7 @@ impl ClusterMap {
                 self.catalog.streams.remove(&name);
                 self.dropping.insert(Collection::Stream(id), name);
             }
+            Amendment::AlterUser { name, change } => self.users.alter(name, change)?,
             Amendment::FreeName { of } => _ = self.dropping.remove(&of),
             Amendment::NoteSilence(changes) => {
                 for (node, since) in changes {

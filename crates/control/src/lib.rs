@@ -9,10 +9,14 @@ mod map;
 mod membership;
 mod placement;
 mod planner;
+mod rights;
 mod ring;
+mod users;
 
 pub use amendment::{Amendment, Proposal};
 pub use map::{ClusterId, ClusterMap, DiskId, GroupId, Settings};
 pub use membership::{Member, Standing};
 pub use placement::{Move, Placement};
 pub use planner::{Condition, Planner, Survey};
+pub use rights::{Grant, Permission, Right, Scope};
+pub use users::{Quotas, ROOT, ROOT_HASH_FILE, Token, TokenHash, TokenId, User, UserChange, Users};

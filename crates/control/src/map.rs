@@ -7,7 +7,7 @@ use derive_more::{Display, From};
 use kore_model::{Catalog, Collection, Invalid, Name, NodeId, PartitionId, limits};
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, Placement};
+use crate::{Member, Placement, Users};
 
 /// Drawn at random when a cluster is founded.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -68,6 +68,8 @@ pub struct ClusterMap {
     pub last_name_id: u32,
     /// The tokens of the latest amendments, by which a repeated one is known.
     pub recent_tokens: VecDeque<u64>,
+    /// Only nodes have these. A client's copy of the map has none.
+    pub users: Users,
 }
 
 impl GroupId {
@@ -129,6 +131,7 @@ impl ClusterMap {
             dropping: BTreeMap::new(),
             last_name_id: 0,
             recent_tokens: VecDeque::new(),
+            users: Users::default(),
         };
         map.control = Placement::new(map.interleave(&map.ring).into_iter().take(voters).collect());
         map.place_when_ready();

@@ -166,6 +166,11 @@ pub enum Invalid {
     CostsMajority { partition: Option<PartitionId> },
     #[error("{0}")]
     Malformed(String),
+    #[error("the token is missing, wrong or revoked")]
+    Unauthenticated,
+    /// `needs` is written like a grant, such as `write:table:orders`.
+    #[error("user `{user}` lacks the right `{needs}`")]
+    PermissionDenied { user: Name, needs: String },
 }
 
 /// Why an outcome is unknown.

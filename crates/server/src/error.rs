@@ -1,6 +1,7 @@
 //! Why a node will not start, or cannot go on.
 
 use std::io;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use kore_model::{Invalid, PartitionId};
@@ -19,6 +20,15 @@ pub enum Error {
     Unreachable(String),
     #[error("cannot listen on {address}: {cause}")]
     Listen { address: String, cause: io::Error },
+    #[error(
+        "{0} can be reached from other machines, and this node has no security; give it --certs \
+         (see `kore certs`), or --insecure if all who can reach it are trusted"
+    )]
+    Exposed(SocketAddr),
+    #[error(transparent)]
+    Certificates(#[from] kore_tls::Error),
+    #[error("cannot keep the audit log in {}: {cause}", dir.display())]
+    AuditLog { dir: PathBuf, cause: io::Error },
     #[error("this data directory cannot be used: {0}")]
     Misfit(Misfit),
     #[error(

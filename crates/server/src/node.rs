@@ -14,6 +14,7 @@ use crate::api::ReplyTo;
 use crate::archive::Archive;
 use crate::bells::Bells;
 use crate::peer::{Fence, Witnesses};
+use crate::security::Security;
 use crate::threads::{Charge, Gauges, Inbox, Offer};
 use crate::view::View;
 
@@ -25,6 +26,7 @@ pub struct Node {
     /// By partition: its worker, or one that will pass on what is for it.
     workers: Box<[AtomicU16]>,
     pub view: View,
+    pub security: Arc<Security>,
     pub events: EventStore,
     pub archive: Archive,
     pub checkpoints: Checkpoints,
@@ -43,6 +45,7 @@ impl Node {
         fence: Fence,
         events: EventStore,
         checkpoints: Checkpoints,
+        security: Arc<Security>,
     ) -> io::Result<Self> {
         let inboxes = (0..=config.shards).map(WorkerId).map(Inbox::new);
         let partitions = (0..map.settings.partitions).map(PartitionId);
@@ -55,6 +58,7 @@ impl Node {
             inboxes: inboxes.collect::<io::Result<Vec<_>>>()?.leak(),
             bells: Arc::new(Bells::new(map.settings.partitions)),
             view: View::new(map),
+            security,
             events,
             archive: Archive::new(),
             checkpoints,

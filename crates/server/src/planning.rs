@@ -22,7 +22,7 @@ const PERIOD_PER_NODE: Duration = Duration::from_millis(10);
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn run(node: Arc<Node>) {
-    let client = Client::builder().timeout(TIMEOUT).with_map(node.view.map());
+    let client = node.security.client().timeout(TIMEOUT).with_map(node.view.map());
     let mut planner = Planner::default();
     loop {
         sleep(PERIOD.max(PERIOD_PER_NODE * node.view.map().ring.len() as u32)).await;

@@ -22,6 +22,7 @@ use crate::kafka_door::KafkaDoor;
 use crate::node::Node;
 use crate::pace::Servant;
 use crate::peer::Fence;
+use crate::security::Security;
 use crate::threads::{self, Runtimes};
 use crate::{Error, ServeArgs, clock, joining, machine, outage_log, planning, stopping};
 
@@ -74,6 +75,10 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
 fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
     let peers = &runtimes.peers;
+    let security = Security::start(options, || {
+        let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
+        Ok(Box::leak(Box::new(runtime("kore-tls", threads, || {})?)).handle().clone())
+    })?;
     let listening = peers.block_on(door::listen(&options.listen));
     let cannot_listen = |cause| Error::Listen { address: options.listen.clone(), cause };
     let listener = listening.map_err(cannot_listen)?;
@@ -123,7 +128,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let checkpoints = Checkpoints::open(disk.clone())?;
     let events = EventStore::open(disk.clone(), EventStoreConfig::default())?;
     let fence = Fence::open(disk, id, door.incarnation, clock::wall())?;
-    let node = Node::new(&config, map.clone(), fence, events, checkpoints);
+    let node = Node::new(&config, map.clone(), fence, events, checkpoints, security);
     let node = Arc::new(node.map_err(Error::Thread)?);
     let api = Api::new(node.clone(), runtimes.clients.clone());
     let began = Instant::now();

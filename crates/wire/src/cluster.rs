@@ -154,6 +154,7 @@ impl From<Amend> for pb::AmendRequest {
                 Kind::CreateStream(CreateStream { name: name.into(), partitions, retention })
             }
             Amendment::DropStream { name } => Kind::DropStream(name.into()),
+            Amendment::AlterUser { name, change } => Kind::AlterUser((name, change).into()),
             // No client may ask for these, so the API has no words for them, and they are refused.
             Amendment::Join { .. }
             | Amendment::Advertise { .. }
@@ -185,6 +186,10 @@ impl TryFrom<pb::AmendRequest> for Amend {
                 Amendment::CreateStream { name: name.into(), partitions, retention }
             }
             Kind::DropStream(name) => Amendment::DropStream { name: name.into() },
+            Kind::AlterUser(alter) => {
+                let (name, change) = alter.try_into()?;
+                Amendment::AlterUser { name, change }
+            }
         };
         let proposal = Proposal { token: request.token, amendment };
         Ok(Self { proposal, options: request.options.into() })

@@ -29,6 +29,8 @@ const ONE_LIST: Lists = Lists(&[(1, NONE)]);
 const APPEND: Lists = Lists(&[(3, Lists(&[(3, NONE)]))]);
 const PROGRESS: Lists = Lists(&[(4, NONE)]);
 const BATCH: Lists = Lists(&[(3, NONE), (4, NONE), (5, NONE), (6, APPEND), (7, PROGRESS)]);
+const ALTER_USER: Lists =
+    Lists(&[(2, Lists(&[(1, NONE), (2, NONE)])), (4, ONE_LIST), (5, ONE_LIST)]);
 
 pub struct Codec<Out, In>(PhantomData<(Out, In)>);
 
@@ -60,6 +62,7 @@ impl Lists {
             (TypeId::of::<pb::BatchRequest>(), Self(&[(1, BATCH)])),
             (TypeId::of::<pb::GroupRequest>(), Self(&[(5, ONE_LIST), (6, ONE_LIST)])),
             (TypeId::of::<pb::TailRequest>(), Self(&[(3, NONE)])),
+            (TypeId::of::<pb::AmendRequest>(), Self(&[(20, ALTER_USER)])),
         ];
         requests.into_iter().find(|(id, _)| *id == TypeId::of::<M>()).map_or(NONE, |(_, it)| it)
     }

@@ -14,6 +14,7 @@ mod field;
 pub mod framed;
 mod group;
 pub mod json;
+pub mod login;
 mod map;
 mod outcome;
 mod page;
@@ -21,6 +22,7 @@ mod parse;
 pub mod pushes;
 mod refusal;
 mod stream;
+mod user;
 
 /// The generated messages, client and server.
 #[allow(clippy::large_enum_variant)]

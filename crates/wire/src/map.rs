@@ -1,4 +1,4 @@
-//! The cluster's map. It travels whole, because a node that joins starts from it.
+//! The cluster's map. It travels whole but for its users, which only nodes may see.
 
 use std::time::Duration;
 
@@ -74,6 +74,7 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             last_name_id: map.last_name_id,
             recent_tokens: map.recent_tokens.into(),
             last_founder: NodeId(map.last_founder),
+            users: Default::default(),
         })
     }
 }

@@ -96,6 +96,10 @@ impl From<Invalid> for pb::Invalid {
                 partition: partition.map(|partition| partition.0),
             }),
             Invalid::Malformed(why) => Reason::Malformed(why),
+            Invalid::Unauthenticated => Reason::Unauthenticated(Unit {}),
+            Invalid::PermissionDenied { user, needs } => {
+                Reason::PermissionDenied(invalid::PermissionDenied { user: user.into(), needs })
+            }
         };
         Self { reason: Some(reason) }
     }
@@ -128,6 +132,10 @@ impl From<invalid::Reason> for Invalid {
                 Self::CostsMajority { partition: partition.map(PartitionId) }
             }
             Reason::Malformed(why) => Self::Malformed(why),
+            Reason::Unauthenticated(_) => Self::Unauthenticated,
+            Reason::PermissionDenied(invalid::PermissionDenied { user, needs }) => {
+                Self::PermissionDenied { user: user.into(), needs }
+            }
         }
     }
 }

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, Permission, Right};
 use kore_groups::{Denial, Reply};
 use kore_model::{Batch, MintedId, Refusal, Request, RequestId, Response, Timestamp};
 use kore_node::Job;
@@ -15,19 +15,27 @@ use super::names::NEW_NAME_PATIENCE;
 use super::{Api, Room};
 use crate::clock;
 use crate::metrics::{self, hot_keys};
+use crate::security::{Principal, describe};
 use crate::threads::Charge;
 
 impl Api {
-    pub(super) async fn call(&self, call: Call, room: Room) -> Answer {
+    pub(super) async fn call(&self, principal: &Principal, call: Call, room: Room) -> Answer {
         let Call { number, options, mut request } = call;
         let mut minted = None;
-        let response = self.respond(&mut request, options, &mut minted, room.charge).await;
-        let response = response.inspect_err(metrics::refused).unwrap_or_else(Response::Refused);
+        let response = async {
+            self.node.authorize_request(principal, &request)?;
+            self.node.charge(principal, room.charge.request_bytes())?;
+            self.respond(principal, &mut request, options, &mut minted, room.charge).await
+        };
+        let response =
+            response.await.inspect_err(metrics::refused).unwrap_or_else(Response::Refused);
         Answer { number, minted, response }
     }
 
+    /// For a request that has been authorized. Its ID becomes private to the `owner`.
     pub(super) async fn respond(
         &self,
+        owner: &Principal,
         request: &mut Request,
         Options { timeout, direct }: Options,
         minted: &mut Option<RequestId>,
@@ -44,6 +52,7 @@ impl Api {
                 Some(RequestId::Minted(MintedId::new(self.mint_time(), home, rand::random())));
             batch.id.clone_from(minted);
         }
+        owner.make_id_private(request);
         let job = self.look_up(patience(), direct, |map| Job::new(map, request)).await?;
         Ok(match self.node.run(job, charge, deadline).await {
             Response::Refused(Refusal::NotLeader { .. }) if !direct => {
@@ -64,7 +73,38 @@ impl Api {
         }
     }
 
-    pub(super) async fn group(&self, mut call: GroupCall, from: Option<SocketAddr>) -> Reply {
+    pub(super) async fn group(
+        &self,
+        principal: &Principal,
+        call: GroupCall,
+        from: Option<SocketAddr>,
+    ) -> Reply {
+        self.node.charge(principal, 0)?;
+        let group = call.group.clone();
+        if matches!(call.request, GroupRequest::Delete) {
+            return self.delete_group(principal, &group, self.ask_coordinator(call, from)).await;
+        }
+        let request = call.request.clone().into();
+        self.node.authorize_group(principal, &group, &request).map_err(Refusal::from)?;
+        self.ask_coordinator(call, from).await
+    }
+
+    /// Runs `deletion` as an admin's act.
+    pub(super) async fn delete_group(
+        &self,
+        principal: &Principal,
+        group: &str,
+        deletion: impl Future<Output = Reply>,
+    ) -> Reply {
+        let (needed, action) =
+            (Permission::group(Right::Admin, group), format!("delete group {group:.256}"));
+        let outcome =
+            |reply: &Reply| reply.as_ref().map_or_else(Denial::to_string, |_| "done".into());
+        let reply = self.node.audited(principal, needed, action, deletion, outcome).await;
+        reply.map_err(Refusal::from)?
+    }
+
+    async fn ask_coordinator(&self, mut call: GroupCall, from: Option<SocketAddr>) -> Reply {
         let Options { timeout, direct } = call.options;
         let mut streams = BTreeSet::new();
         match &mut call.request {
@@ -92,7 +132,15 @@ impl Api {
         }
     }
 
-    pub(super) async fn list_groups(&self, Options { timeout, direct }: Options) -> GroupList {
+    /// Those that the principal may read.
+    pub(super) async fn list_groups(&self, principal: &Principal, options: Options) -> GroupList {
+        let mut list = self.all_groups(options).await;
+        list.groups
+            .retain(|it| self.node.allows(principal, Permission::group(Right::Read, &it.group)));
+        list
+    }
+
+    async fn all_groups(&self, Options { timeout, direct }: Options) -> GroupList {
         if !direct {
             return self.forwarder().with_timeout(timeout).list_groups().await;
         }
@@ -101,7 +149,34 @@ impl Api {
         GroupList { groups: groups.concat(), partitions }
     }
 
-    pub(super) async fn amend(&self, amend: Amend, charge: Charge) -> Response {
+    pub(super) async fn amend(
+        &self,
+        principal: &Principal,
+        amend: Amend,
+        charge: Charge,
+    ) -> Response {
+        let amendment = amend.proposal.amendment.clone();
+        let outcome = |response: &Response| match response {
+            Response::Changed { .. } => "done".into(),
+            Response::Refused(why) => format!("refused: {why}"),
+            _ => "unknown".into(),
+        };
+        let response = async {
+            self.node.check_token(principal)?;
+            self.node.charge(principal, charge.request_bytes())?;
+            let proposal = self.propose(amend, charge);
+            let Some(needed) = Permission::for_amendment(&amendment) else {
+                return Ok(proposal.await);
+            };
+            Ok(self
+                .node
+                .audited(principal, needed, describe(&amendment), proposal, outcome)
+                .await?)
+        };
+        response.await.unwrap_or_else(Response::Refused)
+    }
+
+    async fn propose(&self, amend: Amend, charge: Charge) -> Response {
         let Amend { mut proposal, options: Options { timeout, direct } } = amend;
         let deadline = clock::instant() + timeout;
         if proposal.token == 0 {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use kore_control::{Permission, Right};
 use kore_model::{PartitionId, Refusal};
 use kore_wire::{Fetch, Page};
 use tokio::time::{Instant, timeout_at};
@@ -10,9 +11,22 @@ use super::Api;
 use super::feed::find_stream;
 use super::names::LOOK_UP_PATIENCE;
 use super::pages::Cursor;
+use crate::security::Principal;
 
 impl Api {
-    pub(super) async fn fetch(&self, fetch: Fetch) -> Result<Page, Refusal> {
+    pub(super) async fn fetch(&self, principal: &Principal, fetch: Fetch) -> Result<Page, Refusal> {
+        let stream = fetch.stream.clone();
+        let needed = Permission::stream(Right::Read, &stream);
+        self.node.authorize(principal, needed)?;
+        self.node.charge(principal, 0)?;
+        let page = self.wait_for_page(fetch).await?;
+        // The page may have events from after a revocation that came during the wait.
+        self.node.authorize(principal, needed)?;
+        self.node.charge_read(principal, page.batches.len());
+        Ok(page)
+    }
+
+    async fn wait_for_page(&self, fetch: Fetch) -> Result<Page, Refusal> {
         let node = &self.node;
         let find = |map: &Arc<_>| {
             find_stream(map, &fetch.stream, fetch.stream_id)?;

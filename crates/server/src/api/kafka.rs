@@ -14,6 +14,7 @@ use tokio::time::timeout;
 use super::Api;
 use super::pages::Cursor;
 use crate::bells::Bell;
+use crate::security::Principal;
 use crate::threads::Charge;
 
 /// For a question to another node. Kafka's clients would rather have an old answer than a late one.
@@ -58,14 +59,17 @@ impl Host for KafkaHost {
             _ => 0,
         };
         let options = Options { timeout, direct: false };
-        let response = self.0.respond(&mut request, options, &mut None, Charge::of(size)).await;
+        let response = self
+            .0
+            .respond(&Principal::UNCHECKED, &mut request, options, &mut None, Charge::of(size))
+            .await;
         response.unwrap_or_else(Response::Refused)
     }
 
     async fn amend(&self, amendment: Amendment, timeout: Duration) -> Response {
         let (proposal, options) =
             (Proposal { token: 0, amendment }, Options { timeout, direct: false });
-        self.0.amend(Amend { proposal, options }, Charge::of(0)).await
+        self.0.amend(&Principal::UNCHECKED, Amend { proposal, options }, Charge::of(0)).await
     }
 
     async fn ask(&self, group: Name, request: kore_groups::Request) -> Reply {

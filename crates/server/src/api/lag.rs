@@ -15,6 +15,7 @@ use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::Api;
+use crate::security::Principal;
 use crate::threads::Charge;
 
 const KEEP_MIN: Duration = Duration::from_secs(1);
@@ -104,7 +105,10 @@ impl Api {
         let mut request =
             Request::EndOffset { stream: lane.stream.clone(), partition: lane.partition };
         let options = Options { timeout: STEP_TIMEOUT, direct: false };
-        match self.respond(&mut request, options, &mut None, Charge::of(0)).await {
+        match self
+            .respond(&Principal::UNCHECKED, &mut request, options, &mut None, Charge::of(0))
+            .await
+        {
             Ok(Response::Offset(end)) => Some((lane, end)),
             _ => None,
         }

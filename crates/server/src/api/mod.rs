@@ -154,7 +154,9 @@ impl Api {
         let map = self.node.view.map();
         match &mut *self.forwarder.lock() {
             Some((version, client)) if *version >= map.version => client.clone(),
-            stale => stale.insert((map.version, Client::builder().with_map(map))).1.clone(),
+            stale => {
+                stale.insert((map.version, self.node.security.client().with_map(map))).1.clone()
+            }
         }
     }
 }

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use kore_model::{Instant, Refusal, Response};
+use kore_model::{Instant, Refusal, Request, Response};
 use kore_node::Job;
 use kore_wire::{Call, Inquiry};
 
@@ -12,6 +12,7 @@ use super::names::may_be_new_name;
 use super::replies::{Due, Outlet, ReplyTo};
 use super::{Api, Room};
 use crate::metrics::{self, hot_keys};
+use crate::security::Principal;
 use crate::threads::{BUSY, Charge, Offer};
 
 /// More are refused. Not reading them would let one stuck partition hold up calls to the rest.
@@ -26,6 +27,7 @@ impl Api {
     /// Sees to it that the call is answered, or returns the job to offer to its worker.
     pub(super) fn begin(
         self: &Arc<Self>,
+        principal: &Principal,
         inquiry: Inquiry,
         charge: Charge,
         unanswered: usize,
@@ -34,12 +36,16 @@ impl Api {
     ) -> Option<Offer> {
         let (number, route) = match inquiry {
             Inquiry::Call(call) if unanswered >= UNANSWERED_MAX => (call.number, Err(BUSY)),
-            Inquiry::Call(call) => (call.number, self.route(call, charge, now)),
+            Inquiry::Call(call) => (call.number, self.route(principal, call, charge, now)),
             Inquiry::Invalid { number, why } => (number, Err(why.into())),
-            Inquiry::Describe { number, known_version } => {
-                outlet.deliver(Due::Description { number, known_version });
-                return None;
-            }
+            // No quota applies, or a client that is over its own could not find its leaders.
+            Inquiry::Describe { number, known_version } => match self.node.check_token(principal) {
+                Ok(()) => {
+                    outlet.deliver(Due::Description { number, known_version });
+                    return None;
+                }
+                Err(why) => (number, Err(why.into())),
+            },
         };
         match route {
             Ok(Route::Worker { job, deadline }) => {
@@ -47,9 +53,10 @@ impl Api {
                 return Some(Offer { job, charge, deadline, reply_to });
             }
             Ok(Route::Task(call, room)) => {
-                let api = self.clone();
-                let answer = async move { outlet.deliver(Due::Answer(api.call(call, room).await)) };
-                self.runtime.spawn(answer);
+                let (api, principal) = (self.clone(), principal.clone());
+                self.runtime.spawn(async move {
+                    outlet.deliver(Due::Answer(api.call(&principal, call, room).await));
+                });
             }
             Err(refusal) => {
                 metrics::refused(&refusal);
@@ -59,8 +66,17 @@ impl Api {
         None
     }
 
-    fn route(&self, call: Call, charge: Charge, now: Instant) -> Result<Route, Refusal> {
+    fn route(
+        &self,
+        principal: &Principal,
+        mut call: Call,
+        charge: Charge,
+        now: Instant,
+    ) -> Result<Route, Refusal> {
         if call.options.direct {
+            self.node.authorize_request(principal, &call.request)?;
+            self.node.charge(principal, charge.request_bytes())?;
+            let given_id = principal.make_id_private(&mut call.request);
             match Job::new(&self.node.view.glance(), &call.request) {
                 Ok(job) => {
                     hot_keys::observe(&call.request);
@@ -68,6 +84,10 @@ impl Api {
                 }
                 Err(invalid) if may_be_new_name(&invalid) => {}
                 Err(invalid) => return Err(invalid.into()),
+            }
+            // The task starts afresh, and must not make the ID private twice.
+            if let (Request::Batch(batch), Some(id)) = (&mut call.request, given_id) {
+                batch.id = Some(id);
             }
         }
         Ok(Route::Task(call, self.make_room(charge)?))

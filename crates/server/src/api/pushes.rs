@@ -24,7 +24,7 @@ impl Api {
     pub(super) async fn push(self: Arc<Self>, socket: std::net::TcpStream) -> io::Result<()> {
         let mut socket = TcpStream::from_std(socket)?;
         let subscription = timeout(OPENING_PATIENCE, read_opening(&mut socket)).await??;
-        let mut pushes = self.tail(subscription).await;
+        let mut pushes = self.tail(&crate::security::Principal::UNCHECKED, subscription).await;
         while let Some(push) = pushes.next().await {
             self.write(&Frame::new(push), &mut socket).await?;
         }

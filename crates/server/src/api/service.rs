@@ -1,11 +1,14 @@
 //! Translates each RPC to the model, and its result back.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
-use kore_model::{Refusal, Response};
+use kore_control::{Permission, Right};
+use kore_model::{Invalid, Refusal, Response};
 use kore_node::{Input, WorkerId};
+use kore_wire::login::status;
 use kore_wire::pb::kore_server::Kore;
 use kore_wire::{Amend, Answer, Call, Fetch, GroupCall, Page, Push, Subscription, pb};
 use prost::Message;
@@ -14,6 +17,7 @@ use tracing::warn;
 
 use super::stream::PipelineStream;
 use super::{Api, Room, admin};
+use crate::security::Principal;
 use crate::threads::Charge;
 
 type Reply<T> = Result<tonic::Response<T>, Status>;
@@ -30,9 +34,19 @@ impl Service {
         admitted.inspect_err(crate::metrics::refused)
     }
 
+    /// As found from the request's token, before its message was read.
+    fn principal<M>(&self, request: &Request<M>) -> Result<Principal, Status> {
+        match request.extensions().get::<Principal>() {
+            Some(principal) => Ok(principal.clone()),
+            None if !self.0.node.security.is_on() => Ok(Principal::UNCHECKED),
+            None => Err(status(Invalid::Unauthenticated.into())),
+        }
+    }
+
     async fn call(&self, request: Request<impl Into<pb::Call>>) -> Reply<pb::Answer> {
+        let principal = self.principal(&request)?;
         match self.admit::<pb::Call, Call>(request.into_inner().into()) {
-            Ok((call, room)) => reply(self.0.call(call, room).await),
+            Ok((call, room)) => reply(self.0.call(&principal, call, room).await),
             Err(refusal) => answer(Response::Refused(refusal)),
         }
     }
@@ -56,13 +70,13 @@ impl Kore for Service {
     }
 
     async fn pipeline(&self, calls: Request<Streaming<pb::Call>>) -> Reply<Self::PipelineStream> {
-        reply(PipelineStream::new(self.0.clone(), calls.into_inner()))
+        reply(PipelineStream::new(self.0.clone(), self.principal(&calls)?, calls.into_inner()))
     }
 
     async fn fetch(&self, request: Request<pb::FetchRequest>) -> Reply<pb::FetchResponse> {
-        let decoded = request.get_ref().decoded;
+        let (principal, decoded) = (self.principal(&request)?, request.get_ref().decoded);
         let page = match self.admit::<_, Fetch>(request.into_inner()) {
-            Ok((fetch, _room)) => self.0.fetch(fetch).await,
+            Ok((fetch, _room)) => self.0.fetch(&principal, fetch).await,
             Err(refusal) => Err(refusal),
         };
         match page {
@@ -72,34 +86,45 @@ impl Kore for Service {
     }
 
     async fn tail(&self, request: Request<pb::TailRequest>) -> Reply<Self::TailStream> {
+        let principal = self.principal(&request)?;
         let subscription = Subscription::try_from(request.into_inner())
             .map_err(|invalid| Status::invalid_argument(invalid.to_string()))?;
         let decoded = subscription.decoded;
-        let pushes = self.0.tail(subscription).await.map(move |Push { pages, stops }| {
-            let pages = pages.into_iter().map(|page| render(page, decoded));
-            let stops = stops.into_iter().map(Into::into).collect();
-            Ok(pb::Push { pages: pages.collect::<Result<_, _>>()?, stops })
-        });
+        let pushes =
+            self.0.tail(&principal, subscription).await.map(move |Push { pages, stops }| {
+                let pages = pages.into_iter().map(|page| render(page, decoded));
+                let stops = stops.into_iter().map(Into::into).collect();
+                Ok(pb::Push { pages: pages.collect::<Result<_, _>>()?, stops })
+            });
         reply(pushes.boxed())
     }
 
     async fn group(&self, request: Request<pb::GroupRequest>) -> Reply<pb::GroupAnswer> {
-        let from = request.remote_addr();
+        let (principal, from) = (self.principal(&request)?, request.remote_addr());
         reply(match self.admit::<_, GroupCall>(request.into_inner()) {
-            Ok((call, _room)) => self.0.group(call, from).await,
+            Ok((call, _room)) => self.0.group(&principal, call, from).await,
             Err(refusal) => Err(refusal.into()),
         })
     }
 
     async fn list_groups(&self, request: Request<pb::ListGroupsRequest>) -> Reply<pb::GroupList> {
-        reply(self.0.list_groups(request.into_inner().options.into()).await)
+        let principal = self.principal(&request)?;
+        self.0.node.charge(&principal, 0).map_err(status)?;
+        reply(self.0.list_groups(&principal, request.into_inner().options.into()).await)
     }
 
     async fn amend(&self, request: Request<pb::AmendRequest>) -> Reply<pb::Answer> {
+        let principal = self.principal(&request)?;
         answer(match self.admit::<_, Amend>(request.into_inner()) {
-            Ok((amend, room)) => self.0.amend(amend, room.charge).await,
+            Ok((amend, room)) => self.0.amend(&principal, amend, room.charge).await,
             Err(refusal) => Response::Refused(refusal),
         })
+    }
+
+    async fn list_users(&self, request: Request<pb::Unit>) -> Reply<pb::UserList> {
+        let (node, needed) = (&self.0.node, Permission::cluster(Right::Admin));
+        node.authorize(&self.principal(&request)?, needed).map_err(|why| status(why.into()))?;
+        reply(BTreeMap::clone(&node.view.map().users))
     }
 
     async fn describe(&self, request: Request<pb::DescribeRequest>) -> Reply<pb::Description> {

@@ -18,6 +18,7 @@ use tonic::{Status, Streaming};
 use super::Api;
 use super::replies::{Due, Outlet};
 use crate::clock;
+use crate::security::Principal;
 use crate::threads::Charge;
 
 /// So that a flood of calls does not keep answers waiting.
@@ -31,6 +32,7 @@ pub struct Dues {
 
 pub struct PipelineStream {
     api: Arc<Api>,
+    principal: Principal,
     /// `None` once the client has sent its last.
     calls: Option<Streaming<pb::Call>>,
     dues: Arc<Dues>,
@@ -45,13 +47,20 @@ impl Dues {
 }
 
 impl PipelineStream {
-    pub(super) fn new(api: Arc<Api>, calls: Streaming<pb::Call>) -> Self {
-        Self { api, calls: Some(calls), dues: Arc::default(), unanswered: 0 }
+    pub(super) fn new(api: Arc<Api>, principal: Principal, calls: Streaming<pb::Call>) -> Self {
+        Self { api, principal, calls: Some(calls), dues: Arc::default(), unanswered: 0 }
     }
 
     fn begin(&mut self, call: pb::Call) {
         let (charge, outlet) = (Charge::of(call.encoded_len()), Outlet::Stream(self.dues.clone()));
-        let offer = self.api.begin(call.into(), charge, self.unanswered, clock::instant(), outlet);
+        let offer = self.api.begin(
+            &self.principal,
+            call.into(),
+            charge,
+            self.unanswered,
+            clock::instant(),
+            outlet,
+        );
         if let Some(offer) = offer {
             self.api.node.inbox_of(&offer.job).offer([offer]);
         }

@@ -1,29 +1,43 @@
 //! Pushes the events of many partitions as they commit, from this node's replicas or from others.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 use kore_client::Client;
+use kore_control::{Permission, Right};
 use kore_model::{Name, Refusal};
 use kore_wire::{KEEP_ALIVE, Page, Position, Push, Role, Stop, Subscription};
 use tokio::sync::OwnedSemaphorePermit;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Api;
 use super::feed::{Feed, find_stream};
 use super::fetch::refusal;
 use super::names::LOOK_UP_PATIENCE;
 use super::pages::Cursor;
+use crate::node::Node;
+use crate::security::Principal;
 use crate::threads::BUSY;
 
 type Pushes = BoxStream<'static, Push>;
 
 impl Api {
     /// Ends once every partition has been stopped.
-    pub(super) async fn tail(self: &Arc<Self>, subscription: Subscription) -> Pushes {
+    pub(super) async fn tail(
+        self: &Arc<Self>,
+        principal: &Principal,
+        subscription: Subscription,
+    ) -> Pushes {
         let Subscription { stream: name, stream_id, from, role, .. } = subscription;
         let direct = role != Role::Any;
+        let allowed = self.node.authorize(principal, Permission::stream(Right::Read, &name));
+        if let Err(why) = allowed.map_err(Into::into).and_then(|()| self.node.charge(principal, 0))
+        {
+            return stream::iter([stop_all(&from, why)]).boxed();
+        }
+        let guard = principal.user().map(|_| (name.clone(), from.clone()));
         let Ok(permit) = self.subscriptions.clone().try_acquire_owned() else {
             return stream::iter([stop_all(&from, BUSY)]).boxed();
         };
@@ -48,8 +62,47 @@ impl Api {
         let local = stream::unfold(local, async |mut feed| Some((feed.next().await?, feed)));
         let refused = (!stops.is_empty()).then_some(Push { pages: Vec::new(), stops });
         let served = stream::select(local, stream::iter(relayed).flatten());
-        keep_alive(stream::iter(refused).chain(served).boxed(), permit)
+        let pushes = stream::iter(refused).chain(served).boxed();
+        let Some((name, from)) = guard else { return keep_alive(pushes, permit) };
+        let pushes = keep_alive(throttle(self.node.clone(), principal.clone(), pushes), permit);
+        while_allowed(self.node.clone(), principal.clone(), name, from, pushes)
     }
+}
+
+/// Holds the pushes to the user's quota of bytes.
+fn throttle(node: Arc<Node>, principal: Principal, pushes: Pushes) -> Pushes {
+    let next = async |(node, principal, mut pushes, wait): (Arc<Node>, _, Pushes, Duration)| {
+        if !wait.is_zero() {
+            sleep(wait).await;
+        }
+        let push = pushes.next().await?;
+        let wait = node.charge_read(&principal, push.pages.iter().map(|it| it.batches.len()).sum());
+        Some((push, (node, principal, pushes, wait)))
+    };
+    stream::unfold((node, principal, pushes, Duration::ZERO), next).boxed()
+}
+
+/// Checks the right again for each push, signs of life included, and stops all once it is gone.
+fn while_allowed(
+    node: Arc<Node>,
+    principal: Principal,
+    stream: Name,
+    from: Vec<Position>,
+    pushes: Pushes,
+) -> Pushes {
+    let check =
+        move |push| match node.authorize(&principal, Permission::stream(Right::Read, &stream)) {
+            Ok(()) => Ok(push),
+            Err(why) => Err(stop_all(&from, why.into())),
+        };
+    let next = async |pushes: Option<_>| {
+        let mut pushes = pushes?;
+        Some(match StreamExt::next(&mut pushes).await? {
+            Ok(push) => (push, Some(pushes)),
+            Err(last) => (last, None),
+        })
+    };
+    stream::unfold(Some(pushes.map(check)), next).boxed()
 }
 
 /// The partitions of which this node has no replica.

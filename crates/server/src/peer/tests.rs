@@ -60,7 +60,9 @@ fn node_with(id: u32, map: ClusterMap, epochs: &MemoryDisk) -> Arc<Node> {
     let disk = Arc::new(RealDisk::open(dir.path()).unwrap());
     let events = EventStore::open(disk.clone(), EventStoreConfig::default()).unwrap();
     let checkpoints = Checkpoints::open(disk).unwrap();
-    Arc::new(Node::new(&config(id), map, fence.unwrap(), events, checkpoints).unwrap())
+    Arc::new(
+        Node::new(&config(id), map, fence.unwrap(), events, checkpoints, Arc::default()).unwrap(),
+    )
 }
 
 async fn door(disk: DiskId) -> (Arc<Door>, String) {

@@ -32,8 +32,14 @@ pub const BUSY: Refusal = Refusal::Busy { retry_after: Duration::from_millis(20)
 pub struct Charge(pub usize);
 
 impl Charge {
+    const OVERHEAD: usize = 768;
+
     pub fn of(request_bytes: usize) -> Self {
-        Self(request_bytes + 768)
+        Self(request_bytes + Self::OVERHEAD)
+    }
+
+    pub fn request_bytes(self) -> usize {
+        self.0.saturating_sub(Self::OVERHEAD)
     }
 }
 

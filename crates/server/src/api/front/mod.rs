@@ -96,7 +96,14 @@ impl Front {
             let Some(connection) = self.connections.get_mut(id) else { continue };
             let begin = |inquiry, charge, unanswered| {
                 let outlet = Outlet::Front(inbox, id);
-                if let Some(offer) = api.begin(inquiry, charge, unanswered, now, outlet) {
+                if let Some(offer) = api.begin(
+                    &crate::security::Principal::UNCHECKED,
+                    inquiry,
+                    charge,
+                    unanswered,
+                    now,
+                    outlet,
+                ) {
                     offers[api.node.worker_of(offer.job.group()).0].push(offer);
                 }
             };

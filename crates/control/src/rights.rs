@@ -1,0 +1,221 @@
+//! What a request needs to be allowed, and what a user has been granted.
+
+use std::fmt;
+
+use derive_more::Display;
+use kore_model::{Change, Condition, Invalid, Name, Request, limits};
+use serde::{Deserialize, Serialize};
+
+use crate::Amendment;
+
+/// `Admin` includes the other two. `Write` does not include `Read`.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Right {
+    #[display("read")]
+    Read,
+    #[display("write")]
+    Write,
+    #[display("admin")]
+    Admin,
+}
+
+/// The kind of thing to which a right applies.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Scope {
+    /// Its status, its members and its users. It has no name.
+    #[display("cluster")]
+    Cluster,
+    #[display("table")]
+    Table,
+    #[display("stream")]
+    Stream,
+    #[display("group")]
+    Group,
+}
+
+/// One right on one thing, as a request needs it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Permission<'a> {
+    pub right: Right,
+    pub scope: Scope,
+    pub name: &'a str,
+}
+
+/// One right on all the things whose names match a pattern, as a user holds it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Grant {
+    pub scope: Scope,
+    /// A whole name, or a prefix and then `*`. It is empty for the cluster.
+    pub pattern: Name,
+    pub right: Right,
+}
+
+impl<'a> Permission<'a> {
+    pub fn cluster(right: Right) -> Self {
+        Self { right, scope: Scope::Cluster, name: "" }
+    }
+
+    pub fn table(right: Right, name: &'a str) -> Self {
+        Self { right, scope: Scope::Table, name }
+    }
+
+    pub fn stream(right: Right, name: &'a str) -> Self {
+        Self { right, scope: Scope::Stream, name }
+    }
+
+    pub fn group(right: Right, name: &'a str) -> Self {
+        Self { right, scope: Scope::Group, name }
+    }
+
+    /// Whether it is for one of Kore's own tables, which no grant covers.
+    pub fn is_internal(&self) -> bool {
+        self.scope == Scope::Table && self.name.starts_with('$')
+    }
+
+    /// Passes all that the request needs to `check`, up to the first failure.
+    pub fn check_request<E>(
+        request: &'a Request,
+        mut check: impl FnMut(Self) -> Result<(), E>,
+    ) -> Result<(), E> {
+        use Right::{Read, Write};
+        let batch = match request {
+            Request::Get(key) => return check(Self::table(Read, &key.table)),
+            Request::EndOffset { stream, .. } => return check(Self::stream(Read, stream)),
+            Request::Batch(batch) => batch,
+        };
+        // Every field is named, so that a new kind of part cannot go unchecked.
+        let kore_model::Batch { id: _, home: _, conditions, reads, writes, events, progress } =
+            batch;
+        for condition in conditions {
+            check(match condition {
+                Condition::Key { key, .. } => Self::table(Read, &key.table),
+                Condition::NextOffset { stream, .. } => Self::stream(Read, stream),
+            })?;
+        }
+        for key in reads {
+            check(Self::table(Read, &key.table))?;
+        }
+        for write in writes {
+            check(Self::table(Write, &write.key.table))?;
+            match write.change {
+                Change::Put { .. } | Change::Delete => {}
+                // Its receipt or its rejection can show the counter.
+                Change::Add(_) => check(Self::table(Read, &write.key.table))?,
+            }
+        }
+        for append in events {
+            check(Self::stream(Write, &append.stream))?;
+        }
+        for progress in progress {
+            check(Self::group(Write, &progress.group))?;
+            check(Self::stream(Read, &progress.stream))?;
+        }
+        Ok(())
+    }
+
+    /// `None` if any user may make the amendment.
+    pub fn for_amendment(amendment: &'a Amendment) -> Option<Self> {
+        Some(match amendment {
+            Amendment::Nothing => return None,
+            Amendment::CreateTable { name } | Amendment::DropTable { name } => {
+                Self::table(Right::Admin, name)
+            }
+            Amendment::CreateStream { name, .. } | Amendment::DropStream { name } => {
+                Self::stream(Right::Admin, name)
+            }
+            _ => Self::cluster(Right::Admin),
+        })
+    }
+}
+
+impl Grant {
+    /// An admin of the cluster could grant itself anything, so it has everything.
+    pub fn covers(&self, needed: Permission<'_>) -> bool {
+        if self.scope != needed.scope {
+            return (self.scope, self.right) == (Scope::Cluster, Right::Admin);
+        }
+        let has_name = match self.pattern.strip_suffix('*') {
+            Some(prefix) => needed.name.starts_with(prefix),
+            None => self.pattern == needed.name,
+        };
+        has_name && (self.right == needed.right || self.right == Right::Admin)
+    }
+
+    /// Reads `RIGHTS:KIND:PATTERN`, such as `read,write:table:orders*`, or `RIGHTS:cluster`.
+    pub fn parse(text: &str) -> Result<Vec<Self>, Invalid> {
+        use {Right::*, Scope::*};
+        let malformed = || {
+            let how = "write it like `read,write:table:orders*` or `admin:cluster`";
+            Invalid::Malformed(format!("`{text}` is not a grant; {how}"))
+        };
+        let (rights, on) = text.split_once(':').ok_or_else(malformed)?;
+        let (scope, pattern) = on.split_once(':').unwrap_or((on, ""));
+        let scope = [Cluster, Table, Stream, Group].into_iter().find(|it| it.to_string() == scope);
+        let grant = |right: &str| {
+            let right = [Read, Write, Admin].into_iter().find(|it| it.to_string() == right);
+            let (scope, right) = scope.zip(right).ok_or_else(malformed)?;
+            let grant = Self { scope, pattern: pattern.into(), right };
+            if grant.is_well_formed() { Ok(grant) } else { Err(malformed()) }
+        };
+        rights.split(',').map(grant).collect()
+    }
+
+    fn is_well_formed(&self) -> bool {
+        let prefix = self.pattern.strip_suffix('*').unwrap_or(&self.pattern);
+        match self.scope {
+            Scope::Cluster => self.pattern.is_empty() && self.right != Right::Write,
+            _ => {
+                (1..=limits::NAME_BYTES).contains(&self.pattern.len())
+                    && !prefix.contains(|c: char| c == '*' || c.is_control())
+            }
+        }
+    }
+}
+
+impl fmt::Display for Permission<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.scope {
+            Scope::Cluster => write!(f, "{}:{}", self.right, self.scope),
+            // A request's names are checked for their size only after its rights.
+            _ => write!(f, "{}:{}:{:.3$}", self.right, self.scope, self.name, limits::NAME_BYTES),
+        }
+    }
+}
+
+impl fmt::Display for Grant {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Permission { right: self.right, scope: self.scope, name: &self.pattern }.fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn covers(grant: &str, needed: Permission<'_>) -> bool {
+        Grant::parse(grant).unwrap().iter().any(|grant| grant.covers(needed))
+    }
+
+    #[test]
+    fn a_grant_covers_its_own_right_kind_and_names() {
+        let read = |name| Permission::table(Right::Read, name);
+        assert!(covers("read:table:orders", read("orders")));
+        assert!(!covers("read:table:orders", read("orders2")));
+        assert!(covers("write,read:table:ord*", read("orders2")));
+        assert!(!covers("read:table:ord*", read("or")));
+        assert!(!covers("write:table:*", read("orders")));
+        assert!(!covers("admin:stream:*", read("orders")));
+        assert!(!covers("read:cluster", read("orders")));
+        assert!(covers("admin:table:*", read("orders")));
+        assert!(!covers("admin:table:*", Permission::cluster(Right::Read)));
+        assert!(covers("admin:cluster", read("orders")));
+    }
+
+    #[test]
+    fn a_grant_that_could_be_misread_is_refused() {
+        for text in ["read", "read:table", "read:table:a*b", "rw:table:a", "read:cluster:a", ""] {
+            assert!(Grant::parse(text).is_err(), "{text}");
+        }
+        assert_eq!(Grant::parse("read:group:a:b*").unwrap()[0].to_string(), "read:group:a:b*");
+    }
+}

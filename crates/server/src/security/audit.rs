@@ -1,0 +1,210 @@
+//! The audit log: one line of JSON for each admin's act and each refusal.
+//!
+//! The two go to separate files, and refusals are sampled beyond a rate. So no flood of refusals
+//! can fill the disk, or push an admin's act out of the log.
+
+use std::fmt::Display;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
+
+use kore_control::{Amendment, Grant, TokenHash, UserChange};
+use serde::Serialize;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::timeout;
+use tracing::warn;
+
+use super::Protocol;
+use super::principal::Login;
+use super::quota::Rate;
+use crate::{Error, clock};
+
+const REFUSALS_PER_SECOND: NonZero<u64> = NonZero::new(100).unwrap();
+/// Beyond this, a refusal is only counted, and an admin's act waits.
+const QUEUED_MAX: usize = 1024;
+/// A file of this size is renamed to end in `.1`, and so on up to [`OLD_FILES`].
+const FILE_BYTES_MAX: u64 = 16 << 20;
+const OLD_FILES: u32 = 3;
+/// An admin's act goes ahead after this long, as it may be what mends the disk.
+const WRITE_PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct AuditLog {
+    queue: mpsc::Sender<Line>,
+    refusals: Rate,
+    /// Refusals that were not written, since the last that was.
+    omitted: AtomicU64,
+}
+
+#[derive(Clone, Serialize)]
+pub struct Entry {
+    time: String,
+    /// `(node)` for a node. Where a login failed, the user that the token claimed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    user: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    token: Option<String>,
+    from: SocketAddr,
+    protocol: Protocol,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    action: Option<String>,
+    outcome: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    omitted_before: Option<NonZero<u64>>,
+}
+
+enum Line {
+    /// The sender is dropped once the entry is synced.
+    Admin(Entry, oneshot::Sender<()>),
+    Refusal(Entry),
+}
+
+impl Entry {
+    pub fn claiming(who: Option<(&str, &TokenHash)>, from: SocketAddr, protocol: Protocol) -> Self {
+        Self {
+            time: humantime::format_rfc3339_millis(SystemTime::now().max(SystemTime::UNIX_EPOCH))
+                .to_string(),
+            user: who.map(|(user, _)| user.into()),
+            token: who.map(|(_, token)| token.id().to_string()),
+            from,
+            protocol,
+            action: None,
+            outcome: String::new(),
+            omitted_before: None,
+        }
+    }
+
+    pub(super) fn by(login: &Login) -> Self {
+        let entry = Self::claiming(login.identity.user(), login.from, login.protocol);
+        Self { user: entry.user.or_else(|| Some("(node)".into())), ..entry }
+    }
+
+    pub fn action(self, action: impl Display) -> Self {
+        Self { action: Some(action.to_string()), ..self }
+    }
+
+    pub fn outcome(self, outcome: impl Display) -> Self {
+        Self { outcome: outcome.to_string(), ..self }
+    }
+}
+
+impl AuditLog {
+    pub fn start(dir: &Path) -> Result<Self, Error> {
+        let (admin, refusals) = (dir.join("admin.log"), dir.join("refusals.log"));
+        let ready = fs::create_dir_all(dir).and_then(|()| open(&admin));
+        match ready {
+            Err(cause) if cause.kind() != io::ErrorKind::StorageFull => {
+                return Err(Error::AuditLog { dir: dir.into(), cause });
+            }
+            _ => {}
+        }
+        let (queue, mut lines) = mpsc::channel(QUEUED_MAX);
+        let write = move || {
+            while let Some(line) = lines.blocking_recv() {
+                match line {
+                    Line::Admin(entry, _synced) => append(&admin, &entry, true),
+                    Line::Refusal(entry) => append(&refusals, &entry, false),
+                }
+            }
+        };
+        std::thread::Builder::new()
+            .name("kore-audit".into())
+            .spawn(write)
+            .map_err(Error::Thread)?;
+        Ok(Self { queue, refusals: Rate::default(), omitted: AtomicU64::new(0) })
+    }
+
+    /// Returns once the entry is on disk.
+    pub async fn admin(&self, entry: Entry) {
+        let (sender, synced) = oneshot::channel();
+        let write = async {
+            _ = self.queue.send(Line::Admin(entry.clone(), sender)).await;
+            _ = synced.await;
+        };
+        if timeout(WRITE_PATIENCE, write).await.is_err() {
+            warn!(entry = json(&entry), "the audit log is slow, and may lack this entry");
+        }
+    }
+
+    /// Never blocks.
+    pub fn refusal(&self, entry: impl FnOnce() -> Entry) {
+        let now = clock::instant();
+        let room = self.refusals.wait(now).is_none().then(|| self.queue.try_reserve().ok());
+        let Some(room) = room.flatten() else {
+            self.omitted.fetch_add(1, Relaxed);
+            return;
+        };
+        self.refusals.add(1, REFUSALS_PER_SECOND, now);
+        let omitted_before = NonZero::new(self.omitted.swap(0, Relaxed));
+        room.send(Line::Refusal(Entry { omitted_before, ..entry() }));
+    }
+}
+
+/// An amendment as an entry's action.
+pub fn describe(amendment: &Amendment) -> String {
+    fn list<'a>(grants: impl IntoIterator<Item = &'a Grant>) -> String {
+        grants.into_iter().map(Grant::to_string).collect::<Vec<_>>().join(" ")
+    }
+    match amendment {
+        Amendment::CreateTable { name } => format!("create table {name}"),
+        Amendment::DropTable { name } => format!("drop table {name}"),
+        Amendment::CreateStream { name, .. } => format!("create stream {name}"),
+        Amendment::DropStream { name } => format!("drop stream {name}"),
+        Amendment::AlterUser { name, change } => match change {
+            UserChange::Create(user) => {
+                let tokens: Vec<_> = user.tokens.iter().map(|(hash, _)| hash).collect();
+                format!("create user {name} with [{}] and tokens {tokens:?}", list(&user.grants))
+            }
+            UserChange::Drop => format!("drop user {name}"),
+            UserChange::Grant(grants) => format!("grant [{}] to {name}", list(grants)),
+            UserChange::Revoke(grants) => format!("revoke [{}] from {name}", list(grants)),
+            UserChange::AddToken(hash, _) => format!("create token {} of {name}", hash.id()),
+            UserChange::RevokeToken(id) => format!("revoke token {id} of {name}"),
+            UserChange::SetQuotas(quotas) => format!("set {quotas:?} for {name}"),
+        },
+        other => format!("{other:?}"),
+    }
+}
+
+/// The file is opened each time, so that `logrotate` or a shipper may move it away.
+fn append(path: &Path, entry: &Entry, must_sync: bool) {
+    let line = json(entry);
+    let write = || {
+        if fs::metadata(path).is_ok_and(|file| file.len() >= FILE_BYTES_MAX) {
+            rotate(path)?;
+        }
+        let mut file = open(path)?;
+        let is_new = file.metadata()?.len() == 0;
+        file.write_all(format!("{line}\n").as_bytes())?;
+        if must_sync {
+            file.sync_data()?;
+            if let Some(dir) = path.parent().filter(|_| is_new) {
+                File::open(dir)?.sync_all()?;
+            }
+        }
+        io::Result::Ok(())
+    };
+    if let Err(error) = write() {
+        warn!(%error, entry = line, "cannot write to the audit log");
+    }
+}
+
+fn rotate(path: &Path) -> io::Result<()> {
+    let old = |nth: u32| -> PathBuf { path.with_extension(format!("log.{nth}")) };
+    for nth in (1..OLD_FILES).rev().filter(|&nth| old(nth).exists()) {
+        fs::rename(old(nth), old(nth + 1))?;
+    }
+    fs::rename(path, old(1))
+}
+
+fn open(path: &Path) -> io::Result<File> {
+    OpenOptions::new().append(true).create(true).mode(0o600).open(path)
+}
+
+fn json(entry: &Entry) -> String {
+    serde_json::to_string(entry).expect("it is plain data")
+}

@@ -1,0 +1,287 @@
+//! The checks that stand between a caller and the API. Each refusal goes to the audit log.
+
+use std::fmt::Display;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_control::{ClusterMap, Permission, ROOT, Right, Token, TokenHash, User};
+use kore_groups::Request as GroupRequest;
+use kore_model::{Invalid, Name, Refusal, Request};
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::audit::Entry;
+use super::principal::{Identity, Login};
+use super::quota::Usage;
+use super::{Principal, Protocol, Secured};
+use crate::clock;
+use crate::node::Node;
+
+/// How long a token that was just made may take to reach this node.
+const NEW_TOKEN_PATIENCE: Duration = Duration::from_millis(500);
+/// How long a login waits for a node that has just started to learn of the current users.
+const START_PATIENCE: Duration = Duration::from_secs(3);
+
+/// What a principal whose token is valid has in one map.
+enum Rights<'a> {
+    Node,
+    Root,
+    User(&'a User, &'a Usage),
+}
+
+impl Rights<'_> {
+    fn allow(&self, needed: Permission<'_>) -> bool {
+        match self {
+            Self::Node => true,
+            Self::Root => !needed.is_internal(),
+            Self::User(user, _) => user.allows(needed),
+        }
+    }
+}
+
+impl Secured {
+    fn rights<'a>(&self, map: &'a ClusterMap, login: &'a Login) -> Result<Rights<'a>, Invalid> {
+        let rights = match &login.identity {
+            Identity::Node => Some(Rights::Node),
+            Identity::Root(token) => self.is_root(token).then_some(Rights::Root),
+            Identity::User { name, token, usage } => {
+                let user = map.users.get(name).filter(|user| user.has_token(token));
+                user.map(|user| Rights::User(user, usage))
+            }
+        };
+        rights.ok_or(Invalid::Unauthenticated)
+    }
+
+    fn is_root(&self, token: &TokenHash) -> bool {
+        self.root.load().as_deref() == Some(token)
+    }
+
+    fn refuse<E: Display>(&self, login: &Login, why: E) -> E {
+        self.audit.refusal(|| Entry::by(login).outcome(&why));
+        why
+    }
+}
+
+impl Node {
+    /// Finds whose token this is. On a node without security, anyone passes.
+    pub async fn authenticate(
+        &self,
+        token: Option<&str>,
+        from: SocketAddr,
+        protocol: Protocol,
+    ) -> Result<Principal, Refusal> {
+        let Some(secured) = &self.security.secured else { return Ok(Principal::UNCHECKED) };
+        let token = Token::from(token.unwrap_or_default());
+        let (user, hash) = (token.user(), token.hash());
+        let identity = match user {
+            None => None,
+            Some(ROOT) => secured.is_root(&hash).then_some(Identity::Root(hash)),
+            Some(name) => self.find_user(secured, name, hash).await?,
+        };
+        let Some(identity) = identity else {
+            let entry = || Entry::claiming(user.map(|name| (name, &hash)), from, protocol);
+            secured.audit.refusal(|| entry().outcome(&Invalid::Unauthenticated));
+            return Err(Invalid::Unauthenticated.into());
+        };
+        Ok(Principal::new(identity, from, protocol))
+    }
+
+    /// A wrong token takes as long whether or not its user exists.
+    async fn find_user(
+        &self,
+        secured: &Secured,
+        name: &str,
+        token: TokenHash,
+    ) -> Result<Option<Identity>, Refusal> {
+        let started = timeout(START_PATIENCE, secured.has_current_users.wait()).await;
+        started.map_err(|_| Refusal::Unavailable { partition: None })?;
+        let (mut map, give_up) = (self.view.map(), Instant::now() + NEW_TOKEN_PATIENCE);
+        while !map.users.get(name).is_some_and(|user| user.has_token(&token)) {
+            match timeout_at(give_up, self.view.map_after(map.version)).await {
+                Ok(newer) => map = newer,
+                Err(_) => return Ok(None),
+            }
+        }
+        let usage = secured.usage.lock().entry(name.into()).or_default().clone();
+        Ok(Some(Identity::User { name: name.into(), token, usage }))
+    }
+
+    /// Counts a connection against the user's quota, for as long as a clone of `principal` lives.
+    pub fn count_connection(&self, principal: &Principal) -> Result<(), Refusal> {
+        let Some((secured, login)) = self.checked(principal) else { return Ok(()) };
+        let map = self.view.glance();
+        if let Rights::User(user, usage) = secured.rights(&map, login)? {
+            let slot = usage.connect(&user.quotas).inspect_err(|_| {
+                secured.refuse(login, "the user has as many connections as its quota allows");
+            });
+            _ = login.connection.set(slot?);
+        }
+        Ok(())
+    }
+
+    pub fn authorize(&self, principal: &Principal, needed: Permission<'_>) -> Result<(), Invalid> {
+        self.authorize_each(principal, |check| check(needed))
+    }
+
+    /// For every part of the request.
+    pub fn authorize_request(
+        &self,
+        principal: &Principal,
+        request: &Request,
+    ) -> Result<(), Invalid> {
+        self.authorize_each(principal, |check| Permission::check_request(request, check))
+    }
+
+    /// For the group, and for every stream that the request names.
+    pub fn authorize_group(
+        &self,
+        principal: &Principal,
+        group: &str,
+        request: &GroupRequest,
+    ) -> Result<(), Invalid> {
+        use GroupRequest::*;
+        let (right, streams): (_, Vec<&Name>) = match request {
+            Heartbeat(beat) => (Right::Write, vec![&beat.subscription.stream]),
+            Join(_) | Sync(_) | Beat(_) | Leave { .. } => (Right::Write, Vec::new()),
+            Save { positions, .. } => {
+                (Right::Write, positions.iter().map(|(it, _)| &it.stream).collect())
+            }
+            Unsave(partitions) => (Right::Write, partitions.iter().map(|it| &it.stream).collect()),
+            Positions(_) | Describe => (Right::Read, Vec::new()),
+            Delete => (Right::Admin, Vec::new()),
+        };
+        self.authorize_each(principal, |check| {
+            check(Permission::group(right, group))?;
+            streams.iter().try_for_each(|stream| check(Permission::stream(Right::Read, stream)))
+        })
+    }
+
+    /// For what needs no right but a valid token.
+    pub fn check_token(&self, principal: &Principal) -> Result<(), Invalid> {
+        self.authorize_each(principal, |_| Ok(()))
+    }
+
+    /// For leaving things out of a list, which is no refusal.
+    pub fn allows(&self, principal: &Principal, needed: Permission<'_>) -> bool {
+        self.checked(principal).is_none_or(|(secured, login)| {
+            secured.rights(&self.view.glance(), login).is_ok_and(|rights| rights.allow(needed))
+        })
+    }
+
+    pub fn is_revoked(&self, principal: &Principal) -> bool {
+        self.checked(principal)
+            .is_some_and(|(secured, login)| secured.rights(&self.view.glance(), login).is_err())
+    }
+
+    /// Returns once the principal's token is no longer valid, which may be never.
+    pub async fn revocation(&self, principal: &Principal) {
+        loop {
+            let revised = self.security.revised.notified();
+            if self.is_revoked(principal) {
+                return;
+            }
+            revised.await;
+        }
+    }
+
+    /// Counts one request of so many bytes against the user's quotas, unless they are used up.
+    pub fn charge(&self, principal: &Principal, bytes: usize) -> Result<(), Refusal> {
+        let wait = self.with_quotas(principal, |user, usage| {
+            usage.admit(&user.quotas, bytes, clock::instant).err()
+        });
+        let (Some(retry_after), Some((secured, login))) = (wait, self.checked(principal)) else {
+            return Ok(());
+        };
+        secured.refuse(login, "the user is over its quota of requests or bytes");
+        Err(Refusal::Busy { retry_after })
+    }
+
+    /// Counts events that have been read. Returns how long to wait before reading more.
+    pub fn charge_read(&self, principal: &Principal, bytes: usize) -> Duration {
+        let wait = self.with_quotas(principal, |user, usage| {
+            usage.add_read(&user.quotas, bytes, clock::instant)
+        });
+        wait.unwrap_or_default()
+    }
+
+    /// Checks that the principal may do an admin's act, and does it. The act is in the audit log
+    /// before it begins, so a crash cannot hide it, and `outcome` is there once it has ended.
+    pub async fn audited<T>(
+        &self,
+        principal: &Principal,
+        needed: Permission<'_>,
+        action: impl Display,
+        act: impl Future<Output = T>,
+        outcome: impl FnOnce(&T) -> String,
+    ) -> Result<T, Invalid> {
+        self.authorize(principal, needed)?;
+        let Some((secured, login)) = self.checked(principal) else { return Ok(act.await) };
+        let entry = Entry::by(login).action(action);
+        secured.audit.admin(entry.clone().outcome("begun")).await;
+        let done = act.await;
+        secured.audit.admin(entry.outcome(outcome(&done))).await;
+        Ok(done)
+    }
+
+    /// Sees to it for ever that connections are closed once their tokens are revoked.
+    ///
+    /// No user can log in until `catch_up` returns. This node may have come back with an old disk,
+    /// whose map has tokens that were revoked since.
+    pub async fn follow_users(self: Arc<Self>, catch_up: impl Future<Output = ()>) {
+        let Some(secured) = &self.security.secured else { return };
+        catch_up.await;
+        let mut known = self.view.map();
+        _ = secured.has_current_users.set(());
+        loop {
+            let newer = self.view.map_after(known.version).await;
+            if newer.users != known.users {
+                secured.usage.lock().retain(|name, _| newer.users.contains_key(name));
+                self.security.revise();
+            }
+            known = newer;
+        }
+    }
+
+    fn checked<'a>(&'a self, principal: &'a Principal) -> Option<(&'a Secured, &'a Login)> {
+        let login = principal.0.as_deref()?;
+        Some((self.security.secured.as_ref()?, login))
+    }
+
+    /// `each` passes every permission that is needed to the check that it is given.
+    pub fn authorize_each<'a>(
+        &self,
+        principal: &Principal,
+        each: impl FnOnce(&dyn Fn(Permission<'a>) -> Result<(), Invalid>) -> Result<(), Invalid>,
+    ) -> Result<(), Invalid> {
+        let Some((secured, login)) = self.checked(principal) else { return Ok(()) };
+        let map = self.view.glance();
+        let denied = |needed: Permission<'_>| Invalid::PermissionDenied {
+            user: principal.user().unwrap_or_default().into(),
+            needs: needed.to_string(),
+        };
+        let checked = secured.rights(&map, login).and_then(|rights| {
+            each(&|needed| if rights.allow(needed) { Ok(()) } else { Err(denied(needed)) })
+        });
+        checked.map_err(|why| secured.refuse(login, why))
+    }
+
+    fn with_quotas<T>(
+        &self,
+        principal: &Principal,
+        action: impl FnOnce(&User, &Usage) -> Option<T>,
+    ) -> Option<T> {
+        let Identity::User { name, usage, .. } = &principal.0.as_deref()?.identity else {
+            return None;
+        };
+        action(self.view.glance().users.get(name)?, usage)
+    }
+}
+
+impl super::Security {
+    /// For a caller that is turned away before it has shown a token.
+    pub fn audit_refusal(&self, from: SocketAddr, protocol: Protocol, why: impl Display) {
+        if let Some(secured) = &self.secured {
+            secured.audit.refusal(|| Entry::claiming(None, from, protocol).outcome(why));
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! Who may do what: TLS, logins, rights, quotas and the audit log. See `docs/security.md`.
+//!
+//! - Every request reaches the API with a [`Principal`], and is checked against this node's map at
+//!   that moment. Nothing is cached, so a revocation holds as soon as the map has come.
+//! - A request is checked whole before any of it is run.
+//! - A node is trusted with everything. What it forwards was checked where it came in.
+//! - On a node without certificates every check passes at the cost of one branch.
+
+mod audit;
+mod checks;
+mod pending;
+mod principal;
+mod quota;
+mod request_ids;
+
+use std::collections::HashMap;
+use std::io;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::time::{Duration, Instant};
+
+use arc_swap::ArcSwapOption;
+use kore_client::{Builder, Client};
+use kore_control::{ROOT_HASH_FILE, TokenHash};
+use kore_model::Name;
+use kore_tls::{Connector, NodeCertificates, Stream};
+use parking_lot::Mutex;
+use tokio::net::TcpStream;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, SetOnce};
+use tokio::time::timeout;
+use tracing::{info, warn};
+
+use self::audit::AuditLog;
+pub use self::audit::describe;
+pub use self::pending::PendingLogin;
+use self::pending::PendingLogins;
+pub use self::principal::{Principal, Protocol};
+use self::quota::Usage;
+use crate::Error;
+use crate::args::Options;
+
+/// For the TLS handshake and the login together.
+const LOGIN_TIME_MAX: Duration = Duration::from_secs(10);
+const RELOAD_EVERY: Duration = Duration::from_secs(1);
+const WARN_BEFORE_EXPIRY: Duration = Duration::from_secs(30 * 24 * 3600);
+const WARN_EVERY: Duration = Duration::from_secs(3600);
+
+/// A node's security settings and state. The default is none, on loopback only.
+#[derive(Default)]
+pub struct Security {
+    secured: Option<Secured>,
+    /// Whether the operator lets it listen anywhere without security.
+    is_insecure: bool,
+    /// Rises whenever a token may have been revoked.
+    revision: AtomicU64,
+    revised: Notify,
+}
+
+struct Secured {
+    dir: PathBuf,
+    certificates: NodeCertificates,
+    root: ArcSwapOption<TokenHash>,
+    /// Handshakes cost much and anyone can ask for one, so they have threads of their own.
+    handshakes: Handle,
+    pending: Arc<PendingLogins>,
+    /// Set once this node's map is known not to be an old one from its disk.
+    has_current_users: SetOnce<()>,
+    usage: Mutex<HashMap<Name, Arc<Usage>>>,
+    audit: AuditLog,
+}
+
+impl Security {
+    /// `handshakes` is called only if the node has certificates.
+    pub fn start(
+        options: &Options,
+        handshakes: impl FnOnce() -> Result<Handle, Error>,
+    ) -> Result<Arc<Self>, Error> {
+        let Some(dir) = &options.certs else {
+            return Ok(Arc::new(Self { is_insecure: options.insecure, ..Self::default() }));
+        };
+        let secured = Secured {
+            dir: dir.clone(),
+            certificates: NodeCertificates::load(dir)?,
+            root: ArcSwapOption::from_pointee(read_root(dir)?),
+            handshakes: handshakes()?,
+            pending: Arc::new(PendingLogins::new()),
+            has_current_users: SetOnce::new(),
+            usage: Mutex::default(),
+            audit: AuditLog::start(&options.audit_dir)?,
+        };
+        let security = Arc::new(Self { secured: Some(secured), ..Self::default() });
+        let (thread, own) =
+            (std::thread::Builder::new().name("kore-certs".into()), security.clone());
+        thread.spawn(move || own.reload_for_ever()).map_err(Error::Thread)?;
+        Ok(security)
+    }
+
+    pub fn is_on(&self) -> bool {
+        self.secured.is_some()
+    }
+
+    /// Every port must pass this before it accepts a connection.
+    pub fn check_exposure(&self, bound: SocketAddr) -> Result<(), Error> {
+        match bound.ip().to_canonical().is_loopback() {
+            false if !self.is_on() && !self.is_insecure => return Err(Error::Exposed(bound)),
+            false if !self.is_on() => warn!("anyone who can reach {bound} can do anything"),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Shakes hands, if this node is secured.
+    pub async fn accept(self: &Arc<Self>, socket: TcpStream) -> io::Result<Stream> {
+        self.handshake(socket, false).await
+    }
+
+    /// Likewise, for the port that serves gRPC among other things.
+    pub async fn accept_native(self: &Arc<Self>, socket: TcpStream) -> io::Result<Stream> {
+        self.handshake(socket, true).await
+    }
+
+    async fn handshake(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        serves_grpc: bool,
+    ) -> io::Result<Stream> {
+        let Some(secured) = &self.secured else { return Ok(Stream::plain(socket)) };
+        let security = self.clone();
+        let handshake = async move {
+            let secured = security.secured.as_ref().expect("it never changes");
+            timeout(LOGIN_TIME_MAX, secured.certificates.accept(socket, serves_grpc)).await?
+        };
+        // So that a caller who gives up also closes the socket.
+        let mut task = tokio::task::JoinSet::new();
+        task.spawn_on(handshake, &secured.handshakes);
+        task.join_next().await.expect("it has a task")?
+    }
+
+    /// Keep the result until the connection has logged in, and close that if it expires.
+    pub fn begin_login(&self, from: SocketAddr) -> PendingLogin {
+        match &self.secured {
+            Some(secured) => secured.pending.enter(from.ip(), LOGIN_TIME_MAX),
+            None => PendingLogin::default(),
+        }
+    }
+
+    /// For dialling other nodes.
+    pub fn connector(&self) -> Connector {
+        self.secured.as_ref().map(|it| it.certificates.connector()).unwrap_or_default()
+    }
+
+    /// For a client that acts as this node, with every right.
+    pub fn client(&self) -> Builder {
+        Client::builder()
+    }
+
+    /// It rises whenever a token may have been revoked.
+    pub fn revision(&self) -> u64 {
+        self.revision.load(Acquire)
+    }
+
+    fn revise(&self) {
+        self.revision.fetch_add(1, Release);
+        self.revised.notify_waiters();
+    }
+
+    fn reload_for_ever(&self) {
+        let secured = self.secured.as_ref().expect("only a secured node reloads");
+        let mut last_warning: Option<(String, Instant)> = None;
+        loop {
+            let root = self.reload_root(secured);
+            let certificates = secured.certificates.reload().map_err(|error| {
+                format!("keeping the certificates that were loaded before: {error}")
+            });
+            if certificates == Ok(true) {
+                info!("reloaded the certificates");
+            }
+            let warned = |why: &str| {
+                last_warning.as_ref().is_some_and(|(it, at)| it == why && at.elapsed() < WARN_EVERY)
+            };
+            let expiry = || {
+                let valid = secured.certificates.check_valid_in(WARN_BEFORE_EXPIRY);
+                valid.map_err(|_| "this node's certificate has less than 30 days left".to_owned())
+            };
+            if let Err(why) = root.and(certificates).and_then(|_| expiry())
+                && !warned(&why)
+            {
+                warn!("{why}");
+                last_warning = Some((why, Instant::now()));
+            }
+            std::thread::sleep(RELOAD_EVERY);
+        }
+    }
+
+    /// A file that makes no sense revokes the token, as whoever changed it meant to.
+    fn reload_root(&self, secured: &Secured) -> Result<(), String> {
+        let read = read_root(&secured.dir);
+        let root = read.as_ref().ok().copied().flatten();
+        if secured.root.load().as_deref() != root.as_ref() {
+            secured.root.store(root.map(Arc::new));
+            info!(token = ?root, "root's token has changed");
+            self.revise();
+        }
+        read.map(drop).map_err(|error| error.to_string())
+    }
+}
+
+/// `None` if there is no such file, and so no root.
+fn read_root(dir: &Path) -> Result<Option<TokenHash>, kore_tls::Error> {
+    let path = dir.join(ROOT_HASH_FILE);
+    match std::fs::read_to_string(&path).map(|text| TokenHash::from_hex(&text)) {
+        Ok(Some(hash)) => Ok(Some(hash)),
+        Ok(None) => Err(kore_tls::Error::new(&path, "it does not hold 64 hex digits")),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(kore_tls::Error::new(&path, error)),
+    }
+}

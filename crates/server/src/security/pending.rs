@@ -1,0 +1,113 @@
+//! Bounds the connections that have yet to log in, in number and in time.
+//!
+//! When there are too many, the oldest of the address that has the most is closed. Refusing the
+//! newest instead would let one stranger keep everybody out, peers included.
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout_at};
+
+/// Room for every client to reconnect at once.
+const PENDING_MAX: u64 = 8192;
+
+pub struct PendingLogins {
+    most: usize,
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    /// Dropping a sender evicts its connection.
+    by_address: HashMap<IpAddr, BTreeMap<u64, oneshot::Sender<()>>>,
+    count: usize,
+    last_serial: u64,
+}
+
+/// One connection that has yet to log in. The default one never expires.
+#[derive(Default)]
+pub struct PendingLogin(Option<Ticket>);
+
+struct Ticket {
+    logins: Arc<PendingLogins>,
+    address: IpAddr,
+    serial: u64,
+    deadline: Instant,
+    evicted: oneshot::Receiver<()>,
+}
+
+impl PendingLogins {
+    /// They may take a quarter of the file descriptors.
+    pub fn new() -> Self {
+        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        Self { most: PENDING_MAX.min(descriptors / 4) as usize, state: Mutex::default() }
+    }
+
+    pub fn enter(self: &Arc<Self>, address: IpAddr, time: Duration) -> PendingLogin {
+        let mut state = self.state.lock();
+        if state.count >= self.most {
+            let greediest = state.by_address.iter().max_by_key(|(_, theirs)| theirs.len());
+            if let Some((address, oldest)) =
+                greediest.and_then(|(address, theirs)| Some((*address, *theirs.keys().next()?)))
+            {
+                state.remove(address, oldest);
+            }
+        }
+        (state.count, state.last_serial) = (state.count + 1, state.last_serial + 1);
+        let ((sender, evicted), serial) = (oneshot::channel(), state.last_serial);
+        state.by_address.entry(address).or_default().insert(serial, sender);
+        let deadline = Instant::now() + time;
+        PendingLogin(Some(Ticket { logins: self.clone(), address, serial, deadline, evicted }))
+    }
+}
+
+impl State {
+    fn remove(&mut self, address: IpAddr, serial: u64) {
+        let Some(theirs) = self.by_address.get_mut(&address) else { return };
+        self.count -= usize::from(theirs.remove(&serial).is_some());
+        if theirs.is_empty() {
+            self.by_address.remove(&address);
+        }
+    }
+}
+
+impl PendingLogin {
+    /// Runs a step of the login. `None` if the connection must be closed instead.
+    pub async fn run<T>(&mut self, step: impl Future<Output = T>) -> Option<T> {
+        let Some(ticket) = &mut self.0 else { return Some(step.await) };
+        tokio::select! {
+            done = timeout_at(ticket.deadline, step) => done.ok(),
+            _ = &mut ticket.evicted => None,
+        }
+    }
+}
+
+impl Drop for Ticket {
+    fn drop(&mut self) {
+        self.logins.state.lock().remove(self.address, self.serial);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_flood_from_one_address_evicts_only_its_own() {
+        let logins = Arc::new(PendingLogins { most: 4, state: Mutex::default() });
+        let enter = |host| logins.enter([10, 0, 0, host].into(), Duration::from_secs(3600));
+        let mut all = [1, 2, 2, 2, 2, 2].map(enter);
+        let is_evicted =
+            |it: &mut PendingLogin| it.run(std::future::pending::<()>()).now_or_never().is_some();
+        assert_eq!(all.each_mut().map(is_evicted), [false, true, true, false, false, false]);
+        drop(all);
+        assert_eq!(logins.state.lock().count, 0);
+    }
+}

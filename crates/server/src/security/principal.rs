@@ -1,0 +1,68 @@
+//! Who a request is from.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+
+use kore_control::{ROOT, TokenHash};
+use kore_model::Name;
+use serde::Serialize;
+
+use super::quota::{ConnectionSlot, Usage};
+
+/// A caller who has proved who it is. It holds no rights: those are looked up for each request.
+#[derive(Clone)]
+pub struct Principal(pub(super) Option<Arc<Login>>);
+
+/// The way by which a caller came, for the audit log.
+#[derive(Clone, Copy, Debug, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Protocol {
+    Framed,
+    Grpc,
+    Kafka,
+    #[allow(dead_code, reason = "the HTTP port is on its way")]
+    Http,
+    Peer,
+}
+
+pub(super) struct Login {
+    pub identity: Identity,
+    pub from: SocketAddr,
+    pub protocol: Protocol,
+    pub connection: OnceLock<ConnectionSlot>,
+}
+
+pub(super) enum Identity {
+    Node,
+    Root(TokenHash),
+    User { name: Name, token: TokenHash, usage: Arc<Usage> },
+}
+
+impl Principal {
+    /// Anyone, on a node without security. Or this node itself, for what it has checked already.
+    pub const UNCHECKED: Self = Self(None);
+
+    pub(super) fn new(identity: Identity, from: SocketAddr, protocol: Protocol) -> Self {
+        Self(Some(Arc::new(Login { identity, from, protocol, connection: OnceLock::new() })))
+    }
+
+    /// A caller that has shown a node's certificate.
+    pub fn node(from: SocketAddr, protocol: Protocol) -> Self {
+        Self::new(Identity::Node, from, protocol)
+    }
+
+    /// `None` for a node, and where there is no security.
+    pub fn user(&self) -> Option<&str> {
+        Some(self.0.as_ref()?.identity.user()?.0)
+    }
+}
+
+impl Identity {
+    pub fn user(&self) -> Option<(&str, &TokenHash)> {
+        match self {
+            Self::Node => None,
+            Self::Root(token) => Some((ROOT, token)),
+            Self::User { name, token, .. } => Some((name, token)),
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! What one user is using of this node.
+
+use std::num::NonZero;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use kore_control::Quotas;
+use kore_model::{Instant, Refusal};
+
+/// A user who has been idle may take this much of its rate at once.
+const BURST: Duration = Duration::from_secs(1);
+/// The longest that one request can put a user in debt. So a quota that was far too low does not
+/// go on holding the user back once it has been raised.
+const DEBT_MAX: Duration = Duration::from_secs(60);
+const RECONNECT_AFTER: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Usage {
+    connections: Arc<AtomicU64>,
+    requests: Rate,
+    bytes: Rate,
+}
+
+/// One connection's place in its user's quota.
+pub struct ConnectionSlot(Arc<AtomicU64>);
+
+/// A token bucket, kept as the time in nanoseconds at which it will be full again (GCRA).
+#[derive(Default)]
+pub struct Rate(AtomicU64);
+
+impl Usage {
+    pub fn connect(&self, quotas: &Quotas) -> Result<ConnectionSlot, Refusal> {
+        let most = quotas.connections.map_or(u64::MAX, NonZero::get);
+        let taken = self.connections.fetch_update(Relaxed, Relaxed, |n| (n < most).then(|| n + 1));
+        taken.map_err(|_| Refusal::Busy { retry_after: RECONNECT_AFTER })?;
+        Ok(ConnectionSlot(self.connections.clone()))
+    }
+
+    /// Counts a request, or says how long it must wait. A user with no quota costs no clock.
+    pub fn admit(
+        &self,
+        quotas: &Quotas,
+        bytes: usize,
+        now: impl FnOnce() -> Instant,
+    ) -> Result<(), Duration> {
+        let Quotas { requests_per_second, bytes_per_second, .. } = *quotas;
+        if requests_per_second.or(bytes_per_second).is_none() {
+            return Ok(());
+        }
+        let now = now();
+        let rates =
+            [(&self.requests, requests_per_second, 1), (&self.bytes, bytes_per_second, bytes)];
+        let rates = rates.into_iter().filter_map(|(rate, most, count)| Some((rate, most?, count)));
+        if let Some(wait) = rates.clone().filter_map(|(rate, ..)| rate.wait(now)).max() {
+            return Err(wait);
+        }
+        rates.for_each(|(rate, most, count)| rate.add(count, most, now));
+        Ok(())
+    }
+
+    /// Counts bytes that have been read already, and says how long the next must wait.
+    pub fn add_read(
+        &self,
+        quotas: &Quotas,
+        bytes: usize,
+        now: impl FnOnce() -> Instant,
+    ) -> Option<Duration> {
+        let (most, now) = (quotas.bytes_per_second?, now());
+        self.bytes.add(bytes, most, now);
+        self.bytes.wait(now)
+    }
+}
+
+impl Drop for ConnectionSlot {
+    fn drop(&mut self) {
+        self.0.fetch_sub(1, Relaxed);
+    }
+}
+
+impl Rate {
+    /// `None` unless the bucket is empty. So a request larger than a burst can pass, into debt.
+    pub fn wait(&self, now: Instant) -> Option<Duration> {
+        let debt = Duration::from_nanos(self.0.load(Relaxed)).checked_sub(now - Instant(0) + BURST);
+        debt.map(|debt| debt.max(Duration::from_millis(1)))
+    }
+
+    pub fn add(&self, count: usize, per_second: NonZero<u64>, now: Instant) {
+        let now = (now - Instant(0)).as_nanos() as u64;
+        let cost = (count as u64).saturating_mul(1_000_000_000) / per_second;
+        let latest = now + DEBT_MAX.as_nanos() as u64;
+        let add = |full: u64| Some(full.max(now).saturating_add(cost).min(latest));
+        _ = self.0.fetch_update(Relaxed, Relaxed, add);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_user_gets_one_burst_and_then_its_rate() {
+        let quotas = Quotas { requests_per_second: NonZero::new(100), ..Quotas::default() };
+        let usage = Usage::default();
+        let admitted = |millis: u64| {
+            let now = Instant(0) + Duration::from_millis(millis);
+            (0..1000).filter(|_| usage.admit(&quotas, 1, || now).is_ok()).count()
+        };
+        assert_eq!([5000, 5000, 5500, 60_000].map(admitted), [100, 0, 50, 100]);
+    }
+
+    #[test]
+    fn a_large_request_passes_and_is_paid_for_afterwards() {
+        let quotas = Quotas { bytes_per_second: NonZero::new(1000), ..Quotas::default() };
+        let (usage, now) = (Usage::default(), || Instant(0));
+        assert_eq!(usage.admit(&quotas, 4000, now), Ok(()));
+        assert_eq!(usage.admit(&quotas, 1, now), Err(Duration::from_secs(3)));
+        assert_eq!(usage.add_read(&quotas, 1000, now), Some(Duration::from_secs(4)));
+    }
+}

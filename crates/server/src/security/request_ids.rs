@@ -1,0 +1,78 @@
+//! Makes request IDs private to their user.
+//!
+//! The node at which a batch comes in replaces its ID by a hash of the ID and the user's name. So
+//! nobody can take another's ID first, or send it to learn what became of it. Nothing below the
+//! API knows of users, and the caller never sees the ID that is used.
+//!
+//! This must never change: a retry has to meet its first attempt.
+
+use bytes::Bytes;
+use kore_model::{Batch, MintedId, Request, RequestId, limits};
+
+use super::Principal;
+
+/// Leaves room for the hash.
+const ROUTING_KEY_BYTES_MAX: usize = limits::CHOSEN_ID_BYTES - blake3::OUT_LEN;
+
+impl Principal {
+    /// Returns the ID that it has replaced, if any.
+    pub fn make_id_private(&self, request: &mut Request) -> Option<RequestId> {
+        let Request::Batch(Batch { id: Some(id), .. }) = request else { return None };
+        let private = private(self.user()?, id)?;
+        Some(std::mem::replace(id, private))
+    }
+}
+
+fn private(user: &str, id: &RequestId) -> Option<RequestId> {
+    // No user's name has a zero byte.
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(user.as_bytes()).update(&[0]);
+    match id {
+        // Its time and its partition stay. To meet a given ID of another user takes 2^64 tries,
+        // within the minute for which that is remembered.
+        RequestId::Minted(minted) => {
+            let hash = hasher.update(&id.digest().to_be_bytes()).finalize();
+            let random = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32"));
+            Some(RequestId::Minted(MintedId::new(minted.created(), minted.partition(), random)))
+        }
+        RequestId::Chosen { name, routing_key, keep } => {
+            let size = name.len() + routing_key.as_ref().map_or(0, Bytes::len);
+            if name.is_empty() || size > limits::CHOSEN_ID_BYTES {
+                // It is about to be refused as it is.
+                return None;
+            }
+            let hash = hasher.update(&id.digest().to_be_bytes()).finalize();
+            // This keeps it on the partition that the caller chose, which may save a participant.
+            let route = routing_key.as_ref().unwrap_or(name);
+            let routing_key = Some(route.slice(..route.len().min(ROUTING_KEY_BYTES_MAX)));
+            let name = Bytes::copy_from_slice(hash.as_bytes());
+            Some(RequestId::Chosen { name, routing_key, keep: *keep })
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use kore_model::{Catalog, Key, PartitionId, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn an_id_differs_by_user_and_keeps_its_partition() {
+        let chosen = |name: &'static [u8]| RequestId::chosen(name.into(), Duration::from_secs(1));
+        let minted = RequestId::Minted(MintedId::new(Timestamp(9), PartitionId(7), 1));
+        let (name, routing_key) = ("pay/7".into(), Some("m9".into()));
+        let routed = RequestId::Chosen { name, routing_key, keep: Duration::from_secs(1) };
+        let catalog = Catalog::new(512);
+        for id in [minted, chosen(b"pay/7"), routed] {
+            let [a, again, b] = ["a", "a", "b"].map(|user| private(user, &id).unwrap());
+            assert!(a == again && a.digest() != b.digest() && a.digest() != id.digest());
+            assert_eq!(catalog.partition_of_id(&a), catalog.partition_of_id(&id));
+        }
+        let longest = private("a", &chosen(&[b'x'; limits::CHOSEN_ID_BYTES]));
+        let batch = Batch::new().delete(Key::new("t", "k")).with_id(longest.unwrap());
+        assert!(limits::check_batch(&batch).is_ok());
+    }
+}

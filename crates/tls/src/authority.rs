@@ -1,0 +1,123 @@
+//! Makes a cluster's certificate authority, and its nodes' certificates.
+
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
+    Issuer, KeyPair, KeyUsagePurpose,
+};
+use time::OffsetDateTime;
+
+use crate::{CA_CERTIFICATE, CA_KEY, Error, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, read};
+
+const CA_LIFETIME: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
+const PUBLIC: u32 = 0o644;
+const PRIVATE: u32 = 0o600;
+
+/// A certificate authority whose certificate and key are in a directory.
+pub struct Authority {
+    dir: PathBuf,
+    /// The whole file, which lists a second authority while one replaces another.
+    certificates: String,
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// Fails if the directory has one already.
+    pub fn create(dir: &Path) -> Result<Self, Error> {
+        let key_path = dir.join(CA_KEY);
+        if key_path.exists() || dir.join(CA_CERTIFICATE).exists() {
+            return Err(Error::new(dir, "it holds an authority already"));
+        }
+        let failed = |error| Error::new(&key_path, error);
+        let mut params =
+            params("Kore cluster authority", Vec::new(), CA_LIFETIME).map_err(failed)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        let key = KeyPair::generate().map_err(failed)?;
+        let certificate = params.self_signed(&key).map_err(failed)?;
+        Self::write_secret(&key_path, &key.serialize_pem())?;
+        write(&dir.join(CA_CERTIFICATE), &certificate.pem(), PUBLIC)?;
+        Self::open(dir)
+    }
+
+    /// The first certificate in the file must be that of the key.
+    pub fn open(dir: &Path) -> Result<Self, Error> {
+        let (path, key_path) = (dir.join(CA_CERTIFICATE), dir.join(CA_KEY));
+        let text = |path| read(path).map(|bytes| String::from_utf8_lossy(&bytes).into_owned());
+        let certificates = text(&path)?;
+        let key = KeyPair::from_pem(&text(&key_path)?);
+        let key = key.map_err(|error| Error::new(&key_path, error))?;
+        let issuer = Issuer::from_ca_cert_pem(&certificates, key);
+        let issuer = issuer.map_err(|error| Error::new(&path, error))?;
+        Ok(Self { dir: dir.into(), certificates, issuer })
+    }
+
+    /// Fills `dir` for a node that clients reach by any of `hosts`, which are DNS names or IP
+    /// addresses. A certificate that is there already is replaced.
+    pub fn issue_node(
+        &self,
+        dir: &Path,
+        hosts: &[String],
+        lifetime: Duration,
+    ) -> Result<(), Error> {
+        let names = hosts.iter().cloned().chain([NODE_NAME.to_owned()]).collect();
+        self.issue(dir, names, lifetime)
+    }
+
+    pub(crate) fn issue(
+        &self,
+        dir: &Path,
+        names: Vec<String>,
+        lifetime: Duration,
+    ) -> Result<(), Error> {
+        let failed = |error| Error::new(&self.dir, error);
+        let mut params = params("Kore node", names, lifetime).map_err(failed)?;
+        params.is_ca = IsCa::ExplicitNoCa;
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        let key = KeyPair::generate().map_err(failed)?;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(failed)?;
+        write(&dir.join(CA_CERTIFICATE), &self.certificates, PUBLIC)?;
+        Self::write_secret(&dir.join(NODE_KEY), &key.serialize_pem())?;
+        write(&dir.join(NODE_CERTIFICATE), &certificate.pem(), PUBLIC)
+    }
+
+    /// Writes a file that only its owner can read.
+    pub fn write_secret(path: &Path, text: &str) -> Result<(), Error> {
+        write(path, text, PRIVATE)
+    }
+}
+
+/// The certificate is valid from long ago, so that a clock that is behind cannot refuse it.
+fn params(
+    subject: &str,
+    names: Vec<String>,
+    lifetime: Duration,
+) -> Result<CertificateParams, rcgen::Error> {
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, subject);
+    params.not_after = OffsetDateTime::now_utc() + lifetime.min(CA_LIFETIME);
+    Ok(params)
+}
+
+/// By a rename, so that a node that reloads never reads half a file.
+fn write(path: &Path, text: &str, mode: u32) -> Result<(), Error> {
+    let write = || {
+        path.parent().map(std::fs::create_dir_all).transpose()?;
+        let fresh = path.with_extension("new");
+        _ = std::fs::remove_file(&fresh);
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&fresh)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()?;
+        std::fs::rename(&fresh, path)
+    };
+    write().map_err(|error| Error::new(path, error))
+}

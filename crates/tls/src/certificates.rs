@@ -1,0 +1,142 @@
+//! A node's certificate, its key and the authorities that it trusts, as they are on disk now.
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::ServerCertVerifier;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig, ServerConnection};
+use tokio::net::TcpStream;
+
+use crate::session::Session;
+use crate::{
+    CA_CERTIFICATE, Connector, Error, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, Stream, connector,
+    parse_certificates, parse_roots, provider, read,
+};
+
+/// What a node needs for both sides of TLS. A reload applies to later handshakes only.
+pub struct NodeCertificates {
+    dir: PathBuf,
+    loaded: ArcSwap<Loaded>,
+    client: Arc<ArcSwap<ClientConfig>>,
+}
+
+struct Loaded {
+    files: Files,
+    roots: Arc<RootCertStore>,
+    chain: Vec<CertificateDer<'static>>,
+    server: Arc<ServerConfig>,
+    /// The same, but it agrees to HTTP/2 by ALPN, on which gRPC's clients insist.
+    grpc_server: Arc<ServerConfig>,
+    client: Arc<ClientConfig>,
+}
+
+#[derive(PartialEq)]
+struct Files {
+    authorities: Vec<u8>,
+    certificate: Vec<u8>,
+    key: Vec<u8>,
+}
+
+impl NodeCertificates {
+    pub fn load(dir: &Path) -> Result<Self, Error> {
+        let loaded = Loaded::new(dir, Files::read(dir)?)?;
+        let client = Arc::new(ArcSwap::new(loaded.client.clone()));
+        Ok(Self { dir: dir.into(), loaded: ArcSwap::from_pointee(loaded), client })
+    }
+
+    /// Returns whether the files have changed. On an error the earlier ones stay in use, so the
+    /// files can be replaced one at a time.
+    pub fn reload(&self) -> Result<bool, Error> {
+        let files = Files::read(&self.dir)?;
+        if files == self.loaded.load().files {
+            return Ok(false);
+        }
+        let loaded = Loaded::new(&self.dir, files)?;
+        self.client.store(loaded.client.clone());
+        self.loaded.store(Arc::new(loaded));
+        Ok(true)
+    }
+
+    /// Fails if peers would refuse this node's certificate so long from now.
+    pub fn check_valid_in(&self, time: Duration) -> Result<(), Error> {
+        let then =
+            UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs()) + time);
+        self.loaded.load().verify(&self.dir, then)
+    }
+
+    /// It shows this node's certificate, and follows reloads.
+    pub fn connector(&self) -> Connector {
+        Connector::of_node(self.client.clone())
+    }
+
+    /// A caller need show no certificate. See [`Stream::is_from_node`].
+    pub async fn accept(&self, socket: TcpStream, serves_grpc: bool) -> io::Result<Stream> {
+        let loaded = self.loaded.load_full();
+        let config = if serves_grpc { &loaded.grpc_server } else { &loaded.server };
+        let connection = ServerConnection::new(config.clone());
+        Stream::handshake(socket, Session::new(connection.map_err(io::Error::other)?)).await
+    }
+}
+
+impl Files {
+    fn read(dir: &Path) -> Result<Self, Error> {
+        Ok(Self {
+            authorities: read(&dir.join(CA_CERTIFICATE))?,
+            certificate: read(&dir.join(NODE_CERTIFICATE))?,
+            key: read(&dir.join(NODE_KEY))?,
+        })
+    }
+}
+
+impl Loaded {
+    fn new(dir: &Path, files: Files) -> Result<Self, Error> {
+        let (ca_path, key_path) = (dir.join(CA_CERTIFICATE), dir.join(NODE_KEY));
+        let roots = parse_roots(&files.authorities, &ca_path)?;
+        let chain = parse_certificates(&files.certificate, &dir.join(NODE_CERTIFICATE))?;
+        let key = PrivateKeyDer::from_pem_slice(&files.key);
+        let key = key.map_err(|error| Error::new(&key_path, error))?;
+
+        let callers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
+        let callers = callers.allow_unauthenticated().build();
+        let mut server = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .expect("the cipher suites are those of TLS 1.3")
+            .with_client_cert_verifier(callers.map_err(|error| Error::new(&ca_path, error))?)
+            .with_single_cert(chain.clone(), key.clone_key())
+            .map_err(|error| Error::new(&key_path, error))?;
+        // A peer that died with an unread ticket would reset its connection, and an orderly end is
+        // how its death is proved. Connections last long, so resuming them would save little.
+        server.send_tls13_tickets = 0;
+        let mut grpc_server = server.clone();
+        grpc_server.alpn_protocols = vec![b"h2".to_vec()];
+        let (server, grpc_server) = (Arc::new(server), Arc::new(grpc_server));
+        let client = connector::builder(roots.clone()).with_client_auth_cert(chain.clone(), key);
+        let client = connector::finish(client.map_err(|error| Error::new(&key_path, error))?);
+
+        let loaded = Self { files, roots, chain, server, grpc_server, client };
+        loaded.verify(dir, UnixTime::now()).and(Ok(loaded))
+    }
+
+    /// As a peer would, whether it dials this node or is dialled.
+    fn verify(&self, dir: &Path, at: UnixTime) -> Result<(), Error> {
+        let verify = || -> Result<(), Box<dyn std::error::Error>> {
+            let (own, rest) = (&self.chain[0], &self.chain[1..]);
+            let name = ServerName::try_from(NODE_NAME)?;
+            WebPkiServerVerifier::builder_with_provider(self.roots.clone(), provider())
+                .build()?
+                .verify_server_cert(own, rest, &name, &[], at)?;
+            WebPkiClientVerifier::builder_with_provider(self.roots.clone(), provider())
+                .build()?
+                .verify_client_cert(own, rest, at)?;
+            Ok(())
+        };
+        verify().map_err(|error| Error::new(&dir.join(NODE_CERTIFICATE), error))
+    }
+}

@@ -1,0 +1,61 @@
+//! The dialling side of TLS.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use rustls::client::{Resumption, WantsClientCert};
+use rustls::pki_types::ServerName;
+use rustls::{ClientConfig, ClientConnection, ConfigBuilder, RootCertStore};
+use tokio::net::TcpStream;
+
+use crate::session::Session;
+use crate::{Error, NODE_NAME, Stream, parse_roots, provider, read};
+
+/// Opens connections to nodes. The default one uses no TLS.
+#[derive(Clone, Debug, Default)]
+pub struct Connector {
+    config: Option<Arc<ArcSwap<ClientConfig>>>,
+    /// A node asks only that the other side is a node. A client checks the host that it dialled.
+    is_node: bool,
+}
+
+impl Connector {
+    /// For a client, which trusts the authorities in a PEM file.
+    pub fn trusting(path: impl AsRef<Path>) -> Result<Self, Error> {
+        let path = path.as_ref();
+        let config = builder(parse_roots(&read(path)?, path)?).with_no_client_auth();
+        Ok(Self { config: Some(Arc::new(ArcSwap::new(finish(config)))), is_node: false })
+    }
+
+    pub(crate) fn of_node(config: Arc<ArcSwap<ClientConfig>>) -> Self {
+        Self { config: Some(config), is_node: true }
+    }
+
+    pub fn is_tls(&self) -> bool {
+        self.config.is_some()
+    }
+
+    /// Shakes hands on a socket that is connected to `address`, which is a `host:port`.
+    pub async fn handshake(&self, socket: TcpStream, address: &str) -> io::Result<Stream> {
+        let Some(config) = &self.config else { return Ok(Stream::plain(socket)) };
+        let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+        let name = if self.is_node { NODE_NAME } else { host.trim_matches(['[', ']']) };
+        let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
+        let connection = ClientConnection::new(config.load_full(), name);
+        Stream::handshake(socket, Session::new(connection.map_err(io::Error::other)?)).await
+    }
+}
+
+pub(crate) fn builder(roots: Arc<RootCertStore>) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+    ClientConfig::builder_with_provider(provider())
+        .with_safe_default_protocol_versions()
+        .expect("the cipher suites are those of TLS 1.3")
+        .with_root_certificates(roots)
+}
+
+pub fn finish(mut config: ClientConfig) -> Arc<ClientConfig> {
+    config.resumption = Resumption::disabled();
+    Arc::new(config)
+}

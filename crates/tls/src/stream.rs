@@ -1,0 +1,298 @@
+//! A socket that may be encrypted, for Tokio and for `mio`.
+
+use std::future::poll_fn;
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::os::fd::AsFd;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use mio::event::Source;
+use mio::{Registry, Token};
+use parking_lot::Mutex;
+use rustix::buffer::spare_capacity;
+use rustix::net::{SendAncillaryBuffer, SendFlags};
+use rustls::pki_types::ServerName;
+use rustls::server::ParsedCertificate;
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
+
+use crate::NODE_NAME;
+use crate::session::{Output, Session};
+
+/// A TCP socket, or one half of it, with or without TLS. Without, each method goes straight to
+/// the socket. With, it differs from the socket in two ways:
+///
+/// - After a write that was short or would block, the next must go on with the same bytes.
+/// - A read that fills its buffer may leave bytes for which no event will come. So read until a
+///   read is short, and see [`Self::has_unread`] on taking over a stream.
+///
+/// It has no file descriptor to lend, so that nothing bypasses TLS by mistake.
+#[derive(Debug)]
+pub struct Stream<S = TcpStream> {
+    socket: S,
+    session: Option<Arc<Mutex<Session>>>,
+}
+
+impl<S> Stream<S> {
+    pub fn plain(socket: S) -> Self {
+        Self { socket, session: None }
+    }
+
+    /// For options and readiness. Never read or write it.
+    pub fn tcp(&self) -> &S {
+        &self.socket
+    }
+
+    /// Whether a read would find something though the socket is empty.
+    pub fn has_unread(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| !session.lock().unread().is_empty())
+    }
+
+    /// Whether the other side has shown a node's certificate. The handshake verified its chain.
+    pub fn is_from_node(&self) -> bool {
+        let Some(session) = &self.session else { return false };
+        let name = ServerName::try_from(NODE_NAME).expect("it is a DNS name");
+        let session = session.lock();
+        let own = session.connection.peer_certificates().and_then(<[_]>::first);
+        own.and_then(|own| ParsedCertificate::try_from(own).ok())
+            .is_some_and(|own| rustls::client::verify_server_name(&own, &name).is_ok())
+    }
+}
+
+impl Stream {
+    pub(crate) async fn handshake(mut socket: TcpStream, mut session: Session) -> io::Result<Self> {
+        poll_fn(|cx| {
+            to_poll((|| {
+                loop {
+                    session.flush(|slices| send(&mut socket, cx, slices))?;
+                    if !session.connection.is_handshaking() {
+                        return Ok(());
+                    }
+                    let filled = session.fill(|buffer| receive(&mut socket, cx, buffer));
+                    if filled.as_ref().is_err_and(|error| error.kind() == ErrorKind::InvalidData) {
+                        // The alert tells the other side what was wrong.
+                        _ = session.flush(|slices| send(&mut socket, cx, slices));
+                    }
+                    if filled? == 0 {
+                        return Err(ErrorKind::UnexpectedEof.into());
+                    }
+                }
+            })())
+        })
+        .await?;
+        Ok(Self { socket, session: Some(Arc::new(Mutex::new(session))) })
+    }
+
+    /// The next byte, which stays to be read. `None` at the end of the connection.
+    pub async fn peek_byte(&mut self) -> io::Result<Option<u8>> {
+        let Self { socket, session: Some(session) } = self else {
+            let mut first = [0];
+            return Ok((self.socket.peek(&mut first).await? > 0).then_some(first[0]));
+        };
+        poll_fn(|cx| {
+            let mut session = session.lock();
+            while session.unread().is_empty() {
+                if std::task::ready!(to_poll(session.fill(|it| receive(socket, cx, it))))? == 0 {
+                    break;
+                }
+            }
+            Poll::Ready(Ok(session.unread().first().copied()))
+        })
+        .await
+    }
+
+    pub fn try_write(&self, bytes: &[u8]) -> io::Result<usize> {
+        self.try_send(bytes, SendFlags::empty())
+    }
+
+    /// [`Self::try_write`], with flags for the kernel.
+    pub fn try_send(&self, bytes: &[u8], flags: SendFlags) -> io::Result<usize> {
+        let socket = &self.socket;
+        let Some(session) = &self.session else {
+            return socket
+                .try_io(Interest::WRITABLE, || Ok(rustix::net::send(socket, bytes, flags)?));
+        };
+        session.lock().write(&[IoSlice::new(bytes)], |slices| {
+            let mut none = SendAncillaryBuffer::default();
+            let send = || Ok(rustix::net::sendmsg(socket, slices, &mut none, flags)?);
+            socket.try_io(Interest::WRITABLE, send)
+        })
+    }
+
+    pub fn try_write_vectored(&self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        match &self.session {
+            None => self.socket.try_write_vectored(slices),
+            Some(session) => session.lock().write(slices, |it| self.socket.try_write_vectored(it)),
+        }
+    }
+
+    pub fn into_split(self) -> (Stream<OwnedReadHalf>, Stream<OwnedWriteHalf>) {
+        let ((reader, writer), session) = (self.socket.into_split(), self.session);
+        (Stream { socket: reader, session: session.clone() }, Stream { socket: writer, session })
+    }
+
+    /// Takes it out of its runtime, for an event loop of ours or for another runtime.
+    pub fn into_mio(self) -> io::Result<Stream<mio::net::TcpStream>> {
+        let socket = mio::net::TcpStream::from_std(self.socket.into_std()?);
+        Ok(Stream { socket, session: self.session })
+    }
+}
+
+impl Stream<mio::net::TcpStream> {
+    /// Gives it to the current runtime.
+    pub fn into_tokio(self) -> io::Result<Stream> {
+        Ok(Stream { socket: TcpStream::from_std(self.socket.into())?, session: self.session })
+    }
+
+    /// Reads into the spare capacity of `buffer`.
+    pub fn read_spare(&mut self, buffer: &mut Vec<u8>) -> io::Result<usize> {
+        let Some(session) = &self.session else {
+            return Ok(rustix::io::read(self.socket.as_fd(), spare_capacity(buffer))?);
+        };
+        let room = buffer.capacity() - buffer.len();
+        let output = Output { room, put: |bytes: &[u8]| buffer.extend_from_slice(bytes) };
+        session.lock().read(output, |it| self.socket.read(it))
+    }
+}
+
+impl Stream<OwnedWriteHalf> {
+    pub fn try_write(&self, bytes: &[u8]) -> io::Result<usize> {
+        let Some(session) = &self.session else { return self.socket.try_write(bytes) };
+        session.lock().write(&[IoSlice::new(bytes)], |it| self.socket.try_write_vectored(it))
+    }
+}
+
+impl<S: Read> Read for Stream<S> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(session) = &self.session else { return self.socket.read(buffer) };
+        let mut buffer = ReadBuf::new(buffer);
+        let output = Output { room: buffer.remaining(), put: |it: &[u8]| buffer.put_slice(it) };
+        session.lock().read(output, |it| self.socket.read(it))
+    }
+}
+
+impl<S: Write> Write for Stream<S> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        match self.session {
+            None => self.socket.write(bytes),
+            Some(_) => self.write_vectored(&[IoSlice::new(bytes)]),
+        }
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice<'_>]) -> io::Result<usize> {
+        let Some(session) = &self.session else { return self.socket.write_vectored(slices) };
+        session.lock().write(slices, |it| self.socket.write_vectored(it))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl<S: AsyncRead + Unpin> AsyncRead for Stream<S> {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        let Self { socket, session } = self.get_mut();
+        let Some(session) = session else { return Pin::new(socket).poll_read(cx, buffer) };
+        let before = buffer.filled().len();
+        let output = Output { room: buffer.remaining(), put: |it: &[u8]| buffer.put_slice(it) };
+        let read = session.lock().read(output, |it| receive(socket, cx, it));
+        // A read that fails must have read nothing.
+        to_poll(read.map(drop).inspect_err(|_| buffer.set_filled(before)))
+    }
+}
+
+impl<S: AsyncWrite + Unpin> AsyncWrite for Stream<S> {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        match self.session {
+            None => Pin::new(&mut self.socket).poll_write(cx, bytes),
+            Some(_) => self.poll_write_vectored(cx, &[IoSlice::new(bytes)]),
+        }
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let Self { socket, session } = self.get_mut();
+        let Some(session) = session else {
+            return Pin::new(socket).poll_write_vectored(cx, slices);
+        };
+        to_poll(session.lock().write(slices, |it| send(socket, cx, it)))
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.socket.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.socket).poll_flush(cx)
+    }
+
+    /// Sends `close_notify` if the socket has room for it.
+    fn poll_shutdown(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        let Self { socket, session } = self.get_mut();
+        if let Some(session) = session {
+            let mut session = session.lock();
+            session.connection.send_close_notify();
+            _ = session.flush(|it| send(socket, cx, it));
+        }
+        Pin::new(socket).poll_shutdown(cx)
+    }
+}
+
+impl<S: Source> Source for Stream<S> {
+    fn register(&mut self, with: &Registry, token: Token, of: mio::Interest) -> io::Result<()> {
+        self.socket.register(with, token, of)
+    }
+
+    fn reregister(&mut self, with: &Registry, token: Token, of: mio::Interest) -> io::Result<()> {
+        self.socket.reregister(with, token, of)
+    }
+
+    fn deregister(&mut self, with: &Registry) -> io::Result<()> {
+        self.socket.deregister(with)
+    }
+}
+
+fn receive(
+    socket: &mut (impl AsyncRead + Unpin),
+    cx: &mut Context<'_>,
+    buffer: &mut [u8],
+) -> io::Result<usize> {
+    let mut buffer = ReadBuf::new(buffer);
+    from_poll(Pin::new(socket).poll_read(cx, &mut buffer)).map(|()| buffer.filled().len())
+}
+
+fn send(
+    socket: &mut (impl AsyncWrite + Unpin),
+    cx: &mut Context<'_>,
+    slices: &[IoSlice<'_>],
+) -> io::Result<usize> {
+    from_poll(Pin::new(socket).poll_write_vectored(cx, slices))
+}
+
+fn from_poll<T>(poll: Poll<io::Result<T>>) -> io::Result<T> {
+    match poll {
+        Poll::Ready(result) => result,
+        Poll::Pending => Err(ErrorKind::WouldBlock.into()),
+    }
+}
+
+/// A session would block only when its socket has, so the task will be woken.
+fn to_poll<T>(result: io::Result<T>) -> Poll<io::Result<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Poll::Pending,
+        result => Poll::Ready(result),
+    }
+}

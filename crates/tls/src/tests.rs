@@ -1,0 +1,132 @@
+//! Over real sockets.
+
+use std::io::{self, ErrorKind, IoSlice};
+use std::path::Path;
+use std::time::Duration;
+
+use socket2::SockRef;
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::{Authority, CA_CERTIFICATE, Connector, NODE_KEY, NodeCertificates, Stream};
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+fn cluster() -> (TempDir, Authority, NodeCertificates) {
+    let dir = tempfile::tempdir().unwrap();
+    let authority = Authority::create(dir.path()).unwrap();
+    authority.issue_node(&dir.path().join("node"), &["127.0.0.1".into()], DAY).unwrap();
+    let node = NodeCertificates::load(&dir.path().join("node")).unwrap();
+    (dir, authority, node)
+}
+
+fn client(dir: &Path) -> Connector {
+    Connector::trusting(dir.join(CA_CERTIFICATE)).unwrap()
+}
+
+/// The dialler's end, and the node's.
+async fn connect(
+    connector: &Connector,
+    node: &NodeCertificates,
+    as_host: &str,
+) -> io::Result<(Stream, Stream)> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let near = TcpStream::connect(listener.local_addr()?).await?;
+    let (far, _) = listener.accept().await?;
+    tokio::try_join!(connector.handshake(near, as_host), node.accept(far, true))
+}
+
+#[tokio::test]
+async fn only_a_certificate_of_our_authority_with_the_nodes_name_makes_a_node() {
+    let ((dir, authority, node), (_other_dir, _, stranger)) = (cluster(), cluster());
+    let (_, far) = connect(&node.connector(), &node, "anywhere:1").await.unwrap();
+    assert!(far.is_from_node());
+    let (_, far) = connect(&client(dir.path()), &node, "127.0.0.1:1").await.unwrap();
+    assert!(!far.is_from_node());
+    assert!(connect(&client(dir.path()), &node, "elsewhere:1").await.is_err());
+    assert!(connect(&node.connector(), &stranger, "127.0.0.1:1").await.is_err());
+
+    // These two trust the node, so it is the node that must see through them.
+    let showing = |theirs: &Path| {
+        use rustls::pki_types::{PrivateKeyDer, pem::PemObject};
+        let (ca, own) = (dir.path().join(CA_CERTIFICATE), theirs.join(crate::NODE_CERTIFICATE));
+        let roots = crate::parse_roots(&crate::read(&ca).unwrap(), &ca).unwrap();
+        let chain = crate::parse_certificates(&crate::read(&own).unwrap(), &own).unwrap();
+        let key = PrivateKeyDer::from_pem_file(theirs.join(NODE_KEY)).unwrap();
+        let config = crate::connector::builder(roots).with_client_auth_cert(chain, key).unwrap();
+        Connector::of_node(arc_swap::ArcSwap::from_pointee(config).into())
+    };
+    assert!(connect(&showing(&_other_dir.path().join("node")), &node, "a:1").await.is_err());
+    authority.issue(&dir.path().join("web"), vec!["web.example".into()], DAY).unwrap();
+    let (_, far) = connect(&showing(&dir.path().join("web")), &node, "a:1").await.unwrap();
+    assert!(!far.is_from_node());
+}
+
+#[tokio::test]
+async fn a_reload_takes_a_sound_set_and_keeps_the_old_one_otherwise() {
+    let (dir, authority, node) = cluster();
+    let (own, client) = (dir.path().join("node"), client(dir.path()));
+    assert!(!node.reload().unwrap());
+    assert!(node.check_valid_in(2 * DAY).is_err());
+    let old_key = std::fs::read(own.join(NODE_KEY)).unwrap();
+    authority.issue_node(&own, &["renamed".into()], 3 * DAY).unwrap();
+    let new_key = std::fs::read(own.join(NODE_KEY)).unwrap();
+
+    std::fs::write(own.join(NODE_KEY), old_key).unwrap();
+    assert!(node.reload().is_err());
+    connect(&client, &node, "127.0.0.1:1").await.unwrap();
+    std::fs::write(own.join(NODE_KEY), new_key).unwrap();
+    assert!(node.reload().unwrap());
+    connect(&client, &node, "renamed:1").await.unwrap();
+    node.check_valid_in(2 * DAY).unwrap();
+}
+
+#[tokio::test]
+async fn all_that_counts_as_written_arrives_though_the_writer_never_flushes() {
+    let (_dir, _, node) = cluster();
+    let (near, mut far) = connect(&node.connector(), &node, "a:1").await.unwrap();
+    let bytes: Vec<u8> = (0..20_000_000_u32).map(|n| (n % 251) as u8).collect();
+    let (mut written, mut read, mut blocks) = (0, 0, 0);
+    let mut buffer = vec![0; 100_000];
+    for size in [1, 70_000, 300, 16_384, 3_000_000].into_iter().cycle() {
+        let next = &bytes[written..bytes.len().min(written + size)];
+        let (first, second) = next.split_at(next.len() / 3);
+        let result = near.try_write_vectored(&[IoSlice::new(first), IoSlice::new(second)]);
+        let is_full = !result.as_ref().is_ok_and(|&len| len == next.len());
+        written +=
+            result.inspect_err(|it| assert_eq!(it.kind(), ErrorKind::WouldBlock)).unwrap_or(0);
+        blocks += usize::from(is_full);
+        while (is_full || written == bytes.len()) && read < written {
+            let room = size.clamp(1000, buffer.len());
+            let len = far.read(&mut buffer[..room]).await.unwrap();
+            assert!(len > 0 && buffer[..len] == bytes[read..read + len]);
+            read += len;
+        }
+        if written == bytes.len() {
+            break;
+        }
+        near.tcp().writable().await.unwrap();
+    }
+    assert!(blocks > 0);
+}
+
+/// The witness of a peer's death relies on this.
+#[tokio::test]
+async fn only_an_end_between_records_is_orderly() {
+    let (_dir, _, node) = cluster();
+    for (raw, reset, end) in [
+        (&[][..], false, Ok(4)),
+        (&[23, 3], false, Err(ErrorKind::UnexpectedEof)),
+        (&[23, 3, 3, 0, 40, 1], false, Err(ErrorKind::UnexpectedEof)),
+        (&[23, 3, 3, 0, 1, 1], false, Err(ErrorKind::InvalidData)),
+        (&[], true, Err(ErrorKind::ConnectionReset)),
+    ] {
+        let (mut near, mut far) = connect(&node.connector(), &node, "a:1").await.unwrap();
+        near.write_all(b"last").await.unwrap();
+        near.tcp().try_write(raw).unwrap();
+        SockRef::from(near.tcp()).set_linger(reset.then_some(Duration::ZERO)).unwrap();
+        drop(near);
+        assert_eq!(far.read_to_end(&mut Vec::new()).await.map_err(|it| it.kind()), end);
+    }
+}
