@@ -8,7 +8,8 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kore_model::{
-    Advance, Batch, Catalog, Condition, GroupTable, Invalid, Key, PartitionId, RequestId, limits,
+    Advance, Batch, Catalog, Condition, GroupTable, Invalid, Key, PRODUCERS, PartitionId,
+    RequestId, limits,
 };
 use kore_partition::{Head, IdLifetime, IdShare, KeyRef, Part, RowKey, Share};
 use smallvec::SmallVec;
@@ -227,7 +228,12 @@ fn locate_parts<'a>(
 fn id_share(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> IdShare {
     // Without the ID or the home, which do not change what the batch does.
     let body = (&batch.conditions, &batch.reads, &batch.writes, &batch.events, &batch.progress);
-    let body = postcard::to_io(&body, scratch).expect("memory has no limit");
+    let body = match &batch.writes[..] {
+        // A Kafka producer's row has a digest of the events, without what a retry may change.
+        [row] if row.key.table == PRODUCERS => postcard::to_io(row, scratch),
+        _ => postcard::to_io(&body, scratch),
+    };
+    let body = body.expect("memory has no limit");
     let lifetime = match *id {
         RequestId::Minted(id) => IdLifetime::Minted { created: id.created() },
         RequestId::Chosen { keep, .. } => IdLifetime::Chosen { keep },

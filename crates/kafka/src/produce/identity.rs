@@ -43,6 +43,6 @@ pub fn issued(ago: Duration) -> i64 {
     ((second().wrapping_sub(ago.as_secs()) % SECONDS) << 32) as i64
 }
 
-fn second() -> u64 {
+pub fn second() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() % SECONDS
 }

@@ -8,6 +8,7 @@
 mod compression;
 mod identity;
 mod parcel;
+mod resumption;
 mod sequence;
 
 use std::collections::HashMap;
@@ -39,8 +40,8 @@ const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 const TIMEOUT_MAX: Duration = Duration::from_secs(5);
 /// After unpacking more than this, a connection lets the others have the thread.
 const HEAVY_BYTES: usize = 1 << 20;
-/// The offset of a duplicate, which clients take for a success. librdkafka counts on from it for
-/// each record, so from Kafka's usual -1 it would report the second as being at offset 0.
+/// The offset of a duplicate whose own is no longer known. librdkafka counts on from it for each
+/// record, so from Kafka's usual -1 it would report the second as being at offset 0.
 const FORGOTTEN: i64 = -(kore_model::limits::RUN_EVENTS as i64);
 
 /// A connection's.
@@ -108,16 +109,25 @@ impl<H: Host> Broker<H> {
             Err(failure) => Err(failure),
         };
         let (code, why) = Failure::fields(&appended);
-        let unknown = if code == Code::DuplicateSequenceNumber.code() { FORGOTTEN } else { -1 };
+        let offset = match appended {
+            Ok(Some(offset)) => offset.0 as i64,
+            Ok(None) | Err(Failure { code: Code::DuplicateSequenceNumber, .. }) => FORGOTTEN,
+            Err(_) => -1,
+        };
         PartitionProduceResponse::default()
             .with_index(data.index)
-            .with_base_offset(appended.map_or(unknown, |offset| offset.0 as i64))
+            .with_base_offset(offset)
             .with_log_start_offset(first)
             .with_error_code(code)
             .with_error_message(why)
     }
 
-    async fn run(&self, mut leg: Leg, bytes: Bytes, timeout: Duration) -> Result<Offset, Failure> {
+    async fn run(
+        &self,
+        mut leg: Leg,
+        bytes: Bytes,
+        timeout: Duration,
+    ) -> Result<Option<Offset>, Failure> {
         let mut baton = match leg.before.take() {
             Some(before) => before.await.unwrap_or(Baton::Fresh),
             None => Baton::Fresh,
@@ -127,14 +137,14 @@ impl<H: Host> Broker<H> {
         appended
     }
 
-    /// Returns the offset of the first event.
+    /// Returns the offset of the first event, unless this is a retry and that has been forgotten.
     async fn append(
         &self,
         Leg { place, unpacking, .. }: &Leg,
         bytes: Bytes,
         baton: &mut Baton,
         timeout: Duration,
-    ) -> Result<Offset, Failure> {
+    ) -> Result<Option<Offset>, Failure> {
         let parcel = Parcel::check(bytes)?;
         let before = std::mem::replace(baton, parcel.stamp.map_or(Baton::Fresh, Baton::dropped));
         let is_held = place.is_held_by(self.host.id(), &self.host.map());
@@ -146,10 +156,11 @@ impl<H: Host> Broker<H> {
         let append = |event| Append { stream: stream.clone(), partition, event };
         let batch = Batch { events: events.into_iter().map(append).collect(), ..Batch::new() };
         let Some(stamp) = parcel.stamp else {
-            return first_offset(self.host.call(Request::Batch(batch), timeout).await);
+            return first_offset(self.host.call(Request::Batch(batch), timeout).await).map(Some);
         };
-        let first = self.commit_in_sequence(place, stamp, batch, before, timeout).await?;
-        *baton = Baton::reached(stamp);
+        let (reached, first) =
+            self.commit_in_sequence(place, stamp, batch, before, timeout).await?;
+        *baton = reached;
         Ok(first)
     }
 

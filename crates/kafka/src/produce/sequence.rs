@@ -4,29 +4,35 @@
 //!   appends them compares and sets that row, so no failover or restart can part the two.
 //! - The batch's request ID is made of the step that it takes. A retry thus gets the first answer,
 //!   with its offset. Once the ID is forgotten, the retry fails its condition as a duplicate.
+//! - The row has a digest of the last record batch, without its timestamps, which KafkaJS sets anew
+//!   for a retry. The digest tells a retry from other records under the same sequence numbers.
+//! - No producer is ever told that it is unknown. See [`super::resumption`].
 //! - A rejection is final for its ID. So a record batch that comes too early is never run.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::ResponseError as Code;
 use kore_model::{
-    Batch, Catalog, Expect, Invalid, Key, Offset, PRODUCERS, Refusal, Rejection, Request,
+    Batch, Catalog, Event, Expect, Invalid, Key, Offset, PRODUCERS, Refusal, Rejection, Request,
     RequestId, Response,
 };
+use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{first_offset, identity};
 use crate::failure::Failure;
 use crate::{Broker, Host, Place};
 
 /// How long an idle producer is remembered, as in Kafka.
-const PRODUCER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
-/// By any node's clock, none of a younger producer's rows can have expired.
+pub const PRODUCER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+/// None of a younger producer's rows can have expired.
 const YOUTH: Duration = Duration::from_secs(23 * 3600);
+/// After this the row is read again, since a batch that found it expired would use up its ID.
+const BATON_LIFETIME: Duration = Duration::from_secs(3600);
 /// Sequence numbers start again from 0 here.
 const SEQUENCES: u32 = 1 << 31;
 /// Every client takes this to mean that nothing was written, and sends the same again.
-const EARLY: Code = Code::NotEnoughReplicas;
+pub const EARLY: Code = Code::NotEnoughReplicas;
 
 /// What a record batch says of where it comes from.
 #[derive(Clone, Copy, Debug)]
@@ -44,11 +50,19 @@ pub struct Progress {
     next: u32,
 }
 
+/// The value of a producer's row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProducerState {
+    progress: Progress,
+    /// Of the record batch that got it there.
+    digest: u64,
+}
+
 /// What a connection knows from the record batch before, which as a rule spares it a read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Baton {
     Fresh,
-    Reached(i64, Progress),
+    Reached(i64, ProducerState, Instant),
     /// That one failed short of this, or may have, and its producer will send it again.
     Dropped(i64, Progress),
 }
@@ -57,6 +71,8 @@ pub enum Baton {
 enum Turn {
     Due,
     Past,
+    /// The producer has no row, and is old enough to have had one.
+    Forgotten,
 }
 
 /// For each of the cluster's partitions, a routing key that takes a row there.
@@ -82,8 +98,11 @@ impl RoutingKeys {
 }
 
 impl Baton {
-    pub fn reached(by: Stamp) -> Self {
-        Self::Reached(by.producer, by.end())
+    /// The row, if the record batch before has just left it where this one starts.
+    fn state_before(self, stamp: Stamp) -> Option<ProducerState> {
+        let Self::Reached(producer, state, at) = self else { return None };
+        let follows = (producer, state.progress) == (stamp.producer, stamp.start());
+        (follows && at.elapsed() < BATON_LIFETIME).then_some(state)
     }
 
     pub fn dropped(by: Stamp) -> Self {
@@ -101,7 +120,7 @@ impl Stamp {
     }
 
     /// By how many records it starts before `next`, unless it starts after.
-    fn behind(&self, next: u32) -> Option<u32> {
+    pub fn behind(&self, next: u32) -> Option<u32> {
         Some(next.wrapping_sub(self.first) % SEQUENCES).filter(|&behind| behind < SEQUENCES / 2)
     }
 
@@ -118,9 +137,8 @@ impl Stamp {
             return match progress {
                 Some(other) if other.epoch > self.epoch => Err(Code::InvalidProducerEpoch),
                 _ if self.first == 0 => Ok(Turn::Due),
-                // At once, for librdkafka recovers from this only on a first try.
                 None if identity::age(self.producer) > YOUTH && !self.follows_failure(baton) => {
-                    Err(Code::UnknownProducerId)
+                    Ok(Turn::Forgotten)
                 }
                 _ => Err(EARLY),
             };
@@ -135,19 +153,32 @@ impl Stamp {
 }
 
 impl Progress {
-    fn encode(self) -> Bytes {
-        let mut bytes = Vec::new();
-        bytes.put_i16(self.epoch);
-        bytes.put_u32(self.next);
+    fn encode(self) -> Vec<u8> {
+        [&self.epoch.to_be_bytes()[..], &self.next.to_be_bytes()].concat()
+    }
+}
+
+impl ProducerState {
+    /// That of a forgotten producer that goes on with this record batch.
+    pub fn before(stamp: Stamp) -> Self {
+        Self { progress: stamp.start(), digest: 0 }
+    }
+
+    pub fn encode(self) -> Bytes {
+        let mut bytes = self.progress.encode();
+        bytes.put_u64(self.digest);
         bytes.into()
     }
 
     fn decode(mut bytes: Bytes) -> Option<Self> {
-        Some(Self { epoch: bytes.try_get_i16().ok()?, next: bytes.try_get_u32().ok()? })
+        let (epoch, next) = (bytes.try_get_i16().ok()?, bytes.try_get_u32().ok()?);
+        Some(Self { progress: Progress { epoch, next }, digest: bytes.try_get_u64().ok()? })
     }
 }
 
 impl<H: Host> Broker<H> {
+    /// Returns the baton for the next record batch, and this one's offset unless it was committed
+    /// too long ago for that to be known.
     pub(super) async fn commit_in_sequence(
         &self,
         place: &Place,
@@ -155,53 +186,98 @@ impl<H: Host> Broker<H> {
         batch: Batch,
         baton: Baton,
         timeout: Duration,
-    ) -> Result<Offset, Failure> {
+    ) -> Result<(Baton, Option<Offset>), Failure> {
         let map = self.host.map();
         let routing_keys = self.routing_keys.get_or_init(|| RoutingKeys::new(&map.catalog));
         let key = routing_keys.key(place, stamp.producer);
-        let progress = if baton == Baton::Reached(stamp.producer, stamp.start()) {
-            Some(stamp.start())
-        } else {
-            self.progress(key.clone(), timeout).await?
+        let mut state = match baton.state_before(stamp) {
+            Some(state) => Some(state),
+            None => self.get(key.clone(), timeout).await?.and_then(ProducerState::decode),
         };
-        let turn = stamp.turn(progress, baton)?;
-        let from = match turn {
-            Turn::Due => progress,
-            Turn::Past => Some(stamp.start()).filter(|start| start.next > 0),
-        };
-        let batch = step(batch, key, from, stamp.end(), map.settings.id_window);
-        match self.host.call(Request::Batch(batch), timeout).await {
-            Response::Verdict(Err(Rejection::ConditionFailed { .. }))
-            | Response::Refused(Refusal::Invalid(Invalid::IdReused)) => Err(match turn {
-                Turn::Past => Code::DuplicateSequenceNumber.into(),
-                // The row was not as we thought. The producer's retry will have it read.
-                Turn::Due => Code::NotLeaderOrFollower.into(),
-            }),
-            response => first_offset(response),
+        let turn = stamp.turn(state.map(|it| it.progress), baton)?;
+        if turn == Turn::Forgotten {
+            state = Some(Box::pin(self.resume(&key, stamp, timeout)).await?);
         }
+        let digest = digest(batch.events.iter().map(|append| &append.event));
+        let after = ProducerState { progress: stamp.end(), digest };
+        let (from, expect) = match turn {
+            Turn::Due | Turn::Forgotten => (
+                state.map(|it| it.progress),
+                state.map_or(Expect::Absent, |it| Expect::Value(it.encode())),
+            ),
+            // It is sent only for the first answer to its ID. No row is empty, so it cannot apply.
+            Turn::Past => {
+                (Some(stamp.start()).filter(|start| start.next > 0), Expect::Value(Bytes::new()))
+            }
+        };
+        let batch = batch
+            .with_id(step_id(&key, from, after.progress, map.settings.id_window))
+            .expect(key.clone(), expect)
+            .put_with_ttl(key.clone(), after.encode(), PRODUCER_LIFETIME);
+        let first = match self.host.call(Request::Batch(batch), timeout).await {
+            Response::Verdict(Err(Rejection::ConditionFailed { .. }))
+            | Response::Refused(Refusal::Invalid(Invalid::IdReused))
+                if turn != Turn::Past =>
+            {
+                // The row was not as we thought. The producer's retry will have it read.
+                return Err(Code::NotLeaderOrFollower.into());
+            }
+            Response::Verdict(Err(Rejection::ConditionFailed { .. }))
+            | Response::Refused(Refusal::Invalid(Invalid::IdReused))
+                if state == Some(after) =>
+            {
+                None
+            }
+            Response::Refused(Refusal::Invalid(Invalid::IdReused)) => return Err(not_a_retry()),
+            Response::Verdict(Err(Rejection::ConditionFailed { .. })) => {
+                let is_last = state.is_some_and(|it| it.progress == after.progress);
+                if is_last || Box::pin(self.was_skipped(&key, stamp, timeout)).await? {
+                    return Err(not_a_retry());
+                }
+                return Err(Code::DuplicateSequenceNumber.into());
+            }
+            response => Some(first_offset(response)?),
+        };
+        Ok((Baton::Reached(stamp.producer, after, Instant::now()), first))
     }
 
-    async fn progress(&self, key: Key, timeout: Duration) -> Result<Option<Progress>, Failure> {
+    pub(super) async fn get(&self, key: Key, timeout: Duration) -> Result<Option<Bytes>, Failure> {
         match self.host.call(Request::Get(key), timeout).await {
-            Response::Row(row) => Ok(row.and_then(|row| Progress::decode(row.value))),
+            Response::Row(row) => Ok(row.map(|row| row.value)),
             other => Err(Failure::instead(other)),
         }
     }
 }
 
-/// Has the batch take the producer's row from one value to another.
-fn step(batch: Batch, key: Key, from: Option<Progress>, to: Progress, keep: Duration) -> Batch {
-    let (from, to) = (from.map(Progress::encode), to.encode());
-    let name =
-        [&key.bytes, PRODUCERS.as_bytes(), &to, from.as_deref().unwrap_or_default()].concat();
-    batch
-        .with_id(RequestId::Chosen {
-            name: name.into(),
-            routing_key: key.routing_key.clone(),
-            keep,
-        })
-        .expect(key.clone(), from.map_or(Expect::Absent, Expect::Value))
-        .put_with_ttl(key, to, PRODUCER_LIFETIME)
+fn not_a_retry() -> Failure {
+    let why = "these records were not appended, and their sequence numbers have been passed";
+    Failure::new(Code::OutOfOrderSequenceNumber, why)
+}
+
+/// The request ID of the batch that takes the producer's row from one place to another.
+fn step_id(key: &Key, from: Option<Progress>, to: Progress, keep: Duration) -> RequestId {
+    let from = from.map(Progress::encode).unwrap_or_default();
+    let name = [&key.bytes, PRODUCERS.as_bytes(), &to.encode(), &from].concat();
+    RequestId::Chosen { name: name.into(), routing_key: key.routing_key.clone(), keep }
+}
+
+/// Of all but the events' timestamps.
+fn digest<'a>(events: impl Iterator<Item = &'a Event>) -> u64 {
+    let mut hasher = Xxh3Default::new();
+    let mut add = |field: Option<&[u8]>| {
+        hasher.update(&field.map_or(u32::MAX, |bytes| bytes.len() as u32).to_le_bytes());
+        hasher.update(field.unwrap_or_default());
+    };
+    for Event { key, value, headers, created: _ } in events {
+        add(key.as_deref());
+        add(value.as_deref());
+        add(Some(&(headers.len() as u32).to_le_bytes()));
+        for header in headers {
+            add(Some(header.name.as_bytes()));
+            add(header.value.as_deref());
+        }
+    }
+    hasher.digest()
 }
 
 #[cfg(test)]
@@ -229,13 +305,13 @@ mod tests {
     }
 
     #[test]
-    fn an_old_producer_is_told_that_it_is_unknown_unless_it_has_an_earlier_one_to_send_again() {
+    fn an_old_producer_may_have_been_forgotten_unless_it_has_an_earlier_one_to_send_again() {
         let producer = identity::issued(PRODUCER_LIFETIME);
         let nth = |n: u32| Stamp { producer, epoch: 1, first: 10 * n, count: 10 };
         let after = |failed| nth(2).turn(None, Baton::dropped(nth(failed)));
         assert_eq!([0, 1].map(after), [const { Err(EARLY) }; 2]);
-        assert_eq!([2, 3].map(after), [const { Err(Code::UnknownProducerId) }; 2]);
-        assert_eq!(nth(2).turn(None, Baton::Fresh), Err(Code::UnknownProducerId));
+        assert_eq!([2, 3].map(after), [const { Ok(Turn::Forgotten) }; 2]);
+        assert_eq!(nth(2).turn(None, Baton::Fresh), Ok(Turn::Forgotten));
     }
 
     #[test]

@@ -19,6 +19,17 @@ fn ten(first: i32) -> Bytes {
     stamped(PRODUCER, 0, first, &events(first..first + 10))
 }
 
+/// Like [`ten`], as KafkaJS would make it at another time.
+fn ten_at(first: i32, time: u64) -> Bytes {
+    let dated = |event| Event { created: Some(Timestamp(time)), ..event };
+    stamped(PRODUCER, 0, first, &Vec::from_iter(events(first..first + 10).into_iter().map(dated)))
+}
+
+/// Ten events under the same sequence numbers as [`ten`]'s, which are not a retry of those.
+fn ten_others(first: i32) -> Bytes {
+    stamped(PRODUCER, 0, first, &events(["other"; 10]))
+}
+
 fn numbers(count: i32) -> Vec<String> {
     (0..count).map(|n| n.to_string()).collect()
 }
@@ -118,17 +129,19 @@ async fn a_late_retry_is_a_duplicate_and_an_old_epoch_is_fenced() {
     let id_window = Some(Duration::from_secs(2));
     let kore = Kore::start_with(Options { id_window, ..Kore::options(1) }).await;
     let mut wire = Wire::to(&kore, 0).await;
-    assert_eq!(wire.produce(0, ten(10)).await, Err(Code::UnknownProducerId));
+    assert_eq!(wire.produce(0, ten(10)).await, Err(Code::NotEnoughReplicas));
     assert_eq!([wire.produce(0, ten(0)).await, wire.produce(0, ten(10)).await], [Ok(0), Ok(10)]);
-    for first in [0, 10] {
-        until("its request ID is forgotten", async || {
-            insist(&mut wire, ten(first)).await == Err(Code::DuplicateSequenceNumber)
-        })
+    until("the first's request ID is forgotten", async || {
+        insist(&mut wire, ten(0)).await == Err(Code::DuplicateSequenceNumber)
+    })
+    .await;
+    // The last is known by its contents. KafkaJS would take any error code for a failure.
+    until("the second's is too", async || insist(&mut wire, ten_at(10, 7)).await.unwrap() < 0)
         .await;
-    }
+    assert_eq!(wire.produce(0, ten_others(10)).await, Err(Code::OutOfOrderSequenceNumber));
     let reborn = stamped(PRODUCER, 1, 0, &events([20]));
     assert_eq!(wire.produce(0, reborn.clone()).await, Ok(20));
-    assert_eq!(wire.produce(0, reborn).await, Err(Code::DuplicateSequenceNumber));
+    assert!(wire.produce(0, reborn).await.unwrap() < 0);
     assert_eq!(wire.produce(0, ten(20)).await, Err(Code::InvalidProducerEpoch));
     assert_eq!(kore.values(0).await, numbers(21));
 }
@@ -144,6 +157,55 @@ async fn a_new_producers_second_record_batch_may_overtake_its_first_and_is_only_
         assert_eq!(fast.produce(0, nth(1)).await, Err(Code::NotEnoughReplicas));
     }
     assert_eq!([slow.produce(0, nth(0)).await, fast.produce(0, nth(1)).await], [Ok(0), Ok(1)]);
+}
+
+#[tokio::test]
+async fn a_retry_may_have_new_timestamps_but_no_other_change() {
+    let id_window = Some(Duration::from_secs(3600));
+    let mut kore = Kore::start_with(Options { id_window, ..Kore::options(3) }).await;
+    kore.settle().await;
+    let (mut leader, mut follower) = (Wire::to(&kore, 0).await, Wire::to(&kore, 1).await);
+    for first in [0, 10] {
+        assert_eq!(insist(&mut leader, ten_at(first, 5)).await, Ok(first.into()));
+    }
+    for first in [0, 10] {
+        assert_eq!(insist(&mut follower, ten_at(first, 6)).await, Ok(first.into()));
+        let other = insist(&mut follower, ten_others(first)).await;
+        assert_eq!(other, Err(Code::OutOfOrderSequenceNumber));
+    }
+    assert_eq!(kore.values(0).await, numbers(20));
+    assert!(kore.replay(0).await.iter().all(|it| it.event.created == Some(Timestamp(5))));
+}
+
+/// A client that is told that it is unknown numbers all that it has in flight anew, and so would
+/// send the first again if its answer were lost.
+#[tokio::test]
+async fn an_old_producers_second_record_batch_may_overtake_its_first_too() {
+    let kore = Kore::start(1).await;
+    let (mut slow, mut fast) = (Wire::to(&kore, 0).await, Wire::to(&kore, 0).await);
+    assert_eq!(fast.produce(0, ten(10)).await, Err(Code::NotEnoughReplicas));
+    slow.send(PRODUCE, &produce(0, ten(0))).await;
+    drop(slow);
+    for first in [0, 10] {
+        assert_eq!(insist(&mut fast, ten(first)).await, Ok(first.into()));
+    }
+    assert_eq!(kore.values(0).await, numbers(20));
+}
+
+#[tokio::test]
+async fn a_forgotten_producer_goes_on_from_the_first_record_batch_that_it_has_in_flight() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    for first in [60, 50] {
+        assert_eq!(wire.produce(0, ten(first)).await, Err(Code::NotEnoughReplicas));
+    }
+    assert_eq!(insist(&mut wire, ten(50)).await, Ok(0));
+    assert_eq!(insist(&mut wire, ten(60)).await, Ok(10));
+    // These were never appended, so they must not pass for duplicates.
+    for first in [40, 0] {
+        assert_eq!(wire.produce(0, ten(first)).await, Err(Code::OutOfOrderSequenceNumber));
+    }
+    assert_eq!(kore.values(0).await, numbers(70)[50..]);
 }
 
 #[tokio::test]

@@ -1,0 +1,139 @@
+//! Lets a producer go on where it was, after a partition has forgotten it.
+//!
+//! An old producer with no row sends a record batch that does not start at 0. Either its row has
+//! expired, or it is new to the partition and an earlier record batch is still on its way.
+//!
+//! - It is never told `UNKNOWN_PRODUCER_ID`. A client then numbers anew all that it has in flight,
+//!   and whatever of that had committed without an answer is appended twice.
+//! - Nor is the record batch simply taken, for an earlier one would then pass for a duplicate.
+//! - Instead it is put off, and a second row notes the lowest sequence number that was. A client
+//!   retries from the first record batch that it has no answer for. So when that same one comes
+//!   again after a pause, the producer goes on from there.
+//! - The second row then records where that was. If an earlier record batch comes after all, it is
+//!   refused. So clocks decide only how long the pause is, and nothing is lost or doubled.
+
+use std::cmp::Ordering;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes};
+use kafka_protocol::ResponseError as Code;
+use kore_model::{Batch, Expect, Key, Request, Response, limits};
+
+use super::identity;
+use super::sequence::{EARLY, PRODUCER_LIFETIME, ProducerState, Stamp};
+use crate::failure::Failure;
+use crate::{Broker, Host};
+
+/// In whole seconds of the clock, so the pause is between one and two.
+const PAUSE_SECONDS: u64 = 2;
+/// Far more records than a client has in flight, and far fewer than it takes to wrap around.
+const IN_FLIGHT_MAX: u32 = 64 * limits::RUN_EVENTS as u32;
+
+/// Where a forgotten producer has asked to go on, or has gone on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct ResumePoint {
+    epoch: i16,
+    first: u32,
+    /// The second in which that record batch was first put off.
+    since: u64,
+    is_taken: bool,
+}
+
+impl ResumePoint {
+    /// What the row becomes when this record batch arrives, unless the record batch must just wait.
+    fn after(old: Option<Self>, stamp: Stamp, now: u64) -> Result<Self, Code> {
+        let new = Self { epoch: stamp.epoch, first: stamp.first, since: now, is_taken: false };
+        let Some(old) = old.filter(|old| !old.is_taken) else { return Ok(new) };
+        match (stamp.epoch.cmp(&old.epoch), stamp.behind(old.first)) {
+            (Ordering::Less, _) => Err(Code::InvalidProducerEpoch),
+            (Ordering::Greater, _) | (_, Some(1..)) => Ok(new),
+            (_, Some(0)) if now.abs_diff(old.since) >= PAUSE_SECONDS => {
+                Ok(Self { is_taken: true, ..old })
+            }
+            _ => Err(EARLY),
+        }
+    }
+
+    fn skipped(self, stamp: Stamp) -> bool {
+        let is_before = stamp.behind(self.first).is_some_and(|by| (1..IN_FLIGHT_MAX).contains(&by));
+        self.is_taken && self.epoch == stamp.epoch && is_before
+    }
+
+    fn key(producer: &Key) -> Key {
+        Key { bytes: [&producer.bytes[..], b"/resume"].concat().into(), ..producer.clone() }
+    }
+
+    fn encode(self) -> Bytes {
+        let mut bytes = Vec::new();
+        bytes.put_i16(self.epoch);
+        bytes.put_u32(self.first);
+        bytes.put_u64(self.since);
+        bytes.put_u8(self.is_taken.into());
+        bytes.into()
+    }
+
+    fn decode(mut bytes: Bytes) -> Option<Self> {
+        let (epoch, first) = (bytes.try_get_i16().ok()?, bytes.try_get_u32().ok()?);
+        let (since, is_taken) = (bytes.try_get_u64().ok()?, bytes.try_get_u8().ok()? != 0);
+        Some(Self { epoch, first, since, is_taken })
+    }
+}
+
+impl<H: Host> Broker<H> {
+    /// Gives the producer a row that is just before this record batch, or puts the record batch off.
+    pub(super) async fn resume(
+        &self,
+        producer: &Key,
+        stamp: Stamp,
+        timeout: Duration,
+    ) -> Result<ProducerState, Failure> {
+        let (key, state) = (ResumePoint::key(producer), ProducerState::before(stamp));
+        let old = self.get(key.clone(), timeout).await?;
+        let decoded = old.clone().and_then(ResumePoint::decode);
+        let point = ResumePoint::after(decoded, stamp, identity::second())?;
+        let mut batch = Batch::new()
+            .expect(producer.clone(), Expect::Absent)
+            .expect(key.clone(), old.map_or(Expect::Absent, Expect::Value))
+            .put_with_ttl(key, point.encode(), PRODUCER_LIFETIME);
+        if point.is_taken {
+            batch = batch.put_with_ttl(producer.clone(), state.encode(), PRODUCER_LIFETIME);
+        }
+        match self.host.call(Request::Batch(batch), timeout).await {
+            Response::Verdict(Ok(_)) if point.is_taken => Ok(state),
+            _ => Err(EARLY.into()),
+        }
+    }
+
+    /// Whether the producer went on from a later record batch, without this one.
+    pub(super) async fn was_skipped(
+        &self,
+        producer: &Key,
+        stamp: Stamp,
+        timeout: Duration,
+    ) -> Result<bool, Failure> {
+        let point = self.get(ResumePoint::key(producer), timeout).await?;
+        Ok(point.and_then(ResumePoint::decode).is_some_and(|point| point.skipped(stamp)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn from(first: u32) -> Stamp {
+        Stamp { producer: 7, epoch: 1, first, count: 10 }
+    }
+
+    #[test]
+    fn only_the_earliest_record_batch_is_taken_and_only_after_a_pause() {
+        let later = ResumePoint::after(None, from(60), 100).unwrap();
+        let earliest = ResumePoint::after(Some(later), from(50), 200).unwrap();
+        assert!(!later.is_taken && !earliest.is_taken && !earliest.skipped(from(40)));
+        assert_eq!(ResumePoint::after(Some(earliest), from(60), 300), Err(EARLY));
+        assert_eq!(ResumePoint::after(Some(earliest), from(50), 201), Err(EARLY));
+
+        let taken = ResumePoint::after(Some(earliest), from(50), 202).unwrap();
+        assert_eq!([40, 50, 60].map(|first| taken.skipped(from(first))), [true, false, false]);
+        assert_eq!(ResumePoint::decode(taken.encode()), Some(taken));
+    }
+}

@@ -1,0 +1,36 @@
+# Retries that differ, and producers that were forgotten
+
+**The decision.** A retry is known by a digest of its records without their timestamps. A producer is
+never told `UNKNOWN_PRODUCER_ID`: one that has been forgotten goes on from its earliest record batch,
+after a pause. The options below were argued, and only the chosen ones were built.
+
+## Retries that differ
+
+KafkaJS builds a record batch anew for each attempt, with the present time in it. Kore saw another body
+under the same request ID, and answered `DUPLICATE_SEQUENCE_NUMBER`. We had assumed that every client
+takes that for success. KafkaJS does not, and winds its sequence number back, so every later send fails.
+With KafkaJS 2.2.4 behind a proxy that dropped one answer, four of five sends failed, one of them committed.
+
+| option | |
+|---|---|
+| Go by sequence numbers alone, as Kafka does | KafkaJS reuses the numbers of a failed send for the next, whose records would be acknowledged and lost. |
+| Leave timestamps out of the ID's fingerprint | It works only for the ID window, and an outage can be longer. |
+| **Keep a digest in the producer's row** | The row stands in for the body in the fingerprint, and outlives the window. It costs 8 bytes. |
+
+Now all five succeed, once each, including one whose retry came after the window.
+
+## Producers that were forgotten
+
+A producer's row expires after an idle day. A record batch that finds no row and does not start at 0 is
+then either the next one after a long rest, or a second one that has overtaken the first.
+
+| option | |
+|---|---|
+| Answer `UNKNOWN_PRODUCER_ID` (what we did) | The client numbers all that is in flight anew. If the first had committed and lost its answer, it is appended twice. |
+| Fence the epoch in the row, and then answer that | Safe on this partition. But some clients number every partition anew, and KafkaJS does not recover at all. |
+| Take any sequence number, as Kafka does | The overtaken one would pass for a duplicate, and be acknowledged and lost. |
+| Never forget | Rows are in memory, and short-lived producers would fill it. |
+| **Put it off, and take the earliest when it comes again** | No client numbers anything anew. It costs one or two seconds, once after an idle day. |
+
+The order of events then rests on the client retrying from its first unanswered record batch, which
+idempotence asks of it anyway. If it does not, the skipped record batch is refused, and never acknowledged.
