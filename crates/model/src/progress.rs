@@ -34,6 +34,7 @@ pub struct Advance {
 /// A saved position.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Saved {
+    /// As it was committed. See [`Self::position`].
     pub offset: Offset,
     /// Whatever a Kafka consumer saved with it.
     pub note: String,
@@ -75,6 +76,12 @@ impl GroupTable {
 impl Saved {
     pub fn at(offset: Offset) -> Self {
         Self { offset, note: String::new() }
+    }
+
+    /// `None` if a Kafka client committed a negative number, as KafkaJS does to reset a group.
+    /// That is given back to Kafka's clients as it is, and counts as no position for all else.
+    pub fn position(&self) -> Option<Offset> {
+        i64::try_from(self.offset.0).is_ok().then_some(self.offset)
     }
 
     pub fn encode(&self) -> Vec<u8> {

@@ -134,7 +134,7 @@ impl Partition {
 
     /// A group that has saved no position is at the start.
     fn saved(&self, key: KeyRef) -> Offset {
-        self.row(key).map(|row| Saved::decode(row.value).offset).unwrap_or_default()
+        self.row(key).and_then(|row| Saved::decode(row.value).position()).unwrap_or_default()
     }
 
     fn next_version(&mut self) -> Version {

@@ -174,7 +174,10 @@ impl From<Reply> for pb::GroupAnswer {
                 let partitions = partitions.into_iter().map(|(p, given)| (p.0, given.0)).collect();
                 Response::Assigned(pb::Assignment { generation: generation.0, partitions })
             }
-            Ok(Answer::Positions(positions)) => Response::Positions(positions.into()),
+            Ok(Answer::Positions(mut positions)) => {
+                positions.retain(|(_, saved)| saved.position().is_some());
+                Response::Positions(positions.into())
+            }
             Ok(Answer::Described(description)) => Response::Description(description.into()),
             Ok(Answer::Joined(_) | Answer::Synced(_) | Answer::Listed(_)) => {
                 return Self::default();

@@ -116,7 +116,8 @@ fn position(
     asked: &OffsetCommitRequestPartition,
 ) -> Result<(Lane, Saved), Code> {
     let Place { name: stream, partition, .. } = Place::find(map, topic, asked.partition_index)?;
-    let offset = u64::try_from(asked.committed_offset).map_err(|_| Code::OffsetOutOfRange)?;
+    // Kafka keeps a negative offset like any other. See `Saved::position`.
+    let offset = asked.committed_offset as u64;
     let note = asked.committed_metadata.as_deref().unwrap_or_default();
     if note.len() > NOTE_BYTES {
         return Err(Code::OffsetMetadataTooLarge);

@@ -10,9 +10,10 @@ use kafka_protocol::messages::offset_fetch_request::OffsetFetchRequestTopic;
 use kafka_protocol::messages::sync_group_request::SyncGroupRequestAssignment;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Request, StrBytes};
+use kore_model::Offset;
 
 use super::wire::*;
-use crate::support::{Kore, STREAM};
+use crate::support::{Kore, STREAM, until};
 
 /// Speaks for one group, in the version of each request that is nearest to `age`.
 struct Member {
@@ -171,4 +172,26 @@ async fn live(kore: &Kore, age: i16) {
 async fn a_group_is_joined_used_left_reset_and_deleted_in_every_version() {
     let kore = Kore::start(1).await;
     futures::future::join_all((0..=9).map(|age| live(&kore, age))).await;
+}
+
+/// KafkaJS commits these to reset a group, and reads them back to tell which end was meant.
+#[tokio::test]
+async fn a_negative_offset_is_kept_for_kafka_and_is_no_position_to_a_native_consumer() {
+    let kore = Kore::start(1).await;
+    let mut member = Member::new(&kore, 7).await;
+    let topic = OffsetFetchRequestTopic::default().with_name(text(STREAM));
+    let fetch = OffsetFetchRequest::default().with_group_id(member.group.clone());
+    let fetch = fetch.with_topics(Some(vec![topic.with_partition_indexes(vec![0])]));
+    until("the group has a coordinator", async || member.commit(5).await.is_ok()).await;
+    for (offset, native) in [(-1, None), (5, Some(Offset(5))), (-2, None)] {
+        assert_eq!(member.commit(offset).await, Ok(()));
+        let answer = member.call(fetch.clone()).await;
+        assert_eq!(answer.topics[0].partitions[0].committed_offset, offset);
+        let positions = kore.client.positions("ledger-7").await.unwrap();
+        assert_eq!(positions.into_values().next(), native);
+    }
+
+    kore.client.append(STREAM, kore.event_on(0, "paid")).await.unwrap();
+    kore.run(&format!("group consume ledger-7 {STREAM} --limit 1")).text();
+    assert_eq!(member.call(fetch).await.topics[0].partitions[0].committed_offset, 1);
 }
