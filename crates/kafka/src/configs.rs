@@ -1,4 +1,6 @@
 //! A topic's configuration, of which only the retention can be chosen.
+//!
+//! Any other setting is accepted only if Kore already does as much as it asks.
 
 use std::time::Duration;
 
@@ -19,18 +21,10 @@ const TOPIC: i8 = 2;
 const SET_FOR_TOPIC: i8 = 1;
 const DEFAULT: i8 = 5;
 const UNLIMITED: &str = "-1";
-/// These tune what Kore does not have, or does its own way, and no consumer could tell.
-const IGNORED: &[&str] = &[
-    "compression.type",
-    "delete.retention.ms",
-    "flush.messages",
-    "flush.ms",
-    "max.message.bytes",
-    "min.insync.replicas",
-    "segment.bytes",
-    "segment.ms",
-    "unclean.leader.election.enable",
-];
+/// Whatever number these have, Kore does what they are for. It flushes every write, sizes segments
+/// by the retention, and has no tombstones to keep.
+const SATISFIED: &[&str] =
+    &["delete.retention.ms", "flush.messages", "flush.ms", "segment.bytes", "segment.ms"];
 
 impl<H: Host> Broker<H> {
     /// Whatever is not a topic has no configuration.
@@ -55,7 +49,7 @@ impl<H: Host> Broker<H> {
     }
 }
 
-pub fn retention(configs: &[CreatableTopicConfig]) -> Result<Retention, Failure> {
+pub fn retention(map: &ClusterMap, configs: &[CreatableTopicConfig]) -> Result<Retention, Failure> {
     let mut retention = Retention::default();
     for config in configs {
         let (name, value) = (config.name.as_str(), config.value.as_deref().unwrap_or_default());
@@ -66,15 +60,29 @@ pub fn retention(configs: &[CreatableTopicConfig]) -> Result<Retention, Failure>
             }
             ("retention.bytes", UNLIMITED, _) => retention.bytes = None,
             ("retention.bytes", _, Ok(bytes)) => retention.bytes = Some(bytes),
-            ("cleanup.policy", "delete", _) | ("message.timestamp.type", "CreateTime", _) => {}
-            _ if IGNORED.contains(&name) => {}
+            ("cleanup.policy", "delete", _)
+            | ("compression.type", "producer" | "uncompressed", _)
+            | ("message.timestamp.type", "CreateTime", _)
+            | ("unclean.leader.election.enable", "false", _) => {}
+            ("min.insync.replicas", _, Ok(count)) if (1..=majority(map)).contains(&count) => {}
+            (_, _, Ok(_)) if SATISFIED.contains(&name) => {}
             _ => {
-                let why = format!("a Kore stream cannot have {name:.100}={value:.100}");
+                let reason = match name {
+                    "min.insync.replicas" => format!(": a write waits for {}", majority(map)),
+                    "max.message.bytes" => ": its limits are fixed, at 1 MiB for a record".into(),
+                    _ => String::new(),
+                };
+                let why = format!("a Kore stream cannot have {name:.100}={value:.100}{reason}");
                 return Err(Failure::new(Code::InvalidConfig, why));
             }
         }
     }
     Ok(retention)
+}
+
+/// How many replicas have a write on their disks before it is acknowledged.
+fn majority(map: &ClusterMap) -> u64 {
+    topics::copies(map) as u64 / 2 + 1
 }
 
 fn describe(
@@ -105,7 +113,7 @@ fn settings(map: &ClusterMap, Retention { age, bytes }: Retention) -> [(&'static
         ("cleanup.policy", "delete".into()),
         ("max.message.bytes", limits::EVENT_BYTES.to_string()),
         ("message.timestamp.type", "CreateTime".into()),
-        ("min.insync.replicas", (topics::copies(map) / 2 + 1).to_string()),
+        ("min.insync.replicas", majority(map).to_string()),
         ("retention.bytes", limit(bytes)),
         ("retention.ms", limit(age)),
     ]

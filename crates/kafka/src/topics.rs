@@ -97,7 +97,7 @@ fn creation(map: &ClusterMap, topic: &CreatableTopic) -> Result<Amendment, Failu
         let why = "the cluster chooses where replicas go";
         return Err(Failure::new(Code::InvalidReplicaAssignment, why));
     }
-    let retention = configs::retention(&topic.configs)?;
+    let retention = configs::retention(map, &topic.configs)?;
     Ok(Amendment::CreateStream { name: topic.name.as_str().into(), partitions, retention })
 }
 

@@ -103,3 +103,26 @@ async fn a_topic_that_a_stream_cannot_be_is_refused() {
     assert_eq!(wire.call(7, &trial.with_validate_only(true)).await.topics[0].error_code, 0);
     assert_eq!(kore.client.streams().await.unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn a_setting_is_accepted_only_if_kore_does_as_much_as_it_asks() {
+    let kore = Kore::start(3).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    for (name, accepted, refused) in [
+        ("min.insync.replicas", &["1", "2"][..], &["3", "0", "many"][..]),
+        ("max.message.bytes", &[], &["1000", "10485760"]),
+        ("compression.type", &["producer", "uncompressed"], &["zstd"]),
+        ("unclean.leader.election.enable", &["false"], &["true"]),
+        ("flush.ms", &["0", "1000"], &["soon"]),
+        ("segment.bytes", &["52428800"], &["large"]),
+    ] {
+        let cases = accepted.iter().map(|value| (value, Ok(())));
+        for (value, expected) in
+            cases.chain(refused.iter().map(|it| (it, Err(Code::InvalidConfig))))
+        {
+            let trial = CreateTopicsRequest::default().with_validate_only(true);
+            let answer = wire.call(7, &trial.with_topics(vec![topic("t", 1, (name, value))])).await;
+            assert_eq!(result(answer.topics[0].error_code), expected, "{name}={value}");
+        }
+    }
+}
