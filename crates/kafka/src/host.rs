@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use kore_control::{Amendment, ClusterMap};
 use kore_groups::{Reply, Summary};
-use kore_model::{Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId};
+use kore_model::{
+    Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId, Timestamp,
+};
 use kore_wire::{Leadership, Page, Start};
 
 use crate::Place;
@@ -39,11 +41,24 @@ pub trait Host: Send + Sync + 'static {
     fn ask(&self, group: Name, request: kore_groups::Request)
     -> impl Future<Output = Reply> + Send;
 
-    /// Those that this node coordinates.
-    fn groups(&self) -> impl Future<Output = Vec<Summary>> + Send;
+    /// Those that this node coordinates, unless some of them have yet to be loaded.
+    fn groups(&self) -> impl Future<Output = Option<Vec<Summary>>> + Send;
 
     /// From the first offset that this node's replica has not dropped, to its end.
     fn kept(&self, place: &Place) -> Range<Offset>;
+
+    /// Like the start of [`Self::kept`], but if this replica lacks those events, it first learns
+    /// from the others how many of them have been dropped.
+    fn earliest(&self, place: &Place) -> impl Future<Output = Result<Offset, Refusal>> + Send;
+
+    /// An offset from `from` on, before which this replica's index shows every event's timestamp to
+    /// be older than `timestamp`.
+    fn skip_older(
+        &self,
+        place: &Place,
+        from: Offset,
+        timestamp: Timestamp,
+    ) -> impl Future<Output = Offset> + Send;
 
     /// From this node's replica. The page has at least one record batch, if there is any.
     fn read(

@@ -1,7 +1,7 @@
 //! The earliest offset, the latest, and the first at or after a time.
 //!
-//! Events are indexed by when they were committed, and Kafka asks by when they were created. As a
-//! rule that is a moment before. So the index finds about where to look, and the events decide.
+//! Each answer is exact, or else an error that has the client ask again. Producers' timestamps may
+//! be in any order, so a search passes over only what the index shows to be older, and reads the rest.
 
 use std::time::Duration;
 
@@ -21,12 +21,9 @@ const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
 const TIMEOUT: Duration = Duration::from_secs(2);
 const AT_ONCE: usize = 64;
-/// A search starts this long and so many events early, for producers whose clocks are ahead.
-const LEAD_TIME: Duration = Duration::from_secs(1);
-const LEAD_EVENTS: u64 = 1000;
 const PAGE_BYTES: usize = 256 << 10;
-/// Among events that were created long before their commit, a search ends early after so many.
-const PAGES_MAX: usize = 256;
+/// More than a node holds in memory. Only a replica that still lacks its history reads so many.
+const PAGES_MAX: usize = 2048;
 
 /// With its event's time, if a time was asked for.
 type Found = Option<(Offset, Option<Timestamp>)>;
@@ -81,7 +78,7 @@ impl<H: Host> Broker<H> {
         let place = Place::find(map, topic, partition)?;
         match time {
             _ if !place.is_held_by(self.host.id(), map) => Err(Code::NotLeaderOrFollower),
-            EARLIEST => Ok(Some((self.host.kept(&place).start, None))),
+            EARLIEST => Ok(Some((self.earliest(&place).await?, None))),
             _ if self.host.leader(place.carrier).is_none() => Err(Code::NotLeaderOrFollower),
             LATEST => Ok(Some((self.end(&place).await?, None))),
             0.. => self.search(&place, Timestamp(time as u64)).await,
@@ -89,33 +86,35 @@ impl<H: Host> Broker<H> {
         }
     }
 
+    async fn earliest(&self, place: &Place) -> Result<Offset, Code> {
+        // A new replica holds nothing until it has learned how far the partition has come.
+        if self.host.kept(place).is_empty() && self.end(place).await? > self.host.kept(place).end {
+            return Err(Code::NotLeaderOrFollower);
+        }
+        self.host.earliest(place).await.map_err(|_| Code::NotLeaderOrFollower)
+    }
+
     /// A replica that lags, or has just dropped what is being read, has the client ask again.
     async fn search(&self, place: &Place, time: Timestamp) -> Result<Found, Code> {
-        let read = async |from, max_bytes| {
-            self.host.read(place, from, max_bytes).await.map_err(|_| Code::NotLeaderOrFollower)
-        };
         let end = self.end(place).await?;
-        let early = Timestamp(time.0.saturating_sub(LEAD_TIME.as_millis() as u64));
-        let about = read(Start::Time(early), 0).await?.first;
-        let mut from = Offset(about.0.saturating_sub(LEAD_EVENTS)).max(self.host.kept(place).start);
-        for pages in 1.. {
+        let mut from = self.earliest(place).await?;
+        for _ in 0..PAGES_MAX {
+            from = self.host.skip_older(place, from, time).await;
             if from >= end {
-                break;
+                return Ok(None);
             }
-            let page = read(Start::Offset(from), PAGE_BYTES).await?;
-            if page.is_empty() {
-                return Err(Code::NotLeaderOrFollower);
-            }
+            let page = self.host.read(place, Start::Offset(from), PAGE_BYTES).await;
+            let page = page.ok().filter(|it| !it.is_empty()).ok_or(Code::NotLeaderOrFollower)?;
             let mut records = kore_records::decode(page.batches);
             while let Some(record) = records.glimpse_from(from) {
                 let record = record.map_err(|_| Code::KafkaStorageError)?;
                 let created = record.created.unwrap_or(record.time);
-                if created >= time || pages == PAGES_MAX {
+                if created >= time {
                     return Ok(Some((record.offset, Some(created))));
                 }
             }
             from = page.next;
         }
-        Ok(None)
+        Err(Code::LeaderNotAvailable)
     }
 }

@@ -15,7 +15,8 @@ pub fn decode(bytes: Bytes) -> Records {
 
 /// The `count` events of a record batch whose header the caller has read. They are numbered from 0.
 pub fn decode_records(count: u32, time: Timestamp, bytes: Bytes) -> Records {
-    let header = RecordBatch { first: Offset(0), count, time, len: bytes.len() };
+    let header =
+        RecordBatch { first: Offset(0), count, time, max_timestamp: time, len: bytes.len() };
     let current = Some(Current { header, taken: 0, end: bytes.len() });
     Records { bytes, place: Place { at: 0, current } }
 }

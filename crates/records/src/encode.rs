@@ -32,8 +32,11 @@ pub fn encode(
             put_field(header.value.as_deref(), out);
         }
     }
+    let timestamps = events.iter().map(|event| event.created.unwrap_or(time));
+    let max_timestamp = timestamps.max().expect("there are events");
     let whole = &mut out[start..];
-    RecordBatch { first, count: events.len() as u32, time, len: whole.len() }.seal(whole);
+    RecordBatch { first, count: events.len() as u32, time, max_timestamp, len: whole.len() }
+        .seal(whole);
 }
 
 /// How many bytes [`encode`] would append.

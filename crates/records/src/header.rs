@@ -3,8 +3,8 @@
 //! ```text
 //!  0 first offset   8     21 attributes         2     43 producer ID     8
 //!  8 length of rest 4     23 last offset delta  4     51 producer epoch  2
-//! 12 leader epoch   4     27 first time         8     53 first sequence  4
-//! 16 format         1     35 latest time        8     57 record count    4
+//! 12 leader epoch   4     27 time of commit     8     53 first sequence  4
+//! 16 format         1     35 greatest timestamp 8     57 record count    4
 //! 17 checksum       4
 //! ```
 //!
@@ -28,6 +28,8 @@ pub struct RecordBatch {
     /// At least 1.
     pub count: u32,
     pub time: Timestamp,
+    /// The greatest of its events' timestamps, as Kafka's clients see them.
+    pub max_timestamp: Timestamp,
     /// In bytes, header included.
     pub len: usize,
 }
@@ -47,7 +49,7 @@ impl RecordBatch {
         let (leader_epoch, format) = (header.get_i32(), header.get_u8());
         let (_checksum, attributes) = (header.get_u32(), header.get_u16());
         let last_delta = header.get_i32();
-        let (_first_time, time) = (header.get_u64(), header.get_u64());
+        let (time, max_timestamp) = (Timestamp(header.get_u64()), Timestamp(header.get_u64()));
         let _producer = (header.get_i64(), header.get_i16(), header.get_i32());
         let count = header.get_i32();
 
@@ -62,7 +64,7 @@ impl RecordBatch {
         if first < 0 || len < Self::HEADER_BYTES || leader_epoch != -1 || !counted {
             return Err(DecodeError::Malformed("header"));
         }
-        Ok(Self { first: Offset(first as u64), count: count as u32, time: Timestamp(time), len })
+        Ok(Self { first: Offset(first as u64), count: count as u32, time, max_timestamp, len })
     }
 
     /// Like [`Self::peek`], but the record batch must be whole and match its checksum.
@@ -87,7 +89,7 @@ impl RecordBatch {
         header.put_u16(0);
         header.put_u32(self.count - 1);
         header.put_u64(self.time.0);
-        header.put_u64(self.time.0);
+        header.put_u64(self.max_timestamp.0);
         header.put_bytes(0xff, 8 + 2 + 4); // No producer.
         header.put_u32(self.count);
         let checksum = checksum(whole);

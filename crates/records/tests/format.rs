@@ -134,9 +134,14 @@ fn decoding_copies_no_value() {
 
 #[test]
 fn a_header_tells_what_follows() {
-    let bytes = encoded(10, 99, &[Event::default(), Event::default()]);
+    let bytes = encoded(
+        10,
+        99,
+        &[Event { created: Some(Timestamp(120)), ..Event::default() }, Event::default()],
+    );
+    let (time, max_timestamp) = (Timestamp(99), Timestamp(120));
     let expected =
-        RecordBatch { first: Offset(10), count: 2, time: Timestamp(99), len: bytes.len() };
+        RecordBatch { first: Offset(10), count: 2, time, max_timestamp, len: bytes.len() };
     assert_eq!(RecordBatch::peek(&bytes[..RecordBatch::HEADER_BYTES]), Ok(expected));
 }
 

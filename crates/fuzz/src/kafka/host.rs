@@ -9,6 +9,7 @@ use kore_groups::{Caller, Coordinator, Denial, Effect, Input, Outlook, Reply, Su
 use kore_kafka::{Bell, Host, Place};
 use kore_model::{
     MintedId, Name, NodeId, Offset, PartitionId, Refusal, Request, RequestId, Response, StreamId,
+    Timestamp,
 };
 use kore_node::Job;
 use kore_wire::{Leadership, Page, Start};
@@ -102,14 +103,22 @@ impl Host for RigHost {
         reply.unwrap_or(Err(Denial::InDoubt))
     }
 
-    async fn groups(&self) -> Vec<Summary> {
-        Vec::new()
+    async fn groups(&self) -> Option<Vec<Summary>> {
+        Some(Vec::new())
     }
 
     fn kept(&self, place: &Place) -> Range<Offset> {
         let rig = self.rig.lock();
         let last = rig.published.get(&(place.stream, place.carrier)).and_then(|it| it.last());
         Offset(0)..last.map_or(Offset(0), |(end, _)| *end)
+    }
+
+    async fn earliest(&self, _: &Place) -> Result<Offset, Refusal> {
+        Ok(Offset(0))
+    }
+
+    async fn skip_older(&self, _: &Place, from: Offset, _: Timestamp) -> Offset {
+        from
     }
 
     async fn read(&self, place: &Place, from: Start, _: usize) -> Result<Page, Refusal> {

@@ -1,6 +1,7 @@
 //! Listing, describing and deleting groups. Native ones are shown as if they were Kafka's.
 
 use itertools::Itertools;
+use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::delete_groups_response::DeletableGroupResult;
 use kafka_protocol::messages::describe_groups_response::{DescribedGroup, DescribedGroupMember};
 use kafka_protocol::messages::list_groups_response::ListedGroup;
@@ -28,7 +29,11 @@ impl<H: Host> Broker<H> {
             passes(&request.states_filter, state(it.state))
                 && passes(&request.types_filter, CLASSIC)
         };
-        let groups = self.host.groups().await.into_iter().filter(is_wanted).map(|it| {
+        let Some(groups) = self.host.groups().await else {
+            let loading = Code::CoordinatorLoadInProgress.code();
+            return ListGroupsResponse::default().with_error_code(loading);
+        };
+        let groups = groups.into_iter().filter(is_wanted).map(|it| {
             ListedGroup::default()
                 .with_protocol_type(protocol_type(&it))
                 .with_group_id(text(it.group))

@@ -1,5 +1,6 @@
 //! The node as the Kafka protocol sees it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +8,9 @@ use std::time::Duration;
 use kore_control::{Amendment, ClusterMap, Proposal};
 use kore_groups::{Reply, Summary};
 use kore_kafka::{Host, Place};
-use kore_model::{Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId};
+use kore_model::{
+    Invalid, Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId, Timestamp,
+};
 use kore_wire::{Amend, Leadership, Options, Page, Start};
 use tokio::time::timeout;
 
@@ -76,20 +79,49 @@ impl Host for KafkaHost {
         self.0.groups.ask(group, request).await
     }
 
-    async fn groups(&self) -> Vec<Summary> {
-        self.0.groups.list_by_partition().await.into_iter().flat_map(|(_, groups)| groups).collect()
+    async fn groups(&self) -> Option<Vec<Summary>> {
+        let listed: BTreeMap<_, _> = self.0.groups.list_by_partition().await.into_iter().collect();
+        let partitions = (0..self.map().settings.partitions).map(PartitionId);
+        let mut led = partitions.filter(|&partition| self.0.node.term_led(partition).is_ok());
+        led.all(|it| listed.contains_key(&it)).then(|| listed.into_values().flatten().collect())
     }
 
     fn kept(&self, place: &Place) -> Range<Offset> {
         self.0.node.events.kept(place.stream, place.carrier)
     }
 
+    async fn earliest(&self, place: &Place) -> Result<Offset, Refusal> {
+        while let Some(hole) = self.0.node.events.leading_hole(place.stream, place.carrier) {
+            match self.read(place, Start::Offset(hole.offsets.start), 0).await {
+                Ok(_) => break,
+                // The read has moved the start on.
+                Err(Refusal::Invalid(Invalid::OffsetDropped { first, .. }))
+                    if first > hole.offsets.start => {}
+                Err(refusal) => return Err(refusal),
+            }
+        }
+        Ok(self.kept(place).start)
+    }
+
+    async fn skip_older(&self, place: &Place, from: Offset, timestamp: Timestamp) -> Offset {
+        let (node, stream, carrier) = (self.0.node.clone(), place.stream, place.carrier);
+        let skip = move || node.events.skip_older(stream, carrier, from, timestamp);
+        self.0.node.archive.search(skip).await
+    }
+
     async fn read(&self, place: &Place, from: Start, max_bytes: usize) -> Result<Page, Refusal> {
         let mut cursor = cursor(place, from);
-        match cursor.next_page(&self.0.node, max_bytes).await? {
-            Some(page) => Ok(page),
-            None => self.0.borrow(&cursor, max_bytes).await,
+        if let Some(page) = cursor.next_page(&self.0.node, max_bytes).await? {
+            return Ok(page);
         }
+        let (page, events) = (self.0.borrow(&cursor, max_bytes).await, &self.0.node.events);
+        // Clients go by the start that every response gives, so it must follow at once.
+        if let Err(Refusal::Invalid(Invalid::OffsetDropped { first, .. })) = page
+            && let Some(mut hole) = events.leading_hole(place.stream, place.carrier)
+        {
+            events.give_up(&mut hole, first);
+        }
+        page
     }
 
     fn posted(&self, bell: &Bell, nth: usize, place: &Place, from: Offset) -> Option<Page> {

@@ -1,4 +1,5 @@
-//! Where a segment's record batches are: a sparse index by offset and by time.
+//! Where a segment's record batches are: a sparse index by offset, by the time of the commit,
+//! and by the timestamps that producers gave.
 //!
 //! On disk each entry's checksum is seeded with the one before, and the first with the segment's
 //! label. So entries of another file, or of another attempt to write this one, never pass.
@@ -8,7 +9,7 @@ use kore_model::{Offset, Timestamp};
 use kore_records::RecordBatch;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-pub const ENTRY_BYTES: usize = 32;
+pub const ENTRY_BYTES: usize = 40;
 pub const ENTRIES_MAX: usize = 1024;
 
 /// Whole record batches that lie end to end.
@@ -19,6 +20,8 @@ pub struct Extent {
     pub first: Offset,
     pub end: Offset,
     pub latest: Timestamp,
+    /// Unlike `latest`, it may fall from one extent to the next.
+    pub max_timestamp: Timestamp,
 }
 
 /// Extents in order, with no gaps in their offsets.
@@ -39,8 +42,10 @@ impl Index {
             checksum = xxh3_64_with_seed(&entry[..ENTRY_BYTES - 8], checksum);
             let (at, len) = (entry.get_u32_le() as usize, entry.get_u32_le() as usize);
             let (end, latest) = (Offset(entry.get_u64_le()), Timestamp(entry.get_u64_le()));
+            let max_timestamp = Timestamp(entry.get_u64_le());
             let first = std::mem::replace(&mut first, end);
-            (entry.get_u64_le() == checksum).then_some(Extent { at, len, first, end, latest })
+            let extent = Extent { at, len, first, end, latest, max_timestamp };
+            (entry.get_u64_le() == checksum).then_some(extent)
         });
         Self(extents.collect())
     }
@@ -53,6 +58,7 @@ impl Index {
             bytes.put_u32_le(extent.len as u32);
             bytes.put_u64_le(extent.end.0);
             bytes.put_u64_le(extent.latest.0);
+            bytes.put_u64_le(extent.max_timestamp.0);
             checksum = xxh3_64_with_seed(&bytes[start..], checksum);
             bytes.put_u64_le(checksum);
         }
@@ -68,13 +74,15 @@ impl Index {
         fixed: usize,
         extent_bytes: usize,
     ) -> bool {
-        let (len, end, latest) = (batch.len, batch.end(), batch.time);
+        let RecordBatch { first, len, time: latest, max_timestamp, .. } = *batch;
+        let end = batch.end();
         let has_room = self.0.len() < ENTRIES_MAX;
         match self.0[fixed..].last_mut() {
             Some(last) if last.after() == at && (last.len < extent_bytes || !has_room) => {
-                *last = Extent { len: last.len + len, end, latest, ..*last };
+                let max_timestamp = max_timestamp.max(last.max_timestamp);
+                *last = Extent { len: last.len + len, end, latest, max_timestamp, ..*last };
             }
-            _ if has_room => self.0.push(Extent { at, len, first: batch.first, end, latest }),
+            _ if has_room => self.0.push(Extent { at, len, first, end, latest, max_timestamp }),
             _ => return false,
         }
         true

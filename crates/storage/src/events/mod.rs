@@ -217,6 +217,19 @@ impl EventStore {
         self.find(stream, partition).map_or(Ok(Ok(Offset(0))), |series| series.offset_at(time))
     }
 
+    /// Passes over events from `from` on for as long as the index shows that their own timestamps
+    /// are before `timestamp`. It stops at a hole, and at events that are only in memory. It may
+    /// read the disk.
+    pub fn skip_older(
+        &self,
+        stream: StreamId,
+        partition: PartitionId,
+        from: Offset,
+        timestamp: Timestamp,
+    ) -> Offset {
+        self.find(stream, partition).map_or(from, |series| series.skip_older(from, timestamp))
+    }
+
     /// From the first offset that has not been dropped, to the end.
     pub fn kept(&self, stream: StreamId, partition: PartitionId) -> Range<Offset> {
         self.find(stream, partition).map(|it| it.floor()..it.end()).unwrap_or_default()
@@ -236,6 +249,13 @@ impl EventStore {
             series.holes().into_iter().map(move |offsets| Hole { stream, partition, offsets })
         };
         self.all().into_iter().flat_map(of).collect()
+    }
+
+    /// The hole at the start of what is kept. Other replicas may have dropped some or all of it.
+    pub fn leading_hole(&self, stream: StreamId, partition: PartitionId) -> Option<Hole> {
+        let series = self.find(stream, partition)?;
+        let offsets = series.holes().into_iter().next().filter(|it| it.start <= series.floor())?;
+        Some(Hole { stream, partition, offsets })
     }
 
     /// For each partition, the events that are in holes, or were and have yet to be synced.

@@ -28,6 +28,8 @@ pub struct Label {
 pub struct Summary {
     pub end: Offset,
     pub latest: Timestamp,
+    /// No event in it has a greater timestamp.
+    pub max_timestamp: Timestamp,
     /// Of record batches alone.
     pub bytes: u64,
 }
@@ -54,8 +56,9 @@ impl Name {
         match (kind, rest) {
             ("open", []) => Some(Self::Open(label)),
             ("floor", []) => Some(Self::Floor(label)),
-            ("closed", &[end, latest, bytes]) if first < end => {
-                let summary = Summary { end: Offset(end), latest: Timestamp(latest), bytes };
+            ("closed", &[end, latest, max_timestamp, bytes]) if first < end => {
+                let (latest, max_timestamp) = (Timestamp(latest), Timestamp(max_timestamp));
+                let summary = Summary { end: Offset(end), latest, max_timestamp, bytes };
                 Some(Self::Closed(label, summary))
             }
             _ => None,
@@ -79,8 +82,8 @@ impl fmt::Display for Name {
         match self {
             Self::Open(_) => write!(f, "open"),
             Self::Floor(_) => write!(f, "floor"),
-            Self::Closed(_, Summary { end, latest, bytes }) => {
-                write!(f, "{}.{}.{bytes}.closed", end.0, latest.0)
+            Self::Closed(_, Summary { end, latest, max_timestamp, bytes }) => {
+                write!(f, "{}.{}.{}.{bytes}.closed", end.0, latest.0, max_timestamp.0)
             }
         }
     }

@@ -53,7 +53,8 @@ impl Segment {
     /// Its file is made by the first [`Self::extend`].
     pub fn new(label: Label, time: Timestamp) -> Self {
         let open = Open { index: Index::default(), synced: 0, begun: Some(time) };
-        let summary = Summary { end: label.first, latest: time, bytes: 0 };
+        let summary =
+            Summary { end: label.first, latest: time, max_timestamp: Timestamp(0), bytes: 0 };
         Self { label, summary, open: Some(open.into()) }
     }
 
@@ -81,7 +82,9 @@ impl Segment {
             }
         }
         let Some(&Extent { end, latest, .. }) = index.0.last() else { return Ok(None) };
-        let summary = Summary { end, latest, bytes: index.0.iter().map(|it| it.len as u64).sum() };
+        let max_timestamp = index.0.iter().map(|it| it.max_timestamp).max().unwrap_or_default();
+        let bytes = index.0.iter().map(|it| it.len as u64).sum();
+        let summary = Summary { end, latest, max_timestamp, bytes };
         Ok(Some(Self { label, summary, open: Some(Open { index, synced, begun: None }.into()) }))
     }
 
@@ -104,7 +107,9 @@ impl Segment {
             let open = self.open.as_mut().expect("only an open segment takes any");
             open.index.push(start + bytes.len(), batch, open.synced, shape.extent_bytes);
             let total = self.summary.bytes + batch.len as u64;
-            self.summary = Summary { end: batch.end(), latest: batch.time, bytes: total };
+            let max_timestamp = batch.max_timestamp.max(self.summary.max_timestamp);
+            self.summary =
+                Summary { end: batch.end(), latest: batch.time, max_timestamp, bytes: total };
             bytes.extend_from_slice(more);
             count += 1;
         }
@@ -215,6 +220,22 @@ impl Segment {
         found
             .map(|(_, batch)| batch.first.min(self.summary.end))
             .ok_or_else(|| self.damage(INDEX_AT))
+    }
+
+    /// The first offset from `from` on that its index does not show to be older than `timestamp`.
+    pub fn skip_older(
+        &self,
+        disk: &dyn Disk,
+        from: Offset,
+        timestamp: Timestamp,
+    ) -> Result<Offset> {
+        let index = match &self.open {
+            Some(open) => Cow::Borrowed(&open.index),
+            None => Cow::Owned(read_index(&*disk.open(&self.name().path())?, self.label)?),
+        };
+        // A damaged index ends early, and so shows nothing of the rest.
+        let older = index.0.iter().take_while(|it| it.end <= from || it.max_timestamp < timestamp);
+        Ok(older.last().map_or(from, |it| it.end.clamp(from, self.summary.end)))
     }
 
     /// The bytes of some extents, and the place in them of each record batch.

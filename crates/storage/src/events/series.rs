@@ -149,6 +149,20 @@ impl Series {
         Ok(if follows_hole { Err(Absent::Missing) } else { Ok(found.max(self.floor())) })
     }
 
+    pub fn skip_older(&self, mut from: Offset, timestamp: Timestamp) -> Offset {
+        loop {
+            let Some(segment) = self.inventory.lock().holding(from).cloned() else { return from };
+            if segment.summary.max_timestamp >= timestamp {
+                // If the file fails, the caller's read of these events will deal with that.
+                from = segment.skip_older(&*self.directory.disk, from, timestamp).unwrap_or(from);
+                if from < segment.summary.end {
+                    return from;
+                }
+            }
+            from = segment.summary.end;
+        }
+    }
+
     /// Reads the sound segment that `choose` picks, and picks again if that fails it.
     pub fn consult<T>(
         &self,

@@ -144,6 +144,29 @@ fn removing_gives_back_files_and_memory_and_spares_the_neighbours() {
 }
 
 #[test]
+fn the_index_passes_over_older_timestamps_and_over_no_others() {
+    let (disk, store) = open();
+    let timestamp = |offset: u64| Timestamp(offset * 7919 % 1000);
+    for offset in 0..300 {
+        let event = Event { created: Some(timestamp(offset)), ..event(FIRST, offset) };
+        store.append(STREAM, FIRST, Offset(offset), Timestamp(offset), &[event]).unwrap();
+    }
+    store.sync(STREAM, FIRST).unwrap();
+    store.tend(Timestamp(0), |_| None).unwrap();
+    for store in [store, EventStore::open(Arc::new(disk), TINY).unwrap()] {
+        for (from, asked) in
+            [0, 41, 299].into_iter().flat_map(|from| (900..=1000).map(move |it| (from, it)))
+        {
+            let due = (from..300).find(|&it| timestamp(it).0 >= asked).unwrap_or(300);
+            let stop = store.skip_older(STREAM, FIRST, Offset(from), Timestamp(asked)).0;
+            // It may stop at the start of an extent, which has at most eight of these events.
+            let is_near = |to: u64| to < stop + 8 || (stop == from && from > 0);
+            assert!((from..=due).contains(&stop) && is_near(due), "{stop} for {due}");
+        }
+    }
+}
+
+#[test]
 fn appenders_readers_and_a_sweeper_run_at_once() {
     const EVENTS: u64 = 6000;
     let (store, done) = (&open().1, AtomicBool::new(false));

@@ -11,7 +11,7 @@ use proptest::prelude::*;
 use crate::events::{FIRST, STREAM, TINY, check, event};
 
 /// Where record batches begin in a segment, after its header and index.
-const BATCHES_AT: u64 = 36 << 10;
+const BATCHES_AT: u64 = 44 << 10;
 const FOR_EVER: Retention = Retention { age: Duration::from_secs(1 << 30), bytes: None };
 
 /// One replica of a log whose events come in pairs, each pair at the time of its first offset.
@@ -236,7 +236,7 @@ fn any_damage_to_a_segment_is_found_by_the_scrub_and_mended() {
         assert!(replica.disk.files().iter().all(|(name, _)| *name != path));
         assert!(replica.missing() == 0 && replica.restart(0).has(0..60));
     };
-    for byte in (0..23).chain(4096..4096 + 64).chain(BATCHES_AT..size) {
+    for byte in (0..23).chain(4096..4096 + 80).chain(BATCHES_AT..size) {
         mended_after(&|disk| disk.flip_bit(&path, byte * 8 + byte % 8));
     }
     mended_after(&|disk| disk.truncate(&path, size - 1));

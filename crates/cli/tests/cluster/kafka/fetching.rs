@@ -1,27 +1,32 @@
 //! Fetches wait, hide nothing, and never make a client jump.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::fetch_request::ForgottenTopic;
 use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, MetadataRequest};
+use kore_client::{Fetch, Page, Start};
 use kore_local::Options;
-use kore_model::{Event, PartitionId, Retention, Timestamp};
+use kore_model::{Event, PartitionId, Refusal, Retention, StreamPartition, Timestamp};
+use kore_wire::pb;
 
 use super::wire::*;
 use crate::support::{Kore, STREAM, until};
 
 /// The offset and its time.
 async fn list(wire: &mut Wire, version: i16, time: i64) -> (i64, i64) {
+    ask(wire, version, time).await.unwrap()
+}
+
+async fn ask(wire: &mut Wire, version: i16, time: i64) -> Result<(i64, i64), Code> {
     let partition = ListOffsetsPartition::default().with_timestamp(time);
     let topic =
         ListOffsetsTopic::default().with_name(text(STREAM)).with_partitions(vec![partition]);
     let response =
         wire.call(version, &ListOffsetsRequest::default().with_topics(vec![topic])).await;
     let answer = &response.topics[0].partitions[0];
-    assert_eq!(result(answer.error_code), Ok(()));
-    (answer.offset, answer.timestamp)
+    result(answer.error_code).map(|()| (answer.offset, answer.timestamp))
 }
 
 #[tokio::test]
@@ -200,4 +205,72 @@ async fn a_time_is_looked_up_by_when_events_were_created() {
             assert_eq!(list(&mut wire, version, time).await, found, "at {time}");
         }
     }
+}
+
+#[tokio::test]
+async fn a_time_is_looked_up_exactly_whatever_the_producers_clocks_said() {
+    let flags = vec!["--log-size=1MiB".into()];
+    let kore = Kore::start_with(Options { flags, ..Kore::options(1) }).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64;
+    // An hour ahead, then years behind, then further ahead. Most of them reach the disk.
+    let time = |n: u64| if (2000..4000).contains(&n) { n } else { now + 3_600_000 + n };
+    let event = |n| Event { created: Some(Timestamp(time(n))), ..Event::new("k", vec![7; 500]) };
+    for first in (0..6000).step_by(100) {
+        wire.produce(0, batch(&Vec::from_iter((first..first + 100).map(event)))).await.unwrap();
+    }
+    for n in [0, 299, 1999, 4000, 4321, 5999] {
+        assert_eq!(list(&mut wire, 6, time(n) as i64).await, (n as i64, time(n) as i64));
+    }
+    assert_eq!(list(&mut wire, 6, time(1999) as i64 + 1).await.0, 4000);
+    assert_eq!(list(&mut wire, 6, time(6000) as i64).await, (-1, -1));
+}
+
+#[tokio::test]
+async fn the_earliest_offset_can_be_fetched_from_a_new_node_that_lacks_its_history() {
+    let flags = vec!["--log-size=1MiB".into(), "--catch-up-rate=256KiB".into()];
+    let mut kore = Kore::start_with(Options { flags, ..Kore::options(3) }).await;
+    // A node fills the holes of its oldest streams first, so this one keeps it busy.
+    kore.client.drop_stream(STREAM).await.unwrap();
+    kore.client.create_stream("archive", None, Retention::default()).await.unwrap();
+    let retention = Retention { bytes: Some(200_000), ..Retention::default() };
+    kore.client.create_stream(STREAM, None, retention).await.unwrap();
+    let large = |partition| kore.event_on(partition, "x".repeat(100_000));
+    for partition in (0..Kore::PARTITIONS).cycle().take(200) {
+        kore.client.append("archive", large(partition)).await.unwrap();
+    }
+    let begins = async |kore: &Kore, node| {
+        let fetch = Fetch { direct: true, ..Fetch::new(STREAM, StreamPartition(0), Start::OLDEST) };
+        let answer = kore.plain(node).await.fetch(pb::FetchRequest::from(fetch)).await.unwrap();
+        let page: Result<Page, Refusal> = answer.into_inner().try_into().unwrap();
+        page.map_or(0, |page| page.first.0)
+    };
+    until("both of the others have dropped some", async || {
+        kore.client.append(STREAM, large(0)).await.unwrap();
+        begins(&kore, 1).await > 0 && begins(&kore, 2).await > 0
+    })
+    .await;
+
+    kore.nodes.wipe(0).unwrap();
+    kore.nodes.restart(0).unwrap();
+    kore.nodes.wait_ready().unwrap();
+    let (mut wire, end) = (Wire::to(&kore, 0).await, kore.end(0).await.0 as i64);
+    let mut earliest = 0;
+    until("it answers", async || {
+        let answer = ask(&mut wire, 6, -2).await;
+        answer.inspect(|(offset, _)| earliest = *offset).is_ok()
+    })
+    .await;
+    assert!(earliest > 0, "it begins at an offset that every replica has dropped");
+    until("it has caught up", async || ask(&mut wire, 6, -1).await == Ok((end, -1))).await;
+    // Retention may have moved on meanwhile, so a consumer asks again if it is out of range.
+    until("the earliest can be fetched", async || {
+        let Ok((earliest, _)) = ask(&mut wire, 6, -2).await else { return false };
+        let answer = &wire.fetch(&fetch(&[(0, earliest)])).await[0];
+        assert!(
+            answer.error_code == Code::NotLeaderOrFollower.code() || answer.log_start_offset > 0
+        );
+        answer.error_code == 0 && records(answer)[0].offset == earliest
+    })
+    .await;
 }
