@@ -21,8 +21,8 @@ never be run, and those for one partition go one after another. Different partit
 **A wrong guess.** We first answered `UNKNOWN_PRODUCER_ID` whenever there was no row and the connection
 had seen no failure. A review found that a second record batch can overtake the first when leadership
 moves. The client then numbers both anew, and the first may be appended twice. A producer's ID now
-holds its time of issue, and a young one is never called unknown (`8c18a49`). The race remains for a
-producer that is a day old when it first writes to a partition.
+holds its time of issue, and a young one is never called unknown (`8c18a49`). That left the race open for a
+producer that is a day old, which [kafka-producers.md](kafka-producers.md) closes.
 
 ## Long record batches stay whole
 
@@ -34,8 +34,20 @@ first. So events that all name one stream partition, and take one lock, may numb
 
 The index and retention need a time that only rises, and a producer's does not. The header of a stored
 record batch keeps the time of the commit, and each record's delta leads from it to the producer's. So
-a fetch still does nothing for each event, and a native event grew by one byte in the log. The price is
-that a look-up by time must scan from where the index points, and is exact only within bounds.
+a fetch still does nothing for each event, and a native event grew by one byte in the log.
+
+**A wrong guess.** We thought that a look-up by time could start a little before where the index of
+commit times points, since a producer's clock is about right. An independent review set one 30 s ahead,
+and the answer skipped 1,700 records with no error. Any fixed margin fails for some clock, and a scan of
+the whole partition is too slow. So each record batch, index entry and segment now has the greatest
+timestamp in it, and a search reads only what those do not rule out. It costs 8 bytes for each 64 KiB.
+
+## Negative offsets are stored
+
+KafkaJS resets a group by committing -2 or -1, and `fetchOffsets` with `resolveOffsets` reads the number
+back to tell which end was meant. Deleting the position would have been simpler, but Kafka's word for no
+position is -1, so a reset to the earliest would have resolved to the latest. The number is therefore kept,
+and only native readers see it as no position.
 
 ## Lengths are not believed
 
