@@ -24,7 +24,7 @@ pub(crate) enum Obstacle {
 }
 
 impl Partition {
-    /// Returns the results of the share's reads and writes, and changes no row.
+    /// Returns the results of the share's reads and writes, and changes no row that has not expired.
     pub(crate) fn evaluate(
         &mut self,
         attempt: Attempt,
@@ -39,6 +39,7 @@ impl Partition {
             rare!("a batch met a dropped table or stream");
             return Err(Rejection::Dropped.into());
         }
+        self.expire_for(share)?;
         let (mut results, mut read_bytes) = (Results::default(), 0);
         for (number, part) in share.parts() {
             let failed = |found| Rejection::ConditionFailed { condition: number, found };

@@ -8,6 +8,7 @@ mod checkpoint;
 mod command;
 mod entry;
 mod evaluate;
+mod expiry;
 mod home;
 mod intent;
 mod locks;

@@ -15,10 +15,6 @@ use crate::{
     Attempt, Collection, IdShare, KeyRef, Output, Position, Record, Repeat, Stamp, Unordered, rare,
 };
 
-/// Rows, and request IDs, that one command may expire: a few milliseconds of work. Part of what
-/// the log means, so replicas must agree on it.
-const EXPIRED_MAX: usize = 8192;
-
 #[derive(Clone, Debug, Hash)]
 pub struct Partition {
     pub(crate) id: PartitionId,
@@ -118,14 +114,6 @@ impl Partition {
         self.dropped.contains(&collection)
     }
 
-    /// Whether [`crate::Command::Expire`] would do anything at `now`.
-    pub fn has_expired(&self, now: Timestamp) -> bool {
-        let has_rows = |(&table, rows): (_, &Table)| {
-            rows.has_expired(now, |bytes| self.locks.is_free(KeyRef { table, bytes }))
-        };
-        self.request_ids.expired(now).is_some() || self.tables.iter().any(has_rows)
-    }
-
     pub fn census(&self) -> Census {
         Census {
             bytes: self.tables.values().map(Table::bytes).sum::<usize>() + self.request_ids.bytes(),
@@ -160,15 +148,6 @@ impl Partition {
         let time = self.stamp.earliest;
         out.push(Output::Published { stream: to, offset, time, event });
         offset
-    }
-
-    /// A locked row stays, since a vote may rest on it.
-    pub(crate) fn expire(&mut self) {
-        let (now, mut most) = (self.stamp.earliest, EXPIRED_MAX);
-        self.request_ids.expire(now, most);
-        for (&table, rows) in &mut self.tables {
-            most -= rows.expire(now, most, |bytes| self.locks.is_free(KeyRef { table, bytes }));
-        }
     }
 
     pub(crate) fn drop_collection(&mut self, collection: Collection, out: &mut Outputs) {

@@ -118,6 +118,12 @@ impl Table {
         self.tidy();
     }
 
+    /// Whether the key has a row whose time has come. It costs no lookup unless some row's has.
+    pub fn is_expired(&self, key: &[u8], now: Timestamp) -> bool {
+        self.expiries.first().is_some_and(|(first, _)| first <= now)
+            && self.get(key).and_then(|row| row.expires).is_some_and(|expires| expires <= now)
+    }
+
     /// Whether [`Self::expire`] would delete anything.
     pub fn has_expired(&self, now: Timestamp, may_go: impl Fn(&[u8]) -> bool) -> bool {
         self.expired(now, may_go).next().is_some()

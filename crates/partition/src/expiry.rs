@@ -1,0 +1,68 @@
+//! Deleting rows whose TTL has passed.
+//!
+//! - A row stays while a vote rests on it, or its batch could commit after the row was seen gone.
+//! - No new vote rests on a row whose TTL has passed. Locks that overlap, or are handed on, would
+//!   otherwise keep a busy row for ever. So it outlives its TTL only by the batches that had voted.
+
+use kore_model::Timestamp;
+
+use crate::evaluate::Obstacle;
+use crate::locks::Target;
+use crate::part::ChangeRef;
+use crate::share::ShareRef;
+use crate::table::Table;
+use crate::{KeyRef, Part, Partition, rare};
+
+/// Rows, and request IDs, that one command may expire: a few milliseconds of work. Part of what
+/// the log means, so replicas must agree on it.
+const EXPIRED_MAX: usize = 8192;
+
+impl Partition {
+    /// Whether [`crate::Command::Expire`] would do anything at `now`.
+    pub fn has_expired(&self, now: Timestamp) -> bool {
+        let has_rows = |(&table, rows): (_, &Table)| {
+            rows.has_expired(now, |bytes| self.locks.is_free(KeyRef { table, bytes }))
+        };
+        self.request_ids.expired(now).is_some() || self.tables.iter().any(has_rows)
+    }
+
+    /// A locked row stays, since a vote may rest on it.
+    pub(crate) fn expire(&mut self) {
+        let (now, mut most) = (self.stamp.earliest, EXPIRED_MAX);
+        self.request_ids.expire(now, most);
+        for (&table, rows) in &mut self.tables {
+            most -= rows.expire(now, most, |bytes| self.locks.is_free(KeyRef { table, bytes }));
+        }
+    }
+
+    /// Deletes the expired rows that a share is about to be judged by. If another batch has voted
+    /// on one, the share must be tried again once that batch is resolved.
+    pub(crate) fn expire_for(&mut self, share: &ShareRef) -> Result<(), Obstacle> {
+        let now = self.stamp.earliest;
+        for (_, part) in share.parts() {
+            let Some(key) = row_observed(&part) else { continue };
+            if !self.tables.get(&key.table).is_some_and(|rows| rows.is_expired(key.bytes, now)) {
+                continue;
+            }
+            let mut holders = self.locks.queue(Target::row(key)).iter();
+            if holders.any(|(holder, _)| self.standing_vote(*holder).is_some()) {
+                rare!("a batch gave way to an expiry");
+                return Err(Obstacle::Conflict);
+            }
+            self.tables.get_mut(&key.table).expect("it has the row").delete(key.bytes);
+        }
+        Ok(())
+    }
+}
+
+/// The row on whose present state the part depends. A put or a delete depends on none.
+fn row_observed<'a>(part: &Part<'a>) -> Option<KeyRef<'a>> {
+    match *part {
+        Part::Expect(key, _)
+        | Part::Read(key)
+        | Part::Claim(key, _)
+        | Part::Advance(key, ..)
+        | Part::Write(key, ChangeRef::Add(_)) => Some(key),
+        Part::Write(..) | Part::NextOffset(..) | Part::Event(..) => None,
+    }
+}
