@@ -134,6 +134,13 @@ impl Client {
         Ok(description.await?.leaders)
     }
 
+    /// Has the node set cluster time to the wall clocks, and tell the others. Keys and request IDs
+    /// expire as if the difference had passed.
+    pub async fn accept_clocks(&self, node: NodeId) -> Result<(), Error> {
+        Connection::ask(Target::member(&self.map(), node), self.timeout, Connection::accept_clocks)
+            .await
+    }
+
     /// Vouches that the node's disk is not an old copy. If it is, acknowledged writes can be lost.
     pub async fn trust_disk(&self, address: &str) -> Result<(), Error> {
         Connection::ask(Target::any(address), self.timeout, Connection::trust_disk).await

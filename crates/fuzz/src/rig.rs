@@ -60,6 +60,7 @@ pub fn workers(id: NodeId, nodes: u32, incarnation: Incarnation, disk: DiskState
         id,
         incarnation,
         disk,
+        boot: None,
         shards: SHARDS,
         seed: id.0.into(),
         log_cache_bytes: 1 << 20,

@@ -8,7 +8,7 @@ use kore_control::{ClusterMap, GroupId, Placement, Standing};
 use kore_model::{NodeId, Resource, Timestamp};
 use kore_wire::{NodeStatus, ReplicaStatus};
 
-use crate::{Cause, Fate, Groups, Problem};
+use crate::{Cause, Fate, Groups, Problem, clocks};
 
 /// Recovery looks into an intent after about 100 ms, so one of this age is stuck.
 const INTENT_AGE_MAX: Duration = Duration::from_secs(2);
@@ -110,6 +110,7 @@ fn node_causes(status: &NodeStatus) -> impl Iterator<Item = Cause> {
         status.disk_is_hung.then_some(Cause::DiskHung { node }),
         status.disk_is_full.then_some(Cause::DiskFull { node }),
         status.is_stopping.then_some(Cause::Stopping { node }),
+        clocks::cause(node, status.clocks),
         status.memory.is_near.then_some(Cause::NearLimit { node, resource: Resource::Memory }),
         status.disk.is_near.then_some(Cause::NearLimit { node, resource: Resource::Disk }),
     ];

@@ -9,11 +9,13 @@
 //! The caller asks the nodes, so the command line and the server reach the same verdict.
 
 mod assess;
+mod clocks;
 mod fate;
 mod problem;
 mod tracker;
 
 pub use assess::{Health, StatusAnswer, assess, leaders, own_problems};
+pub use clocks::ClockOffset;
 pub use fate::Fate;
 pub use problem::{Cause, Groups, Problem, nodes};
 pub use tracker::{Change, Tracker};

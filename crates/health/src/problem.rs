@@ -3,10 +3,10 @@
 
 use std::fmt::{self, Display};
 
-use kore_model::{NodeId, PartitionId, Resource};
+use kore_model::{ClockState, NodeId, PartitionId, Resource};
 use serde::Serialize;
 
-use crate::Fate;
+use crate::{ClockOffset, Fate, clocks};
 
 const PARTITIONS_NAMED: usize = 6;
 
@@ -65,6 +65,17 @@ pub enum Cause {
         node: NodeId,
         resource: Resource,
     },
+    /// Most of the wall clocks that the node hears are far from cluster time.
+    ClocksDisagree {
+        node: NodeId,
+        state: ClockState,
+        ahead_seconds: i64,
+    },
+    /// The node's own wall clock is off, and is outvoted.
+    WrongClock {
+        node: NodeId,
+        ahead_seconds: i64,
+    },
     Undecided,
     Restoring {
         node: NodeId,
@@ -91,12 +102,17 @@ pub struct Groups {
 }
 
 impl Problem {
-    /// Whether it makes the cluster unhealthy. The others are things that it is meant to do.
+    /// Whether it makes the cluster unhealthy. The others are things that it is meant to do, or
+    /// to live with.
     pub fn is_fault(&self) -> bool {
-        use Cause::{Draining, Moving, NoRedundancy, Unreachable};
+        use Cause::{Draining, Moving, NoRedundancy, Unreachable, WrongClock};
         !matches!(
             self.cause,
-            Draining { .. } | Moving | NoRedundancy | Unreachable { fate: Fate::Replaced, .. }
+            Draining { .. }
+                | Moving
+                | NoRedundancy
+                | WrongClock { .. }
+                | Unreachable { fate: Fate::Replaced, .. }
         )
     }
 
@@ -162,6 +178,15 @@ impl Display for Problem {
                     "Node {node} is near its {resource} limit, so new data may be refused.\n  "
                 )?;
                 write!(f, "Delete or drop data, add nodes, or raise its --{resource}-limit.")
+            }
+            Cause::ClocksDisagree { node, state, ahead_seconds } => {
+                let offset = ClockOffset(ahead_seconds.saturating_mul(1000));
+                write!(f, "Node {node} finds most wall clocks {offset} cluster time.\n  ")?;
+                clocks::explain(f, *state)
+            }
+            Cause::WrongClock { node, ahead_seconds } => {
+                let offset = ClockOffset(ahead_seconds.saturating_mul(1000));
+                write!(f, "Node {node}'s wall clock is {offset} cluster time. Check its NTP.")
             }
             Cause::Undecided => {
                 write!(f, "Undecided batches hold keys in {groups}.\n  ")?;

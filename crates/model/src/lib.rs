@@ -25,4 +25,4 @@ pub use outcome::{
 pub use progress::{Advance, GroupTable, Progress, Saved};
 pub use request::{Request, Response};
 pub use request_id::{MintedId, RequestId};
-pub use time::{Instant, Timestamp};
+pub use time::{ClockState, ClockStatus, Instant, SkippedTime, Timestamp};

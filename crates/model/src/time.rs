@@ -31,6 +31,50 @@ pub struct Timestamp(pub u64);
 #[serde(transparent)]
 pub struct Instant(pub u64);
 
+/// How a node finds the wall clocks, against the cluster time by which things expire.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ClockStatus {
+    pub state: ClockState,
+    /// The node's own wall clock, less cluster time.
+    pub own_ahead_ms: i64,
+    /// The middle one of its own wall clock and its neighbours', less cluster time.
+    pub vote_ahead_ms: i64,
+}
+
+/// What a node makes of the wall clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClockState {
+    /// It has no peer to compare clocks with.
+    #[default]
+    Unknown,
+    /// They are within seconds of cluster time.
+    Following,
+    /// They have jumped, and cluster time runs on without them.
+    Holding,
+    /// Every machine has rebooted, and they say that the stop was long. Until that is confirmed,
+    /// everything lasts that much longer.
+    Unconfirmed,
+    /// Every machine has rebooted, and they show a time before the stop. The node serves nothing.
+    Behind,
+}
+
+/// The leaps by which cluster time has caught up with the wall clocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SkippedTime {
+    /// Where the last one ended.
+    pub until: Timestamp,
+    pub total: Duration,
+}
+
+impl SkippedTime {
+    /// How old an event must look before it is surely `age` old. One that was written just before
+    /// a leap looks older by all of it, and must not be dropped for that.
+    pub fn stretch(self, age: Duration, now: Timestamp) -> Duration {
+        if now <= self.until + age { age.saturating_add(self.total) } else { age }
+    }
+}
+
 macro_rules! saturating_arithmetic {
     ($time:ident, $as_units:ident, $from_units:ident) => {
         impl Add<Duration> for $time {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::NodeId;
+use kore_model::{Instant, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::Incarnation;
@@ -15,6 +15,8 @@ pub struct Config {
     pub id: NodeId,
     pub incarnation: Incarnation,
     pub disk: DiskState,
+    /// `None` if the machine does not say, and every start is then taken for a reboot.
+    pub boot: Option<Boot>,
     /// How many workers share the partitions: at least 1. It may differ from run to run.
     pub shards: usize,
     /// For all of the node's chance.
@@ -42,6 +44,21 @@ pub enum DiskState {
     /// The log was cut short at damage, in this run or an earlier one that did not get as far as
     /// [`crate::Effect::Repaired`].
     Damaged,
+}
+
+/// One boot of the machine. Its uptime measures a stop between two runs without a wall clock.
+#[derive(Clone, Copy, Debug)]
+pub struct Boot {
+    pub id: u64,
+    /// How long the machine had been up `at` this instant.
+    pub uptime: Duration,
+    pub at: Instant,
+}
+
+impl Boot {
+    pub(crate) fn uptime_at(self, now: Instant) -> Duration {
+        self.uptime + (now - self.at)
+    }
 }
 
 /// The steward is worker 0, and the shards follow.

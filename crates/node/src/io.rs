@@ -8,7 +8,8 @@ use bytes::Bytes;
 use derive_more::Display;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
-    Event, Instant, NodeId, Offset, PartitionId, Resource, Response, StreamId, Timestamp,
+    ClockStatus, Event, Instant, NodeId, Offset, PartitionId, Resource, Response, SkippedTime,
+    StreamId, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -103,6 +104,9 @@ pub enum Input {
     Stopping,
     /// For the steward: an operator vouches that this node's disk has forgotten nothing.
     TrustDisk,
+    /// For the steward: an operator vouches that the wall clocks are right. It is ignored by a node
+    /// that cannot compare its clock with a peer's.
+    AcceptClocks,
     /// For a shard: give that one a partition, if it can. Unless it `is_pressed`, only one that
     /// began there.
     Cede { to: WorkerId, is_pressed: bool },
@@ -246,8 +250,13 @@ pub enum Effect {
     },
     /// A newer map. The first follows [`Input::Start`].
     Map(Arc<ClusterMap>),
-    /// About once a second: a time that has surely come, even if one clock is wrong.
-    Time(Timestamp),
+    /// About once a second: a time that has surely come, whatever the wall clocks say.
+    Time {
+        now: Timestamp,
+        skipped: SkippedTime,
+    },
+    /// About once a second.
+    Clocks(ClockStatus),
     /// This node's replica has a new belief about who leads its group.
     Leader {
         group: GroupId,

@@ -20,7 +20,7 @@ mod turn;
 mod wal;
 mod worker;
 
-pub use config::{Config, DiskState, TICK, WorkerId};
+pub use config::{Boot, Config, DiskState, TICK, WorkerId};
 pub use envelope::Envelope;
 pub use epochs::{Epoch, EpochOrder, Epochs};
 pub use io::{Caller, Cursor, Effect, Incarnation, Input, Link, Now, Piece, Span};

@@ -6,7 +6,7 @@ use kore_control::ClusterMap;
 use kore_model::{NodeId, PartitionId, Resource};
 
 use crate::WorkerId;
-use crate::steward::{Clock, Trust};
+use crate::steward::{Clocks, Trust};
 
 #[derive(Clone, Debug)]
 pub struct Notice(pub(crate) News);
@@ -15,7 +15,7 @@ pub struct Notice(pub(crate) News);
 pub(crate) enum News {
     /// From the steward, as are all but the last three.
     Map(Arc<ClusterMap>),
-    Clock(Clock),
+    Clock(Clocks),
     /// The peer's process is known not to be running.
     Down(NodeId),
     /// The peer has stopped answering, until it is `Heard`.

@@ -1,6 +1,7 @@
 //! The paths that few runs reach, as [`kore_partition::rare`] names them.
 
 pub const RARE_PATHS: &[&str] = &[
+    "a batch gave way to an expiry",
     "a batch met a dropped table or stream",
     "a checkpoint had to outrun its partition",
     "a checkpoint was found damaged",
@@ -41,10 +42,12 @@ pub const RARE_PATHS: &[&str] = &[
     "a witness vouched for a disk",
     "an acknowledgement came from another round",
     "an inquiry was answered",
+    "cluster time held against the wall clocks",
     "damage left a log without its anchor",
     "entries that cannot commit were written again",
     "old entries could not be read back",
     "old entries were read back for a follower",
     "pending adds could overflow",
+    "the length of a stop was in doubt",
     "the log recognised a repeated request ID",
 ];

@@ -6,14 +6,14 @@ use std::time::Duration;
 
 use kore_commit::Plan;
 use kore_control::{ClusterMap, GroupId, Placement};
-use kore_model::{Instant, NodeId, PartitionId, Refusal, Resource, Response};
+use kore_model::{Instant, NodeId, PartitionId, Refusal, Resource, Response, Timestamp};
 use kore_partition::Stamp;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::envelope::Body;
 use crate::notice::News;
-use crate::steward::{Clock, Trust};
+use crate::steward::{Clocks, Trust};
 use crate::wal::{Location, Wal};
 use crate::{
     Caller, Config, DiskState, Effect, Envelope, Input, Intake, Notice, Now, TICK, WorkerId,
@@ -26,7 +26,7 @@ pub(crate) struct Setting {
     pub worker: WorkerId,
     pub map: Arc<ClusterMap>,
     /// `None` until our clock has been compared with a peer's.
-    pub clock: Option<Clock>,
+    pub clock: Option<Clocks>,
     pub trust: Trust,
     /// The witnesses that could yet miss this run. Its replicas wait for them.
     pub unaware: Vec<NodeId>,
@@ -105,7 +105,14 @@ impl Turn<'_> {
     }
 
     pub fn stamp(&self) -> Option<Stamp> {
-        self.node.clock.map(|clock| clock.stamp(self.now.instant))
+        self.node.clock.map(|clocks| clocks.cluster.stamp(self.now.instant))
+    }
+
+    /// The latest time that a client's sound clock may show. The wall clocks count even while cluster
+    /// time holds against them, as they may be the ones that are right.
+    pub fn latest_client_time(&self) -> Option<Timestamp> {
+        let walls = self.node.clock?.walls.stamp(self.now.instant);
+        self.stamp().map(|stamp| stamp.latest.max(walls.latest))
     }
 
     pub fn is_stalled(&self) -> bool {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
 use crate::replica::{Anchor, LogEntry};
-use crate::steward::Mark;
+use crate::steward::{Mark, SavedTime};
 use crate::{Effect, Span};
 
 /// A disk that has synced nothing for this long is taken to be hung, and its replicas stand
@@ -44,6 +44,7 @@ pub(crate) enum Record {
     Anchor(Box<Anchor>),
     /// The replica has been removed, and its earlier records are void.
     Discard,
+    Time(SavedTime),
 }
 
 /// Counts the chunks that one worker has seen, replayed ones included.

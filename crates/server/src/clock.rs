@@ -1,10 +1,13 @@
 //! The one clock that all of a node's workers share.
 
+use std::fs::read_to_string;
 use std::sync::LazyLock;
 use std::time::{self, Duration, SystemTime};
 
 use kore_model::{Instant, Timestamp};
-use kore_node::{Now, TICK};
+use kore_node::{Boot, Now, TICK};
+use rustix::time::{ClockId, clock_gettime};
+use xxhash_rust::xxh3::xxh3_64;
 
 static ORIGIN: LazyLock<time::Instant> = LazyLock::new(time::Instant::now);
 
@@ -18,6 +21,14 @@ pub fn wall() -> Timestamp {
 
 pub fn now() -> Now {
     Now { instant: instant(), wall: wall() }
+}
+
+pub fn boot() -> Option<Boot> {
+    let id = read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    // A time namespace shifts the uptime, so one with other offsets counts as another boot.
+    let offsets = read_to_string("/proc/self/timens_offsets").unwrap_or_default();
+    let (at, uptime) = (instant(), clock_gettime(ClockId::Boottime).try_into().ok()?);
+    Some(Boot { id: xxh3_64((id + &offsets).as_bytes()), uptime, at })
 }
 
 /// Ticks keep to a grid, so that lateness does not add up. Those already past are dropped.

@@ -32,7 +32,7 @@ pub async fn run(node: Arc<Node>) {
         }
         let map = node.view.map();
         let survey = survey(&client, &map).await;
-        for amendment in planner.plan(clock::instant(), clock::wall(), &map, &survey) {
+        for amendment in planner.plan(clock::instant(), node.view.now(), &map, &survey) {
             log(&amendment);
             let job = Job::amend(Proposal { token: rand::random(), amendment });
             match node.run(job, Charge::of(0), clock::instant() + TIMEOUT).await {

@@ -117,6 +117,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
         id,
         incarnation: door.incarnation,
         disk: disk_state(&wal, is_new),
+        boot: crate::clock::boot(),
         shards: options.shards,
         seed: rand::random(),
         log_cache_bytes: LOG_CACHE_BYTES.min(options.memory_limit as usize / 16) / options.shards,

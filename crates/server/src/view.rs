@@ -8,10 +8,12 @@ use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 
 use arc_swap::{ArcSwap, Guard};
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{NodeId, Timestamp};
+use kore_model::{ClockStatus, Instant, NodeId, SkippedTime, Timestamp};
 use kore_wire::Leadership;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
+
+use crate::clock;
 
 /// A client that has missed more elections than this finds out the rest by being refused.
 const NEWS_MAX: usize = 1024;
@@ -24,7 +26,10 @@ pub struct View {
     news: RwLock<VecDeque<Leadership>>,
     elections: Elections,
     changes: AtomicU64,
-    time: AtomicU64,
+    /// Cluster time when the process's monotonic clock began, or 0 until it is known.
+    time_origin: AtomicU64,
+    time: RwLock<(Timestamp, SkippedTime)>,
+    clocks: RwLock<ClockStatus>,
 }
 
 /// Aligned, for it is read with every answer and seldom changes.
@@ -35,8 +40,9 @@ struct Elections(AtomicU64);
 impl View {
     pub fn new(map: ClusterMap) -> Self {
         let (map_changed, leaders, news, elections, changes, time) = Default::default();
+        let (time_origin, clocks) = Default::default();
         let map = ArcSwap::from_pointee(map);
-        Self { map, map_changed, leaders, news, elections, changes, time }
+        Self { map, map_changed, leaders, news, elections, changes, time_origin, time, clocks }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -65,13 +71,30 @@ impl View {
         }
     }
 
-    /// A time that has surely come, whatever this node's own clock says.
-    pub fn time(&self) -> Timestamp {
-        Timestamp(self.time.load(Relaxed))
+    /// A time that has surely come, whatever the wall clocks say, and the leaps on the way to it.
+    pub fn time(&self) -> (Timestamp, SkippedTime) {
+        *self.time.read()
     }
 
-    pub fn set_time(&self, time: Timestamp) {
-        self.time.store(time.0, Relaxed);
+    /// Cluster time, or our own wall clock until that is known. Nothing may be deleted by it.
+    pub fn now(&self) -> Timestamp {
+        match self.time_origin.load(Relaxed) {
+            0 => clock::wall(),
+            origin => Timestamp(origin) + (clock::instant() - Instant(0)),
+        }
+    }
+
+    pub fn set_time(&self, now: Timestamp, skipped: SkippedTime) {
+        *self.time.write() = (now, skipped);
+        self.time_origin.store(now.0.saturating_sub(clock::instant().0 / 1000), Relaxed);
+    }
+
+    pub fn clocks(&self) -> ClockStatus {
+        *self.clocks.read()
+    }
+
+    pub fn set_clocks(&self, status: ClockStatus) {
+        *self.clocks.write() = status;
     }
 
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {

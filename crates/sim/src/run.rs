@@ -21,6 +21,7 @@ const STORM: Duration = Duration::from_secs(20);
 const AFTERSHOCK: Duration = Duration::from_millis(500);
 
 const CHURN_PERCENT: u32 = 35;
+const CLOCK_JUMPS_PERCENT: u32 = 25;
 const GROUPS_PERCENT: u32 = 40;
 
 /// What a run, or the sum of many, went through.
@@ -79,6 +80,8 @@ fn simulate(seed: u64) -> Judgement<Report> {
     if churn.percent(CHURN_PERCENT) {
         shape = shape.with_churn(&mut churn);
     }
+    // Next to two clocks that have jumped, one that is slightly wrong would be followed, as it may.
+    shape.clock_jumps = !shape.wrong_clock && churn.percent(CLOCK_JUMPS_PERCENT);
     let mut world = World::new(shape, chance.bits())?;
     info!("{shape:?}");
     let mut traffic = Traffic::new(chance.fork(), shape.settings.id_window);

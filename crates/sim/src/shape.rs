@@ -29,6 +29,8 @@ pub struct Shape {
     pub is_restless: bool,
     /// Whether one node's wall clock may go wrong.
     pub wrong_clock: bool,
+    /// Whether most or all wall clocks may jump, by a minute or more.
+    pub clock_jumps: bool,
     /// Whether nodes come and go, and the planner runs.
     pub churns: bool,
     /// Machines that are off until the operator adds them.
@@ -53,6 +55,7 @@ impl Shape {
             hurries: false,
             is_restless: false,
             wrong_clock: false,
+            clock_jumps: false,
             churns: false,
             spares: 0,
             racks: 1,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{Amendment, ClusterId, ClusterMap, Condition, GroupId, Proposal};
-use kore_model::{Invalid, NodeId, limits};
+use kore_model::{ClockState, ClockStatus, Invalid, NodeId, limits};
 use prost::Message;
 use serde::Serialize;
 
@@ -52,6 +52,7 @@ pub struct NodeStatus {
     pub memory: Gauge,
     /// The data directory.
     pub disk: Gauge,
+    pub clocks: ClockStatus,
     /// What has been fetched of peers' checkpoints since the process started.
     pub transferred_bytes: u64,
     pub transfers_finished: u64,
@@ -237,6 +238,7 @@ impl From<NodeStatus> for pb::NodeStatus {
             peak_rss_bytes: status.peak_rss_bytes,
             memory: Some(status.memory.into()),
             disk: Some(status.disk.into()),
+            clocks: Some(status.clocks.into()),
             transferred_bytes: status.transferred_bytes,
             transfers_finished: status.transfers_finished,
             transfers_restarted: status.transfers_restarted,
@@ -257,6 +259,7 @@ impl From<pb::NodeStatus> for NodeStatus {
             peak_rss_bytes: status.peak_rss_bytes,
             memory: status.memory.unwrap_or_default().into(),
             disk: status.disk.unwrap_or_default().into(),
+            clocks: status.clocks.unwrap_or_default().into(),
             transferred_bytes: status.transferred_bytes,
             transfers_finished: status.transfers_finished,
             transfers_restarted: status.transfers_restarted,
@@ -265,6 +268,34 @@ impl From<pb::NodeStatus> for NodeStatus {
             is_stopping: status.is_stopping,
             silent_peers: nodes(status.silent_peers),
         }
+    }
+}
+
+impl From<ClockStatus> for pb::ClockStatus {
+    fn from(ClockStatus { state, own_ahead_ms, vote_ahead_ms }: ClockStatus) -> Self {
+        use pb::clock_status::State;
+        let state = match state {
+            ClockState::Unknown => State::Unknown,
+            ClockState::Following => State::Following,
+            ClockState::Holding => State::Holding,
+            ClockState::Unconfirmed => State::Unconfirmed,
+            ClockState::Behind => State::Behind,
+        };
+        Self { state: state.into(), own_ahead_ms, vote_ahead_ms }
+    }
+}
+
+impl From<pb::ClockStatus> for ClockStatus {
+    fn from(status: pb::ClockStatus) -> Self {
+        use pb::clock_status::State;
+        let state = match status.state() {
+            State::Unknown => ClockState::Unknown,
+            State::Following => ClockState::Following,
+            State::Holding => ClockState::Holding,
+            State::Unconfirmed => ClockState::Unconfirmed,
+            State::Behind => ClockState::Behind,
+        };
+        Self { state, own_ahead_ms: status.own_ahead_ms, vote_ahead_ms: status.vote_ahead_ms }
     }
 }
 

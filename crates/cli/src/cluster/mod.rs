@@ -1,5 +1,6 @@
 //! `kore cluster`.
 
+mod clocks;
 mod health;
 mod members;
 
@@ -49,6 +50,15 @@ pub enum Verb {
         #[arg(long, conflicts_with = "nodes")]
         auto: bool,
     },
+    /// Vouch that the nodes' wall clocks are right, and set cluster time to them
+    #[command(after_help = format!(
+        "Warning: {}\n\nExample:\n  kore cluster accept-clocks --yes", clocks::WARNING
+    ))]
+    AcceptClocks {
+        /// You have checked the clocks. Without this, it only shows how far off they are
+        #[arg(long)]
+        yes: bool,
+    },
     /// Vouch that a restarted node's disk has forgotten nothing, so that it stops waiting for peers
     #[command(after_help = format!(
         "Warning: {TRUST_WARNING}\n\nExample:\n  kore cluster trust-disk 10.0.0.2:7420 --yes"
@@ -81,6 +91,9 @@ impl Verb {
             Self::Voters { nodes, auto } => {
                 let choice = (auto || !nodes.is_empty()).then_some(nodes);
                 members::voters(choice, &connection.open().await?, output).await
+            }
+            Self::AcceptClocks { yes } => {
+                clocks::accept(yes, &connection.open().await?, output).await
             }
             Self::TrustDisk { yes: false, .. } => {
                 Err(Failure::new(Kind::Malformed, "trusting a disk needs --yes")

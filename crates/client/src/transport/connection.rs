@@ -80,6 +80,11 @@ impl Connection {
         self.received(done).map(|pb::Unit {}| ())
     }
 
+    pub async fn accept_clocks(mut self) -> Result<(), Error> {
+        let done = self.grpc.accept_clocks(pb::Unit {}).await;
+        self.received(done).map(|pb::Unit {}| ())
+    }
+
     /// Connects, asks one question and disconnects.
     pub async fn ask<T, F: Future<Output = Result<T, Error>>>(
         target: Target,

@@ -161,6 +161,7 @@ mod tests {
         let members = (1..=3).map(|disk| Member::new(DiskId(disk), "unused:1", "")).collect();
         let map = Arc::new(ClusterMap::found(ClusterId(1), Settings::default(), members));
         let config = Config {
+            boot: None,
             id: NodeId(3),
             incarnation: Incarnation(1),
             disk: DiskState::New,

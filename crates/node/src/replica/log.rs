@@ -204,7 +204,7 @@ impl Log {
                 replayed.anchored = Some((base.index, summary.state.clone()));
                 self.take_up(summary);
             }
-            Record::Discard | Record::Map(_) | Record::Mark(_) => {}
+            Record::Discard | Record::Map(_) | Record::Mark(_) | Record::Time(_) => {}
         }
         Ok(replayed)
     }

@@ -170,6 +170,7 @@ impl Shard {
             | Input::AtDiskLimit(_)
             | Input::ShortOf(_)
             | Input::Stopping
+            | Input::AcceptClocks
             | Input::TrustDisk => {}
         }
     }

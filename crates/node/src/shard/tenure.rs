@@ -224,7 +224,8 @@ fn stamp(turn: &Turn) -> Stamp {
 }
 
 fn is_from_future(plan: &Plan, turn: &Turn) -> bool {
-    let horizon = stamp(turn).latest + turn.node.map.settings.id_window;
+    let now = turn.latest_client_time().expect("a tenure begins once the time is known");
+    let horizon = now + turn.node.map.settings.id_window;
     let lifetime = plan.id().map(|id| id.lifetime);
     matches!(lifetime, Some(IdLifetime::Minted { created }) if created > horizon)
 }

@@ -1,30 +1,51 @@
-//! The time, by a vote of the node's own clock and its neighbours'.
+//! Bounds on a clock, and the vote among several.
 //!
 //! Of three or more clocks we take the middle one, so one that is wrong counts for nothing. Two
 //! cannot outvote each other, so we keep both: lifetimes start by the later and end by the
 //! earlier. Either way, one wrong clock expires nothing early.
+
+use std::ops::Sub;
+use std::time::Duration;
 
 use kore_model::{Instant, Timestamp};
 use kore_partition::Stamp;
 
 /// A wall clock, as milliseconds ahead of our own monotonic one. It holds even if ours jumps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-struct Reading(i64);
+pub(super) struct Reading(i64);
 
 /// Bounds on one wall clock, or on the time that several agree on.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Clock {
-    earliest: Reading,
-    latest: Reading,
+    pub(super) earliest: Reading,
+    pub(super) latest: Reading,
+}
+
+/// What the shards go by.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Clocks {
+    /// For all that expires.
+    pub cluster: Clock,
+    /// The vote of the wall clocks, which clients are likely to share even when it is wrong.
+    pub walls: Clock,
 }
 
 impl Reading {
-    fn new(wall: Timestamp, now: Instant) -> Self {
+    pub fn new(wall: Timestamp, now: Instant) -> Self {
         Self(i64::try_from(wall.0).unwrap_or(i64::MAX) - millis(now))
     }
 
-    fn at(self, now: Instant) -> Timestamp {
+    pub fn at(self, now: Instant) -> Timestamp {
         Timestamp(self.0.saturating_add(millis(now)).max(0) as u64)
+    }
+}
+
+impl Sub for Reading {
+    type Output = Duration;
+
+    /// Zero if `earlier` is in fact later.
+    fn sub(self, earlier: Self) -> Duration {
+        Duration::from_millis(self.0.saturating_sub(earlier.0).max(0) as u64)
     }
 }
 
@@ -40,6 +61,36 @@ impl Clock {
         let earliest = clocks[(clocks.len() - 1) / 2].earliest;
         clocks.sort_unstable_by_key(|clock| clock.latest);
         Self { earliest, latest: clocks[clocks.len() / 2].latest }
+    }
+
+    /// In milliseconds, from the nearer bound to the nearer bound. Zero if the two overlap.
+    pub(super) fn ahead_of(self, other: Self) -> i64 {
+        let ahead = self.earliest.0.saturating_sub(other.latest.0);
+        if ahead > 0 { ahead } else { self.latest.0.saturating_sub(other.earliest.0).min(0) }
+    }
+
+    pub(super) fn distance(self, other: Self) -> Duration {
+        Duration::from_millis(self.ahead_of(other).unsigned_abs())
+    }
+
+    pub(super) fn overlaps(self, other: Self) -> bool {
+        self.ahead_of(other) == 0
+    }
+
+    /// The part that is within `bounds`, or else their nearer end.
+    pub(super) fn clamp(self, bounds: Self) -> Self {
+        let clamp = |reading: Reading| reading.min(bounds.latest).max(bounds.earliest);
+        Self { earliest: clamp(self.earliest), latest: clamp(self.latest) }
+    }
+
+    pub(super) fn shift(self, millis: i64) -> Self {
+        let shift = |reading: Reading| Reading(reading.0.saturating_add(millis));
+        Self { earliest: shift(self.earliest), latest: shift(self.latest) }
+    }
+
+    pub(super) fn widen(self, by: Duration) -> Self {
+        let millis = by.as_millis() as i64;
+        Self { earliest: self.shift(-millis).earliest, latest: self.shift(millis).latest }
     }
 
     pub fn stamp(self, now: Instant) -> Stamp {

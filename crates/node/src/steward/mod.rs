@@ -2,6 +2,7 @@
 //! disk is to be trusted. It tells the shards of each.
 
 mod clock;
+mod cluster_time;
 mod control;
 mod inheritance;
 mod neighbours;
@@ -18,7 +19,9 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::NodeId;
 use kore_partition::rare;
 
-pub(crate) use self::clock::Clock;
+pub(crate) use self::clock::Clocks;
+use self::cluster_time::ClusterTime;
+pub(crate) use self::cluster_time::SavedTime;
 use self::control::Control;
 use self::inheritance::{Inheritance, expose_to};
 pub(crate) use self::neighbours::Heartbeat;
@@ -39,6 +42,9 @@ const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 pub(crate) struct Steward {
     control: Control,
     neighbours: Neighbours,
+    time: ClusterTime,
+    /// The last that an earlier run left in the log.
+    saved_time: Option<SavedTime>,
     pleas: Pleas,
     vigil: Vigil,
     /// The newest map that we know of, until the end of the turn makes it the node's.
@@ -56,6 +62,7 @@ pub(crate) struct Steward {
     heartbeats: Metronome,
     raft_ticks: Metronome,
     seconds: Metronome,
+    reports: Metronome,
 }
 
 impl Steward {
@@ -63,6 +70,8 @@ impl Steward {
         Self {
             control: Control::new(map.first()),
             neighbours: Neighbours::default(),
+            time: ClusterTime::default(),
+            saved_time: None,
             pleas: Pleas::default(),
             vigil: Vigil::default(),
             next_map: Some(Arc::clone(map)),
@@ -76,6 +85,7 @@ impl Steward {
             heartbeats: Metronome::default(),
             raft_ticks: Metronome::default(),
             seconds: Metronome::default(),
+            reports: Metronome::default(),
         }
     }
 
@@ -85,6 +95,7 @@ impl Steward {
             Record::Mark(mark) => {
                 (self.inheritance.mark, self.mark_at) = (Some(mark), Some(location))
             }
+            Record::Time(time) => self.saved_time = Some(time),
             record => self.control.replay(record, location)?,
         }
         Ok(())
@@ -95,6 +106,8 @@ impl Steward {
             Input::Start => {
                 let map = self.next_map.take().expect("a node starts with a map");
                 self.inheritance.start(&map, turn);
+                self.time =
+                    ClusterTime::restore(self.saved_time, turn.node.config.boot, turn.now.instant);
                 // Ahead of all that a shard writes, so no run adds to a log under another's mark.
                 self.mark(turn);
                 turn.node.wal.seal(turn.now.instant, turn.effects);
@@ -114,7 +127,7 @@ impl Steward {
                     self.marking.take_if(|(at, _)| turn.node.wal.position(*at).is_some())
                 {
                     self.mark_at = Some(at);
-                    self.neighbours.beat(mark, turn);
+                    self.neighbours.beat(mark, self.time.report(turn.now.instant), turn);
                     if mark.proven && std::mem::take(&mut self.awaits_repair) {
                         rare!("a damaged log was repaired");
                         turn.effects.push(Effect::Repaired);
@@ -132,6 +145,11 @@ impl Steward {
             }
             Input::ShortOf(resource) => self.pleas.plead(resource, turn),
             Input::TrustDisk => announce(News::Trust(Trust::Whole), turn),
+            Input::AcceptClocks => {
+                if let Some(heard) = self.neighbours.clocks(turn) {
+                    self.time.accept(heard.walls, turn.now.instant);
+                }
+            }
             Input::Notice(notice) => match notice.0 {
                 News::Proven { shard, map_version } => self.proven[shard.0 - 1] = Some(map_version),
                 _ => unreachable!("all other news comes from the steward"),
@@ -230,17 +248,34 @@ impl Steward {
                 replica.tick(false, turn);
                 replica.hand_over(true);
             });
-            if let Some(clock) = self.neighbours.clock(turn) {
-                announce(News::Clock(clock), turn);
-            }
+            self.update_time(turn);
             self.inheritance.tick(turn);
             self.release_log(turn);
             self.pleas.tick(turn);
         }
+        if self.reports.is_due(turn.now.instant, Duration::from_secs(1)) {
+            let walls = self.neighbours.clocks(turn).map(|heard| heard.walls);
+            turn.effects.push(Effect::Clocks(self.time.status(walls, turn.now)));
+        }
         if let Some(stamp) = turn.stamp()
             && self.seconds.is_due(turn.now.instant, Duration::from_secs(1))
         {
-            turn.effects.push(Effect::Time(stamp.earliest));
+            turn.effects.push(Effect::Time { now: stamp.earliest, skipped: self.time.skipped() });
+        }
+    }
+
+    /// Cluster time begins with the partitions, so that it does not rest on the first node's clock.
+    fn update_time(&mut self, turn: &mut Turn) {
+        let partitions = &turn.node.map.partitions;
+        let Some(heard) = self.neighbours.clocks(turn).filter(|_| !partitions.is_empty()) else {
+            return;
+        };
+        let may_begin = || {
+            turn.node.config.disk != DiskState::Damaged
+                && partitions.iter().any(|placement| placement.founders.contains(&turn.id()))
+        };
+        if let Some(cluster) = self.time.update(&heard, may_begin, turn.now.instant) {
+            announce(News::Clock(Clocks { cluster, walls: heard.walls }), turn);
         }
     }
 
@@ -260,6 +295,10 @@ impl Steward {
             && self.control.replica.as_ref().is_none_or(Replica::is_proven);
         self.marks += 1;
         let mark = Mark { incarnation: turn.node.config.incarnation, count: self.marks, proven };
+        // In the mark's chunk, and so kept for as long as that is.
+        if let Some(time) = self.time.save(turn.node.config.boot, turn.now.instant) {
+            turn.node.wal.append(GroupId::Control, &Record::Time(time));
+        }
         let location = turn.node.wal.append(GroupId::Control, &Record::Mark(mark));
         self.marking = Some((location, mark));
     }

@@ -10,6 +10,7 @@ use kore_model::{Instant, NodeId, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::clock::Clock;
+use super::cluster_time::{Estimate, Readings, TimeReport};
 use super::witness::{BLINK, Mark, Testimony, Witness};
 use crate::Incarnation;
 use crate::envelope::Body;
@@ -28,6 +29,7 @@ pub(crate) struct Heartbeat {
     mark: Mark,
     sent: Instant,
     wall: Timestamp,
+    time: Option<TimeReport>,
     /// From the last heartbeat that came the other way. It bounds how old this one can be.
     echo: Option<(Incarnation, Instant)>,
     map_version: u64,
@@ -46,7 +48,7 @@ struct Peer {
     last: Option<(Instant, Heartbeat)>,
     /// When its heartbeats were last found to come from another run.
     changed: Instant,
-    reading: Option<(Instant, Clock)>,
+    reading: Option<(Instant, Clock, Option<Estimate>)>,
     witness: Witness,
     maps: Metronome,
 }
@@ -95,11 +97,12 @@ impl Neighbours {
         }
         // One that was long on its way says too little of the peer's clock.
         if let Some(after) = sent_after.filter(|&after| now - after <= BLINK) {
-            peer.reading = Some((now, Clock::read(heartbeat.wall, after, now)));
+            let time = heartbeat.time.map(|time| time.read(after, now));
+            peer.reading = Some((now, Clock::read(heartbeat.wall, after, now), time));
         }
     }
 
-    pub fn beat(&mut self, mark: Mark, turn: &mut Turn) {
+    pub fn beat(&mut self, mark: Mark, time: Option<TimeReport>, turn: &mut Turn) {
         let (now, map_version) = (turn.now.instant, turn.node.map.version);
         for (&node, peer) in &mut self.peers {
             let recent = peer.last.filter(|(heard, _)| now - *heard < SILENCE).map(|(_, it)| it);
@@ -110,6 +113,7 @@ impl Neighbours {
                 mark,
                 sent: now,
                 wall: turn.now.wall,
+                time,
                 echo: recent.map(|theirs| (theirs.mark.incarnation, theirs.sent)),
                 map_version,
                 testimony: peer.witness.testimony(),
@@ -126,11 +130,11 @@ impl Neighbours {
 
     /// `None` while we have neighbours and have heard from none. One that is known to be down and
     /// holds nothing is not waited for: it may never be back, and nothing else needs it.
-    pub fn clock(&self, turn: &Turn) -> Option<Clock> {
+    pub fn clocks(&self, turn: &Turn) -> Option<Readings> {
         let now = turn.now.instant;
         let theirs = self.peers.values().filter_map(|peer| peer.reading);
-        let mut readings: Vec<_> =
-            theirs.filter(|(taken, _)| now - *taken < SILENCE).map(|(_, it)| it).collect();
+        let recent = theirs.filter(|(taken, ..)| now - *taken < SILENCE);
+        let mut readings: Vec<_> = recent.clone().map(|(_, wall, _)| wall).collect();
         let map = &turn.node.map;
         let is_awaited = |node: &NodeId| {
             map.members[node].silent_since.is_none() || map.holders().contains(node)
@@ -139,6 +143,7 @@ impl Neighbours {
             return None;
         }
         readings.push(Clock::read(turn.now.wall, now, now));
-        Some(Clock::agree(readings))
+        let peers = recent.filter_map(|(.., time)| time).collect();
+        Some(Readings { walls: Clock::agree(readings), peers })
     }
 }

@@ -45,6 +45,7 @@ pub async fn status(node: &Node) -> NodeStatus {
         peak_rss_bytes: machine::peak_rss_bytes().unwrap_or(0),
         memory: gauges.memory,
         disk: gauges.disk,
+        clocks: node.view.clocks(),
         transferred_bytes: intakes.iter().map(|intake| intake.bytes).sum(),
         transfers_finished: intakes.iter().map(|intake| intake.finished).sum(),
         transfers_restarted: intakes.iter().map(|intake| intake.restarted).sum(),

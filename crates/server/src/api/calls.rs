@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use kore_control::{ClusterMap, Permission, Right};
 use kore_groups::{Denial, Reply};
-use kore_model::{Batch, MintedId, Refusal, Request, RequestId, Response, Timestamp};
+use kore_model::{Batch, MintedId, Refusal, Request, RequestId, Response};
 use kore_node::Job;
 use kore_wire::{Amend, Answer, Call, GroupCall, GroupList, GroupRequest, Options};
 
@@ -49,7 +48,7 @@ impl Api {
         {
             let home = self.look_up(patience(), direct, |map| map.catalog.home(batch)).await?;
             *minted =
-                Some(RequestId::Minted(MintedId::new(self.mint_time(), home, rand::random())));
+                Some(RequestId::Minted(MintedId::new(self.node.view.now(), home, rand::random())));
             batch.id.clone_from(minted);
         }
         owner.make_id_private(request);
@@ -63,14 +62,6 @@ impl Api {
                 response
             }
         })
-    }
-
-    /// Our own clock, held to the time that the clocks agree on, which we are told each second.
-    fn mint_time(&self) -> Timestamp {
-        match self.node.view.time() {
-            Timestamp(0) => clock::wall(),
-            agreed => clock::wall().clamp(agreed, agreed + Duration::from_secs(1)),
-        }
     }
 
     pub(super) async fn group(

@@ -17,7 +17,6 @@ use super::Api;
 use super::pages::Cursor;
 use super::referral::Gait;
 use crate::bells::Bell;
-use crate::clock;
 use crate::threads::BUSY;
 
 const PUSH_BYTES: usize = 512 << 10;
@@ -138,7 +137,7 @@ impl Feed {
 
     /// Stops what another replica would serve better.
     fn refer(&mut self, stops: &mut Vec<Stop>) {
-        let (view, now) = (&self.api.node.view, clock::wall());
+        let (view, now) = (&self.api.node.view, self.api.node.view.now());
         for (nth, slot) in self.followed.iter_mut().enumerate() {
             let Some(Followed { cursor, gait, .. }) = slot else { continue };
             let group = cursor.carrier.into();

@@ -144,6 +144,13 @@ impl Kore for Service {
         self.0.node.inbox(WorkerId::STEWARD).post([Input::TrustDisk]);
         reply(pb::Unit {})
     }
+
+    async fn accept_clocks(&self, _: Request<pb::Unit>) -> Reply<pb::Unit> {
+        let ahead_ms = self.0.node.view.clocks().vote_ahead_ms;
+        warn!(ahead_ms, "an operator vouches that the wall clocks are right");
+        self.0.node.inbox(WorkerId::STEWARD).post([Input::AcceptClocks]);
+        reply(pb::Unit {})
+    }
 }
 
 fn reply<T>(value: impl Into<T>) -> Reply<T> {

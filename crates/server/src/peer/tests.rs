@@ -39,6 +39,7 @@ fn config(id: u32) -> Config {
         id,
         incarnation,
         disk,
+        boot: None,
         shards: 1,
         seed: 0,
         log_cache_bytes: 0,

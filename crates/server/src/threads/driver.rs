@@ -211,7 +211,8 @@ impl Driver {
                     self.published.push((stream, partition));
                 }
             }
-            Effect::Time(time) => node.view.set_time(time),
+            Effect::Time { now, skipped } => node.view.set_time(now, skipped),
+            Effect::Clocks(status) => node.view.set_clocks(status),
             Effect::Publish { stream, partition, first, time, events } => {
                 metrics::local(|it| it.events_appended.add(events.len() as u64));
                 // On a full disk they stay in memory, and the sweeper stops the flow.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::thread::sleep;
 use std::time::Duration;
 
+use kore_model::Retention;
 use tracing::warn;
 
 use super::met_full_disk;
@@ -21,10 +22,12 @@ pub fn tend(node: &Node) {
     loop {
         let map = node.view.map();
         let streams = map.catalog.streams.values();
-        let retentions: BTreeMap<_, _> = streams.map(|it| (it.id, it.retention)).collect();
+        let (now, skipped) = node.view.time();
+        let stretch = |it: Retention| Retention { age: skipped.stretch(it.age, now), ..it };
+        let retentions: BTreeMap<_, _> = streams.map(|it| (it.id, stretch(it.retention))).collect();
         // A stream that is newer than our map has not been dropped.
         node.events.remove(|id, _| id.0 <= map.last_name_id && !retentions.contains_key(&id));
-        met_full_disk(node.events.tend(node.view.time(), |id| retentions.get(&id).copied()));
+        met_full_disk(node.events.tend(now, |id| retentions.get(&id).copied()));
         for damage in node.events.take_damage() {
             warn!("{damage}, and will be fetched again from another replica");
         }

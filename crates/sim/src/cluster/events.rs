@@ -33,7 +33,10 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
         Effect::Unpublish { stream, partition } => {
             store.remove(|id, carrier| (id, carrier) == (stream, partition));
         }
-        Effect::Time(now) => store.tend(now, |_| Some(Retention::default())).expect(SOUND),
+        Effect::Time { now, skipped } => {
+            let age = skipped.stretch(Retention::default().age, now);
+            store.tend(now, |_| Some(Retention { age, bytes: None })).expect(SOUND);
+        }
         _ => {}
     }
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use kore_control::{ClusterMap, DiskId};
 use kore_model::{Instant, NodeId, Timestamp};
-use kore_node::{DiskState, Incarnation, Now};
+use kore_node::{Boot, DiskState, Incarnation, Now};
 use kore_storage::MemoryDisk;
 use tracing::info;
 
@@ -30,6 +30,9 @@ pub struct Host {
     pub(super) identity: Option<(NodeId, ClusterMap)>,
     /// How many rounds of heartbeats its stewards have sent, all told.
     pub beats: u64,
+    /// How many of those it had sent when it first knew cluster time.
+    pub(super) beats_without_time: Option<u64>,
+    pub(super) power_cuts: u64,
 }
 
 pub(super) enum Life {
@@ -59,11 +62,17 @@ impl Host {
             disk_id,
             identity: None,
             beats: 0,
+            beats_without_time: None,
+            power_cuts: 0,
         }
     }
 
     pub fn process(&self) -> Option<&Process> {
         if let Life::Running(process) = &self.life { Some(process) } else { None }
+    }
+
+    pub(super) fn boot(&self, run: Incarnation) -> Boot {
+        Boot { id: self.power_cuts, uptime: Duration::ZERO, at: monotonic_origin(run) }
     }
 
     pub fn has_power(&self) -> bool {
@@ -94,6 +103,12 @@ impl Cluster {
         self.sights.extend(behind.map(Sight::ClockSetBack));
     }
 
+    /// Whether every host has synced cluster time to its disk. Until then the clocks are believed.
+    pub fn has_saved_time(&self) -> bool {
+        let has_saved = |it: &Host| it.beats_without_time.is_some_and(|then| it.beats > then + 1);
+        self.hosts().all(|host| has_saved(&self[host]))
+    }
+
     /// Powers the host up and starts its process, unless it has one.
     pub fn start(&mut self, host: HostId) {
         if self[host].incarnation().is_none() && !self[host].is_shelved() {
@@ -120,6 +135,7 @@ impl Cluster {
         if !self[host].is_shelved() {
             info!("{host} loses power");
             self.stop(host, Life::Off);
+            self[host].power_cuts += 1;
             let luck = self.chance.bits();
             self[host].disk.crash(luck);
             self[host].events_disk.crash(luck);
@@ -159,8 +175,13 @@ impl Cluster {
     }
 
     pub(super) fn clocks(&self, host: HostId) -> Now {
-        let origin = self[host].incarnation().map_or(0, |incarnation| incarnation.0 >> 30);
+        let origin = self[host].incarnation().map(monotonic_origin).unwrap_or_default();
         let wall = wall_clock(self.now()).0.saturating_add_signed(self[host].clock_error_ms);
-        Now { instant: Instant(origin) + self.now(), wall: Timestamp(wall) }
+        Now { instant: origin + self.now(), wall: Timestamp(wall) }
     }
+}
+
+/// What a run's monotonic clock would have shown when the simulation began.
+fn monotonic_origin(run: Incarnation) -> Instant {
+    Instant(run.0 >> 30)
 }

@@ -56,8 +56,10 @@ impl Cluster {
             self.running(host).planning.round = Some(round);
         } else {
             let now = self.clocks(host);
+            let known = self.running(host).time;
+            let time = known.map_or(now.wall, |(time, at)| time + (self.now() - at));
             let planner = &mut self.running(host).planning.planner;
-            for amendment in planner.plan(now.instant, now.wall, &round.map, &round.survey) {
+            for amendment in planner.plan(now.instant, time, &round.map, &round.survey) {
                 info!("plans {amendment:?}");
                 let token = self.chance.bits();
                 self.amend(host, token, amendment);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{NodeId, Resource};
+use kore_model::{ClockStatus, NodeId, Resource, Timestamp};
 use kore_node::{
     Caller, Config, DiskState, Effect, Incarnation, Input, ReplicaStatus, Status, Worker, WorkerId,
 };
@@ -30,6 +30,9 @@ pub struct Process {
     pub map: Arc<ClusterMap>,
     pub is_paused: bool,
     pub is_stopping: bool,
+    pub clocks: ClockStatus,
+    /// The last cluster time that it gave, and when.
+    pub(super) time: Option<(Timestamp, Time)>,
     pub(super) log: Log,
     pub(super) checkpointer: Checkpointer,
     pub(super) events: EventStore,
@@ -156,14 +159,21 @@ impl Cluster {
         self.post(host, WorkerId::STEWARD, Input::TrustDisk);
     }
 
+    /// An operator vouches for the wall clocks.
+    pub fn accept_clocks(&mut self, host: HostId) {
+        self.post(host, WorkerId::STEWARD, Input::AcceptClocks);
+    }
+
     /// Leaves the host idle if its disk fails meanwhile.
     pub(super) fn boot(&mut self, host: HostId, if_intact: DiskState) {
         let Some((mut log, chunks)) = self.open_log(host) else { return };
         let Some((checkpointer, files)) = self.open_checkpoints(host) else { return };
         let (node, map) = self[host].identity.clone().expect("only a member boots");
+        let incarnation = Incarnation(self.chance.bits());
         let config = Config {
             id: node,
-            incarnation: Incarnation(self.chance.bits()),
+            incarnation,
+            boot: Some(self[host].boot(incarnation)),
             disk: log.state().unwrap_or(if_intact),
             shards: self.chance.pick(&[1, 1, 2, 3]),
             seed: self.chance.bits(),
@@ -173,6 +183,10 @@ impl Cluster {
             jobs_per_turn: self.shape.jobs_per_turn,
             transfer_bytes_per_second: self.chance.pick(&[100 << 10, 100 << 20]),
         };
+        // While most clocks are wrong, a stop that no uptime has measured does not count as time.
+        if self.shape.clock_jumps && self[host].power_cuts > 0 {
+            self.sights.push_back(Sight::ClockSetBack(self.now()));
+        }
         log.needs = vec![0; config.shards + 1];
         debug!("{host} replays {} chunks as {config:?}", chunks.len());
         let mut effects = Vec::new();
@@ -198,6 +212,8 @@ impl Cluster {
             map: Arc::new(map),
             is_paused: false,
             is_stopping: false,
+            clocks: ClockStatus::default(),
+            time: None,
             log,
             checkpointer,
             events: events::open(&self[host].events_disk),
@@ -318,7 +334,11 @@ impl Cluster {
                 Effect::Resume { partition, next_offsets } => {
                     self.sights.push_back(Sight::Resumed { host, partition, next_offsets });
                 }
-                Effect::Time(time) => {
+                Effect::Clocks(status) => process.clocks = status,
+                Effect::Time { now: time, .. } => {
+                    let (now, beats) = (self.now(), self[host].beats);
+                    self.running(host).time = Some((time, now));
+                    self[host].beats_without_time.get_or_insert(beats);
                     self.mend(host);
                     self.scrub(host);
                     if self.shape.scrubs_log && self.chance.percent(20) {

@@ -1,7 +1,8 @@
 //! Chooses faults, their victims and their moments.
 //!
 //! It stays inside Kore's promise in two ways only: a minority at most of any group has forgotten
-//! something and not yet caught up, and one clock at most is wrong. Anything else may overlap.
+//! something and not yet caught up, and one clock at most is wrong by less than a minute. Anything
+//! else may overlap.
 
 mod amnesia;
 mod churn;
@@ -37,6 +38,7 @@ pub enum Fault {
     CutClient,
     BadWeather,
     WrongClock,
+    ClockJump,
     SlowDisk,
     HungDisk,
     FullDisk,
@@ -142,6 +144,7 @@ impl Nemesis {
         };
         let mut mix = chance.mix(&FAULTS.into_iter().filter(is_fair).collect::<Vec<_>>());
         mix.extend([Fault::WrongClock; 4].into_iter().filter(is_fair));
+        mix.extend([Fault::ClockJump; 4].into_iter().filter(|_| shape.clock_jumps));
         if shape.churns {
             // About half of all that happens.
             let churn =
@@ -305,6 +308,8 @@ impl Nemesis {
                 let span = span * self.chance.pick(&[1, 10]);
                 self.undo(span, move |cluster| cluster[host].clock_error_ms = 0);
             }
+            Fault::ClockJump if !cluster.has_saved_time() => return info!("no time is known yet"),
+            Fault::ClockJump => self.jump_clocks(cluster, victim, span),
             Fault::SlowDisk => {
                 cluster[victim].sync_micros = 2000..self.chance.pick(&[20_000, 400_000]);
                 self.undo(span, move |cluster| cluster[victim].sync_micros = SYNC_MICROS);
@@ -391,6 +396,20 @@ impl Nemesis {
         for next in 0..self.chance.pick(&[count, count / 2 + 1]) {
             let span = span.mul_f64(self.chance.within(0.1..1.0));
             self.stop(cluster, HostId((first.0 + next) % count), how, span);
+        }
+    }
+
+    /// Most clocks or all take their time from one bad source.
+    fn jump_clocks(&mut self, cluster: &mut Cluster, first: HostId, span: Duration) {
+        let most = self.chance.pick(&[600_000, 3_000_000_000]);
+        let error = self.chance.within(60_000..most) * self.chance.pick(&[1, 1, -1]);
+        let hosts: Vec<_> = cluster.hosts().collect();
+        let count = self.chance.pick(&[hosts.len(), hosts.len() / 2 + 1]);
+        for &host in hosts.iter().cycle().skip(first.0).take(count) {
+            info!("{host}'s clock jumps to {error} ms ahead");
+            cluster[host].clock_error_ms = error;
+            let span = span.mul_f64(self.chance.within(0.5..3.0));
+            self.undo(span, move |cluster| cluster[host].clock_error_ms = 0);
         }
     }
 

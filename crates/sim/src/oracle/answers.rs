@@ -11,7 +11,7 @@ use crate::{Time, wall_clock};
 
 /// Doubt about the time keeps an ID alive, and sound clocks leave this much at most. A slow clock
 /// that is not outvoted adds its error, and a fast one nothing.
-const LAG_MAX: Duration = Duration::from_millis(1020);
+pub(super) const LAG_MAX: Duration = Duration::from_millis(1020);
 
 pub fn check(history: &History) -> Judgement {
     let mut sharing: HashMap<&RequestId, Vec<&Operation>> = HashMap::new();

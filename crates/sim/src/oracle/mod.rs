@@ -9,6 +9,7 @@
 
 mod answers;
 mod events;
+mod expiry;
 mod groups;
 mod history;
 mod serial;
@@ -50,6 +51,7 @@ impl History {
         let transactions = transaction::all(self)?;
         events::check(self)?;
         groups::check(self)?;
+        expiry::check(self, &transactions)?;
         serial::find_order(self, transactions)
     }
 }

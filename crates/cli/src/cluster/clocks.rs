@@ -1,0 +1,72 @@
+//! `kore cluster accept-clocks`: sets cluster time to the nodes' wall clocks.
+
+use std::fmt;
+use std::time::{Duration, Instant};
+
+use kore_client::{Client, ClusterStatus};
+use kore_health::ClockOffset;
+use kore_model::{ClockState, ClockStatus, NodeId};
+use serde::Serialize;
+use tokio::time::sleep;
+
+use crate::failure::{CHECK_NODES, Failure, Kind};
+use crate::output::Output;
+
+pub const WARNING: &str = "\
+This cannot be undone, so check the nodes' clocks first. If they are ahead, keys and request IDs \
+expire as if that much time had passed. If they are behind, batches with generated request IDs get \
+\"too old\" until the clocks reach the time that the cluster had.";
+
+/// Nodes report on their clocks once a second.
+const POLL: Duration = Duration::from_millis(250);
+const PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(Serialize)]
+struct Accepted {
+    moved_ms: i64,
+}
+
+pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<(), Failure> {
+    let status = client.status().await;
+    let furthest = reports(&status).max_by_key(|(_, clocks)| clocks.vote_ahead_ms.unsigned_abs());
+    let Some((node, ClockStatus { vote_ahead_ms, .. })) = furthest else {
+        return Err(Failure::new(Kind::Refused, "no node can compare its clock with a peer's")
+            .advise("Nothing was changed.")
+            .advise(CHECK_NODES));
+    };
+    if !is_sure {
+        return Err(Failure::new(Kind::Malformed, "accepting the clocks needs --yes")
+            .advise(format!("The wall clocks are {} cluster time.", ClockOffset(vote_ahead_ms)))
+            .advise(WARNING)
+            .advise("Nothing was changed."));
+    }
+    let in_doubt = |why: String| {
+        Failure::new(Kind::Unknown, why)
+            .advise("The clocks may or may not have been accepted. It is safe to repeat this.")
+            .advise(CHECK_NODES)
+    };
+    client.accept_clocks(node).await.map_err(|error| in_doubt(error.to_string()))?;
+    let deadline = Instant::now() + PATIENCE;
+    while reports(&client.status().await).any(|(_, it)| it.state != ClockState::Following) {
+        if Instant::now() > deadline {
+            return Err(in_doubt("some nodes still do not follow the wall clocks".into()));
+        }
+        sleep(POLL).await;
+    }
+    Ok(output.print(&Accepted { moved_ms: vote_ahead_ms })?)
+}
+
+/// The report of each node that has compared its clock with a peer's.
+fn reports(status: &ClusterStatus) -> impl Iterator<Item = (NodeId, ClockStatus)> {
+    let members = status.members.iter();
+    members
+        .filter_map(|member| Some((member.node, member.status.as_ref().ok()?.clocks)))
+        .filter(|(_, clocks)| clocks.state != ClockState::Unknown)
+}
+
+impl fmt::Display for Accepted {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let offset = ClockOffset(self.moved_ms);
+        writeln!(f, "cluster time now follows the wall clocks, which were {offset} it")
+    }
+}

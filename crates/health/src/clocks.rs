@@ -1,0 +1,58 @@
+//! What a node's report on the wall clocks means for an operator.
+
+use std::fmt::{self, Display};
+use std::time::Duration;
+
+use kore_model::{ClockState, ClockStatus, NodeId};
+
+use crate::Cause;
+
+/// A node's own clock is mentioned once it is this far off, which NTP would never leave it.
+const OWN_ERROR_MAX_MS: u64 = 2000;
+const ACCEPT: &str = "`kore cluster accept-clocks`";
+
+/// Milliseconds ahead, shown as "5m ahead of" or "5m behind".
+#[derive(Clone, Copy, Debug)]
+pub struct ClockOffset(pub i64);
+
+pub fn cause(node: NodeId, clocks: ClockStatus) -> Option<Cause> {
+    let ClockStatus { state, own_ahead_ms, vote_ahead_ms } = clocks;
+    match state {
+        ClockState::Unknown => None,
+        ClockState::Following => (own_ahead_ms.unsigned_abs() >= OWN_ERROR_MAX_MS)
+            .then_some(Cause::WrongClock { node, ahead_seconds: seconds(own_ahead_ms) }),
+        _ => Some(Cause::ClocksDisagree { node, state, ahead_seconds: seconds(vote_ahead_ms) }),
+    }
+}
+
+pub fn explain(f: &mut fmt::Formatter<'_>, state: ClockState) -> fmt::Result {
+    match state {
+        ClockState::Unconfirmed => write!(
+            f,
+            "Every machine has rebooted. Writes go on, but all that expires lasts that much longer.\n  \
+             Correct the clocks, or if they are right, see {ACCEPT}.\n  \
+             A stop of under an hour is accepted by itself after five minutes."
+        ),
+        ClockState::Behind => write!(
+            f,
+            "Every machine has rebooted, and nothing is served until the time is known.\n  \
+             Correct the clocks, or if they are right, see {ACCEPT}."
+        ),
+        _ => write!(
+            f,
+            "They have jumped. Cluster time runs on without them, so nothing expires early.\n  \
+             Correct the clocks, or if they are right, see {ACCEPT}."
+        ),
+    }
+}
+
+fn seconds(millis: i64) -> i64 {
+    millis.saturating_add(500 * millis.signum()) / 1000
+}
+
+impl Display for ClockOffset {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let span = humantime::format_duration(Duration::from_secs(seconds(self.0).unsigned_abs()));
+        write!(f, "{span} {}", if self.0 < 0 { "behind" } else { "ahead of" })
+    }
+}

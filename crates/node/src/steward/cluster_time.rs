@@ -1,0 +1,352 @@
+//! Cluster time: what TTLs, request IDs and retention go by. It starts from the wall clocks, and
+//! from then on runs with the monotonic ones.
+//!
+//! The time in a log only rises, so a leap forward cannot be taken back: keys and events are gone,
+//! and new request IDs are too old until the true time catches up. A leap back starts lifetimes in
+//! the past. One bad NTP source can make every wall clock leap, so no vote among them is enough.
+//!
+//! - While a node runs, the wall clocks move its time by [`SLEW_PERIOD`]'s one part in a thousand at
+//!   most, and not at all if they are more than [`TOLERANCE`] away.
+//! - A node that starts takes the time from its last run if the machine has not rebooted, as its
+//!   uptime shows how long the stop was. Otherwise it takes it from its peers.
+//! - If every machine has rebooted, only a lower bound is known. Beyond a [`SHORT_STOP`], lifetimes
+//!   then end by that bound and start by the wall clocks, so that nothing goes early.
+//! - An operator can accept the wall clocks. That begins a new epoch, which heartbeats spread.
+
+use std::time::Duration;
+
+use kore_model::{ClockState, ClockStatus, Instant, SkippedTime, Timestamp};
+use kore_partition::rare;
+use serde::{Deserialize, Serialize};
+
+use super::clock::{Clock, Reading};
+use crate::turn::Metronome;
+use crate::{Boot, Now};
+
+/// Wall clocks that are further than this from cluster time are not followed.
+const TOLERANCE: Duration = Duration::from_secs(10);
+/// Cluster time follows them by a millisecond in each of these, which is ten times a poor
+/// crystal's drift.
+const SLEW_PERIOD: Duration = Duration::from_secs(1);
+/// Nodes slew at different instants, so they may differ by this much without being corrected.
+const SLACK: Duration = Duration::from_millis(3);
+/// After a reboot of all machines, a stop of this length is believed at once. If the clocks were
+/// wrong, the error is well within the usual window for request IDs.
+const SHORT_STOP: Duration = Duration::from_secs(30);
+/// One shorter than this is believed once the clocks have been steady for [`STEADY`], which gives NTP
+/// its chance. A clock that is set to another time zone is at least this wrong.
+const MEDIUM_STOP: Duration = Duration::from_secs(3600);
+const STEADY: Duration = Duration::from_secs(300);
+/// How long a node that joined later waits to be told the time, before it goes by the wall clocks.
+const NEWCOMER_WAIT: Duration = Duration::from_secs(10);
+
+/// One node's knowledge of cluster time.
+#[derive(Debug, Default)]
+pub(super) struct ClusterTime {
+    /// `None` on a disk that has never known it.
+    ours: Option<Estimate>,
+    /// When the wall clocks were first compared.
+    began: Option<Instant>,
+    /// Where the wall clocks stand, and since when, while the time is unconfirmed.
+    steady: Option<(Instant, Clock)>,
+    slews: Metronome,
+    reported: ClockStatus,
+}
+
+/// What some node knows of cluster time, against our monotonic clock.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Estimate {
+    /// How many times the wall clocks have been accepted. A later epoch overrules an earlier.
+    epoch: u64,
+    skipped: SkippedTime,
+    bounds: Bounds,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Bounds {
+    /// An unknown time has passed since this.
+    AtLeast(Reading),
+    Within(Clock),
+}
+
+/// An [`Estimate`] at one instant, for a heartbeat or the log.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct TimeReport {
+    epoch: u64,
+    skipped: SkippedTime,
+    earliest: Timestamp,
+    latest: Option<Timestamp>,
+}
+
+/// What a run leaves in its log for the next.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct SavedTime {
+    report: TimeReport,
+    /// The machine's boot ID, and its uptime at the report.
+    boot: Option<(u64, Duration)>,
+}
+
+/// What a node has heard lately.
+pub(super) struct Readings {
+    /// The vote of its own wall clock and its neighbours'.
+    pub walls: Clock,
+    pub peers: Vec<Estimate>,
+}
+
+impl TimeReport {
+    /// It was made at some instant from `after` to `by`.
+    pub(super) fn read(self, after: Instant, by: Instant) -> Estimate {
+        let earliest = Reading::new(self.earliest, by);
+        let bounds = self.latest.map_or(Bounds::AtLeast(earliest), |latest| {
+            Bounds::Within(Clock { earliest, latest: Reading::new(latest, after) })
+        });
+        Estimate { epoch: self.epoch, skipped: self.skipped, bounds }
+    }
+}
+
+impl Estimate {
+    fn known(self) -> Option<Clock> {
+        if let Bounds::Within(clock) = self.bounds { Some(clock) } else { None }
+    }
+
+    fn floor(self) -> Reading {
+        match self.bounds {
+            Bounds::AtLeast(floor) | Bounds::Within(Clock { earliest: floor, .. }) => floor,
+        }
+    }
+}
+
+impl ClusterTime {
+    pub fn restore(saved: Option<SavedTime>, boot: Option<Boot>, now: Instant) -> Self {
+        let ours = saved.map(|SavedTime { mut report, boot: last }| {
+            let same_boot = boot.zip(last).filter(|(boot, (id, _))| boot.id == *id);
+            match same_boot.and_then(|(boot, (_, then))| boot.uptime_at(now).checked_sub(then)) {
+                Some(stop) => {
+                    report.earliest = report.earliest + stop;
+                    report.latest = report.latest.map(|latest| latest + stop);
+                }
+                None => report.latest = None,
+            }
+            report.read(now, now)
+        });
+        Self { ours, ..Self::default() }
+    }
+
+    pub fn report(&self, now: Instant) -> Option<TimeReport> {
+        self.ours.map(|ours| TimeReport {
+            epoch: ours.epoch,
+            skipped: ours.skipped,
+            earliest: ours.floor().at(now),
+            latest: ours.known().map(|clock| clock.latest.at(now)),
+        })
+    }
+
+    pub fn save(&self, boot: Option<Boot>, now: Instant) -> Option<SavedTime> {
+        let boot = boot.map(|boot| (boot.id, boot.uptime_at(now)));
+        self.report(now).map(|report| SavedTime { report, boot })
+    }
+
+    pub fn skipped(&self) -> SkippedTime {
+        self.ours.map(|ours| ours.skipped).unwrap_or_default()
+    }
+
+    /// Returns the time to go by, if there is one. `may_begin` says that the node was there when
+    /// the partitions were placed, and has lost nothing since.
+    pub fn update(
+        &mut self,
+        heard: &Readings,
+        may_begin: impl FnOnce() -> bool,
+        now: Instant,
+    ) -> Option<Clock> {
+        let has_waited = now - *self.began.get_or_insert(now) >= NEWCOMER_WAIT;
+        self.learn_from(&heard.peers);
+        // New machines with wrong clocks may hear each other before they hear the cluster.
+        if self.ours.is_none() && (has_waited || may_begin()) {
+            let bounds = Bounds::Within(heard.walls);
+            self.ours = Some(Estimate { epoch: 0, skipped: SkippedTime::default(), bounds });
+        }
+        match self.ours?.bounds {
+            Bounds::Within(clock) => Some(self.follow(clock, heard, now)),
+            Bounds::AtLeast(floor) => self.confirm(floor, heard.walls, now),
+        }
+    }
+
+    /// Sets cluster time to the wall clocks, however far that is.
+    pub fn accept(&mut self, walls: Clock, now: Instant) {
+        let (epoch, mut skipped) = (self.ours.map_or(0, |ours| ours.epoch) + 1, self.skipped());
+        let leap = self.ours.map_or(Duration::ZERO, |ours| walls.earliest - ours.floor());
+        if leap > TOLERANCE {
+            skipped = SkippedTime { until: walls.latest.at(now), total: skipped.total + leap };
+        }
+        self.ours = Some(Estimate { epoch, skipped, bounds: Bounds::Within(walls) });
+    }
+
+    /// It changes only by whole seconds, so that jitter does not look like a new problem.
+    pub fn status(&mut self, walls: Option<Clock>, now: Now) -> ClockStatus {
+        let (old, new) = (self.reported, self.compare(walls, now));
+        let moved = old
+            .own_ahead_ms
+            .abs_diff(new.own_ahead_ms)
+            .max(old.vote_ahead_ms.abs_diff(new.vote_ahead_ms));
+        if old.state != new.state || moved >= 1000 {
+            self.reported = new;
+        }
+        self.reported
+    }
+
+    fn compare(&self, walls: Option<Clock>, now: Now) -> ClockStatus {
+        let Some((ours, walls)) = self.ours.zip(walls) else { return ClockStatus::default() };
+        let own = Clock::read(now.wall, now.instant, now.instant);
+        let time = ours.known().unwrap_or(Clock { earliest: ours.floor(), latest: ours.floor() });
+        let state = match ours.bounds {
+            Bounds::Within(_) if time.distance(walls) <= TOLERANCE => ClockState::Following,
+            Bounds::Within(_) => ClockState::Holding,
+            Bounds::AtLeast(floor) if floor - walls.latest > TOLERANCE => ClockState::Behind,
+            Bounds::AtLeast(_) => ClockState::Unconfirmed,
+        };
+        ClockStatus { state, own_ahead_ms: own.ahead_of(time), vote_ahead_ms: walls.ahead_of(time) }
+    }
+
+    /// Takes the peers' time if theirs is of a later epoch, or if we have only a lower bound.
+    fn learn_from(&mut self, peers: &[Estimate]) {
+        let known = || peers.iter().filter(|peer| peer.known().is_some());
+        let is_news = |peer: &&Estimate| {
+            self.ours.is_none_or(|ours| (peer.epoch, true) > (ours.epoch, ours.known().is_some()))
+        };
+        if let Some(&newest) = known().filter(is_news).max_by_key(|peer| peer.epoch) {
+            let clocks = known().filter(|peer| peer.epoch == newest.epoch);
+            let bounds = Bounds::Within(Clock::agree(clocks.flat_map(|it| it.known()).collect()));
+            self.ours = Some(Estimate { bounds, ..newest });
+        } else if self.ours.is_none_or(|ours| ours.known().is_none()) {
+            // Whoever stopped last has the best bound.
+            let all = peers.iter().copied().chain(self.ours);
+            self.ours = all.max_by_key(|estimate| (estimate.epoch, estimate.floor()));
+        }
+    }
+
+    fn follow(&mut self, mut time: Clock, heard: &Readings, now: Instant) -> Clock {
+        let (ours, walls) = (self.ours.as_mut().expect("the time is known"), heard.walls);
+        let peers = heard.peers.iter().filter(|peer| peer.epoch == ours.epoch);
+        let peers: Vec<_> = peers.filter_map(|peer| peer.known()).collect();
+        let vote = |time| Clock::agree(peers.iter().copied().chain([time]).collect());
+        // A monotonic clock can be wrong too: it stands still while a virtual machine is paused.
+        let voted = vote(time);
+        time = time.clamp(voted.widen(SLACK));
+        // Where that vote is a tie, the wall clocks say who is right.
+        let is_right = |peer: &&Clock| peer.overlaps(voted) && peer.overlaps(walls);
+        if let Some(peer) = peers.iter().find(is_right).filter(|_| !time.overlaps(walls)) {
+            time = time.clamp(peer.widen(SLACK));
+        }
+        if time.overlaps(walls) {
+            time = time.clamp(walls);
+        } else if time.distance(walls) > TOLERANCE {
+            rare!("cluster time held against the wall clocks");
+        } else if self.slews.is_due(now, SLEW_PERIOD) {
+            time = time.shift(walls.ahead_of(time).signum());
+        }
+        ours.bounds = Bounds::Within(time);
+        vote(time)
+    }
+
+    /// Judges the length of a stop that no monotonic clock has measured.
+    fn confirm(&mut self, floor: Reading, walls: Clock, now: Instant) -> Option<Clock> {
+        if self.steady.is_none_or(|(_, then)| then.distance(walls) > TOLERANCE) {
+            self.steady = Some((now, walls));
+        }
+        // Time cannot have gone back, and we have nothing else to start a lifetime by.
+        if floor - walls.latest > TOLERANCE {
+            return None;
+        }
+        let time = Clock { earliest: walls.earliest.max(floor), latest: walls.latest.max(floor) };
+        let is_steady = self.steady.is_some_and(|(since, _)| now - since >= STEADY);
+        if time.latest - floor <= SHORT_STOP {
+            self.ours.as_mut().expect("it has a bound").bounds = Bounds::Within(time);
+        } else if time.latest - floor < MEDIUM_STOP && is_steady {
+            self.accept(time, now);
+        } else if time.earliest - floor > SHORT_STOP {
+            rare!("the length of a stop was in doubt");
+            return Some(Clock { earliest: floor, ..time });
+        }
+        Some(time)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const EPOCH: i64 = 1_800_000_000_000;
+    const DAY: i64 = 86_400_000;
+
+    fn at(millis: i64) -> Instant {
+        Instant(millis as u64 * 1000)
+    }
+
+    /// A clock that is `error` ms ahead of the truth.
+    fn clock(error: i64) -> Clock {
+        Clock::read(Timestamp((EPOCH + error) as u64), at(0), at(0))
+    }
+
+    fn peer(error: i64) -> Estimate {
+        Estimate { epoch: 0, skipped: SkippedTime::default(), bounds: Bounds::Within(clock(error)) }
+    }
+
+    /// Returns by how much the earlier bound is ahead of the truth.
+    fn update(time: &mut ClusterTime, walls: i64, peers: &[i64], now: i64) -> Option<i64> {
+        let heard =
+            Readings { walls: clock(walls), peers: peers.iter().copied().map(peer).collect() };
+        let time = time.update(&heard, || false, at(now))?;
+        Some(time.earliest.at(at(0)).0 as i64 - EPOCH)
+    }
+
+    fn known(error: i64) -> ClusterTime {
+        ClusterTime { ours: Some(peer(error)), ..ClusterTime::default() }
+    }
+
+    #[test]
+    fn a_small_difference_is_followed_slowly() {
+        for walls in [5000, -5000] {
+            let mut time = known(0);
+            let errors = (0..2000).map(|tick| update(&mut time, walls, &[], tick * 50));
+            assert_eq!(errors.fold(None, |_, last| last), Some(walls.signum() * 100));
+        }
+    }
+
+    #[test]
+    fn a_large_difference_is_never_followed() {
+        let mut time = known(0);
+        assert!((0..2000).all(|second| update(&mut time, 11_000, &[], second * 1000) == Some(0)));
+    }
+
+    #[test]
+    fn peers_outvote_a_monotonic_clock_that_stood_still() {
+        let mut time = known(-DAY);
+        update(&mut time, DAY, &[0, 0], 0);
+        assert_eq!(update(&mut time, DAY, &[], 50), Some(-3));
+    }
+
+    #[test]
+    fn the_wall_clocks_break_a_tie_between_two_nodes() {
+        // To within the slack, less one step of slewing.
+        assert_eq!(update(&mut known(-DAY), 0, &[0], 0), Some(-2));
+        let mut right = known(0);
+        update(&mut right, 0, &[-DAY], 0);
+        assert_eq!(update(&mut right, 0, &[], 50), Some(0));
+    }
+
+    #[test]
+    fn a_newcomer_waits_to_be_told_the_time() {
+        let mut time = ClusterTime::default();
+        assert_eq!(update(&mut time, DAY, &[], 0), None);
+        assert_eq!(update(&mut time, DAY, &[0], 50), Some(0));
+    }
+
+    #[test]
+    fn an_accepted_leap_does_not_age_events() {
+        let (mut time, week) = (known(0), Duration::from_millis(7 * DAY as u64));
+        time.accept(clock(8 * DAY), at(0));
+        let (written, accepted) = (Timestamp(EPOCH as u64), Timestamp((EPOCH + 8 * DAY) as u64));
+        let is_dropped = |now| written + time.skipped().stretch(week, now) < now;
+        assert!(!is_dropped(accepted + week) && is_dropped(accepted + week + SLEW_PERIOD));
+    }
+}
