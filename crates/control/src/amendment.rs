@@ -70,6 +70,9 @@ pub enum Amendment {
         name: Name,
         change: UserChange,
     },
+    /// Goes on from a newer map, whose entries the log has lost. Only the control group's own leader
+    /// proposes it, after an operator has trusted a disk.
+    Restore(Box<ClusterMap>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +99,12 @@ impl ClusterMap {
         }
         match proposal.amendment {
             Amendment::Nothing => return Ok(()),
+            Amendment::Restore(map) => {
+                if map.version > self.version {
+                    *self = *map;
+                }
+                return Ok(());
+            }
             Amendment::Join { disk, address, rack } => {
                 self.join(Member::new(disk, address, rack))?
             }
@@ -138,6 +147,14 @@ impl ClusterMap {
         }
         self.recent_tokens.push_back(proposal.token);
         Ok(())
+    }
+
+    /// Passes over the versions, and the numbers of tables and streams, that amendments which are
+    /// now lost may have given out. A partition may still hold rows under such a number.
+    pub fn skip_to_version(&mut self, version: u64) {
+        assert!(version > self.version, "versions only rise");
+        self.version = version;
+        self.last_name_id += NAMES_MAX as u32;
     }
 
     /// Whether some partition may still serve a table or stream that had this name.

@@ -222,14 +222,21 @@ pub enum Effect {
         from: Option<Cursor>,
         max_bytes: usize,
     },
-    /// The partition has moved to other nodes. Delete its checkpoint and its events, after any
-    /// save that is under way, and answer that save all the same.
+    /// The partition has moved to other nodes, or its replica has diverged. Delete its checkpoint and
+    /// its events, after any save that is under way, and answer that save all the same.
     Discard {
         partition: PartitionId,
     },
     /// The partition goes on from a checkpoint, and will publish from these offsets. Any earlier
     /// events that this node lacks are for the driver to fetch from other replicas.
     Resume {
+        partition: PartitionId,
+        next_offsets: BTreeMap<StreamId, Offset>,
+    },
+    /// Drop the partition's events from these offsets on, and all of any stream that is not listed,
+    /// so that no crash brings them back. Others will take their offsets: an operator has let the
+    /// partition go on without entries that were committed. It counts as an [`Effect::Resume`].
+    Truncate {
         partition: PartitionId,
         next_offsets: BTreeMap<StreamId, Offset>,
     },

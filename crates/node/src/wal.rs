@@ -12,7 +12,7 @@ use kore_model::Instant;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use crate::replica::{Anchor, LogEntry};
+use crate::replica::{Anchor, Gap, LogEntry};
 use crate::steward::{Mark, SavedTime};
 use crate::{Effect, Span};
 
@@ -45,6 +45,9 @@ pub(crate) enum Record {
     /// The replica has been removed, and its earlier records are void.
     Discard,
     Time(SavedTime),
+    /// The replica had committed an entry in this gap. Its earlier records are void, and so is any
+    /// checkpoint from before the gap's end.
+    Diverged(Gap),
 }
 
 /// Counts the chunks that one worker has seen, replayed ones included.

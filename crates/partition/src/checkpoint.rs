@@ -37,6 +37,7 @@ enum Item<'a> {
     Record(Attempt, Record),
     Seal(Seal),
     Expired(TableId, Expiry),
+    Membership(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -137,6 +138,9 @@ impl Partition {
             next_offsets: self.next_offsets.clone(),
             dropped: self.dropped.clone(),
         });
+        if !self.membership.is_empty() {
+            slice.push(&Item::Membership(&self.membership));
+        }
         intents.chain(claims).chain(records).chain([seal]).for_each(|item| _ = slice.push(&item));
         slice.is_sealed = true;
     }
@@ -167,6 +171,7 @@ impl Loader {
                     self.locks.enqueue(attempt, Lock { target, mode })
                 }
                 Item::Record(attempt, record) => _ = self.records.insert(attempt, record),
+                Item::Membership(entry) => self.partition.set_membership(entry),
                 Item::Seal(seal) => self.seal(seal),
             }
         }

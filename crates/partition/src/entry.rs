@@ -5,7 +5,7 @@ use kore_model::Timestamp;
 
 use crate::output::Outputs;
 use crate::share::ShareRef;
-use crate::{Command, Decide, Output, Partition, Stamp};
+use crate::{Command, Decide, Output, Partition, Stamp, epoch};
 
 /// Fixed, so that it can be filled in last.
 const STAMP_BYTES: usize = 16;
@@ -43,6 +43,10 @@ impl Draft {
 impl Partition {
     /// Applies an entry that has nothing for the partition, such as the one that opens a term.
     pub fn pass(&mut self, term: u64) {
+        if epoch(term) > epoch(self.term) {
+            // Lost entries gave out versions that a client may still hold, and must not meet again.
+            self.position.0 = self.position.0.max(term);
+        }
         (self.index, self.term) = (self.index + 1, term);
     }
 

@@ -7,6 +7,7 @@
 mod checkpoint;
 mod command;
 mod entry;
+mod epoch;
 mod evaluate;
 mod expiry;
 mod home;
@@ -27,6 +28,7 @@ mod unordered;
 pub use checkpoint::{Loader, Slice};
 pub use command::{Attempt, Command, Decide, Decision, Position, Priority, Stamp};
 pub use entry::Draft;
+pub use epoch::{epoch, first_term};
 pub use kore_model::Collection;
 pub use lookup::Lookup;
 pub use output::{Ack, Output, Ruling, Vote};

@@ -7,7 +7,9 @@ use crate::intent::{Intent, State, Turn};
 use crate::locks::Lock;
 use crate::output::Outputs;
 use crate::share::ShareRef;
-use crate::{Ack, Attempt, Decision, Partition, Position, Priority, Results, Share, Vote, rare};
+use crate::{
+    Ack, Attempt, Decision, Partition, Position, Priority, Results, Share, Vote, epoch, rare,
+};
 
 impl Partition {
     /// The vote that the attempt's intent stands for, if it has voted and is not yet applied.
@@ -81,16 +83,29 @@ impl Partition {
         let ours = |at: &Position| position.is_none_or(|position| position == *at);
         if self.intents.get(attempt).map(|intent| intent.position).filter(ours).is_none() {
             rare!("a resolve found its intent gone");
-            let is_final = matches!(decision, Decision::Commit(_) | Decision::Reject(_));
-            return is_final.then_some(Ack::Settled);
+            return match decision {
+                Decision::Commit(_) | Decision::Reject(_) => Some(Ack::Settled),
+                // This is a late copy, and home has logged the offsets and ignores the answer. Or
+                // else a trusted disk lost entries, and home would keep the batch's keys locked.
+                Decision::Place => Some(Ack::Placed(Results::default())),
+                Decision::Abort => None,
+            };
         }
         let intent = self.intents.take(attempt).expect("it is there");
         let share = &intent.share.open();
         match decision {
             Decision::Abort => {
-                assert!(!matches!(intent.state, State::Placed(_)), "{attempt} had committed");
+                if matches!(intent.state, State::Placed(_)) {
+                    // Only a trusted disk can do that. Nothing here can tell whether one was.
+                    rare!("a home had lost the record of a committed batch");
+                }
                 self.unlock(attempt, share.locks());
                 None
+            }
+            // The entry that gave the intent its locks was lost, and with it our vote.
+            _ if matches!(intent.state, State::Queued) && epoch(self.term) > 0 => {
+                self.unlock(attempt, share.locks());
+                self.resolve(attempt, position, decision, out)
             }
             Decision::Place => {
                 let placed = self.apply_intent(&intent.state, share, out);

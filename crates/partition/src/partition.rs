@@ -34,6 +34,8 @@ pub struct Partition {
     /// Queued intents that the current command may have made way for.
     pub(crate) stirred: BTreeSet<Attempt>,
     pub(crate) records: Unordered<HashMap<Attempt, Record>>,
+    /// See [`Self::membership`].
+    pub(crate) membership: Vec<u8>,
 }
 
 /// How much a partition holds.
@@ -64,6 +66,7 @@ impl Partition {
             locks: Locks::default(),
             stirred: BTreeSet::new(),
             records: Unordered::default(),
+            membership: Vec::new(),
         }
     }
 
@@ -79,6 +82,16 @@ impl Partition {
     /// Of the last entry applied.
     pub fn term(&self) -> u64 {
         self.term
+    }
+
+    /// The last entry that changed the group's members, or nothing. It means nothing here, and is
+    /// kept so that a log can go on from a checkpoint alone.
+    pub fn membership(&self) -> &[u8] {
+        &self.membership
+    }
+
+    pub fn set_membership(&mut self, entry: &[u8]) {
+        self.membership = entry.into();
     }
 
     pub fn position(&self) -> Position {

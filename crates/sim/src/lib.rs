@@ -7,6 +7,7 @@ mod agenda;
 mod chance;
 mod cluster;
 mod consumers;
+mod misplaced_trust;
 mod nemesis;
 mod oracle;
 mod run;

@@ -13,7 +13,7 @@ use crate::nemesis::{Fault, Nemesis};
 use crate::oracle::{Judgement, Violation, require};
 use crate::trace::Listener;
 use crate::traffic::Traffic;
-use crate::{Shape, World};
+use crate::{Shape, World, misplaced_trust};
 
 /// How long faults and traffic go on, before the healing.
 const STORM: Duration = Duration::from_secs(20);
@@ -23,6 +23,7 @@ const AFTERSHOCK: Duration = Duration::from_millis(500);
 const CHURN_PERCENT: u32 = 35;
 const CLOCK_JUMPS_PERCENT: u32 = 25;
 const GROUPS_PERCENT: u32 = 40;
+const MISPLACED_TRUST_PERCENT: u32 = 15;
 
 /// What a run, or the sum of many, went through.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -56,7 +57,8 @@ impl Report {
 /// Prints what happens, down to `trace`. A panic is a violation like any other.
 pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     let listener = Arc::new(Listener::new(trace));
-    let simulate = || tracing::subscriber::with_default(listener.clone(), || simulate(seed));
+    let simulate =
+        || tracing::subscriber::with_default(listener.clone(), || simulate(seed, &listener));
     let report = catch_unwind(AssertUnwindSafe(simulate)).map_err(|panic| {
         let message = panic.downcast_ref::<String>().map(String::as_str);
         Violation(format!("panic: {}", message.or(panic.downcast_ref().copied()).unwrap_or("?")))
@@ -64,7 +66,7 @@ pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     let rare_paths = listener.rare_paths().into_iter().map(|path| (path, 1)).collect();
     let report = Report { rare_paths, ..report };
     // Peers make up for a lost log, so nothing else would show that Kore itself had lost one.
-    let harms = [Fault::DamagedDisk, Fault::OldDisk, Fault::OldDiskTrap];
+    let harms = [Fault::DamagedDisk, Fault::OldDisk, Fault::OldDiskTrap, Fault::MisplacedTrust];
     require!(
         harms.iter().any(|harm| report.faults.contains_key(harm))
             || !report.rare_paths.contains_key("damage left a log without its anchor"),
@@ -73,7 +75,7 @@ pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     Ok(report)
 }
 
-fn simulate(seed: u64) -> Judgement<Report> {
+fn simulate(seed: u64, listener: &Listener) -> Judgement<Report> {
     let mut chance = Chance::new(seed);
     let mut shape = Shape::draw(&mut chance);
     let mut churn = Chance::new(!seed);
@@ -110,10 +112,18 @@ fn simulate(seed: u64) -> Judgement<Report> {
     }
     consumers.iter_mut().try_for_each(|consumers| consumers.catch_up(&mut world))?;
     world.settle()?;
+    let commits = world.history.commits() as u64;
+    let is_torn = listener.rare_paths().contains("a home had lost the record of a committed batch");
+    require!(!is_torn, "a batch was aborted after its events were placed");
+    // A lone voter has nobody to show it that its disk is old, so no operator would be asked.
+    if world.cluster.map().control.replicas.len() > 1 && chance.percent(MISPLACED_TRUST_PERCENT) {
+        *nemesis.inflicted.entry(Fault::MisplacedTrust).or_default() += 1;
+        misplaced_trust::play(&mut world, &mut traffic, &mut chance)?;
+    }
     Ok(Report {
         runs: 1,
         simulated: world.now(),
-        commits: world.history.commits() as u64,
+        commits,
         faults: nemesis.inflicted,
         rare_paths: BTreeMap::new(),
         hash: world.cluster.hash(),

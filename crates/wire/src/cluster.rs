@@ -160,6 +160,7 @@ impl From<Amend> for pb::AmendRequest {
             Amendment::Join { .. }
             | Amendment::Advertise { .. }
             | Amendment::FreeName { .. }
+            | Amendment::Restore(_)
             | Amendment::NoteSilence(_)
             | Amendment::StartMoves(_)
             | Amendment::FinishMoves(_) => return Self::default(),

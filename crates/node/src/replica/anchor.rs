@@ -7,9 +7,10 @@
 //! that it skipped. So however fast the log grows, one transfer is enough.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::NodeId;
+use kore_model::{Instant, NodeId};
 use kore_partition::rare;
 use raft::eraftpb::{HardState, Snapshot};
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,17 @@ use crate::wal::{Chunk, Location, Record, STALE};
 
 /// The share of the log's budget for which entries that a checkpoint has are kept for laggards.
 const KEPT: f64 = 0.75;
+/// A peer that is restoring keeps others from skipping only while it answers, and only for so long.
+/// Nothing may commit meanwhile, and it may never finish: its disk may be full, or keep failing.
+const RESTORING_SILENCE_MAX: Duration = Duration::from_secs(1);
+const RESTORING_WAIT_MAX: Duration = Duration::from_secs(20);
+
+/// A peer whose last message said that it is restoring.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct RestoringPeer {
+    pub since: Instant,
+    pub last_heard: Instant,
+}
 
 /// What stands for the entries up to `applied`, apart from a checkpoint. Raft's snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,13 +164,17 @@ impl Replica {
         self.raft.raft_log.committed == self.applied()
     }
 
-    /// A replica that has skipped cannot lead, so a majority of the voters must be left that can.
+    /// A replica that has skipped cannot lead, so a majority of the voters should be left that can.
+    /// That is only a precaution: whoever skips has first saved all that it helped to commit.
     pub(super) fn may_skip(&self, follower: NodeId, turn: &Turn) -> bool {
-        let voters = &self.roster().voters;
-        let restoring = voters.intersection(&self.restoring_peers);
-        let others = restoring.filter(|&&voter| !turn.node.map.is_retired(voter)).count();
+        let (voters, now) = (&self.roster().voters, turn.now.instant);
+        let may_finish_soon = |peer: &&RestoringPeer| {
+            now - peer.last_heard < RESTORING_SILENCE_MAX && now - peer.since < RESTORING_WAIT_MAX
+        };
+        let restoring = voters.iter().filter_map(|voter| self.restoring_peers.get(voter));
+        let others = restoring.filter(may_finish_soon).count();
         !voters.contains(&follower)
-            || self.restoring_peers.contains(&follower)
+            || self.restoring_peers.contains_key(&follower)
             || others < ((voters.len() - 1) / 2).max(1)
     }
 

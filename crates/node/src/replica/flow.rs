@@ -92,6 +92,10 @@ impl Replica {
             && self.is_calm()
             && self.tip() == before;
         if !is_usual {
+            if self.contradicts_commit(before) {
+                // The leader's next heartbeat has its gaps.
+                return;
+            }
             rare!("an entry arrived out of the usual course");
             let mut message = self.spell(MessageType::MsgAppend, leader, before);
             (message.log_term, message.commit) = (before.term, commit);
@@ -126,7 +130,7 @@ impl Replica {
             it.state == ProgressState::Replicate && it.next_idx > last && !it.is_paused()
         });
         let Some(progress) = progress.filter(|_| is_usual) else {
-            self.hear(follower, fitness);
+            self.hear(follower, fitness, turn);
             return self.step(self.spell(MessageType::MsgAppendResponse, follower, tip), turn);
         };
         progress.recent_active = true;

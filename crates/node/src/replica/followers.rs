@@ -99,7 +99,7 @@ impl Replica {
     /// A follower that is restoring will pass over the entries that its checkpoint turns out to
     /// cover, and never have their events from its log. So none may commit on the strength of it.
     pub(super) fn is_uncounted(&self, follower: NodeId, term: u64) -> bool {
-        self.is_leader() && term == self.raft.term && self.restoring_peers.contains(&follower)
+        self.is_leader() && term == self.raft.term && self.restoring_peers.contains_key(&follower)
     }
 
     /// Does with such a follower's answer all that Raft would, except note how far it matches.
@@ -132,7 +132,7 @@ impl Replica {
     pub(super) fn is_caught_up(&self, follower: NodeId) -> bool {
         let progress = self.raft.prs().get(follower.0.into());
         progress.is_some_and(|progress| progress.matched >= self.election.benchmark.max(1))
-            && !self.restoring_peers.contains(&follower)
+            && !self.restoring_peers.contains_key(&follower)
     }
 
     /// The last index that no live follower still needs.

@@ -5,9 +5,11 @@
 
 use std::collections::BTreeMap;
 
+use kore_partition::epoch;
 use serde::{Deserialize, Serialize};
 
 use super::Tip;
+use super::epoch::Gap;
 
 /// A follower that has slept through more leaders than this learns nothing.
 const TERMS_MAX: usize = 64;
@@ -21,12 +23,43 @@ impl Lineage {
         let last = self.0.entry(committed.term).or_default();
         *last = committed.index.max(*last);
         if self.0.len() > TERMS_MAX {
-            self.0.pop_first();
+            self.forget_oldest();
+        }
+    }
+
+    /// Where one epoch follows another, oldest first.
+    pub fn gaps(&self) -> Vec<Gap> {
+        let pairs = std::iter::once(Tip::default()).chain(self.tips()).zip(self.tips());
+        let gaps = pairs.filter(|(after, next)| epoch(after.term) < epoch(next.term));
+        gaps.map(|(after, next)| Gap { after, next_term: next.term }).collect()
+    }
+
+    /// The terms on both sides of a gap are kept for ever, as a replica may return at any time.
+    fn forget_oldest(&mut self) {
+        let terms = || self.0.keys().copied();
+        let mut triples = std::iter::once(0).chain(terms()).zip(terms()).zip(terms().skip(1));
+        if let Some(((_, term), _)) = triples.find(|&((a, _), z)| epoch(a) == epoch(z)) {
+            self.0.remove(&term);
         }
     }
 
     /// Oldest first.
     pub fn tips(&self) -> impl Iterator<Item = Tip> {
         self.0.iter().map(|(&term, &index)| Tip { term, index })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_gap_outlasts_any_number_of_later_terms() {
+        let (mut lineage, next_term) = (Lineage::default(), 1 << 40);
+        for (term, index) in (1..100).chain(next_term..next_term + 100).zip(1..) {
+            lineage.note(Tip { term, index });
+        }
+        assert_eq!(lineage.gaps(), [Gap { after: Tip { term: 99, index: 99 }, next_term }]);
+        assert_eq!(lineage.tips().count(), TERMS_MAX);
     }
 }

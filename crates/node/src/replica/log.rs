@@ -11,6 +11,7 @@ use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use super::anchor::{Anchor, Summary};
+use super::epoch::Gap;
 use super::lineage::Lineage;
 use super::{LogEntry, Roster, Tip};
 use crate::wal::{Location, Record};
@@ -44,6 +45,8 @@ pub(crate) struct Log {
     is_adrift: bool,
     /// The base of the last anchor that replay has met.
     mooring: Tip,
+    /// The group's log is known to reach this far, though ours was discarded.
+    pub(super) least_floor: Tip,
 }
 
 /// What a record from before the restart has to tell the group's state.
@@ -56,6 +59,11 @@ pub(crate) struct Replayed {
 }
 
 impl Log {
+    /// An empty log, in place of one that held an entry in `gap`.
+    pub fn after_divergence(gap: Gap) -> Self {
+        Self { least_floor: gap.after, ..Self::default() }
+    }
+
     pub fn first(&self) -> u64 {
         self.base.index + 1
     }
@@ -102,6 +110,15 @@ impl Log {
 
     pub fn unapplied(&self) -> impl Iterator<Item = &LogEntry> {
         self.tail.iter().filter(|entry| entry.index > self.applied)
+    }
+
+    /// As it would be if every entry were committed.
+    pub(super) fn whole_lineage(&self) -> Lineage {
+        let mut lineage = self.lineage.clone();
+        let ends = self.terms.iter().map(|&(first, _)| first - 1).chain([self.last()]);
+        let ends = ends.filter(|&index| index > self.applied);
+        ends.filter_map(|index| self.tip_at(index)).for_each(|tip| lineage.note(tip));
+        lineage
     }
 
     pub(super) fn summary(&self) -> Summary {
@@ -205,6 +222,7 @@ impl Log {
                 self.take_up(summary);
             }
             Record::Discard | Record::Map(_) | Record::Mark(_) | Record::Time(_) => {}
+            Record::Diverged(gap) => *self = Self::after_divergence(gap),
         }
         Ok(replayed)
     }

@@ -7,6 +7,7 @@ use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::anchor::Summary;
+use super::epoch::Gap;
 use super::flow::{Accepted, Next};
 use super::handover::Fitness;
 use super::inquiry::Report;
@@ -36,7 +37,7 @@ pub(crate) struct LogEntry {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RaftMessage {
     kind: Kind,
-    term: u64,
+    pub(super) term: u64,
     log_term: u64,
     index: u64,
     commit: u64,
@@ -48,6 +49,8 @@ pub(crate) struct RaftMessage {
     summary: Option<Box<Summary>>,
     /// Of the sender.
     pub(super) fitness: Fitness,
+    /// Of the sender's log, if it leads.
+    pub(super) gaps: Vec<Gap>,
 }
 
 /// The kinds that cross the network. Proposals are not among them: a Decide that was forwarded
@@ -132,7 +135,7 @@ impl From<LogEntry> for Entry {
 }
 
 impl RaftMessage {
-    pub(super) fn new(message: eraftpb::Message, fitness: Fitness) -> Self {
+    pub(super) fn new(message: eraftpb::Message, fitness: Fitness, gaps: Vec<Gap>) -> Self {
         let kind = KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type);
         Self {
             kind: kind.expect("only a leader proposes").0,
@@ -146,6 +149,7 @@ impl RaftMessage {
             entries: message.entries.into_iter().map(LogEntry::from).collect(),
             summary: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
             fitness,
+            gaps,
             context: message.context,
         }
     }

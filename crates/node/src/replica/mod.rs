@@ -5,6 +5,7 @@
 
 mod anchor;
 mod election;
+mod epoch;
 mod flow;
 mod followers;
 mod handover;
@@ -18,7 +19,7 @@ mod roll_call;
 mod roster;
 mod writing;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -28,9 +29,11 @@ use kore_partition::rare;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
 
+use self::anchor::RestoringPeer;
 pub(crate) use self::anchor::{Anchor, Summary};
 pub(crate) use self::election::RAFT_TICK;
 use self::election::{ELECTION_TICKS, Election, HEARTBEAT_TICKS};
+pub(crate) use self::epoch::Gap;
 use self::handover::{Fitness, Handover};
 use self::in_sync::InSync;
 pub(crate) use self::log::Log;
@@ -68,7 +71,13 @@ pub(crate) struct Replica {
     reading_for: BTreeMap<u64, u64>,
     /// Entries before this one may lie in a damaged part of the write-ahead log.
     readable_from: u64,
-    restoring_peers: BTreeSet<NodeId>,
+    restoring_peers: BTreeMap<NodeId, RestoringPeer>,
+    /// See [`Self::set_state_tip`].
+    state_tip: Tip,
+    /// See [`Self::set_state_roster`].
+    state_roster: Option<Roster>,
+    /// The gap of a leader's log in which we have committed an entry.
+    diverged: Option<Gap>,
     saved: u64,
     needs_from: u64,
     /// A follower that has as much is abreast of us.
@@ -125,7 +134,10 @@ impl Replica {
             unheeded_bytes: 0,
             reading_for: BTreeMap::new(),
             readable_from: 0,
-            restoring_peers: BTreeSet::new(),
+            restoring_peers: BTreeMap::new(),
+            state_tip: Tip::default(),
+            state_roster: None,
+            diverged: None,
             saved,
             needs_from: 0,
             applied_by_last_tick: 0,
@@ -151,6 +163,10 @@ impl Replica {
         (self.is_leader() && self.raft.apply_to_current_term()).then_some(self.raft.term)
     }
 
+    pub fn term(&self) -> u64 {
+        self.raft.term
+    }
+
     pub fn applied(&self) -> u64 {
         self.raft.store().applied
     }
@@ -170,11 +186,14 @@ impl Replica {
     }
 
     pub fn receive(&mut self, from: NodeId, message: Message, turn: &mut Turn) {
+        if self.check_divergence(&message) {
+            return;
+        }
         match message {
             Message::Next(next) => self.accept(from, next, turn),
             Message::Accepted(accepted) => self.count(from, accepted, turn),
             Message::Raft(message) => {
-                self.hear(from, message.fitness);
+                self.hear(from, message.fitness, turn);
                 self.step(message.into_raft(from, turn.id()), turn);
             }
             Message::Poll(poll) => self.answer_poll(from, poll, turn),
@@ -210,6 +229,7 @@ impl Replica {
     /// Writes and sends what Raft has ready. Call it until it returns `None`.
     pub fn advance(&mut self, turn: &mut Turn) -> Option<Harvest> {
         self.weigh_evidence(turn);
+        self.skip_to_state(turn);
         let skip = if self.is_calm() { None } else { self.write_and_send(turn) };
         let log = &self.raft.raft_log;
         let committed = self.applied() + 1..log.committed.min(log.persisted) + 1;
@@ -331,11 +351,12 @@ impl Replica {
         self.raft.step(message).expect("only a proposal can fail");
     }
 
-    fn hear(&mut self, peer: NodeId, fitness: Fitness) {
-        match fitness {
-            Fitness::Restoring => self.restoring_peers.insert(peer),
-            _ => self.restoring_peers.remove(&peer),
-        };
+    fn hear(&mut self, peer: NodeId, fitness: Fitness, turn: &Turn) {
+        let (now, earlier) = (turn.now.instant, self.restoring_peers.remove(&peer));
+        if fitness == Fitness::Restoring {
+            let since = earlier.map_or(now, |it| it.since);
+            self.restoring_peers.insert(peer, RestoringPeer { since, last_heard: now });
+        }
         self.roll_call.is_wary |= fitness == Fitness::Unfit;
         self.handover.hear(peer, fitness);
     }
@@ -379,11 +400,14 @@ impl Replica {
             {
                 continue;
             }
-            self.send(
-                node_id(message.to),
-                Message::Raft(RaftMessage::new(message, self.fitness(turn)).into()),
-                turn,
+            let as_leader = matches!(
+                message.msg_type,
+                MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot
             );
+            let (to, gaps) =
+                (node_id(message.to), if as_leader { self.gaps() } else { Vec::new() });
+            let message = RaftMessage::new(message, self.fitness(turn), gaps);
+            self.send(to, Message::Raft(message.into()), turn);
         }
     }
 

@@ -13,7 +13,8 @@
 //! that is leaving the group be heard, dead as it may be, once a leader is shown to be the latest
 //! by voters that do not count on us: all that ever committed is then in that leader's log.
 //!
-//! This holds while only a minority has forgotten. If a majority is known to have, we wait.
+//! This holds while only a minority has forgotten. If a majority is known to have, we wait, or go
+//! on at an operator's word in a new [epoch](super::epoch).
 
 use std::time::Duration;
 
@@ -68,7 +69,7 @@ impl Probation {
 
 impl Replica {
     pub fn is_proven(&self) -> bool {
-        self.probation.is_none()
+        self.probation.is_none() && !self.has_diverged()
     }
 
     /// The planner has seen the group arrive after so many moves. That stays true even if its word
@@ -144,6 +145,7 @@ impl Replica {
     /// Moves probation along, as far as the evidence allows.
     pub(super) fn weigh_evidence(&mut self, turn: &Turn) {
         let Some(mut probation) = self.probation.take() else { return };
+        let least_floor = self.raft.store().least_floor;
         probation.inquiry.ask(fellows(self.group, self.arrival, turn));
         if turn.node.unaware.is_empty() && self.has_evidence(&probation, turn) {
             let reports = || probation.inquiry.reports.values();
@@ -151,11 +153,20 @@ impl Replica {
             if probation.floor.is_none() {
                 self.spend_votes(reports().map(|report| report.term).max().unwrap_or(0));
             }
+            let longest = longest.max(least_floor);
             // Each full round gives a safe floor. The lowest spares us chasing a growing log.
             probation.floor = Some(probation.floor.map_or(longest, |floor| floor.min(longest)));
         }
-        let is_trusted = turn.node.trust == Trust::Whole && !probation.is_newcomer;
-        if is_trusted || probation.floor.is_some_and(|floor| self.tip() >= floor) {
+        // Without its log it does not know the roster, unless that has never changed.
+        let has_moved = turn.node.map.placement(self.group).is_none_or(|it| it.moves > 0);
+        let is_trusted = turn.node.trust == Trust::Whole
+            && !(probation.is_newcomer && has_moved)
+            && self.tip() >= least_floor;
+        let has_reached_floor = probation.floor.is_some_and(|floor| self.tip() >= floor);
+        if is_trusted && !has_reached_floor && turn.node.config.disk != DiskState::New {
+            self.begin_epoch(turn);
+        }
+        if is_trusted || has_reached_floor {
             self.election.hurry_if_preferred(self.raft.term);
         } else {
             self.probation = Some(probation);

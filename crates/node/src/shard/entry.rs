@@ -72,6 +72,9 @@ pub(super) fn apply(
 ) -> Result<(), Corrupt> {
     if entry.business().is_none() {
         partition.pass(entry.term);
+        if entry.is_roster {
+            partition.set_membership(&entry.payload);
+        }
         return Ok(());
     }
     let earlier = effects.len();

@@ -17,7 +17,7 @@ use crate::envelope::{Body, Letter};
 use crate::job::Work;
 use crate::replica::{self, RAFT_TICK, Replica};
 use crate::turn::{Metronome, Turn};
-use crate::{Caller, ReplicaStatus};
+use crate::{Caller, Effect, ReplicaStatus};
 
 /// What arrives between two tenures is held for about as long as an election takes.
 const HELD_MAX: usize = 4096;
@@ -28,6 +28,8 @@ pub(super) struct Host {
     pub ledger: Ledger,
     pub saver: Saver,
     pub transfer: Option<Box<Transfer>>,
+    /// The first step of [`Self::start_over`] has begun.
+    is_saving_empty: bool,
     tenure: Option<Box<Tenure>>,
     held: VecDeque<(Instant, Arrival)>,
     requests: u64,
@@ -48,11 +50,14 @@ impl Host {
     pub fn new(Replayed { ledger, log, checkpoint }: Replayed, turn: &mut Turn) -> Self {
         let id = ledger.partition.id();
         let saved = checkpoint.map_or(0, |(index, _)| index);
+        let mut replica = Replica::new(id.into(), log, saved, turn);
+        replica.set_state_roster(ledger.partition.membership());
         Self {
-            replica: Replica::new(id.into(), log, saved, turn),
+            replica,
             ledger,
             saver: Saver::new(checkpoint.map(|(_, bytes)| bytes), turn),
             transfer: None,
+            is_saving_empty: false,
             tenure: None,
             held: VecDeque::new(),
             requests: 0,
@@ -73,6 +78,10 @@ impl Host {
         allowance: &mut Allowance,
         turn: &mut Turn,
     ) {
+        self.replica.set_state_tip(self.ledger.tip());
+        if self.replica.check_divergence(&message) {
+            return;
+        }
         let must_wait = match message.skip() {
             Some(summary) => !self.prepare_to_skip(summary, allowance, turn),
             None => message.append_commit().is_some_and(|commit| {
@@ -133,6 +142,9 @@ impl Host {
 
     /// Goes round from proposing to applying until nothing more can happen without an input.
     pub fn settle(&mut self, routes: &mut Routes, turn: &mut Turn) {
+        if self.replica.has_diverged() && !self.start_over(routes, turn) {
+            return;
+        }
         loop {
             self.review_tenure(routes, turn);
             if let Some(tenure) = &mut self.tenure {
@@ -155,6 +167,7 @@ impl Host {
             } else if self.replica.heir().is_some() {
                 self.replica.hand_over(true);
             }
+            self.replica.set_state_tip(self.ledger.tip());
             let Some(harvest) = self.replica.advance(turn) else { return };
             let now = turn.now.instant;
             if let Some((index, _)) = harvest.skipped {
@@ -197,6 +210,28 @@ impl Host {
         self.held.into_iter().for_each(|(_, arrival)| arrival.turn_away(turn));
     }
 
+    /// Discards the state, the checkpoint, the log and the events of a replica that has diverged.
+    /// Returns whether that is done.
+    ///
+    /// The checkpoint is first replaced with an empty one, and synced. If a crash could bring it back
+    /// beside the new log, replay would apply new entries to it.
+    fn start_over(&mut self, routes: &mut Routes, turn: &mut Turn) -> bool {
+        self.review_tenure(routes, turn);
+        if self.saver.is_busy() {
+            return false;
+        }
+        (self.saver, self.transfer) = (Saver::new(None, turn), None);
+        self.is_saving_empty = !self.is_saving_empty;
+        if self.is_saving_empty {
+            self.ledger = Replayed::empty(self.id(), turn.node).ledger;
+            self.saver.begin(&mut self.ledger.partition, turn);
+            return false;
+        }
+        self.replica.start_over(0, turn);
+        turn.effects.push(Effect::Discard { partition: self.id() });
+        true
+    }
+
     fn review_tenure(&mut self, routes: &mut Routes, turn: &mut Turn) {
         // A leader that cannot tell the time must not stamp entries.
         let term = self.replica.established_term().filter(|_| turn.node.clock.is_some());
@@ -205,6 +240,10 @@ impl Host {
             ended.end(successor, &self.ledger.partition, routes, turn);
         }
         if let (None, Some(term)) = (&self.tenure, term) {
+            if turn.fellows(self.id().into()).is_empty() {
+                // Nobody could have told a lone replica that its log lost its end.
+                self.ledger.truncate_events(turn.effects);
+            }
             self.tenure =
                 Some(Box::new(Tenure::new(term, &self.ledger.partition, turn.now.instant)));
         }

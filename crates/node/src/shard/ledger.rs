@@ -3,13 +3,16 @@
 //! A checkpoint can be newer than the log, and then entries are passed over until the log has
 //! caught up. The log can also start after the state ends, and then entries wait in a backlog
 //! until a checkpoint from a peer closes the gap.
+//!
+//! The event store can be ahead of the state too. When the state passes into a new epoch, what the
+//! store has beyond it may be of entries that were lost, so it is truncated first.
 
 use std::collections::VecDeque;
 
-use kore_partition::{Output, Partition};
+use kore_partition::{Output, Partition, epoch};
 
 use super::entry;
-use crate::replica::LogEntry;
+use crate::replica::{Gap, LogEntry, Tip};
 use crate::{Corrupt, Effect};
 
 /// Ten seconds of the hottest partition that we expect. Beyond it we take no more entries, and
@@ -26,6 +29,15 @@ pub(super) struct Ledger {
 impl Ledger {
     pub fn new(partition: Partition) -> Self {
         Self { partition, backlog: VecDeque::new(), backlog_bytes: 0 }
+    }
+
+    /// The last entry that the state has applied.
+    pub fn tip(&self) -> Tip {
+        Self::tip_of(&self.partition)
+    }
+
+    pub fn tip_of(partition: &Partition) -> Tip {
+        Tip { term: partition.term(), index: partition.index() }
     }
 
     /// The index that a checkpoint must reach to close the gap, if there is one.
@@ -46,16 +58,39 @@ impl Ledger {
         effects: &mut Vec<Effect>,
         observe: impl FnMut(Output, &Partition),
     ) -> Result<(), Corrupt> {
+        // Replay also meets the entries of a log that had diverged, and was given up.
+        if entry.term < self.partition.term() {
+            return Ok(());
+        }
         if self.backlog.back().is_some_and(|last| last.index + 1 != entry.index) {
             self.pass_over(u64::MAX);
         }
         if entry.index == self.partition.index() + 1 {
+            self.enter_term(entry.term, effects);
             entry::apply(entry, &mut self.partition, effects, observe)?;
         } else if entry.index > self.partition.index() {
             self.backlog_bytes += entry.payload.len();
             self.backlog.push_back(entry.clone());
         }
         Ok(())
+    }
+
+    /// To be called before the state goes on to one of `term`.
+    pub fn enter_term(&self, term: u64, effects: &mut Vec<Effect>) {
+        if epoch(term) > epoch(self.partition.term()) {
+            self.truncate_events(effects);
+        }
+    }
+
+    /// Replay has come to where the replica started over. Returns whether the state was from before.
+    pub fn undo(&mut self, gap: Gap, empty: Partition, effects: &mut Vec<Effect>) -> bool {
+        self.pass_over(u64::MAX);
+        let is_void = self.partition.term() < gap.next_term;
+        if is_void {
+            self.partition = empty;
+            self.truncate_events(effects);
+        }
+        is_void
     }
 
     /// Drops the backlog up to `index`.
@@ -72,5 +107,10 @@ impl Ledger {
         for entry in std::mem::replace(self, Self::new(partition)).backlog {
             self.feed(&entry, effects, |_, _| {}).expect("a leader wrote it");
         }
+    }
+
+    pub fn truncate_events(&self, effects: &mut Vec<Effect>) {
+        let next_offsets = self.partition.next_offsets().clone();
+        effects.push(Effect::Truncate { partition: self.partition.id(), next_offsets });
     }
 }

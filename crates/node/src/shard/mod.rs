@@ -113,6 +113,11 @@ impl Shard {
             replayed.log = Log::default();
             return Ok(());
         }
+        if let Record::Diverged(gap) = record
+            && replayed.ledger.undo(gap, Partition::new(id, node.map.settings.id_window), effects)
+        {
+            replayed.checkpoint = None;
+        }
         let news = replayed.log.replay(record, location)?;
         for entry in news.committed {
             replayed.ledger.feed(&entry, effects, |_, _| {})?;

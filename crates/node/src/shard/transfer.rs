@@ -130,7 +130,8 @@ impl Transfer {
                     self.loader.load(&block).expect("a peer saved it, and checked it");
                     if self.loader.index() >= Some(index) {
                         turn.node.intake.finished += 1;
-                        return std::mem::replace(self, Self::new(self.id, turn)).loader.finish();
+                        let next = Self { tries: self.tries, ..Self::new(self.id, turn) };
+                        return std::mem::replace(self, next).loader.finish();
                     }
                 }
             }
@@ -147,7 +148,7 @@ impl Transfer {
         None
     }
 
-    fn try_another(&mut self, turn: &mut Turn) {
+    pub fn try_another(&mut self, turn: &mut Turn) {
         self.tries += 1;
         self.start_again(turn);
     }

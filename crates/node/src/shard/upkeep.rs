@@ -4,6 +4,7 @@ use kore_model::NodeId;
 use kore_partition::rare;
 
 use super::host::Host;
+use super::ledger::Ledger;
 use super::transfer::{Bookmark, Message, Pace, Transfer};
 use crate::envelope::Body;
 use crate::replica::Summary;
@@ -35,6 +36,9 @@ impl Host {
     }
 
     pub fn start_upkeep(&mut self, allowance: &mut Allowance, turn: &mut Turn) {
+        if self.replica.has_diverged() {
+            return;
+        }
         if self.gap().is_some() {
             self.start_transfer(allowance, turn);
         } else {
@@ -106,6 +110,9 @@ impl Host {
         pace: &mut Pace,
         turn: &mut Turn,
     ) {
+        if self.replica.has_diverged() {
+            return;
+        }
         if let Message::Want { reach, from } = message {
             self.replica.learn_committed(reach);
             return self.lend(peer, reach.index, from, turn);
@@ -113,9 +120,15 @@ impl Host {
         let gap = self.gap();
         let Some((transfer, index)) = self.transfer.as_mut().zip(gap) else { return };
         match transfer.receive(peer, message, index, pace, turn) {
+            Some(partition) if !self.replica.can_follow_from(Ledger::tip_of(&partition)) => {
+                rare!("a peer's checkpoint was of another history");
+                transfer.try_another(turn);
+            }
             Some(partition) => {
                 rare!("a partition was restored from a peer");
                 self.transfer = None;
+                self.replica.set_state_roster(partition.membership());
+                self.ledger.enter_term(partition.term(), turn.effects);
                 self.ledger.replace(partition, turn.effects);
                 self.saver.void();
             }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kore_control::{Amendment, ClusterMap, GroupId, Proposal};
 use kore_model::{Collection, Doubt, Instant, Name, PartitionId, Refusal, Response};
+use kore_partition::epoch;
 use rand::Rng;
 
 use crate::replica::{Log, LogEntry, Replica};
@@ -27,6 +28,8 @@ pub(super) struct Control {
     waiting: VecDeque<Waiting>,
     /// For each drop in the map, the partitions that are known to have logged it.
     drops: BTreeMap<Collection, BTreeSet<PartitionId>>,
+    /// The term and the version of the last [`Amendment::Restore`] that we proposed.
+    restored: (u64, u64),
 }
 
 struct Waiting {
@@ -41,13 +44,12 @@ struct Waiting {
 impl Control {
     pub fn new(first: ClusterMap) -> Self {
         let (replayed, waiting, drops) = Default::default();
-        Self { map: first, index: 0, replica: None, replayed, waiting, drops }
+        Self { map: first, index: 0, replica: None, replayed, waiting, drops, restored: (0, 0) }
     }
 
     pub fn replay(&mut self, record: Record, location: Location) -> Result<(), Corrupt> {
-        if matches!(record, Record::Discard) {
+        if matches!(record, Record::Discard | Record::Diverged(_)) {
             *self = Self::new(self.map.first());
-            return Ok(());
         }
         let news = self.replayed.replay(record, location)?;
         for entry in &news.committed {
@@ -95,6 +97,7 @@ impl Control {
         deadline: Instant,
         turn: &mut Turn,
     ) {
+        self.restore_newer_map(turn);
         match &mut self.replica {
             Some(replica) if replica.can_propose() && self.waiting.len() < WAITING_MAX => {
                 propose(replica, &proposal, turn);
@@ -134,6 +137,12 @@ impl Control {
     /// Returns replies, to be sent once the node has taken up the map that they speak of.
     pub fn settle(&mut self, turn: &mut Turn) -> Vec<(Caller, Response)> {
         let mut replies = Vec::new();
+        if let Some(replica) = self.replica.as_mut().filter(|it| it.has_diverged()) {
+            replica.start_over(u64::MAX, turn);
+            (self.map, self.index) = (self.map.first(), 0);
+            self.share_state();
+        }
+        self.restore_newer_map(turn);
         while let Some(harvest) = self.replica.as_mut().and_then(|replica| replica.advance(turn)) {
             if let Some((_, state)) = &harvest.skipped {
                 self.take_up(state).expect("a leader wrote it");
@@ -182,7 +191,35 @@ impl Control {
         }
         self.index = entry.index;
         let proposal = entry.business().map(postcard::from_bytes::<Proposal>).transpose()?;
-        Ok(proposal.map(|proposal| (proposal.token, self.map.amend(proposal))))
+        Ok(proposal.map(|proposal| (proposal.token, self.amend(proposal, entry.term))))
+    }
+
+    /// A lost part of the log may have made later versions of the map, which some node still has.
+    /// So the first change in a new epoch takes its term for its version, which is above them all.
+    fn amend(&mut self, proposal: Proposal, term: u64) -> Result<(), Refusal> {
+        let is_restore = matches!(proposal.amendment, Amendment::Restore(_));
+        if is_restore || epoch(term) <= epoch(self.map.version) {
+            return self.map.amend(proposal);
+        }
+        let mut map = self.map.clone();
+        map.skip_to_version(term);
+        map.amend(proposal)?;
+        if map.version > term {
+            self.map = map;
+        }
+        Ok(())
+    }
+
+    /// A map is committed even if the log that made it is lost. Partitions may have moved by it, so
+    /// a leader in a new epoch goes on from the newest that it has heard of.
+    fn restore_newer_map(&mut self, turn: &mut Turn) {
+        let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
+        let restoring = (replica.term(), turn.node.map.version);
+        if epoch(restoring.0) > 0 && restoring.1 > self.map.version && restoring > self.restored {
+            self.restored = restoring;
+            let amendment = Amendment::Restore(ClusterMap::clone(&turn.node.map).into());
+            propose(replica, &Proposal { token: turn.node.rng.random(), amendment }, turn);
+        }
     }
 
     /// The map is small, so it needs no checkpoint: anchors and skips carry it whole.

@@ -213,6 +213,9 @@ impl Driver {
             }
             Effect::Time { now, skipped } => node.view.set_time(now, skipped),
             Effect::Clocks(status) => node.view.set_clocks(status),
+            Effect::Truncate { partition, next_offsets } => {
+                node.events.truncate(partition, &next_offsets).unwrap_or_else(|error| halt(error));
+            }
             Effect::Publish { stream, partition, first, time, events } => {
                 metrics::local(|it| it.events_appended.add(events.len() as u64));
                 // On a full disk they stay in memory, and the sweeper stops the flow.

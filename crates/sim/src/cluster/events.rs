@@ -29,6 +29,9 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
         Effect::Resume { partition, ref next_offsets } => {
             next_offsets.iter().for_each(|(&stream, &next)| store.resume(stream, partition, next));
         }
+        Effect::Truncate { partition, ref next_offsets } => {
+            store.truncate(partition, next_offsets).expect(SOUND);
+        }
         Effect::Discard { partition } => store.remove(|_, carrier| carrier == partition),
         Effect::Unpublish { stream, partition } => {
             store.remove(|id, carrier| (id, carrier) == (stream, partition));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kore_control::DiskId;
-use kore_storage::{Health, MemoryDisk, Wal, WalConfig};
+use kore_storage::{Checkpoints, Health, MemoryDisk, Wal, WalConfig};
 use tracing::info;
 
 use super::{Cluster, HostId};
@@ -64,6 +64,25 @@ impl Cluster {
         info!("{host} gets an old copy of its disk");
         self[host].disk = copy.disk.copy();
         self[host].events_disk = copy.events_disk.copy();
+    }
+
+    /// Kills the host's process, and puts back only its write-ahead log, as damage that cut the log
+    /// there would. Its checkpoints and its events stay newer than the log.
+    pub fn put_back_log(&mut self, host: HostId, copy: &DiskCopy) {
+        const SOUND: &str = "a copy of a disk does not fail";
+        self.kill(host);
+        let (disk, events_disk) = (self[host].disk.copy(), self[host].events_disk.copy());
+        self.put_back(host, copy);
+        let open = |disk: &MemoryDisk| Checkpoints::open(Arc::new(disk.clone())).expect(SOUND);
+        let (newer, older) = (open(&disk), open(&self[host].disk));
+        for partition in newer.partitions() {
+            let blocks: Result<Vec<_>, _> = newer.load(partition).expect(SOUND).collect();
+            let blocks = blocks.expect(SOUND);
+            if !blocks.is_empty() {
+                older.save(partition, true, &blocks, true).expect(SOUND);
+            }
+        }
+        self[host].events_disk = events_disk;
     }
 
     /// Whether it is of the disk that the host has now.

@@ -40,6 +40,8 @@ use crate::{Shape, Time};
 pub struct HostId(pub usize);
 
 pub struct Cluster {
+    /// An operator has trusted a disk that forgot, so the history is no longer judged.
+    pub(crate) has_lost_writes: bool,
     pub network: Network,
     pub(crate) agenda: Agenda<Due>,
     /// What the outside has yet to be shown.
@@ -115,6 +117,7 @@ impl Cluster {
             host.identity = Some((node, map.clone()));
         }
         let mut cluster = Self {
+            has_lost_writes: false,
             network: Network::default(),
             agenda: Agenda::new(),
             sights: VecDeque::new(),

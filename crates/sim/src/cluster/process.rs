@@ -331,7 +331,8 @@ impl Cluster {
                     let next_offsets = BTreeMap::new();
                     self.sights.push_back(Sight::Resumed { host, partition, next_offsets });
                 }
-                Effect::Resume { partition, next_offsets } => {
+                Effect::Resume { partition, next_offsets }
+                | Effect::Truncate { partition, next_offsets } => {
                     self.sights.push_back(Sight::Resumed { host, partition, next_offsets });
                 }
                 Effect::Clocks(status) => process.clocks = status,
@@ -353,7 +354,8 @@ impl Cluster {
                 }
                 Effect::Unpublish { stream, partition } => {
                     let is_named = self.map.catalog.streams.values().any(|s| s.id == stream);
-                    assert!(!is_named, "{host} unpublished live stream {stream} on {partition}");
+                    let is_right = !is_named || self.has_lost_writes;
+                    assert!(is_right, "{host} unpublished live stream {stream} on {partition}");
                 }
                 Effect::Map(map) => {
                     process.map = map.clone();

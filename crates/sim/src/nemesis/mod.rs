@@ -57,6 +57,7 @@ pub enum Fault {
     ChooseVoters,
     Death,
     PlannedStop,
+    MisplacedTrust,
 }
 
 const FAULTS: [Fault; 24] = {
@@ -355,6 +356,7 @@ impl Nemesis {
             | Fault::ChooseVoters
             | Fault::Death
             | Fault::PlannedStop => self.churn(fault, victim, cluster, span),
+            Fault::MisplacedTrust => unreachable!("it comes only after the history is judged"),
         }
         *self.inflicted.entry(fault).or_default() += 1;
     }

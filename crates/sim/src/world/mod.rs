@@ -257,7 +257,7 @@ impl World {
             Sight::Replied { host, caller, response } => {
                 let unasked = || Violation(format!("{host} replied twice: {response:?}"));
                 let job = self.jobs.remove(&caller).ok_or_else(unasked)?;
-                if let Some(copy) = job.copy {
+                if let Some(copy) = job.copy.filter(|_| !self.cluster.has_lost_writes) {
                     debug!("{host} answers {}: {response:?}", copy.0);
                     self.history.answered(copy, now, &response)?;
                     self.news.push(News::Answered(host, copy.0, response.clone()));
@@ -277,6 +277,10 @@ impl World {
             Sight::Published { host, lane, first, stamp, events } => {
                 let next = self.published[host.0].entry(lane).or_default();
                 require!(first == *next, "{host} published {lane:?} from {first}, not {next}");
+                if self.cluster.has_lost_writes {
+                    next.0 += events.len() as u64;
+                    return Ok(());
+                }
                 for event in &events {
                     if let Some(by) = self.history.published(lane, *next, stamp, event, now)? {
                         debug!("{host} publishes an event of {by} at {next} of {lane:?}");
@@ -291,7 +295,8 @@ impl World {
                 for (stream, next) in next_offsets {
                     let known = self.history.ends().find(|(lane, _)| *lane == (stream, partition));
                     let end = known.map_or(0, |(_, end)| end);
-                    require!(next.0 <= end, "{host} resumed {stream} of {partition} past its end");
+                    let is_known = next.0 <= end || self.cluster.has_lost_writes;
+                    require!(is_known, "{host} resumed {stream} of {partition} past its end");
                     published.insert((stream, partition), next);
                 }
             }

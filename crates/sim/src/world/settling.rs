@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_control::{GroupId, Placement, Standing};
+use kore_control::{Amendment, GroupId, Placement, Standing};
 use kore_model::{
-    Append, Batch, Doubt, Event, Invalid, Key, NodeId, Offset, Refusal, Request, RequestId,
-    Response, StreamPartition,
+    Append, Batch, Doubt, Event, Invalid, Key, NodeId, Offset, PartitionId, Refusal, Request,
+    RequestId, Response, StreamId, StreamPartition,
 };
 use kore_node::ReplicaStatus;
 use tracing::info;
@@ -14,8 +14,8 @@ use tracing::info;
 use super::World;
 use crate::cluster::SYNC_MICROS;
 use crate::oracle::{Judgement, OperationId, Violation, require};
-use crate::workload::{FOR_EVER, STREAM, TABLE};
-use crate::{HostId, wall_clock};
+use crate::workload::{FOR_EVER, NARROW_STREAM, STREAM, TABLE};
+use crate::{HostId, PATIENCE, Process, wall_clock};
 
 /// For each stage of recovery. It covers stragglers, and a wrong clock's return to trust.
 const RECOVERY: Duration = Duration::from_secs(30);
@@ -44,6 +44,40 @@ impl World {
         })?;
         self.commit_everywhere()?;
         self.poll("the cluster comes to rest", Self::check_at_rest)
+    }
+
+    /// An operator is about to trust a disk that has forgotten, so acknowledged writes may be lost.
+    /// From here on the world is judged by [`Self::converge`] alone.
+    pub fn accept_loss(&mut self) {
+        self.cluster.has_lost_writes = true;
+    }
+
+    /// Ends every fault, and requires that every partition takes writes and that all replicas come
+    /// to hold the same: as many events as their leader counts, byte for byte.
+    pub fn converge(&mut self) -> Judgement {
+        self.recover()?;
+        let map = self.cluster.map().clone();
+        for (name, stream) in map.catalog.streams.iter().filter(|(it, _)| *it == STREAM) {
+            for partition in (0..stream.partitions).map(StreamPartition) {
+                let id = self.history.begin(Request::EndOffset { stream: name.clone(), partition });
+                let end = self.insist(id, |response| matches!(response, Response::Offset(_)))?;
+                let carrier = map.catalog.locate(stream, partition).expect("the stream has it");
+                let holder = self.cluster.map().partitions[carrier.0 as usize].replicas[0];
+                let (_, stored) =
+                    self.cluster.stored(self.cluster.host_of(holder), (stream.id, carrier));
+                require!(end == Response::Offset(stored), "{carrier} stores {stored} of {end:?}");
+            }
+        }
+        let map = self.cluster.map().clone();
+        let change = Amendment::CreateTable { name: format!("after-{}", map.version).into() };
+        self.poll("a new table reaches every node", |world| {
+            world.amend(change.clone(), PATIENCE)?;
+            let cluster = &world.cluster;
+            let mut maps = cluster.hosts().filter_map(|host| cluster[host].process());
+            let has_it = |it: &Process| it.map.catalog.tables.len() > map.catalog.tables.len();
+            require!(maps.all(has_it), "some node lacks it");
+            Ok(())
+        })
     }
 
     /// As things are, every partition comes to take writes, and no key stays locked.
@@ -214,7 +248,11 @@ impl World {
             require!(self.cluster.has_sound_log(host), "{host} is down, or still damaged");
         }
         require!(groups.len() == map.partitions.len() + 1, "a group has no replica");
-        for (lane @ (stream, partition), end) in self.history.ends() {
+        let ends: Vec<_> = match self.cluster.has_lost_writes {
+            false => self.history.ends().collect(),
+            true => self.published_ends(&groups),
+        };
+        for (lane @ (stream, partition), end) in ends {
             let is_named = map.catalog.streams.values().any(|named| named.id == stream);
             let mut first_copy = None;
             for (host, _) in groups[&partition.into()].iter().filter(|_| is_named) {
@@ -229,6 +267,24 @@ impl World {
         }
         require!(self.jobs.is_empty(), "{} jobs have had no reply", self.jobs.len());
         Ok(())
+    }
+
+    /// How far the first replica of each stream partition has published it.
+    fn published_ends(
+        &self,
+        groups: &BTreeMap<GroupId, Vec<(HostId, ReplicaStatus)>>,
+    ) -> Vec<((StreamId, PartitionId), u64)> {
+        // Any other may have been dropped by a map that was then lost.
+        let catalog = &self.cluster.map().catalog;
+        let streams = || [STREAM, NARROW_STREAM].into_iter().map(|name| &catalog.streams[name]);
+        let mut ends = Vec::new();
+        for (group, replicas) in groups {
+            let published = &self.published[replicas[0].0.0];
+            for lane in streams().filter_map(|stream| Some((stream.id, group.partition()?))) {
+                ends.push((lane, published.get(&lane).map_or(0, |next| next.0)));
+            }
+        }
+        ends
     }
 }
 

@@ -5,8 +5,8 @@
 //!   whole sweep behind and still be served from memory.
 //! - No event is lost to a failed write: it stays in memory until a sweep succeeds.
 //! - A sweep syncs nothing. Until [`EventStore::sync`], the write-ahead log is the durable copy.
-//! - Only retention and [`EventStore::remove`] drop events. Whatever else is lacking is a
-//!   [`Hole`], to be filled from another replica.
+//! - Only retention, [`EventStore::remove`] and [`EventStore::truncate`] drop events. Whatever else
+//!   is lacking is a [`Hole`], to be filled from another replica.
 //! - A file is open only during one read or write, so a thread has at most one open.
 
 mod directory;
@@ -322,6 +322,33 @@ impl EventStore {
             let series = self.series.write().remove(&id);
             self.removed.lock().extend(series);
         }
+    }
+
+    /// Durably drops the partition's events from `ends` on, and all of any stream that has no end
+    /// there. Nothing from `ends` on may have been appended since the store was opened, unless the
+    /// stream is dropped whole.
+    pub fn truncate(
+        &self,
+        partition: PartitionId,
+        ends: &BTreeMap<StreamId, Offset>,
+    ) -> Result<()> {
+        for series in self.all().into_iter().filter(|series| series.id.partition == partition) {
+            let stream = series.id.stream;
+            let end = ends.get(&stream).copied().unwrap_or_default();
+            if end >= series.end() {
+                continue;
+            } else if end > series.floor() {
+                series.rewind(end)?;
+            } else {
+                // None of its events is left, and its floor would hide the new ones.
+                self.remove(|id, carrier| (id, carrier) == (stream, partition));
+                let empty = self.find_or_make(stream, partition);
+                self.resume(stream, partition, end);
+                empty.raise_floor(end);
+            }
+        }
+        self.delete_removed()?;
+        self.directory.sync()
     }
 
     /// Drops what retention allows by `now`, closes finished segments and syncs what has been

@@ -129,7 +129,10 @@ impl Series {
         let (mut floor_file, mut writer) = (self.keeper.lock(), self.writer.lock());
         *writer = None;
         let segments = self.inventory.lock().drop_before(Offset(u64::MAX));
-        self.directory.remove(segments.iter().map(|it| it.name()).chain(floor_file.take()))
+        self.directory.remove(segments.iter().map(|it| it.name()).chain(floor_file.take()))?;
+        // A truncation must be able to make the deletion durable.
+        self.directory.note_new_name();
+        Ok(())
     }
 
     /// Puts in segments those of the record batches that are lacking. It takes what the writer's

@@ -1,0 +1,143 @@
+//! Keeps replicas in agreement after an operator has trusted a disk that did forget.
+//!
+//! Raft rests on two facts that such a disk breaks: no term has two leaders, and every leader has
+//! all that was committed. The first is restored, and a breach of the second is detected.
+//!
+//! - A term's high bits are its *epoch*. A replica that leaves probation on an operator's word moves
+//!   to a new epoch, so it cannot vote in a term that it has forgotten.
+//! - Within an epoch Raft holds as usual. So entries can be lost only where a log passes from one
+//!   epoch to the next, and that is a [`Gap`].
+//! - A leader sends its log's gaps with every message. A follower that has committed an entry in one
+//!   has *diverged*. It acknowledges nothing, discards its replica, and catches up from nothing.
+//! - A checkpoint that is ahead of its log holds committed entries that a new epoch may lack. Unless
+//!   there is a leader to say otherwise, the log skips forward to it.
+
+use kore_partition::{epoch, first_term, rare};
+use raft::eraftpb::HardState;
+use raft::{INVALID_ID, StateRole};
+use serde::{Deserialize, Serialize};
+
+use super::{Log, Message, Replica, Summary, Tip};
+use crate::turn::Turn;
+use crate::wal::Record;
+
+/// The entries that a log can never hold, because it goes from `after` straight to a later epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Gap {
+    pub after: Tip,
+    /// The term of the next entry.
+    pub next_term: u64,
+}
+
+impl Gap {
+    fn contains(&self, entry: Tip) -> bool {
+        self.after < entry && entry.term < self.next_term
+    }
+}
+
+impl Replica {
+    /// The last entry in the group's state, which a checkpoint can put ahead of the log.
+    pub fn set_state_tip(&mut self, tip: Tip) {
+        self.state_tip = tip;
+    }
+
+    /// The group's state has been loaded from a checkpoint, which has this roster entry, or none.
+    pub fn set_state_roster(&mut self, entry: &[u8]) {
+        self.state_roster = postcard::from_bytes(entry).ok();
+    }
+
+    /// If so it takes no part, and its host must call [`Self::start_over`].
+    pub fn has_diverged(&self) -> bool {
+        self.diverged.is_some()
+    }
+
+    /// Looks for proof in a leader's message that we have diverged, and returns whether we have.
+    pub fn check_divergence(&mut self, message: &Message) -> bool {
+        if let Message::Raft(message) = message
+            && !message.gaps.is_empty()
+            && message.term >= self.raft.term
+            && self.knows_its_term()
+            && !self.has_diverged()
+        {
+            let (index, term) = self.raft.raft_log.commit_info();
+            let held = [Tip { term, index }, self.state_tip];
+            let is_breached = |gap: &Gap| held.iter().any(|&entry| gap.contains(entry));
+            self.diverged = message.gaps.iter().copied().find(is_breached);
+            if self.has_diverged() {
+                self.raft.become_follower(message.term, INVALID_ID);
+            }
+        }
+        self.has_diverged()
+    }
+
+    /// Whether a peer's state that ends with `entry` can be of the same history as our log.
+    pub fn can_follow_from(&self, entry: Tip) -> bool {
+        epoch(entry.term) <= epoch(self.tip().term)
+            && !self.gaps().iter().any(|gap| gap.contains(entry))
+    }
+
+    /// Discards all but the term and the vote. We have acknowledged nothing to a leader of the new
+    /// epoch, so no promise to one is broken. `saved` is as for [`Self::new`].
+    pub fn start_over(&mut self, saved: u64, turn: &mut Turn) {
+        rare!("a replica that had diverged started over");
+        let gap = self.diverged.expect("only a replica that has diverged starts over");
+        turn.node.wal.append(self.group, &Record::Diverged(gap));
+        let mut log = Log::after_divergence(gap);
+        log.ballot = HardState { commit: 0, ..self.raft.hard_state() };
+        let old = std::mem::replace(self, Self::new(self.group, log, saved, turn));
+        (self.arrival, self.announced) = (old.arrival, old.announced);
+        // A vote for a log that is as empty as ours could lose everything.
+        let floor = old.probation.and_then(|it| it.floor).unwrap_or_default().max(gap.after);
+        self.probation.as_mut().expect("a replica starts on probation").floor = Some(floor);
+        self.write_ballot(self.raft.hard_state(), turn);
+    }
+
+    /// The epoch is the time in seconds, as this disk may also have forgotten an earlier one.
+    pub(super) fn begin_epoch(&mut self, turn: &Turn) {
+        rare!("a replica began a new epoch");
+        let next = (epoch(self.raft.term) + 1).max(turn.now.wall.0 / 1000);
+        self.raft.become_follower(first_term(next), INVALID_ID);
+    }
+
+    /// Those of our log, committed or not.
+    pub(super) fn gaps(&self) -> Vec<Gap> {
+        if epoch(self.tip().term) == 0 {
+            return Vec::new();
+        }
+        self.raft.store().whole_lineage().gaps()
+    }
+
+    /// Were we to lead from a shorter log, the state would pass over our new entries as applied.
+    pub(super) fn skip_to_state(&mut self, turn: &Turn) {
+        let (state, log) = (self.state_tip, &self.raft.raft_log);
+        if state.index <= log.committed || log.match_term(state.index, state.term) {
+            return;
+        }
+        if self.is_leader() {
+            // All who elected us have forgotten too. With one replica, that needs no operator.
+            self.begin_epoch(turn);
+        }
+        if epoch(state.term) < epoch(self.raft.term)
+            && epoch(state.term) >= epoch(self.tip().term)
+            && matches!(self.raft.state, StateRole::Follower | StateRole::PreCandidate)
+            && self.leader().is_none()
+            && !self.has_diverged()
+        {
+            let mut summary = Summary { applied: state, ..self.raft.store().summary() };
+            summary.lineage.note(state);
+            summary.roster = self.state_roster.clone().unwrap_or(summary.roster);
+            if self.salvage(&summary) && summary.roster.has_voter(turn.id()) {
+                rare!("a log skipped forward to its own checkpoint");
+                self.raft.become_follower(self.raft.term, INVALID_ID);
+                self.raft.restore(summary.into());
+            }
+        }
+    }
+
+    /// Whether a leader's log has an entry of its own term where ours is committed in an older one.
+    /// Raft would acknowledge all that we have committed, without a look.
+    pub(super) fn contradicts_commit(&self, entry: Tip) -> bool {
+        let (index, term) = self.raft.raft_log.commit_info();
+        entry.index <= index && term < entry.term
+    }
+}

@@ -1,0 +1,75 @@
+//! An operator trusts a disk that did forget.
+//!
+//! That may lose acknowledged writes, which the oracle forbids. So it comes last in a run, once the
+//! history has been judged, and is held only to [`World::converge`].
+
+use std::time::Duration;
+
+use tracing::info;
+
+use crate::chance::Chance;
+use crate::oracle::Judgement;
+use crate::traffic::Traffic;
+use crate::{HostId, World};
+
+/// Long enough for the others to elect a leader in place of one that is paused.
+const ELECTION: Duration = Duration::from_millis(1200);
+
+/// A bare majority of one group commits writes. One of them forgets, the rest go away, and the
+/// operator trusts the one that forgot along with those that missed the writes.
+pub fn play(world: &mut World, traffic: &mut Traffic, chance: &mut Chance) -> Judgement {
+    let map = world.cluster.map().clone();
+    let (group, placement) = chance.pick(&map.groups().collect::<Vec<_>>());
+    let mut hosts: Vec<_> =
+        placement.replicas.iter().map(|&it| world.cluster.host_of(it)).collect();
+    let first = chance.within(0..hosts.len());
+    hosts.rotate_left(first);
+    let (trusted, away) = hosts.split_at((hosts.len() / 2 + 1).min(hosts.len()));
+    let (forgetful, lagging) = (trusted[0], &trusted[1..]);
+    info!("{forgetful} is to forget what it commits in {group}, and be trusted");
+    world.accept_loss();
+
+    traffic.run_for(chance.millis(10..500), world)?;
+    let copy = world.cluster.copy_disk(forgetful);
+    lagging.iter().for_each(|&host| world.cluster.kill(host));
+    traffic.run_for(chance.millis(500..4000), world)?;
+    for _ in 0..chance.within(0..3) {
+        let leaders = world.cluster.leaders(group);
+        leaders.iter().for_each(|&host| world.cluster.pause(host));
+        traffic.run_for(ELECTION, world)?;
+        leaders.iter().for_each(|&host| world.cluster.resume(host));
+        traffic.run_for(ELECTION, world)?;
+    }
+
+    let is_cut_off = chance.percent(30);
+    for &host in away {
+        if is_cut_off { world.cluster.isolate(host) } else { world.cluster.cut_power(host) }
+    }
+    match chance.percent(50) {
+        true => world.cluster.put_back(forgetful, &copy),
+        false => world.cluster.put_back_log(forgetful, &copy),
+    }
+    trusted.iter().for_each(|&host| world.cluster.start(host));
+    traffic.run_for(chance.millis(100..1000), world)?;
+    trust(world, trusted);
+    traffic.run_for(chance.millis(50..4000), world)?;
+
+    // Those that kept the lost writes return, and are not left to catch up in peace.
+    world.cluster.network.heal();
+    away.iter().for_each(|&host| world.cluster.start(host));
+    for _ in 0..chance.within(0..4) {
+        traffic.run_for(chance.millis(50..1500), world)?;
+        let host = chance.pick(&hosts);
+        world.cluster.cut_power(host);
+        world.cluster.start(host);
+    }
+    world.converge()
+}
+
+fn trust(world: &mut World, hosts: &[HostId]) {
+    for &host in hosts {
+        if world.cluster[host].process().is_some() {
+            world.cluster.trust_disk(host);
+        }
+    }
+}
