@@ -19,6 +19,20 @@ With KafkaJS 2.2.4 behind a proxy that dropped one answer, four of five sends fa
 
 Now all five succeed, once each, including one whose retry came after the window.
 
+At `42d31a4`, 16 KafkaJS producers wrote to three nodes of a debug build for 90 s, through 20 kills and
+pauses, with an ID window of 3 s. We noted the sequence number under which each record was sent.
+
+| each `send` went to | stored | duplicates | lost | sends refused |
+|---|--:|--:|--:|--:|
+| one partition | 68,979 | 0 | 0 | 0 |
+| three partitions | 35,625 | 38 | 0 | 25,126 |
+
+We had expected the second row to be clean too. Every duplicate had been sent under two sequence numbers,
+and every refusal was of a number that had already been sent with other records. After a partial failure
+KafkaJS winds back the numbers of all partitions in the request, and retries by broker and not by partition.
+Appending such records would unwedge it, but would also append any retry whose contents had changed. So
+they stay refused, and the documentation says how to avoid it.
+
 ## Producers that were forgotten
 
 A producer's row expires after an idle day. A record batch that finds no row and does not start at 0 is
