@@ -87,7 +87,7 @@ impl<H: Host, W: AsyncWrite + Unpin> Connection<H, W> {
             Body::Produce(it) => return self.produce(head.clone(), it, claim).await,
             Body::ApiVersions => api_versions(head),
             Body::InitProducerId(it) => {
-                Response::new(head, &broker.issuer.issue(broker.host.id(), it))
+                Response::new(head, &broker.issuer.issue(broker.host.id(), broker.host.now(), it))
             }
             Body::Fetch(it) => self.session.fetch(broker, head, it, claim).await,
             Body::ListOffsets(it) => Response::new(head, &broker.list_offsets(it).await),

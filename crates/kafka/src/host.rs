@@ -18,6 +18,9 @@ pub trait Host: Send + Sync + 'static {
 
     fn id(&self) -> NodeId;
 
+    /// Cluster time, which unlike a wall clock does not jump.
+    fn now(&self) -> Timestamp;
+
     fn map(&self) -> Arc<ClusterMap>;
 
     /// A map with every amendment made before the call, unless the control group is too slow.

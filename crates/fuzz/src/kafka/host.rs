@@ -45,6 +45,10 @@ impl Host for RigHost {
         NODE
     }
 
+    fn now(&self) -> Timestamp {
+        self.rig.lock().wall()
+    }
+
     fn map(&self) -> Arc<ClusterMap> {
         self.rig.lock().map.clone()
     }

@@ -3,10 +3,10 @@
 //! From the top: a zero bit, 31 bits for the second of issue, 12 for the node and 20 that count.
 
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
-use kore_model::NodeId;
+use kore_model::{NodeId, Timestamp};
 
 use crate::failure::Failure;
 
@@ -22,27 +22,27 @@ impl Issuer {
         Self(rand::random::<u32>().into())
     }
 
-    pub fn issue(&self, node: NodeId, request: InitProducerIdRequest) -> InitProducerIdResponse {
+    pub fn issue(
+        &self,
+        node: NodeId,
+        now: Timestamp,
+        request: InitProducerIdRequest,
+    ) -> InitProducerIdResponse {
         let answer = InitProducerIdResponse::default();
         if request.transactional_id.is_some() {
             return answer.with_error_code(Failure::no_transactions().code.code());
         }
         let serial = node.0 % NODES * SERIALS + self.0.fetch_add(1, Relaxed) % SERIALS;
-        answer.with_producer_id(((second() << 32 | u64::from(serial)) as i64).into())
+        answer.with_producer_id(((second(now) << 32 | u64::from(serial)) as i64).into())
     }
 }
 
 /// Zero if the issuer's clock was ahead of ours.
-pub fn age(producer: i64) -> Duration {
-    let seconds = second().wrapping_sub(producer as u64 >> 32) % SECONDS;
+pub fn age(producer: i64, now: Timestamp) -> Duration {
+    let seconds = second(now).wrapping_sub(producer as u64 >> 32) % SECONDS;
     Duration::from_secs(if seconds < SECONDS / 2 { seconds } else { 0 })
 }
 
-#[cfg(test)]
-pub fn issued(ago: Duration) -> i64 {
-    ((second().wrapping_sub(ago.as_secs()) % SECONDS) << 32) as i64
-}
-
-pub fn second() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() % SECONDS
+pub fn second(now: Timestamp) -> u64 {
+    now.0 / 1000 % SECONDS
 }

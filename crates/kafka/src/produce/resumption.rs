@@ -90,7 +90,7 @@ impl<H: Host> Broker<H> {
         let (key, state) = (ResumePoint::key(producer), ProducerState::before(stamp));
         let old = self.get(key.clone(), timeout).await?;
         let decoded = old.clone().and_then(ResumePoint::decode);
-        let point = ResumePoint::after(decoded, stamp, identity::second())?;
+        let point = ResumePoint::after(decoded, stamp, identity::second(self.host.now()))?;
         let mut batch = Batch::new()
             .expect(producer.clone(), Expect::Absent)
             .expect(key.clone(), old.map_or(Expect::Absent, Expect::Value))

@@ -15,7 +15,7 @@ use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::ResponseError as Code;
 use kore_model::{
     Batch, Catalog, Event, Expect, Invalid, Key, Offset, PRODUCERS, Refusal, Rejection, Request,
-    RequestId, Response,
+    RequestId, Response, Timestamp,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -132,12 +132,14 @@ impl Stamp {
 
     /// A producer that is told of a gap, or that it is unknown, may number anew all that it has in
     /// flight, though some of that has committed. So one that is only early is told to try again.
-    fn turn(&self, progress: Option<Progress>, baton: Baton) -> Result<Turn, Code> {
+    fn turn(&self, progress: Option<Progress>, baton: Baton, now: Timestamp) -> Result<Turn, Code> {
         let Some(Progress { next, .. }) = progress.filter(|it| it.epoch == self.epoch) else {
             return match progress {
                 Some(other) if other.epoch > self.epoch => Err(Code::InvalidProducerEpoch),
                 _ if self.first == 0 => Ok(Turn::Due),
-                None if identity::age(self.producer) > YOUTH && !self.follows_failure(baton) => {
+                None if identity::age(self.producer, now) > YOUTH
+                    && !self.follows_failure(baton) =>
+                {
                     Ok(Turn::Forgotten)
                 }
                 _ => Err(EARLY),
@@ -194,7 +196,7 @@ impl<H: Host> Broker<H> {
             Some(state) => Some(state),
             None => self.get(key.clone(), timeout).await?.and_then(ProducerState::decode),
         };
-        let turn = stamp.turn(state.map(|it| it.progress), baton)?;
+        let turn = stamp.turn(state.map(|it| it.progress), baton, self.host.now())?;
         if turn == Turn::Forgotten {
             state = Some(Box::pin(self.resume(&key, stamp, timeout)).await?);
         }
@@ -286,7 +288,11 @@ mod tests {
 
     fn turn(epoch: i16, first: u32, reached: u32) -> Result<Turn, Code> {
         let progress = Progress { epoch: 1, next: reached };
-        Stamp { producer: 7, epoch, first, count: 10 }.turn(Some(progress), Baton::Fresh)
+        Stamp { producer: 7, epoch, first, count: 10 }.turn(
+            Some(progress),
+            Baton::Fresh,
+            Timestamp(0),
+        )
     }
 
     #[test]
@@ -306,12 +312,12 @@ mod tests {
 
     #[test]
     fn an_old_producer_may_have_been_forgotten_unless_it_has_an_earlier_one_to_send_again() {
-        let producer = identity::issued(PRODUCER_LIFETIME);
+        let (producer, now) = (7, Timestamp(0) + PRODUCER_LIFETIME);
         let nth = |n: u32| Stamp { producer, epoch: 1, first: 10 * n, count: 10 };
-        let after = |failed| nth(2).turn(None, Baton::dropped(nth(failed)));
+        let after = |failed| nth(2).turn(None, Baton::dropped(nth(failed)), now);
         assert_eq!([0, 1].map(after), [const { Err(EARLY) }; 2]);
         assert_eq!([2, 3].map(after), [const { Ok(Turn::Forgotten) }; 2]);
-        assert_eq!(nth(2).turn(None, Baton::Fresh), Ok(Turn::Forgotten));
+        assert_eq!(nth(2).turn(None, Baton::Fresh, now), Ok(Turn::Forgotten));
     }
 
     #[test]

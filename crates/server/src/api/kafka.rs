@@ -32,6 +32,10 @@ impl Host for KafkaHost {
         self.0.node.id
     }
 
+    fn now(&self) -> Timestamp {
+        self.0.node.view.now()
+    }
+
     fn map(&self) -> Arc<ClusterMap> {
         self.0.node.view.map()
     }
