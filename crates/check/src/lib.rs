@@ -17,6 +17,7 @@ mod cycles;
 mod groups;
 mod history;
 mod keys;
+mod lifetimes;
 mod operations;
 mod porcupine;
 pub mod record;
@@ -64,6 +65,7 @@ pub fn check(history: &History) -> Result<Report, Error> {
         scope.spawn(|_| availability::check(history, operations, findings));
         scope.spawn(|_| counters::check(keys, operations, findings));
         scope.spawn(|_| cycles::check(chains, operations, findings));
+        scope.spawn(|_| lifetimes::check(history, chains, operations, findings));
         scope.spawn(|_| logs.check(chains, operations, findings));
         scope.spawn(|_| groups::check(history, logs, operations, findings));
         scope.spawn(|_| coverage::check(keys, logs, operations, findings));

@@ -45,6 +45,8 @@ pub enum Anomaly {
     FalseRejection,
     #[display("a key went before its TTL")]
     ExpiredEarly,
+    #[display("a key outlived its TTL")]
+    OutlivedTtl,
     #[display("a counter is not the sum of its adds, or broke a bound")]
     WrongSum,
     #[display("a write committed without a majority")]

@@ -12,7 +12,7 @@ use crate::story::{SECOND, Story, TERMS};
 /// Serial calls, stretched at random until they overlap, with some answers lost.
 fn busy_story(seed: u64, calls: u64) -> Story {
     let mut rng = StdRng::seed_from_u64(seed);
-    let mut story = Story::new();
+    let (mut story, mut with_ttl) = (Story::new(), Vec::new());
     for n in 0..calls {
         let group = n / 200;
         let [a, b] = [0, 2].map(|base| format!("k{group}.{}", base + rng.random_range(0..2)));
@@ -21,7 +21,10 @@ fn busy_story(seed: u64, calls: u64) -> Story {
         let call = match rng.random_range(0..13) {
             0 => story.run(&format!("{a}={n} {b}={n} 0:x{n} 1:y{n}")),
             1 => story.run(&format!("{a}@{version} {a}={n} 0:x{n}")),
-            2 => story.run(&format!("!{a} {a}={n}~ {b}?")),
+            2 => {
+                with_ttl.push(n.to_string());
+                story.run(&format!("!{a} {a}={n}~ {b}?"))
+            }
             3 => story.run(&format!("-{a} 1:x{n}")),
             4 => story.run(&format!("{a}={n}")),
             5 => story.run(&format!("{a}? {b}?")),
@@ -38,6 +41,10 @@ fn busy_story(seed: u64, calls: u64) -> Story {
         if rng.random_ratio(1, 20) {
             call.answer = Answer::Unknown;
         }
+    }
+    // The final reads come long after these have expired.
+    for (_, row) in story.table.iter_mut().filter(|(key, _)| key.starts_with('k')) {
+        row.take_if(|row| with_ttl.iter().any(|value| *value == row.value));
     }
     story
 }

@@ -1,5 +1,5 @@
 use kore_check::Anomaly::*;
-use kore_check::record::{Answer, Rejection, Row};
+use kore_check::record::{Answer, Condition, Rejection, Request, Row};
 
 use crate::story::{SECOND, Story};
 
@@ -167,6 +167,51 @@ fn a_second_winner_after_the_ttl_is_legal() {
     story.now += 10 * SECOND;
     story.force("!a a=2~");
     story.passes();
+}
+
+#[test]
+fn a_key_that_batches_find_after_its_ttl() {
+    for words in ["a==1 b=2", "a? b=2", "!a b=2"] {
+        let mut story = with_a_key_that_is_overdue_by(3 * SECOND);
+        story.run(words);
+        expire(story).shows(OutlivedTtl);
+    }
+}
+
+#[test]
+fn a_key_that_is_only_expected_present_after_its_ttl() {
+    let mut story = with_a_key_that_is_overdue_by(3 * SECOND);
+    let Request::Batch(batch) = &mut story.run("b=2").request else { unreachable!() };
+    batch.conditions.push(Condition::Present("a".into()));
+    expire(story).shows(OutlivedTtl);
+}
+
+#[test]
+fn a_key_that_a_get_finds_long_after_its_ttl() {
+    let mut story = with_a_key_that_is_overdue_by(6 * SECOND);
+    story.get("a");
+    expire(story).shows(OutlivedTtl);
+}
+
+#[test]
+fn a_key_that_is_found_just_after_its_ttl_is_legal() {
+    let mut story = with_a_key_that_is_overdue_by(SECOND);
+    story.run("a==1 b=2");
+    expire(story).passes();
+}
+
+/// So that the final reads do not find the key.
+fn expire(mut story: Story) -> Story {
+    story.set("a", None);
+    story
+}
+
+fn with_a_key_that_is_overdue_by(span: u64) -> Story {
+    let mut story = Story::new();
+    story.run("a=1~");
+    story.get("a");
+    story.now += 10 * SECOND + span;
+    story
 }
 
 #[test]

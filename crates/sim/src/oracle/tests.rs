@@ -137,6 +137,20 @@ fn a_key_expires_late_and_for_good() {
 }
 
 #[test]
+fn a_batch_must_not_find_a_key_long_after_its_ttl() {
+    for (sent, is_sound) in [(1500, true), (2500, false)] {
+        let mut story = Story::new();
+        let lease = Batch::new().put_with_ttl(key("a"), "mine", Duration::from_secs(1));
+        story.batch(lease, 100, 110, wrote(&[1], &[]));
+        let expires = Some(wall_clock(Time::from_millis(1105)));
+        story.get("a", 200, 201, row("mine", 1).map(|row| Row { expires, ..row }));
+        let work = Batch::new().expect(key("a"), Expect::Version(Version(1))).put(key("b"), "x");
+        story.batch(work, sent, sent + 1, wrote(&[2], &[]));
+        assert_eq!(story.is_sound(), is_sound);
+    }
+}
+
+#[test]
 fn only_a_slow_clock_excuses_running_an_id_after_its_window() {
     let mut shape = Shape { wrong_clock: true, ..Shape::plain(3, 1) };
     shape.settings.id_window = Duration::from_secs(1);

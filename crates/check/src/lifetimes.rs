@@ -1,0 +1,52 @@
+//! A key goes soon after its TTL, however busy it is.
+//!
+//! A TTL counts from when the put is applied, which may be after it was acknowledged. It has surely
+//! been applied once anybody has seen it.
+
+use crate::History;
+use crate::chain::Chain;
+use crate::keys::Write;
+use crate::operations::{OpId, Operation, Operations, Saw};
+use crate::record::{Change, Micros};
+use crate::report::{Findings, found};
+
+/// A get goes through no log, so it finds a row until a leader has swept it. This is for how long
+/// the cluster must have been free of faults to have done that.
+const SWEEP: Micros = 3_000_000;
+
+pub fn check(history: &History, chains: &[Chain], operations: &Operations, findings: &Findings) {
+    for chain in chains {
+        for write in &chain.key.writes {
+            let Change::Put { ttl: Some(ttl), .. } = write.change else { continue };
+            let readers: Vec<_> =
+                readers(chain, write, operations).map(|id| &operations[id]).collect();
+            let Some(applied) = readers.iter().map(|reader| reader.known).min() else { continue };
+            // The cluster's clock may be off at either end of the lifetime.
+            let over = applied.saturating_add(ttl + 2 * history.terms.tolerance);
+            for reader in readers.into_iter().filter(|reader| is_late(reader, over, history)) {
+                let (key, writer) = (chain.key.name, &operations[write.op]);
+                found!(findings, OutlivedTtl, "{reader} found {key}, of {writer}, after {over}");
+            }
+        }
+    }
+}
+
+fn is_late(reader: &Operation, over: Micros, history: &History) -> bool {
+    if reader.batch().is_some() {
+        return reader.sent > over;
+    }
+    let calm_from = reader.sent.saturating_sub(SWEEP);
+    let mut faults = history.faults.iter();
+    calm_from > over && faults.all(|fault| fault.until < calm_from || fault.from > reader.known)
+}
+
+/// Those that certainly saw this write. A bare "present" counts if no other write can explain it.
+fn readers(chain: &Chain, write: &Write, operations: &Operations) -> impl Iterator<Item = OpId> {
+    let link = chain.links.iter().find(|link| link.writer == Some(write.op));
+    let others = chain.key.writes.iter().filter(|other| other.op != write.op);
+    let alone_until = others.map(|other| operations[other.op].sent).min().unwrap_or(Micros::MAX);
+    let bare = chain.key.sights.iter().filter(move |&&(id, saw)| {
+        saw == Saw::Present { version: None, value: None } && operations[id].known < alone_until
+    });
+    link.into_iter().flat_map(|link| link.readers.iter().copied()).chain(bare.map(|&(id, _)| id))
+}
