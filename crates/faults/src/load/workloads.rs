@@ -3,7 +3,7 @@
 //! A workload gives up with `None` when a read that it needs goes unanswered.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use kore_model::{Add, Batch, Condition, Expect, Key, Row, StreamPartition};
 use rand::Rng;
@@ -214,6 +214,9 @@ async fn watch_a_commit(actor: &mut Actor) -> Option<()> {
 
 /// Claims that expire, and are fought over as soon as they do.
 async fn take_lease(actor: &mut Actor) -> Option<()> {
+    if actor.chance(1) {
+        return work_under_a_lease(actor).await;
+    }
     let name = format!("lease/{}.{}", actor.era(30), actor.below(24));
     let (key, ttl) = (actor.key(name), Duration::from_millis(2000 + actor.below(6000)));
     if actor.chance(50) {
@@ -221,6 +224,20 @@ async fn take_lease(actor: &mut Actor) -> Option<()> {
     }
     let claim = Batch::new().expect(key.clone(), Expect::Absent);
     actor.commit(claim.put_with_ttl(key, actor.value(), ttl)).await.map(drop)
+}
+
+/// One batch after another depends on a lease, so that its lock is hardly ever free.
+async fn work_under_a_lease(actor: &mut Actor) -> Option<()> {
+    const TTL: Duration = Duration::from_millis(500);
+    let label = actor.clients.label();
+    let [lease, work] = ["lease", "work"].map(|kind| actor.key(format!("busy-{kind}/{label}")));
+    actor.commit(Batch::new().put_with_ttl(lease.clone(), actor.value(), TTL)).await?;
+    let began = Instant::now();
+    while began.elapsed() < 10 * TTL {
+        let batch = Batch::new().put(work.clone(), actor.value());
+        actor.commit(batch.expect(lease.clone(), Expect::Present)).await?;
+    }
+    Some(())
 }
 
 async fn append_at_end(actor: &mut Actor) -> Option<()> {

@@ -80,6 +80,8 @@ pub enum Scenario {
     WrongClock,
     /// The same with another node away, so that the wrong clock may not be outvoted
     TwoClocks,
+    /// Make most clocks or all jump by seconds to days, and restart nodes meanwhile
+    ClockJump,
 }
 
 /// How a node comes to have forgotten.
@@ -108,7 +110,7 @@ impl Scenario {
             | Self::SlowDisks
             | Self::GrownDisk
             | Self::FullDisk => lab.is_enclosed,
-            Self::WrongClock | Self::TwoClocks => lab.has_clocks(),
+            Self::WrongClock | Self::TwoClocks | Self::ClockJump => lab.has_clocks(),
             _ => true,
         }
     }
@@ -195,6 +197,7 @@ impl Scenario {
                 }
             }
             Self::TwoClocks => return two_clocks(lab, [a, b]).await,
+            Self::ClockJump => return jump_clocks(lab, a).await,
         }
         // Now and then for longer than any timeout, and than the ID window.
         let most_ms = if lab.rng.random_ratio(1, 10) { 25_000 } else { 4000 };
@@ -354,6 +357,28 @@ async fn wrong_clock(lab: &mut Lab, node: usize) -> Result<()> {
     let seconds = pick(lab, &[-1, 1]) * pick(lab, &[3, 10, 100, 3600, 86_400]);
     lab.set_clock(node, seconds)?;
     pause(lab, 3000, 3000).await
+}
+
+/// One bad source of time misleads a majority. Service must not even pause, and the history is held
+/// to the true time throughout.
+async fn jump_clocks(lab: &mut Lab, first: usize) -> Result<()> {
+    let seconds = pick(lab, &[-1, 1, 1]) * pick(lab, &[5, 100, 3600, 8 * 86_400]);
+    let count = pick(lab, &[lab.nodes() / 2 + 1, lab.nodes()]);
+    (first..first + count).try_for_each(|node| lab.set_clock(node % lab.nodes(), seconds))?;
+    pause(lab, 3000, 3000).await?;
+    lab.expect_service().await?;
+    match lab.rng.random_range(0..3) {
+        0 => restart_in_turn(lab).await?,
+        1 => {
+            lab.kill_all()?;
+            (0..lab.nodes()).try_for_each(|node| lab.revive(node))?;
+        }
+        _ => {}
+    }
+    lab.expect_service().await?;
+    (0..lab.nodes()).try_for_each(|node| lab.set_clock(node, 0))?;
+    // Until the clocks have jumped back.
+    pause(lab, 2000, 2000).await
 }
 
 async fn two_clocks(lab: &mut Lab, [wrong, away]: [usize; 2]) -> Result<()> {
