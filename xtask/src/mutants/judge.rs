@@ -13,7 +13,7 @@ pub enum Judge {
     Story(String),
     /// A scenario of the commit protocol's model.
     Model(String),
-    /// A test in `old_disk.rs`, `catch_up.rs` or `groups.rs`, in `crates/sim/tests`.
+    /// A test in `old_disk.rs`, `catch_up.rs`, `groups.rs` or `clocks.rs`, in `crates/sim/tests`.
     Trap(String),
     /// A unit test of `crates/node`.
     Unit(String),
@@ -49,9 +49,10 @@ impl Judge {
         match self {
             Self::Story(name) => protocol(format!("stories::{name}")),
             Self::Model(name) => protocol(format!("model::scenarios::{name}")),
-            Self::Trap(name) => {
-                test("--release -p kore-sim --test old_disk --test catch_up --test groups", name)
-            }
+            Self::Trap(name) => test(
+                "--release -p kore-sim --test old_disk --test catch_up --test groups --test clocks",
+                name,
+            ),
             Self::Unit(name) => test("-p kore-node --lib", name),
             Self::Seeds(seeds) => {
                 let target = "--release -p kore-sim";
