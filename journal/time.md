@@ -1,5 +1,7 @@
 # Time, when a clock may be wrong
 
+This is about one wrong clock. [cluster-time.md](cluster-time.md) builds on it, for when most are.
+
 ## The problem
 
 TTLs and the memory of request IDs need wall time, in a log that every replica applies alike. So

@@ -1,0 +1,52 @@
+# Cluster time runs with the monotonic clocks
+
+**Decision.** Entries are stamped with a time that starts from the wall clocks and then runs with the
+monotonic ones. Wall clocks within 10 s pull it by 1 ms a second, and others not at all. A restart takes
+it from the machine's uptime or from peers. Only after every machine has rebooted are the wall clocks
+asked again, and a long stop then needs `kore cluster accept-clocks`.
+
+## The problem
+
+Stamps were the [vote of the wall clocks](time.md), and the time in a log only rises. An independent
+review of `aa64b0d` set two clocks of three an hour ahead for 3 s: every generated request ID was "too
+old" from then on. With all three 8 days ahead for 4 s, retention deleted the streams. A jump back, which
+we then tried in the simulator, refused every ID as being from the future.
+
+## Options
+
+None of these was measured: they differ in what they lose, not in speed.
+
+1. **Let log time go back** when the clocks do. Forgotten IDs could then run twice, and deleted events
+   stay deleted.
+2. **Stop serving** while the clocks disagree with the monotonic clock. Safe, but a bad NTP source is then
+   an outage, when the node knows the time perfectly well.
+3. **Limit the step between two entries of a log.** An idle partition cannot tell a jump from a quiet
+   hour, and retention does not go through a log.
+4. **Keep time by the monotonic clocks, and vote on that.** Chosen. The vote is needed because a paused
+   virtual machine's monotonic clock stands still.
+
+## Restarts
+
+A monotonic clock ends with its process, so each heartbeat's log record also holds cluster time, the boot
+ID and the uptime. That measures any stop without a reboot. A node that did reboot asks its peers.
+
+If all have rebooted, a long stop and a fast clock look the same. Stamps were already intervals, so the
+doubt is simply stamped: lifetimes end by the saved time, and start by the wall clocks. Writes go on, and
+nothing goes early in either case. The price is that everything lasts longer, request IDs included. So a
+stop of 30 s is believed at once, and one under an hour after five steady minutes. A clock that is set to
+another time zone is at least an hour off.
+
+## What we got wrong on the way
+
+- **Accepting the clocks would have deleted fresh events.** After a stop of 8 days, events carry the old
+  time until the operator's word, and would then look 8 days old. So retention does not count a leap
+  until one whole retention period after it (`SkippedTime`).
+- **Taking the peers' bounds makes time creep.** A reading is up to a round trip wide, so two nodes could
+  push each other forward. A node only ever moves to the nearer end of its peers' bounds.
+
+## Still open
+
+Clocks that are wrong at the founding are believed. Clients would get through that if they dated their
+IDs by cluster time. A key that is put while cluster time holds against clocks that turn out to be right
+loses the difference when they are accepted. Starting its TTL by the wall clocks would avoid that, but
+then a jump of 3 s would leave leases that last for days.
