@@ -1,8 +1,9 @@
 //! Which cluster a command talks to.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
-use kore_client::Client;
+use kore_client::{Client, Error};
 
 use crate::discovery;
 use crate::failure::{Failure, Kind};
@@ -20,6 +21,18 @@ pub struct Connection {
     #[arg(long, value_name = "TIME", default_value = "5s", value_parser = humantime::parse_duration)]
     #[arg(global = true, help_heading = "Global options")]
     pub timeout: Duration,
+    /// Use TLS, and trust the certificate authority in this file
+    #[arg(
+        long,
+        env = "KORE_CA",
+        value_name = "FILE",
+        global = true,
+        help_heading = "Global options"
+    )]
+    ca: Option<PathBuf>,
+    /// Log in with the token in this file [default: KORE_TOKEN, or the file KORE_TOKEN_FILE]
+    #[arg(long, value_name = "FILE", global = true, help_heading = "Global options")]
+    token_file: Option<PathBuf>,
 }
 
 impl Connection {
@@ -30,12 +43,24 @@ impl Connection {
     }
 
     pub async fn open_at(&self, servers: Vec<String>) -> Result<Client, Failure> {
-        Client::builder().timeout(self.timeout).connect(servers).await.map_err(|error| {
-            Failure::new(Kind::Refused, format!("cannot reach a cluster: {error}"))
+        let builder = Client::builder().timeout(self.timeout).with_env()?;
+        let builder = builder.with_files(self.ca.clone(), self.token_file.clone())?;
+        builder.connect(servers).await.map_err(|error| match error {
+            Error::Refused(refusal) => Failure::refused(&refusal, "Nothing was sent."),
+            _ => {
+                let failure = Failure::new(
+                    Kind::Refused,
+                    format!("cannot reach a cluster: {error}"),
+                )
                 .advise("Nothing was sent.")
                 .advise(
                     "Name a node with --servers or KORE_SERVERS, or start some with `kore dev`.",
-                )
+                );
+                match self.ca {
+                    None => failure.advise("A secured cluster also needs --ca and a token."),
+                    Some(_) => failure,
+                }
+            }
         })
     }
 }

@@ -5,6 +5,7 @@
 
 mod batch;
 mod bench;
+mod certs;
 mod cluster;
 mod connection;
 mod dev;
@@ -18,6 +19,7 @@ mod output;
 mod serve;
 mod stream;
 mod table;
+mod user;
 
 use std::process::ExitCode;
 
@@ -66,7 +68,8 @@ enum Command {
     /// Run one node of a cluster
     #[command(after_help = "\
 Examples:
-  kore serve --listen 10.0.0.1:7420 --seeds 10.0.0.1:7420,10.0.0.2:7420,10.0.0.3:7420
+  kore serve --listen 10.0.0.1:7420 --seeds 10.0.0.1:7420,10.0.0.2:7420,10.0.0.3:7420 \\
+    --certs certs/10.0.0.1
   kore serve --config kore.toml")]
     Serve(Box<kore_server::ServeArgs>),
     /// Create tables, and read and write their keys
@@ -82,6 +85,15 @@ Examples:
     /// Look after a cluster
     #[command(after_help = "Example:\n  kore cluster status --servers 10.0.0.1:7420")]
     Cluster(Noun<cluster::Verb>),
+    /// Look after users, their tokens and their rights
+    #[command(
+        after_help = "Example:\n  kore user create gateway --grant 'read,write:table:orders*'"
+    )]
+    User(Noun<user::Verb>),
+    /// Make the certificates that secure a cluster
+    #[command(subcommand)]
+    #[command(after_help = "Example:\n  kore certs create certs 10.0.0.1 10.0.0.2 10.0.0.3")]
+    Certs(certs::Verb),
     /// Measure a cluster, and verify its answers
     #[command(subcommand, after_help = "Example:\n  kore bench orders --local 3 --rate 10000")]
     Bench(bench::Job),
@@ -114,6 +126,8 @@ impl Command {
             Self::Batch(args) => block_on(args.run(output)),
             Self::Group(noun) => block_on(noun.verb.run(&noun.connection, output)),
             Self::Cluster(noun) => block_on(noun.verb.run(&noun.connection, output)),
+            Self::User(noun) => block_on(noun.verb.run(&noun.connection, output)),
+            Self::Certs(verb) => verb.run(output),
             Self::Bench(job) => block_on(job.run(output)),
         }
     }

@@ -11,7 +11,7 @@ use kore_model::{Name, NodeId, Response, Retention, Stream, StreamPartition, Tim
 use kore_wire::{Leadership, NodeStatus};
 
 use crate::policy::Task;
-use crate::transport::{Connection, Target};
+use crate::transport::Connection;
 use crate::{Client, Error};
 
 /// So that one frozen node does not hold up the status of the rest for a whole timeout.
@@ -114,36 +114,40 @@ impl Client {
 
     /// Fails if the member's address leads to another node, or to another cluster.
     pub async fn member_status(&self, map: &ClusterMap, node: NodeId) -> Result<NodeStatus, Error> {
-        Connection::ask(Target::member(map, node), self.timeout, Connection::node_status).await
+        Connection::ask(self.driver.member(map, node), self.timeout, Connection::node_status).await
     }
 
     /// Of whichever node is at the address.
     pub async fn node_status(&self, address: &str) -> Result<NodeStatus, Error> {
-        Connection::ask(Target::any(address), self.timeout, Connection::node_status).await
+        Connection::ask(self.driver.any(address), self.timeout, Connection::node_status).await
     }
 
     /// Its recent load, its hot keys and the lag of the groups that it coordinates.
     pub async fn node_activity(&self, address: &str) -> Result<kore_wire::pb::NodeActivity, Error> {
-        Connection::ask(Target::any(address), self.timeout, Connection::node_activity).await
+        Connection::ask(self.driver.any(address), self.timeout, Connection::node_activity).await
     }
 
     /// Who that node believes to lead the groups of which it has replicas.
     pub async fn leaders_at(&self, address: &str) -> Result<Vec<Leadership>, Error> {
         let description =
-            Connection::ask(Target::any(address), self.timeout, |node| node.describe(u64::MAX));
+            Connection::ask(self.driver.any(address), self.timeout, |node| node.describe(u64::MAX));
         Ok(description.await?.leaders)
     }
 
     /// Has the node set cluster time to the wall clocks, and tell the others. Keys and request IDs
     /// expire as if the difference had passed.
     pub async fn accept_clocks(&self, node: NodeId) -> Result<(), Error> {
-        Connection::ask(Target::member(&self.map(), node), self.timeout, Connection::accept_clocks)
-            .await
+        Connection::ask(
+            self.driver.member(&self.map(), node),
+            self.timeout,
+            Connection::accept_clocks,
+        )
+        .await
     }
 
     /// Vouches that the node's disk is not an old copy. If it is, acknowledged writes can be lost.
     pub async fn trust_disk(&self, address: &str) -> Result<(), Error> {
-        Connection::ask(Target::any(address), self.timeout, Connection::trust_disk).await
+        Connection::ask(self.driver.any(address), self.timeout, Connection::trust_disk).await
     }
 
     /// What creating and dropping are made of.

@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, Token};
 use kore_model::Invalid;
+use kore_tls::Connector;
 use kore_wire::{DEFAULT_TIMEOUT, Description};
 use rand::seq::SliceRandom;
 
 use crate::driver::Driver;
-use crate::transport::{Connection, Target};
+use crate::transport::{Connection, Credentials, Target};
 use crate::{Client, Error};
 
 /// How long a seed has to itself before the next is tried as well.
@@ -20,18 +21,31 @@ const HEAD_START: Duration = Duration::from_millis(250);
 #[derive(Clone, Debug)]
 pub struct Builder {
     timeout: Duration,
+    credentials: Credentials,
 }
 
 impl Default for Builder {
     fn default() -> Self {
-        Self { timeout: DEFAULT_TIMEOUT }
+        Self { timeout: DEFAULT_TIMEOUT, credentials: Credentials::default() }
     }
 }
 
 impl Builder {
     /// How long each call may take, retries included. The default is 5 seconds.
     pub fn timeout(self, timeout: Duration) -> Self {
-        Self { timeout }
+        Self { timeout, ..self }
+    }
+
+    /// For a secured cluster: `Connector::trusting("ca.crt")`.
+    pub fn tls(mut self, connector: Connector) -> Self {
+        self.credentials.connector = connector;
+        self
+    }
+
+    /// The token to log in with. It is sent only over [`Self::tls`].
+    pub fn token(mut self, token: impl Into<Token>) -> Self {
+        self.credentials.token = Some(token.into());
+        self
     }
 
     /// Learns the cluster's map from any one of the seeds, each a `host:port`. It fails as soon
@@ -50,19 +64,25 @@ impl Builder {
 
     /// For a caller that has the map already. It must be inside a Tokio runtime.
     pub fn with_map(self, map: Arc<ClusterMap>) -> Client {
-        Client { driver: Driver::start(map), timeout: self.timeout }
+        Client { driver: Driver::start(map, Arc::new(self.credentials)), timeout: self.timeout }
     }
 
     async fn describe(&self, mut seeds: Vec<String>) -> Result<Description, Error> {
+        let credentials = Arc::new(self.credentials.clone());
         seeds.shuffle(&mut rand::rng());
         let mut failure = Invalid::Malformed("no address to connect to was given".into()).into();
         let (mut untried, mut asked) = (seeds.iter(), FuturesUnordered::new());
         loop {
-            let ask =
-                |seed| Connection::ask(Target::any(seed), self.timeout, |node| node.describe(0));
+            let ask = |seed| {
+                Connection::ask(Target::any(seed, credentials.clone()), self.timeout, |node| {
+                    node.describe(0)
+                })
+            };
             asked.extend(untried.next().map(String::as_str).map(ask));
             match tokio::time::timeout(HEAD_START, asked.next()).await {
                 Ok(Some(Ok(description))) => return Ok(description),
+                // A refused token says more than a seed that is down.
+                Ok(Some(Err(_))) if failure == Invalid::Unauthenticated.into() => {}
                 Ok(Some(Err(error))) => failure = error,
                 Ok(None) => return Err(failure),
                 Err(_still_waiting) => {}

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use crate::policy::{Dispatcher, Effect, Input, Task};
-use crate::transport::{Connection, Link, Report, Target};
+use crate::transport::{Connection, Credentials, Link, Report, Target};
 
 /// How often a client asks for news unprompted. Otherwise, if it were idle while every node that it
 /// knows was removed, it would be lost.
@@ -32,6 +32,7 @@ thread_local! {
 pub struct Driver {
     state: Mutex<State>,
     origin: tokio::time::Instant,
+    credentials: Arc<Credentials>,
     myself: Weak<Self>,
 }
 
@@ -49,7 +50,7 @@ struct State {
 struct LinkId(u64);
 
 impl Driver {
-    pub fn start(map: Arc<ClusterMap>) -> Arc<Self> {
+    pub fn start(map: Arc<ClusterMap>, credentials: Arc<Credentials>) -> Arc<Self> {
         let (alarm, settings) = watch::channel(None);
         let state = State {
             dispatcher: Dispatcher::new(map, rand::random()),
@@ -58,8 +59,23 @@ impl Driver {
             alarm: (None, alarm),
         };
         let origin = tokio::time::Instant::now();
-        Arc::new_cyclic(|myself| Self { state: Mutex::new(state), origin, myself: myself.clone() })
-            .ringing(settings)
+        Arc::new_cyclic(|myself| Self {
+            state: Mutex::new(state),
+            origin,
+            credentials,
+            myself: myself.clone(),
+        })
+        .ringing(settings)
+    }
+
+    /// The node of the map, and no other that may be at its address.
+    pub fn member(&self, map: &ClusterMap, node: NodeId) -> Target {
+        Target::member(map, node, self.credentials.clone())
+    }
+
+    /// Whichever node is at the address.
+    pub fn any(&self, address: &str) -> Target {
+        Target::any(address, self.credentials.clone())
     }
 
     pub async fn run(&self, task: Task, timeout: Duration) -> Response {
@@ -138,7 +154,7 @@ impl Driver {
                     driver.report(node, id, report);
                 }
             };
-            (id, Link::open(Target::member(dispatcher.map(), node), report))
+            (id, Link::open(self.member(dispatcher.map(), node), report))
         });
         link
     }
@@ -178,7 +194,7 @@ impl Driver {
 
 impl State {
     fn input(&mut self, node: NodeId, report: Report) -> Input<Waiter> {
-        if matches!(report, Report::Broken | Report::Unreachable) {
+        if matches!(report, Report::Broken | Report::Unreachable | Report::LoginRefused(_)) {
             self.links.remove(&node);
         }
         match report {
@@ -187,6 +203,7 @@ impl State {
             Report::News(leaders) => Input::News { node, leaders },
             Report::Broken => Input::Broken(node),
             Report::Unreachable => Input::Unreachable(node),
+            Report::LoginRefused(why) => Input::LoginRefused { node, why },
         }
     }
 

@@ -22,6 +22,7 @@
 //!
 //! [`policy`] makes the decisions, with no clock or socket. The rest carries them out.
 
+mod access;
 mod admin;
 mod builder;
 mod client;
@@ -32,17 +33,21 @@ mod group;
 pub mod policy;
 mod tail;
 mod transport;
+mod users;
 
 pub use admin::{ClusterStatus, MemberStatus};
 pub use builder::Builder;
 pub use client::Client;
 pub use error::Error;
 pub use group::{Consumer, GroupStatus, Joining, LaneStatus};
+pub use kore_control::{Grant, Quotas, Token, TokenId, User, UserChange};
 pub use kore_groups::{
     Denial, Description as GroupDescription, Lane, Profile, State as GroupState,
     Summary as GroupSummary,
 };
 pub use kore_records::{Glimpse, Record};
+pub use kore_tls::Connector;
 pub use kore_wire::{Fetch, Gauge, NodeStatus, Page, Position, ReplicaStatus, Start};
 pub use policy::Counts;
 pub use tail::{Delivery, Pages, Tail};
+pub use users::UserAltered;

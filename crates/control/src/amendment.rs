@@ -30,7 +30,7 @@ pub enum Amendment {
         address: String,
         rack: String,
     },
-    /// A node says where Kafka's clients reach it.
+    /// A node says where Kafka's clients reach it: nowhere, if the address is empty.
     Advertise {
         node: NodeId,
         kafka: String,

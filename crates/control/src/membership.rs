@@ -80,13 +80,15 @@ impl ClusterMap {
     }
 
     pub fn advertises(&self, node: NodeId, kafka: &str) -> bool {
-        self.members.get(&node).is_some_and(|member| member.kafka.as_deref() == Some(kafka))
+        self.members.get(&node).is_some_and(|it| it.kafka.as_deref().unwrap_or_default() == kafka)
     }
 
     pub(crate) fn advertise(&mut self, node: NodeId, kafka: String) -> Result<(), Invalid> {
         self.member(node)?;
         limits::at_most("an address's size in bytes", kafka.len(), LABEL_BYTES_MAX)?;
-        self.members.entry(node).and_modify(|member| member.kafka = Some(kafka));
+        self.members
+            .entry(node)
+            .and_modify(|member| member.kafka = Some(kafka).filter(|it| !it.is_empty()));
         Ok(())
     }
 

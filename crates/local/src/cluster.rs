@@ -3,12 +3,13 @@
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::ErrorKind;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use kore_tls::Authority;
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -143,6 +144,24 @@ impl Cluster {
         self.data_dir(node).with_extension("log")
     }
 
+    /// With [`Options::secure`], it holds the authority, and a directory for each node.
+    pub fn certs_dir(&self) -> PathBuf {
+        self.dir.join("certs")
+    }
+
+    pub fn node_certs_dir(&self, node: usize) -> PathBuf {
+        self.certs_dir().join(format!("node{}", node + 1))
+    }
+
+    /// What a client of a secured cluster must trust.
+    pub fn ca_file(&self) -> PathBuf {
+        self.certs_dir().join(kore_tls::CA_CERTIFICATE)
+    }
+
+    pub fn root_token_file(&self) -> PathBuf {
+        self.certs_dir().join(kore_tls::ROOT_TOKEN)
+    }
+
     /// `None` once the node has been killed.
     pub fn pid(&self, node: usize) -> Option<u32> {
         self.processes[node].as_ref().map(Process::pid)
@@ -199,6 +218,7 @@ impl Cluster {
         while self.options.reserves_http && self.http_ports.len() <= node {
             self.http_ports.push(ports::reserve()?);
         }
+        self.issue_certificate(node)?;
         let path = self.log_file(node);
         let log = File::options().create(true).append(true).open(&path);
         let mut command = self.command(node);
@@ -235,6 +255,21 @@ impl Cluster {
         Ok(())
     }
 
+    /// If the node needs one, and has none.
+    fn issue_certificate(&self, node: usize) -> Result<(), kore_tls::Error> {
+        let (all, own) = (self.certs_dir(), self.node_certs_dir(node));
+        if !self.options.secure || own.exists() {
+            return Ok(());
+        }
+        let authority = if all.exists() { Authority::open(&all) } else { Authority::create(&all) };
+        let hosts = [self.host_name(node), "127.0.0.1", "localhost"].map(String::from);
+        authority?.issue_node(&own, &hosts, Duration::MAX)
+    }
+
+    fn host_name(&self, node: usize) -> &str {
+        self.address(node).rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']))
+    }
+
     fn signal(&mut self, node: usize, signal: Signal) {
         if let Some(process) = &mut self.processes[node] {
             process.signal(signal);
@@ -251,6 +286,11 @@ impl Cluster {
         command.args(["--kafka-listen", &self.kafka_address(node)]);
         command.args(self.http_address(node).map(|it| format!("--http-listen={it}")));
         command.arg("--data-dir").arg(self.data_dir(node));
+        if self.options.secure {
+            command.arg("--certs").arg(self.node_certs_dir(node));
+        } else if !self.host_name(node).parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback()) {
+            command.arg("--insecure");
+        }
         command.args(self.options.common_flags(self.nodes()));
         command.args(self.options.own_flags.get(node).into_iter().flatten());
         command

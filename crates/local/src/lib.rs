@@ -23,6 +23,8 @@ pub use ports::{Reservation, reserve, reserve_port};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error(transparent)]
+    Certificates(#[from] kore_tls::Error),
     #[error("cannot {action} {}: {cause}", path.display())]
     Io { action: &'static str, path: PathBuf, cause: io::Error },
     #[error("cannot change the nodes' network: {0}")]

@@ -31,6 +31,8 @@ pub struct Options {
     /// Gives each node a loopback port for HTTP that it keeps when it restarts. Otherwise it
     /// picks its own.
     pub reserves_http: bool,
+    /// Turns security on. See [`crate::Cluster::ca_file`] and [`crate::Cluster::root_token_file`].
+    pub secure: bool,
     /// How long to wait for nodes to get ready.
     pub patience: Duration,
 }
@@ -61,6 +63,7 @@ impl Options {
             hosts: Vec::new(),
             kafka_port: None,
             reserves_http: false,
+            secure: false,
             patience: Duration::from_secs(120),
         }
     }

@@ -17,6 +17,7 @@ const DATA_DIR: &str = "kore-data";
 const LOG_SIZE: ByteSize = ByteSize::gib(2);
 const CATCH_UP_RATE: ByteSize = ByteSize::mib(256);
 const SIZE_MIN: ByteSize = ByteSize::mib(1);
+const SECURITY: &str = "Security";
 const FOUNDING: &str = "When a cluster is founded (ignored afterwards)";
 
 /// Every flag is also a key of the config file. Where both are given, the flag wins.
@@ -33,8 +34,8 @@ pub struct ServeArgs {
     /// Where others reach this node [default: where it listens]
     #[arg(long, value_name = "HOST:PORT")]
     pub advertise: Option<String>,
-    /// Where to listen for Kafka's clients [default: port 9092 beside `--listen`, or a free one if
-    /// that is taken]
+    /// Where to listen for Kafka's clients, or `off` [default: port 9092 beside `--listen`, or a
+    /// free one if that is taken]
     #[arg(long, value_name = "HOST:PORT")]
     pub kafka_listen: Option<String>,
     /// Where Kafka's clients reach this node [default: that port, on the host where others do]
@@ -87,6 +88,16 @@ pub struct ServeArgs {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub fsync_delay: Option<Duration>,
+    /// Turn security on, with this node's directory from `kore certs`. Every port then needs TLS
+    /// and a login. Changes to the files are picked up within a second
+    #[arg(long, value_name = "DIR", help_heading = SECURITY)]
+    pub certs: Option<PathBuf>,
+    /// Listen beyond loopback without security. Anyone who can reach a port can then do anything
+    #[arg(long, help_heading = SECURITY)]
+    pub insecure: bool,
+    /// Where a secured node logs admins' acts and refusals [default: `audit` in the data directory]
+    #[arg(long, value_name = "DIR", help_heading = SECURITY)]
+    pub audit_dir: Option<PathBuf>,
     /// How many partitions the cluster has, for ever [default: 512]
     #[arg(long, value_name = "N", help_heading = FOUNDING)]
     pub partitions: Option<u32>,
@@ -153,6 +164,10 @@ impl ServeArgs {
         let kafka_advertise = self.kafka_advertise.or(file.kafka_advertise);
         let mut addresses = seeds.iter().chain(&advertise).chain(&kafka_advertise);
         addresses.try_for_each(|address| check_address(address))?;
+        let (certs, insecure) = (self.certs.or(file.certs), self.insecure || file.insecure);
+        if certs.is_some() && insecure {
+            return Err(Error::SecuredAndInsecure);
+        }
         let usual = Settings::default();
         let settings = Settings {
             partitions: self.partitions.or(file.partitions).unwrap_or(usual.partitions),
@@ -181,9 +196,9 @@ impl ServeArgs {
             kafka_listen: self.kafka_listen.or(file.kafka_listen),
             kafka_advertise,
             http_listen: self.http_listen.or(file.http_listen),
-            certs: None,
-            insecure: true,
-            audit_dir: data_dir.join("audit"),
+            certs,
+            insecure,
+            audit_dir: self.audit_dir.or(file.audit_dir).unwrap_or_else(|| data_dir.join("audit")),
             seeds,
             rack: self.rack.or(file.rack).unwrap_or_default(),
             data_dir,

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, DiskId};
 use kore_node::Incarnation;
+use kore_tls::Stream;
 use kore_wire::Destination;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
@@ -21,6 +22,7 @@ use crate::api::Entrance;
 use crate::founding::Presence;
 use crate::node::Node;
 use crate::peer::{self, handshake};
+use crate::security::{Protocol, Security};
 
 /// For a connection's first byte.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
@@ -37,6 +39,7 @@ const FOR_PEERS: u64 = 6;
 
 pub struct Door {
     pub incarnation: Incarnation,
+    pub security: Arc<Security>,
     descriptors: u64,
     blank: Presence,
     saved_map: OnceLock<ClusterMap>,
@@ -44,11 +47,18 @@ pub struct Door {
 }
 
 impl Door {
-    pub fn new(disk: DiskId, address: String, rack: String, seeds: Vec<String>) -> Self {
+    pub fn new(
+        disk: DiskId,
+        address: String,
+        rack: String,
+        seeds: Vec<String>,
+        security: Arc<Security>,
+    ) -> Self {
         let blank = Presence { disk, address, rack, seeds, map: None };
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         Self {
             incarnation: Incarnation(rand::random()),
+            security,
             descriptors,
             blank,
             saved_map: OnceLock::new(),
@@ -91,7 +101,7 @@ impl Door {
             }
             let door = self.clone();
             tokio::spawn(async move {
-                match door.greet(socket).await {
+                match door.greet(socket, caller).await {
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         warn!(%caller, %error, "closed a connection");
                     }
@@ -114,27 +124,46 @@ impl Door {
     }
 
     /// A client that comes too early is turned away, so that it tries another node.
-    async fn greet(&self, mut socket: TcpStream) -> io::Result<()> {
+    async fn greet(&self, socket: TcpStream, from: SocketAddr) -> io::Result<()> {
         socket.set_nodelay(true)?;
-        let mut first = [0];
-        timeout(SILENCE_MAX, socket.peek(&mut first)).await??;
-        if first[0] == handshake::MAGIC[0] {
+        let mut pending = self.security.begin_login(from);
+        let opened = pending.run(timeout(SILENCE_MAX, self.open_stream(socket, from))).await;
+        let Some((socket, first)) = opened.ok_or(io::ErrorKind::TimedOut)??? else { return Ok(()) };
+        if first == handshake::MAGIC[0] {
+            if self.security.is_on() && !socket.is_from_node() {
+                let why = "the caller has no node's certificate";
+                self.security.audit_refusal(from, Protocol::Peer, why);
+                return Err(io::Error::other(why));
+            }
+            drop(pending);
             return peer::serve(socket, self).await;
         }
-        if let Some((node, clients)) = self.running.get()
-            && self.takes_client(&socket)?
-        {
-            if first[0] == Destination::FIRST_BYTE {
-                timeout(SILENCE_MAX, check_destination(&mut socket, node)).await??;
-                timeout(SILENCE_MAX, socket.peek(&mut first)).await??;
+        match self.running.get() {
+            Some((_, clients)) if self.takes_client(socket.tcp())? => {
+                clients.admit(socket, first, from, pending).await
             }
-            clients.admit(socket.into_std()?, first[0]).await;
+            _ => Ok(()),
         }
-        Ok(())
+    }
+
+    /// Gets past TLS and the destination, to the first byte of the caller's protocol.
+    async fn open_stream(
+        &self,
+        socket: TcpStream,
+        from: SocketAddr,
+    ) -> io::Result<Option<(Stream, u8)>> {
+        let mut socket = self.security.accept_native(socket, from).await?;
+        let mut first = socket.peek_byte().await?;
+        if first == Some(Destination::FIRST_BYTE) {
+            let Some(node) = self.node() else { return Ok(None) };
+            check_destination(&mut socket, node).await?;
+            first = socket.peek_byte().await?;
+        }
+        Ok(first.map(|first| (socket, first)))
     }
 }
 
-async fn check_destination(socket: &mut TcpStream, node: &Node) -> io::Result<()> {
+async fn check_destination(socket: &mut Stream, node: &Node) -> io::Result<()> {
     let mut meant = [0; Destination::BYTES];
     socket.read_exact(&mut meant).await?;
     if meant != (Destination { cluster: node.view.map().cluster, node: node.id }).to_bytes() {

@@ -25,6 +25,8 @@ pub enum Error {
          (see `kore certs`), or --insecure if all who can reach it are trusted"
     )]
     Exposed(SocketAddr),
+    #[error("--certs turns security on and --insecure does without; give only one")]
+    SecuredAndInsecure,
     #[error(transparent)]
     Certificates(#[from] kore_tls::Error),
     #[error("cannot keep the audit log in {}: {cause}", dir.display())]

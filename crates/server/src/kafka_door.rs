@@ -22,8 +22,17 @@ pub struct KafkaDoor {
 }
 
 impl KafkaDoor {
-    /// The node's first port is `bound`, and others reach that at `address`.
-    pub async fn bind(options: &Options, bound: SocketAddr, address: &str) -> Result<Self, Error> {
+    /// The node's first port is `bound`, and others reach that at `address`. `None` if the port is
+    /// turned off.
+    pub async fn bind(
+        options: &Options,
+        door: &Door,
+        bound: SocketAddr,
+        address: &str,
+    ) -> Result<Option<Self>, Error> {
+        if options.kafka_listen.as_deref() == Some("off") || door.security.is_on() {
+            return Ok(None);
+        }
         let beside = |port| SocketAddr::new(bound.ip(), port).to_string();
         let wanted = options.kafka_listen.clone().unwrap_or_else(|| beside(USUAL_PORT));
         let listening = match door::listen(&wanted).await {
@@ -37,6 +46,7 @@ impl KafkaDoor {
         let cannot_listen = |cause| Error::Listen { address: wanted.clone(), cause };
         let listener = listening.map_err(cannot_listen)?;
         let own = listener.local_addr().map_err(cannot_listen)?;
+        door.security.check_exposure(own)?;
         let address = match (&options.kafka_advertise, address.rsplit_once(':')) {
             (Some(given), _) => given.clone(),
             (None, Some((host, _))) if own.ip() == bound.ip() || own.ip().is_unspecified() => {
@@ -44,7 +54,7 @@ impl KafkaDoor {
             }
             (None, _) => own.to_string(),
         };
-        Ok(Self { listener, address })
+        Ok(Some(Self { listener, address }))
     }
 
     pub async fn accept(self, door: Arc<Door>, host: KafkaHost) {

@@ -84,6 +84,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let listener = listening.map_err(cannot_listen)?;
     let bound = listener.local_addr().map_err(cannot_listen)?;
     let address = options.address(bound)?;
+    security.check_exposure(bound)?;
 
     let saved = Identity::load(&*disk)?;
     // An identity found on disk may be an old copy, even one that has yet to join.
@@ -94,13 +95,15 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
         address.clone(),
         options.rack.clone(),
         options.seeds.clone(),
+        security.clone(),
     ));
     let http = runtimes.http.block_on(HttpGateway::start(options, bound, door.clone()))?;
     let (Membership { node: id, map }, wal) = match identity.membership {
         Some(membership) => {
             door.identify(membership.map.clone());
             peers.spawn(door.clone().accept(listener));
-            let fit = peers.block_on(joining::check_fit(&door.presence(), &membership.map));
+            let fit =
+                peers.block_on(joining::check_fit(&security, &door.presence(), &membership.map));
             fit.map_err(Error::Misfit)?;
             (membership, Wal::open(disk.clone(), wal_config(options))?)
         }
@@ -136,9 +139,12 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     threads::start(&node, &api, Worker::all(&config, map), wal, runtimes, options)?;
     info!(took = ?began.elapsed(), "replayed the log");
     // Only now, or its clients would wait for a replay when other nodes could serve them.
-    let kafka = runtimes.kafka.block_on(KafkaDoor::bind(options, bound, &address))?;
-    let kafka_address = kafka.address.clone();
-    runtimes.kafka.spawn(kafka.accept(door.clone(), KafkaHost(api.clone())));
+    let kafka = runtimes.kafka.block_on(KafkaDoor::bind(options, &door, bound, &address))?;
+    let kafka_address = kafka.as_ref().map(|it| it.address.clone()).unwrap_or_default();
+    if let Some(kafka) = kafka {
+        runtimes.kafka.spawn(kafka.accept(door.clone(), KafkaHost(api.clone())));
+    }
+    runtimes.clients.spawn(node.clone().follow_users(api.clone().catch_up_with_map()));
     http.open(api.clone());
     // History is the less urgent part of catching up.
     door.open(node.clone(), api.open(options.catch_up_bytes_per_second / 2));
@@ -158,10 +164,8 @@ async fn announce_when_ready(node: Arc<Node>, address: String, kafka: String) {
     }
     info!("ready");
     let id = node.id;
-    _ = writeln!(
-        std::io::stdout(),
-        "ready: node {id} is serving on {address}, and Kafka on {kafka}"
-    );
+    let kafka = if kafka.is_empty() { kafka } else { format!(", and Kafka on {kafka}") };
+    _ = writeln!(std::io::stdout(), "ready: node {id} is serving on {address}{kafka}");
 }
 
 fn runtime(name: &str, threads: usize, rest: fn()) -> Result<Runtime, Error> {
@@ -187,7 +191,7 @@ fn open_empty_log(disk: &Arc<dyn Disk>, options: &Options) -> Result<Wal, Error>
 }
 
 async fn join(door: &Door, disk: &dyn Disk, options: &Options) -> Result<Membership, Error> {
-    let map = joining::find_cluster(&door.presence(), options.settings).await;
+    let map = joining::find_cluster(&door.security, &door.presence(), options.settings).await;
     let node = map.node_with_disk(door.disk()).expect("it was found or joined with this disk");
     let membership = Membership { node, map };
     Identity { disk: door.disk(), membership: Some(membership.clone()) }.save(disk)?;

@@ -6,13 +6,16 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use kore_control::{ROOT, ROOT_HASH_FILE, Token};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
     Issuer, KeyPair, KeyUsagePurpose,
 };
 use time::OffsetDateTime;
 
-use crate::{CA_CERTIFICATE, CA_KEY, Error, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, read};
+use crate::{
+    CA_CERTIFICATE, CA_KEY, Error, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, ROOT_TOKEN, read,
+};
 
 const CA_LIFETIME: Duration = Duration::from_secs(20 * 365 * 24 * 3600);
 const PUBLIC: u32 = 0o644;
@@ -27,7 +30,7 @@ pub struct Authority {
 }
 
 impl Authority {
-    /// Fails if the directory has one already.
+    /// Makes root's token too. Fails if the directory has one already.
     pub fn create(dir: &Path) -> Result<Self, Error> {
         let key_path = dir.join(CA_KEY);
         if key_path.exists() || dir.join(CA_CERTIFICATE).exists() {
@@ -40,9 +43,25 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key = KeyPair::generate().map_err(failed)?;
         let certificate = params.self_signed(&key).map_err(failed)?;
-        Self::write_secret(&key_path, &key.serialize_pem())?;
+        write(&key_path, &key.serialize_pem(), PRIVATE)?;
         write(&dir.join(CA_CERTIFICATE), &certificate.pem(), PUBLIC)?;
-        Self::open(dir)
+        let authority = Self::open(dir)?;
+        authority.new_root_token().and(Ok(authority))
+    }
+
+    /// Replaces root's token in this directory. Nodes take it once they are given the new hash.
+    pub fn new_root_token(&self) -> Result<(), Error> {
+        let token = Token::new(ROOT, rand::random());
+        write(&self.dir.join(ROOT_TOKEN), &format!("{}\n", token.expose()), PRIVATE)?;
+        write(&self.dir.join(ROOT_HASH_FILE), &format!("{}\n", token.hash().to_hex()), PUBLIC)
+    }
+
+    /// Gives a node's directory the hash of root's token, if this one still has it.
+    pub fn copy_root_hash(&self, dir: &Path) -> Result<(), Error> {
+        match std::fs::read_to_string(self.dir.join(ROOT_HASH_FILE)) {
+            Ok(hash) => write(&dir.join(ROOT_HASH_FILE), &hash, PUBLIC),
+            Err(_) => Ok(()),
+        }
     }
 
     /// The first certificate in the file must be that of the key.
@@ -66,7 +85,8 @@ impl Authority {
         lifetime: Duration,
     ) -> Result<(), Error> {
         let names = hosts.iter().cloned().chain([NODE_NAME.to_owned()]).collect();
-        self.issue(dir, names, lifetime)
+        self.issue(dir, names, lifetime)?;
+        self.copy_root_hash(dir)
     }
 
     pub(crate) fn issue(
@@ -85,13 +105,8 @@ impl Authority {
         let key = KeyPair::generate().map_err(failed)?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(failed)?;
         write(&dir.join(CA_CERTIFICATE), &self.certificates, PUBLIC)?;
-        Self::write_secret(&dir.join(NODE_KEY), &key.serialize_pem())?;
+        write(&dir.join(NODE_KEY), &key.serialize_pem(), PRIVATE)?;
         write(&dir.join(NODE_CERTIFICATE), &certificate.pem(), PUBLIC)
-    }
-
-    /// Writes a file that only its owner can read.
-    pub fn write_secret(path: &Path, text: &str) -> Result<(), Error> {
-        write(path, text, PRIVATE)
     }
 }
 

@@ -32,6 +32,8 @@ pub const CA_CERTIFICATE: &str = "ca.crt";
 pub const CA_KEY: &str = "ca.key";
 pub const NODE_CERTIFICATE: &str = "node.crt";
 pub const NODE_KEY: &str = "node.key";
+/// It stays with the authority. Nodes get only its hash.
+pub const ROOT_TOKEN: &str = "root.token";
 
 /// A file of certificates or keys that cannot be read, written or used.
 #[derive(Debug, thiserror::Error)]

@@ -85,6 +85,7 @@ impl Client {
     ) -> Reply {
         let (group, mut patience) = (GroupId::from(partition), self.patience());
         loop {
+            self.driver.with(|dispatcher| dispatcher.check_login())?;
             if let Some(node) = self.driver.with(|dispatcher| dispatcher.locate(group)) {
                 let was_in_doubt = *is_in_doubt;
                 let asked = async {

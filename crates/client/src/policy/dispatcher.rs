@@ -3,7 +3,7 @@
 //! A call that goes well costs two steps and no timer of its own. Everything else happens in a
 //! *review* of all calls, which runs when the one alarm rings or there is news of leaders.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +49,8 @@ pub struct Dispatcher<W> {
     next_review: Option<Instant>,
     /// The end of the last stall. Silence before this is not held against any node.
     awake_since: Instant,
+    /// The nodes that have refused our token, since any last accepted it.
+    refused_by: BTreeSet<NodeId>,
     counts: Counts,
     rng: SmallRng,
 }
@@ -70,6 +72,7 @@ impl<W> Dispatcher<W> {
             shedding: Shedding::default(),
             next_review: None,
             awake_since: Instant(0),
+            refused_by: BTreeSet::new(),
             counts: Counts::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -101,6 +104,7 @@ impl<W> Dispatcher<W> {
                 let unsent = Refusal::NotLeader { partition: None, leader: None };
                 self.lose(now, node, Response::Refused(unsent), effects);
             }
+            Input::LoginRefused { node, why } => self.login_refused(now, node, why, effects),
             Input::Alarm => self.ring(now, effects),
         }
         for node in self.surveys.start(now, &self.router, &mut self.rng) {
@@ -170,6 +174,17 @@ impl<W> Dispatcher<W> {
         self.router.suspect(node);
     }
 
+    /// Fails if the token is taken to be wrong or revoked. One node's word is not enough for that,
+    /// as it may be cut off and not know of a new token.
+    pub fn check_login(&mut self) -> Result<(), Refusal> {
+        if self.refused_by.len() < self.map().ring.len().clamp(1, 2) {
+            return Ok(());
+        }
+        // In case it is valid after all.
+        self.keep_in_touch();
+        Err(Invalid::Unauthenticated.into())
+    }
+
     /// Takes a description that was not asked for by a survey.
     pub fn learn(&mut self, description: Description) {
         self.router.learn(description);
@@ -228,6 +243,7 @@ impl<W> Dispatcher<W> {
         if description.cluster != self.map().cluster {
             return self.hang_up(now, node, effects);
         }
+        self.refused_by.clear();
         let asked = self.surveys.close(node);
         self.router.hear(now, node);
         self.router.learn(description);
@@ -239,6 +255,26 @@ impl<W> Dispatcher<W> {
             self.proceed(now, call, response, effects);
         }
         self.review(now, effects);
+    }
+
+    fn login_refused(
+        &mut self,
+        now: Instant,
+        node: NodeId,
+        why: Refusal,
+        effects: &mut Vec<Effect<W>>,
+    ) {
+        if why == Invalid::Unauthenticated.into() {
+            self.refused_by.insert(node);
+        }
+        self.lose(now, node, Response::Refused(why), effects);
+        if let Err(why) = self.check_login() {
+            // These wait for a leader or a map that no node will name.
+            for call in self.take_calls(|stage| !matches!(stage, Stage::Sent { .. })) {
+                let response = call.errand.refuse(why.clone());
+                self.proceed(now, call, Some(response), effects);
+            }
+        }
     }
 
     fn take_news(&mut self, now: Instant, node: NodeId, leaders: Vec<Leadership>) {

@@ -246,7 +246,7 @@ impl Errand {
         })
     }
 
-    fn refuse(&self, refusal: Refusal) -> Response {
+    pub fn refuse(&self, refusal: Refusal) -> Response {
         self.doubt.map_or(Response::Refused(refusal), Response::Unknown)
     }
 }

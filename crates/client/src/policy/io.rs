@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::Proposal;
-use kore_model::{NodeId, Request, Response, Timestamp};
+use kore_model::{NodeId, Refusal, Request, Response, Timestamp};
 use kore_wire::{Amend, Call, Description, Leadership};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +40,8 @@ pub enum Input<W> {
     Broken(NodeId),
     /// The connection was never made, so nothing sent on it arrived.
     Unreachable(NodeId),
+    /// The node did not let this client log in, so nothing sent on the connection arrived.
+    LoginRefused { node: NodeId, why: Refusal },
     /// The time that [`super::Dispatcher::alarm`] gave has come. An early one does no harm.
     Alarm,
 }

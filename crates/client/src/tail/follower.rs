@@ -65,13 +65,14 @@ impl Follower {
         loop {
             tokio::select! {
                 biased;
-                () = until(self.next_assign) => self.assign(&sender),
+                () = until(self.next_assign) => self.assign(&sender)?,
                 Some((id, latest)) = news.recv() => self.receive(id, latest, reader).await?,
             }
         }
     }
 
-    fn assign(&mut self, news: &Newsline) {
+    fn assign(&mut self, news: &Newsline) -> Result<(), Error> {
+        self.client.driver.with(|dispatcher| dispatcher.check_login())?;
         let map = self.client.map();
         let openings = self.client.driver.with(|dispatcher| {
             self.subscriptions.assign(|partition| {
@@ -81,7 +82,7 @@ impl Follower {
         for Opening { id, node, role, from } in openings {
             let (stream, stream_id) = (self.name.clone(), Some(self.stream.id));
             let request = Subscription { stream, stream_id, from, decoded: false, role };
-            let (target, news) = (Target::member(&map, node), news.clone());
+            let (target, news) = (self.client.driver.member(&map, node), news.clone());
             let listener = Child::spawn(async move {
                 listen(&target, request, id, &news).await;
                 news.send((id, News::End)).await.ok();
@@ -90,6 +91,7 @@ impl Follower {
         }
         self.next_assign = None;
         self.tidy();
+        Ok(())
     }
 
     async fn receive(

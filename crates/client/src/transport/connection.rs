@@ -1,17 +1,22 @@
 //! One gRPC connection to one node, in the model's words. It never retries.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use hyper_util::rt::TokioIo;
+use kore_control::User;
 use kore_groups::Reply;
-use kore_model::{Invalid, Refusal, Response};
+use kore_model::{Invalid, Name, Refusal, Response};
 use kore_wire::pb::kore_client::KoreClient;
 use kore_wire::{
     Amend, Answer, Description, Fetch, GroupCall, GroupList, MESSAGE_BYTES_MAX, NodeStatus,
-    Options, Page, pb,
+    Options, Page, login, pb,
 };
 use tonic::Status;
+use tonic::metadata::AsciiMetadataValue;
+use tonic::service::Interceptor;
+use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint};
 
 use super::{Target, connect, maps};
@@ -20,11 +25,30 @@ use crate::Error;
 #[derive(Clone, Debug)]
 pub struct Connection {
     address: Arc<str>,
-    grpc: KoreClient<Channel>,
+    grpc: KoreClient<InterceptedService<Channel, Bearer>>,
+}
+
+/// Adds the token, if there is one, to each request.
+#[derive(Clone, Debug)]
+struct Bearer(Option<AsciiMetadataValue>);
+
+impl Interceptor for Bearer {
+    fn call(&mut self, mut request: tonic::Request<()>) -> Result<tonic::Request<()>, Status> {
+        if let Some(value) = &self.0 {
+            request.metadata_mut().insert("authorization", value.clone());
+        }
+        Ok(request)
+    }
 }
 
 impl Connection {
     pub async fn open(target: &Target) -> Result<Self, Error> {
+        let token = target.credentials.token();
+        let value = token.and_then(|token| format!("Bearer {}", token.expose()).parse().ok());
+        let bearer = Bearer(value.map(|mut value: AsciiMetadataValue| {
+            value.set_sensitive(true);
+            value
+        }));
         let (address, target) = (&*target.address, target.clone());
         let connector = tower::service_fn(move |_| {
             let target = target.clone();
@@ -35,23 +59,38 @@ impl Connection {
             endpoint.connect_with_connector(connector).await
         };
         let channel = connect.await.map_err(|error| unreachable(address, &error))?;
-        let grpc = KoreClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
+        let grpc = KoreClient::with_interceptor(channel, bearer)
+            .max_decoding_message_size(MESSAGE_BYTES_MAX);
         Ok(Self { address: address.into(), grpc })
     }
 
     pub async fn fetch(mut self, fetch: Fetch) -> Result<Result<Page, Refusal>, Error> {
         let response = self.grpc.fetch(pb::FetchRequest::from(fetch)).await;
-        self.translate(Ok(self.received(response)?))
+        match self.received(response) {
+            Err(Error::Refused(refusal)) => Ok(Err(refusal)),
+            page => self.translate(Ok(page?)),
+        }
     }
 
     pub async fn amend(mut self, amend: Amend) -> Result<Response, Error> {
         let answer = self.grpc.amend(pb::AmendRequest::from(amend)).await;
-        self.translate(Ok(self.received(answer)?)).map(|answer: Answer| answer.response)
+        match self.received(answer) {
+            Err(Error::Refused(refusal)) => Ok(Response::Refused(refusal)),
+            answer => self.translate(Ok(answer?)).map(|answer: Answer| answer.response),
+        }
     }
 
     pub async fn group(mut self, call: GroupCall) -> Result<Reply, Error> {
         let answer = self.grpc.group(pb::GroupRequest::from(call)).await;
-        self.translate(Ok(self.received(answer)?))
+        match self.received(answer) {
+            Err(Error::Refused(refusal)) => Ok(Err(refusal.into())),
+            answer => self.translate(Ok(answer?)),
+        }
+    }
+
+    pub async fn list_users(mut self) -> Result<BTreeMap<Name, User>, Error> {
+        let list = self.grpc.list_users(pb::Unit {}).await;
+        self.translate(Ok(self.received(list)?))
     }
 
     pub async fn list_groups(mut self, options: Options) -> Result<GroupList, Error> {
@@ -99,7 +138,9 @@ impl Connection {
     }
 
     fn received<M>(&self, response: Result<tonic::Response<M>, Status>) -> Result<M, Error> {
-        response.map(tonic::Response::into_inner).map_err(|e| unreachable(&self.address, &e))
+        response.map(tonic::Response::into_inner).map_err(|status| {
+            login::refusal(&status).map_or_else(|| unreachable(&self.address, &status), Into::into)
+        })
     }
 
     /// A message that makes no sense counts as no answer, never as a refusal.

@@ -15,7 +15,7 @@ use kore_wire::{Amend, Call, Description, Leadership};
 use tokio::sync::mpsc;
 
 use super::outbox::{Message, Outbox};
-use super::{Child, Connection, Target, answers, connect};
+use super::{Child, Connection, Target, answers, log_in};
 
 const QUEUED_AMENDMENTS_MAX: usize = 1 << 10;
 
@@ -31,6 +31,8 @@ pub enum Report {
     Broken,
     /// Nothing was sent.
     Unreachable,
+    /// Nothing was sent either.
+    LoginRefused(Refusal),
 }
 
 #[derive(Debug)]
@@ -52,8 +54,10 @@ impl Link {
         let outbox = Arc::new(Outbox::default());
         let (for_amendments, for_backlog) = (grpc.clone(), outbox.clone());
         let task = Child::spawn(async move {
-            let Ok(socket) = connect(&pipeline, &MAGIC).await else {
-                return report(Report::Unreachable);
+            let socket = match log_in(&pipeline, &MAGIC).await {
+                Ok(Ok(socket)) => socket,
+                Ok(Err(refusal)) => return report(Report::LoginRefused(refusal)),
+                Err(_) => return report(Report::Unreachable),
             };
             let (reader, writer) = socket.into_split();
             // A task of its own, so that an answer wakes nothing else.

@@ -12,17 +12,22 @@ pub use link::{Link, Report};
 pub use pushes::Pushes;
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::ClusterMap;
-use kore_model::NodeId;
-use kore_wire::Destination;
+use kore_control::{ClusterMap, Token};
+use kore_model::{NodeId, Refusal};
+use kore_tls::{Connector, Stream};
+use kore_wire::{Destination, login};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 use tokio::task::JoinHandle;
+use tokio::time::timeout;
 
 /// Long enough for one lost SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// For the TLS handshake, and again for the login. A node is slow when all its clients come at once.
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Where to connect, and which node must be there.
 #[derive(Clone, Debug)]
@@ -30,28 +35,57 @@ pub struct Target {
     address: String,
     /// `None` if whichever node is at the address will do.
     destination: Option<Destination>,
+    credentials: Arc<Credentials>,
+}
+
+/// How a client secures its connections, and says who it is. The default does neither.
+#[derive(Clone, Debug, Default)]
+pub struct Credentials {
+    pub connector: Connector,
+    pub token: Option<Token>,
+}
+
+impl Credentials {
+    /// A token is never sent in the clear.
+    fn token(&self) -> Option<&Token> {
+        self.token.as_ref().filter(|_| self.connector.is_tls())
+    }
 }
 
 impl Target {
-    pub fn any(address: &str) -> Self {
-        Self { address: address.into(), destination: None }
+    pub fn any(address: &str, credentials: Arc<Credentials>) -> Self {
+        Self { address: address.into(), destination: None, credentials }
     }
 
     /// It has no address, and so is unreachable, if the map does not have the node.
-    pub fn member(map: &ClusterMap, node: NodeId) -> Self {
+    pub fn member(map: &ClusterMap, node: NodeId, credentials: Arc<Credentials>) -> Self {
         let address = map.members.get(&node).map(|it| it.address.clone()).unwrap_or_default();
-        Self { address, destination: Some(Destination { cluster: map.cluster, node }) }
+        Self { address, destination: Some(Destination { cluster: map.cluster, node }), credentials }
     }
 }
 
 /// Every connection is made here, and looks the name up afresh.
-async fn connect(target: &Target, opening: &[u8]) -> io::Result<TcpStream> {
-    let connecting = TcpStream::connect(&target.address);
-    let mut socket = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??;
+async fn connect(target: &Target, opening: &[u8]) -> io::Result<Stream> {
+    let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&target.address)).await??;
     socket.set_nodelay(true)?;
+    let handshake = target.credentials.connector.handshake(socket, &target.address);
+    let mut socket = timeout(LOGIN_TIMEOUT, handshake).await??;
     let destination = target.destination.iter().flat_map(|it| it.to_bytes());
     socket.write_all(&destination.chain(opening.iter().copied()).collect::<Vec<_>>()).await?;
     Ok(socket)
+}
+
+/// For the framed protocols, which log in once. gRPC has the token with each request.
+async fn log_in(target: &Target, opening: &[u8]) -> io::Result<Result<Stream, Refusal>> {
+    if !target.credentials.connector.is_tls() {
+        return connect(target, opening).await.map(Ok);
+    }
+    let mut socket = connect(target, &[]).await?;
+    let logging_in = login::log_in(&mut socket, target.credentials.token());
+    if let Err(refusal) = timeout(LOGIN_TIMEOUT, logging_in).await?? {
+        return Ok(Err(refusal));
+    }
+    socket.write_all(opening).await.and(Ok(Ok(socket)))
 }
 
 /// A task that ends when its owner does.

@@ -4,17 +4,17 @@ use std::future::poll_fn;
 use std::io;
 
 use bytes::{Buf, BytesMut};
+use kore_tls::Stream;
 use kore_wire::{Push, Subscription, codec, framed, pb, pushes};
 use tokio::io::AsyncReadExt;
-use tokio::net::TcpStream;
 
-use super::{Target, connect};
+use super::{Target, log_in};
 
 const BUFFER_BYTES_MIN: usize = 4 << 10;
 
 #[derive(Debug)]
 pub struct Pushes {
-    socket: TcpStream,
+    socket: Stream,
     buffer: BytesMut,
     /// Of the last push, which is the best guess at the next.
     usual_bytes: usize,
@@ -22,7 +22,8 @@ pub struct Pushes {
 
 impl Pushes {
     pub async fn open(target: &Target, subscription: Subscription) -> io::Result<Self> {
-        let socket = connect(target, &pushes::opening(subscription)).await?;
+        let socket =
+            log_in(target, &pushes::opening(subscription)).await?.map_err(io::Error::other)?;
         Ok(Self { socket, buffer: BytesMut::new(), usual_bytes: 0 })
     }
 
@@ -34,7 +35,9 @@ impl Pushes {
             }
             // Room is made only now, so it is memory that another subscription has just had in the
             // cache, and one that waits holds none.
-            poll_fn(|context| self.socket.poll_read_ready(context)).await?;
+            if !self.socket.has_unread() {
+                poll_fn(|context| self.socket.tcp().poll_read_ready(context)).await?;
+            }
             let whole =
                 (&self.buffer[..]).try_get_u32().map_or(self.usual_bytes * 3 / 2, |it| it as usize);
             if self.buffer.capacity() < whole + framed::LENGTH_BYTES || self.buffer.is_empty() {

@@ -2,6 +2,7 @@
 
 mod activity;
 mod admin;
+mod admission;
 mod backlog;
 mod borrow;
 mod calls;
@@ -9,6 +10,7 @@ mod feed;
 mod fetch;
 mod front;
 mod groups;
+mod grpc_login;
 mod http;
 mod kafka;
 mod lag;
@@ -24,14 +26,13 @@ mod stream;
 mod tail;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
 
 use kore_client::Client;
 use kore_model::Refusal;
 use kore_wire::MESSAGE_BYTES_MAX;
 use kore_wire::pb::kore_server::KoreServer;
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tonic::codegen::http::Response;
@@ -39,17 +40,19 @@ use tonic::transport::Server;
 use tower::util::MapResponseLayer;
 
 pub use self::admin::status;
+use self::admission::GrpcArrival;
 use self::backlog::Backlog;
 use self::borrow::Silences;
 pub use self::front::{Connection, ConnectionId, Front};
 pub use self::groups::Groups;
+use self::grpc_login::{Authenticated, GrpcSocket};
 pub use self::http::HttpGateway;
 pub use self::kafka::KafkaHost;
 use self::lag::LagCache;
 pub use self::replies::{Due, Replies, ReplyTo};
 use self::service::Service;
 use crate::node::Node;
-use crate::threads::{BUSY, Charge, Mail};
+use crate::threads::{BUSY, Charge};
 
 /// For requests that have a task of their own: all but a pipeline's `direct` calls.
 const TASK_BYTES_MAX: usize = 64 << 20;
@@ -83,21 +86,7 @@ struct Room {
 pub struct Entrance {
     api: Arc<Api>,
     admitted: AtomicUsize,
-    grpc: mpsc::Sender<std::net::TcpStream>,
-}
-
-impl Entrance {
-    pub async fn admit(&self, socket: std::net::TcpStream, first_byte: u8) {
-        if first_byte == kore_wire::framed::MAGIC[0] {
-            let (shards, told) = (self.api.node.shards(), self.api.node.view.elections());
-            let shard = &shards[self.admitted.fetch_add(1, Relaxed) % shards.len()];
-            shard.post_mail(Mail::Client(Connection::new(socket, told)));
-        } else if first_byte == kore_wire::pushes::MAGIC[0] {
-            self.api.runtime.spawn(self.api.clone().push(socket));
-        } else {
-            _ = self.grpc.send(socket).await;
-        }
-    }
+    grpc: mpsc::Sender<GrpcArrival>,
 }
 
 impl Api {
@@ -126,9 +115,14 @@ impl Api {
         self.runtime.spawn(self.clone().mend(mend_bytes_per_second));
         let service =
             KoreServer::new(Service(self.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
-        let (grpc, mut arrivals) = mpsc::channel(ARRIVALS_MAX);
+        let (node, service) =
+            (self.node.clone(), Authenticated { node: self.node.clone(), inner: service });
+        let (grpc, mut arrivals) = mpsc::channel::<GrpcArrival>(ARRIVALS_MAX);
         let sockets = futures::stream::poll_fn(move |cx| {
-            arrivals.poll_recv(cx).map(|s| s.map(TcpStream::from_std))
+            let open = |(socket, from, login): GrpcArrival| {
+                socket.into_tokio().map(|it| GrpcSocket::new(it, from, login, node.clone()))
+            };
+            arrivals.poll_recv(cx).map(|arrival| arrival.map(open))
         });
         let backlog = self.backlog.clone();
         self.runtime.spawn(async move {

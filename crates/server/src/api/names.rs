@@ -16,6 +16,8 @@ use super::Api;
 pub const NEW_NAME_PATIENCE: Duration = Duration::from_millis(500);
 /// For a request with no deadline of its own. It allows for an election in the control group.
 pub const LOOK_UP_PATIENCE: Duration = Duration::from_secs(5);
+/// Many heartbeats.
+const CATCH_UP_ROUND: Duration = Duration::from_secs(1);
 
 impl Api {
     /// Looks names up in the map, and in a newer one if they are not in it.
@@ -40,6 +42,23 @@ impl Api {
                 let latest = timeout_at(began + patience, self.latest_map(patience)).await;
                 map = latest.ok().flatten().ok_or(Refusal::Unavailable { partition: None })?;
                 is_latest = true;
+            }
+        }
+    }
+
+    /// Returns once this node's map is no older than it was before the node last stopped, though
+    /// its disk may be an old copy. Logins must not depend on the control group. So if that is
+    /// down, it is enough to have heard from a leader a while ago: heartbeats spread the newest map.
+    pub async fn catch_up_with_map(self: Arc<Self>) {
+        loop {
+            let has_heard = self.node.view.leaders().iter().any(|it| it.leader.is_some());
+            let ends = Instant::now() + CATCH_UP_ROUND;
+            if let Ok(Some(_)) = timeout_at(ends, self.latest_map(CATCH_UP_ROUND)).await {
+                return;
+            }
+            tokio::time::sleep_until(ends).await;
+            if has_heard {
+                return;
             }
         }
     }

@@ -7,24 +7,44 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use kore_tls::Stream;
 use kore_wire::pushes::{Frame, MAGIC};
 use kore_wire::{Subscription, codec, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::Api;
 use crate::metrics::{self, Link};
+use crate::security::Principal;
 
 const OPENING_PATIENCE: Duration = Duration::from_secs(10);
 /// Ten times what it takes to name 4,096 partitions.
 const REQUEST_BYTES_MAX: u64 = 1 << 20;
 
 impl Api {
-    pub(super) async fn push(self: Arc<Self>, socket: std::net::TcpStream) -> io::Result<()> {
-        let mut socket = TcpStream::from_std(socket)?;
+    pub(super) async fn push(
+        self: Arc<Self>,
+        socket: Stream<mio::net::TcpStream>,
+        principal: Principal,
+    ) -> io::Result<()> {
+        let serving = self.serve_pushes(socket.into_tokio()?, &principal);
+        if principal.user().is_none() {
+            return serving.await;
+        }
+        // A consumer that has stopped reading is cut off too.
+        tokio::select! {
+            served = serving => served,
+            () = self.node.revocation(&principal) => Ok(()),
+        }
+    }
+
+    async fn serve_pushes(
+        self: &Arc<Self>,
+        mut socket: Stream,
+        principal: &Principal,
+    ) -> io::Result<()> {
         let subscription = timeout(OPENING_PATIENCE, read_opening(&mut socket)).await??;
-        let mut pushes = self.tail(&crate::security::Principal::UNCHECKED, subscription).await;
+        let mut pushes = self.tail(principal, subscription).await;
         while let Some(push) = pushes.next().await {
             self.write(&Frame::new(push), &mut socket).await?;
         }
@@ -32,7 +52,7 @@ impl Api {
     }
 
     /// Only what the kernel does not take at once counts against the backlog.
-    async fn write(&self, frame: &Frame, socket: &mut TcpStream) -> io::Result<()> {
+    async fn write(&self, frame: &Frame, socket: &mut Stream) -> io::Result<()> {
         metrics::sent(Link::Tail, frame.bytes());
         let mut slices = &mut frame.slices()[..];
         let written = match socket.try_write_vectored(slices) {
@@ -51,7 +71,7 @@ impl Api {
     }
 }
 
-async fn read_opening(socket: &mut TcpStream) -> io::Result<Subscription> {
+async fn read_opening(socket: &mut Stream) -> io::Result<Subscription> {
     let (mut magic, mut request) = ([0; MAGIC.len()], Vec::new());
     socket.read_exact(&mut magic).await?;
     let length = socket.read_u32().await?.into();

@@ -1,4 +1,5 @@
-//! Translates each RPC to the model, and its result back.
+//! Translates each RPC to the model, and its result back. [`super::grpc_login`] has checked the
+//! token by now, and the right on the cluster if the method needs one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use prost::Message;
 use tonic::{Request, Status, Streaming};
 use tracing::warn;
 
+use super::grpc_login::GrpcCaller;
 use super::stream::PipelineStream;
 use super::{Api, Room, admin};
 use crate::security::Principal;
@@ -41,6 +43,20 @@ impl Service {
             None if !self.0.node.security.is_on() => Ok(Principal::UNCHECKED),
             None => Err(status(Invalid::Unauthenticated.into())),
         }
+    }
+
+    /// Does something to this node alone, and records it in the audit log.
+    async fn admin_act(
+        &self,
+        request: &Request<impl Sync>,
+        action: &str,
+        act: impl FnOnce(),
+    ) -> Reply<pb::Unit> {
+        let (principal, needed) = (self.principal(request)?, Permission::cluster(Right::Admin));
+        let done =
+            self.0.node.audited(&principal, needed, action, async { act() }, |()| "done".into());
+        done.await.map_err(|why| status(why.into()))?;
+        reply(pb::Unit {})
     }
 
     async fn call(&self, request: Request<impl Into<pb::Call>>) -> Reply<pb::Answer> {
@@ -100,7 +116,8 @@ impl Kore for Service {
     }
 
     async fn group(&self, request: Request<pb::GroupRequest>) -> Reply<pb::GroupAnswer> {
-        let (principal, from) = (self.principal(&request)?, request.remote_addr());
+        let principal = self.principal(&request)?;
+        let from = request.extensions().get::<GrpcCaller>().map(|caller| caller.from);
         reply(match self.admit::<_, GroupCall>(request.into_inner()) {
             Ok((call, _room)) => self.0.group(&principal, call, from).await,
             Err(refusal) => Err(refusal.into()),
@@ -121,10 +138,8 @@ impl Kore for Service {
         })
     }
 
-    async fn list_users(&self, request: Request<pb::Unit>) -> Reply<pb::UserList> {
-        let (node, needed) = (&self.0.node, Permission::cluster(Right::Admin));
-        node.authorize(&self.principal(&request)?, needed).map_err(|why| status(why.into()))?;
-        reply(BTreeMap::clone(&node.view.map().users))
+    async fn list_users(&self, _: Request<pb::Unit>) -> Reply<pb::UserList> {
+        reply(BTreeMap::clone(&self.0.node.view.map().users))
     }
 
     async fn describe(&self, request: Request<pb::DescribeRequest>) -> Reply<pb::Description> {
@@ -139,17 +154,21 @@ impl Kore for Service {
         reply(self.0.activity().await)
     }
 
-    async fn trust_disk(&self, _: Request<pb::Unit>) -> Reply<pb::Unit> {
-        warn!("an operator vouches that this disk has forgotten nothing");
-        self.0.node.inbox(WorkerId::STEWARD).post([Input::TrustDisk]);
-        reply(pb::Unit {})
+    async fn trust_disk(&self, request: Request<pb::Unit>) -> Reply<pb::Unit> {
+        self.admin_act(&request, "trust disk", || {
+            warn!("an operator vouches that this disk has forgotten nothing");
+            self.0.node.inbox(WorkerId::STEWARD).post([Input::TrustDisk]);
+        })
+        .await
     }
 
-    async fn accept_clocks(&self, _: Request<pb::Unit>) -> Reply<pb::Unit> {
-        let ahead_ms = self.0.node.view.clocks().vote_ahead_ms;
-        warn!(ahead_ms, "an operator vouches that the wall clocks are right");
-        self.0.node.inbox(WorkerId::STEWARD).post([Input::AcceptClocks]);
-        reply(pb::Unit {})
+    async fn accept_clocks(&self, request: Request<pb::Unit>) -> Reply<pb::Unit> {
+        self.admin_act(&request, "accept clocks", || {
+            let ahead_ms = self.0.node.view.clocks().vote_ahead_ms;
+            warn!(ahead_ms, "an operator vouches that the wall clocks are right");
+            self.0.node.inbox(WorkerId::STEWARD).post([Input::AcceptClocks]);
+        })
+        .await
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kore_control::Proposal;
 use kore_node::{Envelope, EpochOrder, Input, Job, Link, WorkerId};
-use tokio::net::TcpStream;
+use kore_tls::Stream;
 use tracing::warn;
 
 use super::frame::{Frames, malformed};
@@ -19,7 +19,7 @@ use crate::threads::{Charge, Mail};
 /// Well inside the caller's patience. It will ask again.
 const ADMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub async fn serve(mut socket: TcpStream, door: &Door) -> io::Result<()> {
+pub async fn serve(mut socket: Stream, door: &Door) -> io::Result<()> {
     let answer = match (handshake::hear(&mut socket).await?, door.node()) {
         (Hello::Admit(cluster, proposal), Some(node)) if cluster == node.view.map().cluster => {
             admit(node, proposal).await;
@@ -65,7 +65,10 @@ async fn refusal(sender: &Sender, node: &Node) -> io::Result<Option<Answer>> {
     match (node.fence.compare(sender.node, sender.epoch), map.members.get(&sender.node)) {
         (EpochOrder::Fenced(later), _) => return Ok(Some(Answer::Fenced(later))),
         (EpochOrder::Newer, Some(member)) => {
-            match handshake::dial(&member.address, &Hello::WhichEpoch(member.disk)).await?.1 {
+            match handshake::dial(&node.security, &member.address, &Hello::WhichEpoch(member.disk))
+                .await?
+                .1
+            {
                 Answer::Epoch(epoch) if epoch == sender.epoch => {}
                 Answer::Epoch(_) => {
                     warn!(peer = %sender.node, "refused a second live copy of a node");
@@ -86,13 +89,13 @@ async fn admit(node: &Node, proposal: Proposal) {
     node.run(Job::amend(proposal), Charge::of(0), deadline).await;
 }
 
-async fn listen(mut socket: TcpStream, sender: Sender, node: &Node) -> io::Result<()> {
+async fn listen(mut socket: Stream, sender: Sender, node: &Node) -> io::Result<()> {
     let shard = sender.worker.0.checked_sub(1);
     watch(&socket, shard.is_none())?;
     reset_on_close(&socket, true)?;
     handshake::answer(&mut socket, &Answer::Welcome(node.fence.epoch)).await?;
     if let Some(shard) = shard {
-        let incoming = Incoming::new(sender.node, sender.epoch, socket.into_std()?);
+        let incoming = Incoming::new(sender.node, sender.epoch, socket.into_mio()?);
         node.shards()[shard % node.shards().len()].post_mail(Mail::Peer(incoming));
         return Ok(());
     }
@@ -108,7 +111,7 @@ async fn listen(mut socket: TcpStream, sender: Sender, node: &Node) -> io::Resul
 /// Loses nothing: while a worker is behind, nothing is read, and TCP holds the sender back.
 /// If there was a heartbeat, returns the sender's last flush.
 async fn hear_steward(
-    socket: &mut TcpStream,
+    socket: &mut Stream,
     Sender { node: from, epoch, .. }: Sender,
     node: &Node,
 ) -> io::Result<Option<u64>> {

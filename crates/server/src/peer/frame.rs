@@ -1,10 +1,9 @@
 //! Frames: a length, a checksum of what follows, and that many bytes.
 
 use std::io;
-use std::os::fd::AsFd;
 
 use bytes::Buf;
-use rustix::buffer::spare_capacity;
+use kore_tls::Stream;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 const HEADER_BYTES: usize = 8;
@@ -48,9 +47,12 @@ impl Frames {
     }
 
     /// Reads what is there. Returns how much, and whether there was room for more.
-    pub fn fill_now(&mut self, source: impl AsFd) -> io::Result<(usize, bool)> {
+    pub fn fill_now(
+        &mut self,
+        source: &mut Stream<mio::net::TcpStream>,
+    ) -> io::Result<(usize, bool)> {
         self.make_room();
-        let len = rustix::io::read(source, spare_capacity(&mut self.buffer))?;
+        let len = source.read_spare(&mut self.buffer)?;
         Ok((len, self.buffer.len() < self.buffer.capacity()))
     }
 

@@ -9,6 +9,7 @@ use std::time::Duration;
 use kore_control::{ClusterId, DiskId, Proposal};
 use kore_model::NodeId;
 use kore_node::{Epoch, Incarnation, WorkerId};
+use kore_tls::Stream;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -17,6 +18,7 @@ use tokio::time::timeout;
 
 use super::frame::{self, Frames, malformed};
 use crate::founding::Presence;
+use crate::security::Security;
 
 /// The version of all that nodes say to each other. Raise it whenever any of those bytes change.
 const VERSION: u8 = 2;
@@ -72,10 +74,15 @@ pub enum Answer {
 }
 
 /// Fails with `ConnectionRefused` only if nothing listens at any address that the name has.
-pub async fn dial(address: &str, hello: &Hello) -> io::Result<(TcpStream, Answer)> {
+pub async fn dial(
+    security: &Security,
+    address: &str,
+    hello: &Hello,
+) -> io::Result<(Stream, Answer)> {
     let handshake = async {
-        let mut socket = connect(address).await?;
+        let socket = connect(address).await?;
         socket.set_nodelay(true)?;
+        let mut socket = security.connector().handshake(socket, address).await?;
         // Until its owner says otherwise, closing it resets it.
         super::reset_on_close(&socket, true)?;
         send(&mut socket, hello).await?;
@@ -85,7 +92,7 @@ pub async fn dial(address: &str, hello: &Hello) -> io::Result<(TcpStream, Answer
     timeout(PATIENCE, handshake).await?
 }
 
-pub async fn hear(socket: &mut TcpStream) -> io::Result<Hello> {
+pub async fn hear(socket: &mut Stream) -> io::Result<Hello> {
     let handshake = async {
         let hello = receive(socket, HELLO_BYTES_MAX).await;
         if hello.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
@@ -97,7 +104,7 @@ pub async fn hear(socket: &mut TcpStream) -> io::Result<Hello> {
     timeout(PATIENCE, handshake).await?
 }
 
-pub async fn answer(socket: &mut TcpStream, answer: &Answer) -> io::Result<()> {
+pub async fn answer(socket: &mut Stream, answer: &Answer) -> io::Result<()> {
     timeout(PATIENCE, send(socket, answer)).await?
 }
 
@@ -115,7 +122,7 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
     Err(failure.unwrap_or_else(|| io::ErrorKind::NotFound.into()))
 }
 
-async fn send(socket: &mut TcpStream, message: &impl Serialize) -> io::Result<()> {
+async fn send(socket: &mut Stream, message: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(message).expect("a handshake can be encoded");
     let mut bytes = MAGIC.to_vec();
     frame::put(&mut bytes, |out| out.extend(body));
@@ -123,7 +130,7 @@ async fn send(socket: &mut TcpStream, message: &impl Serialize) -> io::Result<()
 }
 
 /// Reads no further than the message, because the other side is waiting for us.
-async fn receive<T: DeserializeOwned>(socket: &mut TcpStream, limit: usize) -> io::Result<T> {
+async fn receive<T: DeserializeOwned>(socket: &mut Stream, limit: usize) -> io::Result<T> {
     let mut magic = [0; MAGIC.len()];
     socket.read_exact(&mut magic).await?;
     let [b'K', b'O', b'R', b'E', version] = magic else {

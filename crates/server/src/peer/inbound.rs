@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use kore_model::NodeId;
 use kore_node::{Envelope, Epoch};
+use kore_tls::Stream;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Token};
@@ -26,7 +27,7 @@ const ROUND_BYTES_MAX: usize = 256 << 10;
 pub struct Incoming {
     from: NodeId,
     epoch: Epoch,
-    socket: TcpStream,
+    socket: Stream<TcpStream>,
     frames: Frames,
     /// The socket says only once that its end is coming, however much lies before that.
     is_closing: bool,
@@ -43,8 +44,8 @@ pub struct Inbound {
 }
 
 impl Incoming {
-    pub(super) fn new(from: NodeId, epoch: Epoch, socket: std::net::TcpStream) -> Self {
-        let (socket, frames) = (TcpStream::from_std(socket), Frames::new(Envelope::BYTES_MAX));
+    pub(super) fn new(from: NodeId, epoch: Epoch, socket: Stream<TcpStream>) -> Self {
+        let frames = Frames::new(Envelope::BYTES_MAX);
         Self { from, epoch, socket, frames, is_closing: false }
     }
 
@@ -56,7 +57,7 @@ impl Incoming {
         }
         let mut total = 0;
         while total < ROUND_BYTES_MAX {
-            let (len, is_short) = match self.frames.fill_now(&self.socket) {
+            let (len, is_short) = match self.frames.fill_now(&mut self.socket) {
                 Ok((0, _)) => return Err(ErrorKind::UnexpectedEof.into()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 read => read?,

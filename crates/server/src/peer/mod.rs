@@ -17,8 +17,8 @@ mod witnesses;
 use std::io;
 use std::time::Duration;
 
+use kore_tls::Stream;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::net::TcpStream;
 
 pub use arrival::serve;
 pub use fence::Fence;
@@ -31,15 +31,15 @@ pub use witnesses::Witnesses;
 const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 
-fn reset_on_close(socket: &TcpStream, reset: bool) -> io::Result<()> {
-    SockRef::from(socket).set_linger(reset.then_some(Duration::ZERO))
+fn reset_on_close(socket: &Stream, reset: bool) -> io::Result<()> {
+    SockRef::from(socket.tcp()).set_linger(reset.then_some(Duration::ZERO))
 }
 
 /// Makes the socket fail if the other host vanishes. A steward's is never idle for long, but a
 /// node may have thousands of others that are.
-fn watch(socket: &TcpStream, is_steward: bool) -> io::Result<()> {
+fn watch(socket: &Stream, is_steward: bool) -> io::Result<()> {
     let idle = Duration::from_secs(if is_steward { 1 } else { 60 });
-    let socket = SockRef::from(socket);
+    let socket = SockRef::from(socket.tcp());
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(idle).with_interval(PROBE_EVERY))

@@ -11,10 +11,9 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use kore_model::NodeId;
 use kore_node::{Envelope, Epoch, Input, Link, WorkerId};
+use kore_tls::Stream;
 use parking_lot::Mutex;
 use rustix::net::SendFlags;
-use tokio::io::Interest;
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tracing::debug;
@@ -62,7 +61,7 @@ struct State {
     /// Of the process at the other end, once it has answered.
     epoch: Option<Epoch>,
     /// Set while there is no backlog. Only then does closing the socket not reset it.
-    clear: Option<Arc<TcpStream>>,
+    clear: Option<Arc<Stream>>,
     backlog: BytesMut,
     overflowed: bool,
 }
@@ -126,9 +125,7 @@ impl Connection {
     fn write(&self, state: &mut State, mut frames: &[u8], flags: SendFlags) {
         if let Some(socket) = state.clear.take() {
             // The task will meet an error too, and deal with it.
-            let write = || Ok(rustix::net::send(&*socket, frames, flags)?);
-            let written =
-                self.check_fence(state).and_then(|()| socket.try_io(Interest::WRITABLE, write));
+            let written = self.check_fence(state).and_then(|()| socket.try_send(frames, flags));
             frames.advance(written.unwrap_or(0));
             if frames.is_empty() {
                 state.clear = Some(socket);
@@ -162,7 +159,7 @@ impl Connection {
         *self.state.lock() = State::default();
     }
 
-    async fn dial(&self) -> io::Result<Option<Arc<TcpStream>>> {
+    async fn dial(&self) -> io::Result<Option<Arc<Stream>>> {
         let map = self.node.view.map();
         let Some(member) = map.members.get(&self.peer) else { return Ok(None) };
         let hello = Hello::Envelopes(Sender {
@@ -174,8 +171,9 @@ impl Connection {
             accepted: self.node.fence.of(self.peer),
         });
         let dialled = clock::instant();
-        let (socket, answer) =
-            handshake::dial(&member.address, &hello).await.inspect_err(|error| {
+        let (socket, answer) = handshake::dial(&self.node.security, &member.address, &hello)
+            .await
+            .inspect_err(|error| {
                 if error.kind() == ErrorKind::ConnectionRefused {
                     self.report(Link::Refused { dialled });
                 }
@@ -214,18 +212,18 @@ impl Connection {
     }
 
     /// Writes out each backlog, until the connection fails.
-    async fn keep_clear(&self, socket: &Arc<TcpStream>) -> io::Result<()> {
+    async fn keep_clear(&self, socket: &Arc<Stream>) -> io::Result<()> {
         loop {
             let is_clear = self.write_backlog(socket)?;
             tokio::select! {
                 () = self.behind.notified() => {}
-                writable = socket.writable(), if !is_clear => writable?,
+                writable = socket.tcp().writable(), if !is_clear => writable?,
                 ended = end_of(socket) => return ended,
             }
         }
     }
 
-    fn write_backlog(&self, socket: &Arc<TcpStream>) -> io::Result<bool> {
+    fn write_backlog(&self, socket: &Arc<Stream>) -> io::Result<bool> {
         let mut state = self.state.lock();
         self.check_fence(&state)?;
         if state.overflowed {
@@ -245,6 +243,6 @@ impl Connection {
 }
 
 /// The peer never writes, so there is nothing to read but the end.
-async fn end_of(socket: &TcpStream) -> io::Result<()> {
-    socket.peek(&mut [0]).await.map(drop)
+async fn end_of(socket: &Stream) -> io::Result<()> {
+    socket.tcp().peek(&mut [0]).await.map(drop)
 }

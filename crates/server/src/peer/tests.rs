@@ -9,6 +9,7 @@ use kore_node::{
     Config, DiskState, Effect, Envelope, Epoch, Incarnation, Input, Link, Worker, WorkerId,
 };
 use kore_storage::{Checkpoints, EventStore, EventStoreConfig, MemoryDisk, RealDisk};
+use kore_tls::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
@@ -20,6 +21,7 @@ use crate::api::Api;
 use crate::clock;
 use crate::door::Door;
 use crate::node::Node;
+use crate::security::Security;
 use crate::threads::{Bag, Mail};
 
 const INCARNATION: Incarnation = Incarnation(7);
@@ -69,7 +71,8 @@ fn node_with(id: u32, map: ClusterMap, epochs: &MemoryDisk) -> Arc<Node> {
 async fn door(disk: DiskId) -> (Arc<Door>, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
-    let door = Arc::new(Door::new(disk, address.clone(), String::new(), Vec::new()));
+    let door =
+        Arc::new(Door::new(disk, address.clone(), String::new(), Vec::new(), Arc::default()));
     tokio::spawn(door.clone().accept(listener));
     (door, address)
 }
@@ -135,14 +138,14 @@ fn next_link(node: &Node) -> (usize, Link) {
     panic!("the steward was told nothing");
 }
 
-async fn dial_as(epoch: Epoch, address: &str) -> (TcpStream, Answer) {
+async fn dial_as(epoch: Epoch, address: &str) -> (Stream, Answer) {
     let (cluster, node, expects) = (ClusterId(1), NodeId(1), DiskId(2));
     let sender =
         Sender { cluster, node, epoch, worker: WorkerId::STEWARD, expects, accepted: None };
-    handshake::dial(address, &Hello::Envelopes(sender)).await.unwrap()
+    handshake::dial(&Security::default(), address, &Hello::Envelopes(sender)).await.unwrap()
 }
 
-async fn dial_as_steward(address: &str) -> TcpStream {
+async fn dial_as_steward(address: &str) -> Stream {
     let (socket, answer) = dial_as(EPOCH, address).await;
     assert!(matches!(answer, Answer::Welcome(_)));
     socket
@@ -196,7 +199,7 @@ async fn a_witness_learns_of_the_last_flush_though_nothing_is_sent_after_it() {
 async fn a_steward_resets_its_connection_rather_than_drop_an_envelope() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut outbox = send_heartbeat(&node(1, &listener.local_addr().unwrap().to_string()));
-    let (mut stalled, _) = listener.accept().await.unwrap();
+    let mut stalled = Stream::plain(listener.accept().await.unwrap().0);
     handshake::hear(&mut stalled).await.unwrap();
     handshake::answer(&mut stalled, &Answer::Welcome(EPOCH)).await.unwrap();
 
@@ -204,7 +207,7 @@ async fn a_steward_resets_its_connection_rather_than_drop_an_envelope() {
     let error = loop {
         (0..1000).for_each(|_| outbox.put(NodeId(2), &heartbeat));
         outbox.send();
-        if let Some(error) = stalled.take_error().unwrap() {
+        if let Some(error) = stalled.tcp().take_error().unwrap() {
             break error;
         }
     };
@@ -238,7 +241,8 @@ async fn receiver(at_address: Epoch, epochs: &MemoryDisk) -> (Arc<Node>, String)
     let mut map = map(&address);
     map.members.get_mut(&NodeId(1)).unwrap().address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
-        while let Ok((mut socket, _)) = listener.accept().await {
+        while let Ok((socket, _)) = listener.accept().await {
+            let mut socket = Stream::plain(socket);
             assert!(matches!(handshake::hear(&mut socket).await, Ok(Hello::WhichEpoch(_))));
             handshake::answer(&mut socket, &Answer::Epoch(at_address)).await.unwrap();
         }
@@ -285,7 +289,7 @@ async fn nothing_more_is_sent_to_a_process_that_has_been_fenced() {
         outbox.send();
     };
     send();
-    let (mut original, _) = listener.accept().await.unwrap();
+    let mut original = Stream::plain(listener.accept().await.unwrap().0);
     handshake::hear(&mut original).await.unwrap();
     handshake::answer(&mut original, &Answer::Welcome(EPOCH)).await.unwrap();
     let mut frames = frame::Frames::new(Envelope::BYTES_MAX);
@@ -305,7 +309,8 @@ async fn nodes_of_two_versions_each_name_both() {
     let mut hello = b"KORE\x01".to_vec();
     frame::put(&mut hello, |out| out.push(0));
     older.write_all(&hello).await.unwrap();
-    let error = handshake::hear(&mut listener.accept().await.unwrap().0).await.unwrap_err();
+    let error =
+        handshake::hear(&mut Stream::plain(listener.accept().await.unwrap().0)).await.unwrap_err();
     let message = error.to_string();
     assert!(message.contains("version 1 ") && message.contains("only version 2"), "{message}");
     let mut reply = [0; handshake::MAGIC.len()];

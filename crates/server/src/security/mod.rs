@@ -119,8 +119,18 @@ impl Security {
     }
 
     /// Likewise, for the port that serves gRPC among other things.
-    pub async fn accept_native(self: &Arc<Self>, socket: TcpStream) -> io::Result<Stream> {
-        self.handshake(socket, true).await
+    pub async fn accept_native(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        from: SocketAddr,
+    ) -> io::Result<Stream> {
+        self.handshake(socket, true).await.map_err(|error| {
+            if error.kind() == io::ErrorKind::InvalidData {
+                self.audit_refusal(from, Protocol::Tls, &error);
+            }
+            // So that a stranger cannot fill the node's own log with warnings.
+            io::Error::other(error)
+        })
     }
 
     async fn handshake(
@@ -155,7 +165,7 @@ impl Security {
 
     /// For a client that acts as this node, with every right.
     pub fn client(&self) -> Builder {
-        Client::builder()
+        Client::builder().tls(self.connector())
     }
 
     /// It rises whenever a token may have been revoked.

@@ -23,6 +23,8 @@ pub enum Protocol {
     #[allow(dead_code, reason = "the HTTP port is on its way")]
     Http,
     Peer,
+    /// The handshake failed, so the protocol is not known.
+    Tls,
 }
 
 pub(super) struct Login {

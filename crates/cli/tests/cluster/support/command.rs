@@ -36,6 +36,10 @@ impl Kore {
             command.arg("--timeout=60s");
         }
         command.env("KORE_SERVERS", self.nodes.addresses().join(","));
+        if self.nodes.ca_file().exists() {
+            command.env("KORE_CA", self.nodes.ca_file());
+            command.env("KORE_TOKEN_FILE", self.nodes.root_token_file());
+        }
         command
     }
 

@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use std::thread::{available_parallelism, panicking};
 
 use bytes::Bytes;
-use kore_client::{Client, Fetch, Record, ReplicaStatus, Start};
+use kore_client::{Builder, Client, Fetch, Record, ReplicaStatus, Start};
 use kore_control::GroupId;
 use kore_local::{Cluster, Options};
 use kore_model::{Event, Key, Offset, PartitionId, Retention, StreamPartition};
@@ -43,7 +43,7 @@ impl Kore {
     pub async fn start_with(options: Options) -> Self {
         let room = ROOM.acquire().await.unwrap();
         let nodes = Cluster::start(options).unwrap_or_else(|error| panic!("{error}"));
-        let client = Client::builder().timeout(PATIENCE).connect(nodes.addresses()).await.unwrap();
+        let client = as_root(&nodes).connect(nodes.addresses()).await.unwrap();
         let kore = Self { nodes, client, _room: room };
         kore.client.create_table(TABLE).await.unwrap();
         kore.client.create_stream(STREAM, None, Retention::default()).await.unwrap();
@@ -52,7 +52,7 @@ impl Kore {
 
     /// A client that has learned nothing yet.
     pub async fn stranger(&self) -> Client {
-        Client::builder().timeout(PATIENCE).connect(self.nodes.addresses()).await.unwrap()
+        as_root(&self.nodes).connect(self.nodes.addresses()).await.unwrap()
     }
 
     /// Talks to one node, with no routing and no retries.
@@ -132,6 +132,13 @@ impl Kore {
         })
         .await;
     }
+}
+
+/// On a cluster without security, as anyone.
+fn as_root(nodes: &Cluster) -> Builder {
+    let [ca, token] =
+        [nodes.ca_file(), nodes.root_token_file()].map(|it| it.exists().then_some(it));
+    Client::builder().timeout(PATIENCE).with_files(ca, token).unwrap()
 }
 
 impl Drop for Kore {

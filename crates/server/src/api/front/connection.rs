@@ -11,6 +11,7 @@ use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 
 use bytes::{Buf, Bytes};
+use kore_tls::Stream;
 use kore_wire::framed::{self, MAGIC};
 use kore_wire::{Inquiry, codec};
 use mio::event::Event;
@@ -20,10 +21,12 @@ use crate::api::Api;
 use crate::api::backlog::SMALL_BYTES;
 use crate::api::replies::Due;
 use crate::metrics::{self, Link};
+use crate::security::Principal;
 use crate::threads::Charge;
 
 pub struct Connection {
-    socket: TcpStream,
+    socket: Stream<TcpStream>,
+    pub principal: Principal,
     phase: Phase,
     is_readable: bool,
     /// The socket says only once that its end is coming, however much lies before that.
@@ -54,11 +57,12 @@ pub enum State {
 }
 
 impl Connection {
-    pub fn new(socket: std::net::TcpStream, told: u64) -> Self {
+    pub fn new(socket: Stream<TcpStream>, principal: Principal, told: u64) -> Self {
         Self {
-            socket: TcpStream::from_std(socket),
+            is_readable: socket.has_unread(),
+            socket,
+            principal,
             phase: Phase::Greeting,
-            is_readable: false,
             is_closing: false,
             is_writable: true,
             unanswered: 0,
@@ -69,7 +73,7 @@ impl Connection {
         }
     }
 
-    pub fn socket(&mut self) -> &mut TcpStream {
+    pub fn socket(&mut self) -> &mut Stream<TcpStream> {
         &mut self.socket
     }
 
@@ -98,7 +102,7 @@ impl Connection {
     pub fn read(
         &mut self,
         buffer: &mut [u8],
-        begin: impl FnMut(Inquiry, Charge, usize),
+        begin: impl FnMut(&Principal, Inquiry, Charge, usize),
     ) -> io::Result<()> {
         if !self.is_readable || self.is_behind() || self.phase == Phase::Draining {
             return Ok(());
@@ -170,7 +174,7 @@ impl Connection {
     fn take_calls<'a>(
         &mut self,
         mut bytes: &'a [u8],
-        mut begin: impl FnMut(Inquiry, Charge, usize),
+        mut begin: impl FnMut(&Principal, Inquiry, Charge, usize),
     ) -> io::Result<&'a [u8]> {
         if self.phase == Phase::Greeting {
             match bytes.split_off(..MAGIC.len()) {
@@ -181,7 +185,12 @@ impl Connection {
         }
         while let Some(message) = framed::take(&mut bytes)? {
             let inquiry = codec::decode_inquiry(Bytes::copy_from_slice(message));
-            begin(inquiry.map_err(io::Error::other)?, Charge::of(message.len()), self.unanswered);
+            begin(
+                &self.principal,
+                inquiry.map_err(io::Error::other)?,
+                Charge::of(message.len()),
+                self.unanswered,
+            );
             self.unanswered += 1;
         }
         Ok(bytes)

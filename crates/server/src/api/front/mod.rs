@@ -44,6 +44,8 @@ pub struct Front {
     offers: Vec<Vec<Offer>>,
     incoming: Box<[u8]>,
     outgoing: Vec<u8>,
+    /// The revision of the users against which the connections were last checked.
+    checked: u64,
 }
 
 impl Front {
@@ -57,10 +59,14 @@ impl Front {
             ready: Vec::new(),
             incoming: vec![0; READ_BYTES].into(),
             outgoing: Vec::new(),
+            checked: 0,
         }
     }
 
     pub fn admit(&mut self, connection: Connection) {
+        if self.api.node.is_revoked(&connection.principal) {
+            return;
+        }
         let id = self.connections.insert(connection);
         let (socket, token) = (self.connections[id].socket(), Token(id.data().as_ffi() as usize));
         let both_ways = Interest::READABLE | Interest::WRITABLE;
@@ -87,6 +93,7 @@ impl Front {
 
     /// Returns how many connections it visited.
     pub fn take_calls(&mut self) -> usize {
+        self.close_revoked();
         self.ready.sort_unstable();
         self.ready.dedup();
         let (count, now) = (self.ready.len(), clock::instant());
@@ -94,16 +101,10 @@ impl Front {
             let Self { api, inbox, offers, incoming, outgoing, .. } = self;
             let id = self.ready[nth];
             let Some(connection) = self.connections.get_mut(id) else { continue };
-            let begin = |inquiry, charge, unanswered| {
+            let begin = |principal: &_, inquiry, charge, unanswered| {
                 let outlet = Outlet::Front(inbox, id);
-                if let Some(offer) = api.begin(
-                    &crate::security::Principal::UNCHECKED,
-                    inquiry,
-                    charge,
-                    unanswered,
-                    now,
-                    outlet,
-                ) {
+                if let Some(offer) = api.begin(principal, inquiry, charge, unanswered, now, outlet)
+                {
                     offers[api.node.worker_of(offer.job.group()).0].push(offer);
                 }
             };
@@ -132,6 +133,14 @@ impl Front {
                 self.shed(id);
             }
             own.for_each(drop);
+        }
+    }
+
+    /// Their calls are refused in any case. This frees their sockets and their users' quotas.
+    fn close_revoked(&mut self) {
+        let (node, revision) = (&self.api.node, self.api.node.security.revision());
+        if std::mem::replace(&mut self.checked, revision) != revision {
+            self.connections.retain(|_, connection| !node.is_revoked(&connection.principal));
         }
     }
 

@@ -1,0 +1,34 @@
+//! The files by which a program reaches a secured cluster.
+
+use std::path::PathBuf;
+
+use kore_control::Token;
+use kore_tls::{Connector, Error};
+
+use crate::Builder;
+
+impl Builder {
+    /// Trusts the authorities in the file `ca`, and logs in with the token in the file `token`.
+    pub fn with_files(self, ca: Option<PathBuf>, token: Option<PathBuf>) -> Result<Self, Error> {
+        let mut builder = match ca {
+            Some(ca) => self.tls(Connector::trusting(ca)?),
+            None => self,
+        };
+        if let Some(path) = token {
+            let text = std::fs::read_to_string(&path).map_err(|error| Error::new(&path, error))?;
+            builder = builder.token(Token::from(&*text));
+        }
+        Ok(builder)
+    }
+
+    /// As the `kore` command does: `KORE_CA` names the authorities' file, and the token is in
+    /// `KORE_TOKEN` or in the file that `KORE_TOKEN_FILE` names. Any may be unset.
+    pub fn with_env(self) -> Result<Self, Error> {
+        let path = |name| std::env::var_os(name).filter(|it| !it.is_empty()).map(PathBuf::from);
+        let builder = self.with_files(path("KORE_CA"), path("KORE_TOKEN_FILE"))?;
+        Ok(match std::env::var("KORE_TOKEN") {
+            Ok(token) if !token.is_empty() => builder.token(&*token),
+            _ => builder,
+        })
+    }
+}

@@ -1,0 +1,97 @@
+//! Users, their tokens and their rights. All of it needs the right `admin:cluster`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kore_control::{
+    Amendment, ClusterMap, Grant, GroupId, Proposal, Quotas, Token, User, UserChange,
+};
+use kore_model::{Invalid, Name, NodeId, Refusal, Response};
+use tokio::time::{sleep, timeout};
+
+use crate::driver::wall;
+use crate::transport::Connection;
+use crate::{Client, Error};
+
+/// How long a node has to show that it has a change. One that is well needs a heartbeat or two.
+const SPREAD_PATIENCE: Duration = Duration::from_secs(3);
+const SPREAD_POLL: Duration = Duration::from_millis(20);
+
+/// A change to a user that has committed, and how far it has spread.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UserAltered {
+    /// The nodes that did not confirm that they have it. One that is cut off from the rest goes by
+    /// the users as they were until it hears from a peer.
+    pub unconfirmed: Vec<NodeId>,
+}
+
+impl Client {
+    /// Creates a user with one token. Nobody can ever be shown that token again.
+    pub async fn create_user(
+        &self,
+        name: &str,
+        grants: impl IntoIterator<Item = Grant>,
+        quotas: Quotas,
+    ) -> Result<(Token, UserAltered), Error> {
+        let token = Token::new(name, rand::random());
+        let (tokens, grants) = (vec![(token.hash(), wall())], grants.into_iter().collect());
+        let change = UserChange::Create(User { tokens, grants, quotas });
+        Ok((token, self.alter_user(name, change).await?))
+    }
+
+    /// Gives a user one more token, as for rotating them.
+    pub async fn create_token(&self, user: &str) -> Result<(Token, UserAltered), Error> {
+        let token = Token::new(user, rand::random());
+        let change = UserChange::AddToken(token.hash(), wall());
+        Ok((token, self.alter_user(user, change).await?))
+    }
+
+    /// Returns once every node that can be reached enforces the change.
+    pub async fn alter_user(&self, name: &str, change: UserChange) -> Result<UserAltered, Error> {
+        let amendment = Amendment::AlterUser { name: name.into(), change };
+        let proposal = Proposal { token: rand::random_range(1..=u64::MAX), amendment };
+        let version = match self.amend(proposal, self.timeout).await {
+            Response::Changed { map_version } => map_version,
+            other => return Err(Error::instead(other)),
+        };
+        // It fails if the caller has just revoked its own token.
+        let map = self.describe().await.unwrap_or_else(|_| self.map());
+        let confirm = async |node| {
+            let confirmed = timeout(SPREAD_PATIENCE, self.await_version(&map, node, version));
+            (!confirmed.await.unwrap_or(false)).then_some(node)
+        };
+        let confirmations: Vec<_> = map.nodes().map(|(node, _)| confirm(node)).collect();
+        Ok(UserAltered {
+            unconfirmed: join_all(confirmations).await.into_iter().flatten().collect(),
+        })
+    }
+
+    /// All but `root`. They come from the control group's leader, if it answers.
+    pub async fn users(&self) -> Result<BTreeMap<Name, User>, Error> {
+        let map = self.describe().await?;
+        let mut failure = Refusal::Unavailable { partition: None }.into();
+        for node in self.driver.with(|dispatcher| dispatcher.replicas(GroupId::Control)) {
+            let target = self.driver.member(&map, node);
+            match Connection::ask(target, self.timeout, Connection::list_users).await {
+                Err(error) if error.is_retryable() => failure = error,
+                users => return users,
+            }
+        }
+        Err(failure)
+    }
+
+    /// Whether the node came to have this version of the map.
+    async fn await_version(&self, map: &ClusterMap, node: NodeId, version: u64) -> bool {
+        loop {
+            let describe = |node: Connection| node.describe(version.saturating_sub(1));
+            match Connection::ask(self.driver.member(map, node), self.timeout, describe).await {
+                Ok(description) if description.map.is_none() => sleep(SPREAD_POLL).await,
+                Ok(_) | Err(Error::Refused(Refusal::Invalid(Invalid::Unauthenticated))) => {
+                    return true;
+                }
+                Err(_) => return false,
+            }
+        }
+    }
+}

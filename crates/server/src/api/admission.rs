@@ -1,0 +1,64 @@
+//! Logs a client's connection in, and hands it to whatever serves its protocol.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::atomic::Ordering::Relaxed;
+
+use kore_tls::Stream;
+use kore_wire::{framed, login, pushes};
+
+use super::{Connection, Entrance};
+use crate::security::{PendingLogin, Principal, Protocol};
+use crate::threads::Mail;
+
+/// A connection that is on its way to the gRPC server's runtime.
+pub(super) type GrpcArrival = (Stream<mio::net::TcpStream>, SocketAddr, PendingLogin);
+
+impl Entrance {
+    /// `first_byte` has yet to be read.
+    pub async fn admit(
+        &self,
+        mut socket: Stream,
+        mut first_byte: u8,
+        from: SocketAddr,
+        mut pending: PendingLogin,
+    ) -> io::Result<()> {
+        let node = &self.api.node;
+        let mut principal = (!node.security.is_on()).then_some(Principal::UNCHECKED);
+        if principal.is_none() && first_byte == login::MAGIC[0] {
+            let logged_in = pending.run(self.log_in(&mut socket, from)).await;
+            let (user, next) = logged_in.ok_or(ErrorKind::TimedOut)??;
+            (principal, first_byte) = (Some(user), next);
+        }
+        let is_pipeline = first_byte == framed::MAGIC[0];
+        if !is_pipeline && first_byte != pushes::MAGIC[0] {
+            _ = self.grpc.send((socket.into_mio()?, from, pending)).await;
+            return Ok(());
+        }
+        let Some(principal) = principal else {
+            node.security.audit_refusal(from, Protocol::Framed, "the caller did not log in");
+            return Err(ErrorKind::PermissionDenied.into());
+        };
+        if is_pipeline {
+            let (shards, told) = (node.shards(), node.view.elections());
+            let shard = &shards[self.admitted.fetch_add(1, Relaxed) % shards.len()];
+            shard.post_mail(Mail::Client(Connection::new(socket.into_mio()?, principal, told)));
+        } else {
+            self.api.runtime.spawn(self.api.clone().push(socket.into_mio()?, principal));
+        }
+        Ok(())
+    }
+
+    /// Also returns the first byte of what follows the login.
+    async fn log_in(&self, socket: &mut Stream, from: SocketAddr) -> io::Result<(Principal, u8)> {
+        let (node, token) = (&self.api.node, login::read_token(socket).await?);
+        let principal = match token {
+            None if socket.is_from_node() => Ok(Principal::node(from, Protocol::Framed)),
+            token => node.authenticate(token.as_deref(), from, Protocol::Framed).await,
+        };
+        let principal = principal.and_then(|it| node.count_connection(&it).and(Ok(it)));
+        login::answer(socket, principal.as_ref().err().cloned()).await?;
+        let principal = principal.map_err(io::Error::other)?;
+        Ok((principal, socket.peek_byte().await?.ok_or(ErrorKind::UnexpectedEof)?))
+    }
+}

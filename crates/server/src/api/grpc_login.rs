@@ -1,0 +1,213 @@
+//! Logins over gRPC, where every request carries `authorization: Bearer TOKEN`.
+//!
+//! The token is checked before the request's message is read. A connection counts against the
+//! quota of the first user to use it, and is closed when that user's token is revoked, or if
+//! nobody logs in on it in time.
+
+use std::convert::Infallible;
+use std::io::{self, ErrorKind, IoSlice};
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use kore_control::{Permission, Right};
+use kore_model::{Invalid, Refusal};
+use kore_tls::Stream;
+use parking_lot::Mutex;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::sync::SetOnce;
+use tonic::body::Body;
+use tonic::codegen::http::{HeaderMap, Request, Response, header};
+use tonic::server::NamedService;
+use tonic::transport::server::Connected;
+use tower::Service;
+
+use crate::node::Node;
+use crate::security::{PendingLogin, Principal, Protocol};
+
+/// A client's connection, as the gRPC server reads and writes it.
+pub struct GrpcSocket {
+    stream: Stream,
+    caller: GrpcCaller,
+    /// Ends when the connection must. `None` where there is no security.
+    expiry: Option<BoxFuture<'static, ()>>,
+}
+
+/// What each request knows of its connection.
+#[derive(Clone)]
+pub struct GrpcCaller {
+    pub from: SocketAddr,
+    is_node: bool,
+    owner: Arc<Owner>,
+}
+
+#[derive(Default)]
+struct Owner {
+    principal: SetOnce<Principal>,
+    /// So that requests which come together count their connection once.
+    claiming: Mutex<()>,
+}
+
+/// Gives each request to `inner` its [`Principal`], or refuses it.
+#[derive(Clone)]
+pub struct Authenticated<S> {
+    pub node: Arc<Node>,
+    pub inner: S,
+}
+
+impl GrpcSocket {
+    pub fn new(stream: Stream, from: SocketAddr, mut login: PendingLogin, node: Arc<Node>) -> Self {
+        let caller = GrpcCaller { from, is_node: stream.is_from_node(), owner: Arc::default() };
+        let (owner, can_expire) = (caller.owner.clone(), node.security.is_on() && !caller.is_node);
+        let expiry = async move {
+            let principal = login.run(owner.principal.wait()).await;
+            drop(login);
+            if let Some(principal) = principal {
+                node.revocation(principal).await;
+            }
+        };
+        Self { stream, caller, expiry: can_expire.then(|| expiry.boxed()) }
+    }
+
+    fn stream(&mut self, cx: &mut Context<'_>) -> io::Result<Pin<&mut Stream>> {
+        if let Some(expiry) = &mut self.expiry
+            && expiry.poll_unpin(cx).is_ready()
+        {
+            *expiry = std::future::ready(()).boxed();
+            return Err(ErrorKind::PermissionDenied.into());
+        }
+        Ok(Pin::new(&mut self.stream))
+    }
+}
+
+impl GrpcCaller {
+    async fn log_in(&self, node: &Node, headers: &HeaderMap) -> Result<Principal, Refusal> {
+        if self.is_node {
+            return Ok(Principal::node(self.from, Protocol::Grpc));
+        }
+        let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+        let token = value.and_then(|value| value.split_once(' '));
+        let token = token.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
+        let principal = node.authenticate(token.map(|it| it.1), self.from, Protocol::Grpc).await?;
+        let _claiming = self.owner.claiming.lock();
+        if !self.owner.principal.initialized() {
+            node.count_connection(&principal)?;
+            _ = self.owner.principal.set(principal.clone());
+        }
+        Ok(principal)
+    }
+}
+
+/// The right on the cluster that a method needs. One that is not listed is for admins, so a new
+/// method is never open by mistake.
+fn cluster_right(method: &str) -> Option<Right> {
+    match method {
+        // These check what each request names.
+        "Batch" | "Get" | "EndOffset" | "Pipeline" | "Fetch" | "Tail" | "Group" | "ListGroups"
+        | "Amend" => None,
+        // Every client needs it to find its leaders.
+        "Describe" => None,
+        "NodeStatus" => Some(Right::Read),
+        _ => Some(Right::Admin),
+    }
+}
+
+impl<S> Service<Request<Body>> for Authenticated<S>
+where
+    S: Service<
+            Request<Body>,
+            Response = Response<Body>,
+            Error = Infallible,
+            Future = BoxFuture<'static, Result<Response<Body>, Infallible>>,
+        > + Clone
+        + Send
+        + 'static,
+{
+    type Response = S::Response;
+    type Error = Infallible;
+    type Future = S::Future;
+
+    fn poll_ready(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+        self.inner.poll_ready(cx)
+    }
+
+    fn call(&mut self, request: Request<Body>) -> S::Future {
+        if !self.node.security.is_on() {
+            return self.inner.call(request);
+        }
+        let Self { node, mut inner } = self.clone();
+        Box::pin(async move {
+            let (mut head, body) = request.into_parts();
+            let principal = async {
+                let caller = head.extensions.get::<GrpcCaller>().ok_or(Invalid::Unauthenticated)?;
+                let principal = caller.log_in(&node, &head.headers).await?;
+                let method = head.uri.path().strip_prefix("/kore.v1.Kore/").unwrap_or_default();
+                if let Some(right) = cluster_right(method) {
+                    node.authorize(&principal, Permission::cluster(right))?;
+                    node.charge(&principal, 0)?;
+                }
+                Ok(principal)
+            };
+            match principal.await {
+                Ok(principal) => _ = head.extensions.insert(principal),
+                Err(refusal) => return Ok(kore_wire::login::status(refusal).into_http()),
+            }
+            inner.call(Request::from_parts(head, body)).await
+        })
+    }
+}
+
+impl<S: NamedService> NamedService for Authenticated<S> {
+    const NAME: &'static str = S::NAME;
+}
+
+impl Connected for GrpcSocket {
+    type ConnectInfo = GrpcCaller;
+
+    fn connect_info(&self) -> GrpcCaller {
+        self.caller.clone()
+    }
+}
+
+impl AsyncRead for GrpcSocket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.get_mut().stream(cx)?.poll_read(cx, buffer)
+    }
+}
+
+impl AsyncWrite for GrpcSocket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut().stream(cx)?.poll_write(cx, bytes)
+    }
+
+    fn poll_write_vectored(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        self.get_mut().stream(cx)?.poll_write_vectored(cx, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.get_mut().stream(cx)?.poll_flush(cx)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(cx)
+    }
+}
