@@ -21,6 +21,9 @@ pub enum Error {
     Missing { path: String },
     #[error("{path} is damaged at byte {at}")]
     Corrupt { path: String, at: u64 },
+    /// The device failed a read. A write to part of a page can end so too, as it reads the rest.
+    #[error("{path} cannot be read at byte {at}: the device reports an error")]
+    Unreadable { path: String, at: u64 },
     /// What was written since the last sync may be gone, even if a later sync succeeds.
     #[error("{path} could not be synced: {cause}")]
     Sync { path: String, cause: io::Error },
@@ -31,6 +34,24 @@ pub enum Error {
 }
 
 impl Error {
+    /// Whether stored bytes are wrong, gone or unreadable. They are then replaced from another copy,
+    /// and the node goes on.
+    pub fn is_damage(&self) -> bool {
+        matches!(self, Self::Corrupt { .. } | Self::Missing { .. } | Self::Unreadable { .. })
+    }
+
+    /// For an operation that has to read the file from the device. Besides `EIO`, file systems
+    /// with checksums of their own report `EBADMSG` or `EUCLEAN`, and direct reads `ENODATA`.
+    pub(crate) fn reading(path: &str, at: u64, cause: io::Error) -> Self {
+        let unreadable = || Self::Unreadable { path: path.into(), at };
+        match cause.raw_os_error() {
+            Some(libc::EIO | libc::EBADMSG | libc::EILSEQ | libc::ENODATA) => unreadable(),
+            #[cfg(target_os = "linux")]
+            Some(libc::EUCLEAN) => unreadable(),
+            _ => Self::io(path, cause),
+        }
+    }
+
     /// For any operation but a sync.
     pub(crate) fn io(path: &str, cause: io::Error) -> Self {
         match cause.kind() {
@@ -50,5 +71,13 @@ pub(crate) fn unless_full(result: Result<()>) -> Result<()> {
     match result {
         Err(Error::Full) => Ok(()),
         other => other,
+    }
+}
+
+/// `None` in the place of damage.
+pub(crate) fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is_damage() => Ok(None),
+        other => other.map(Some),
     }
 }

@@ -10,7 +10,7 @@ pub fn write(disk: &dyn Disk, bytes: &[u8]) -> Result<()> {
 }
 
 /// `None` for a directory that has no identity yet. If both copies are damaged, that is
-/// [`crate::Error::Corrupt`].
+/// [`crate::Error::Corrupt`] or [`crate::Error::Unreadable`].
 pub fn read(disk: &dyn Disk) -> Result<Option<Vec<u8>>> {
     twin::read(disk, PATH)
 }

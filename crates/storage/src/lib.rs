@@ -16,7 +16,7 @@ mod twin;
 mod wal;
 
 pub use checkpoints::{Checkpoints, Place};
-pub use disk::{Disk, File, MemoryDisk, RealDisk};
+pub use disk::{BadSector, Disk, File, MemoryDisk, RealDisk};
 pub use error::{Error, Result};
 pub use events::{Absent, EventStore, EventStoreConfig, Fetched, Hole, Lookup};
 pub use seal::FORMAT;

@@ -10,7 +10,7 @@ use crate::{Disk, Error, Result};
 
 enum Found {
     Whole(Vec<u8>),
-    Damaged,
+    Damaged(Error),
     Absent,
 }
 
@@ -27,7 +27,10 @@ pub fn read(disk: &dyn Disk, path: &str) -> Result<Option<Vec<u8>>> {
         (Found::Whole(bytes), _) => (bytes, second(path)),
         (_, Found::Whole(bytes)) => (bytes, path.into()),
         (Found::Absent, Found::Absent) => return Ok(None),
-        _ => return Err(Error::Corrupt { path: path.into(), at: 0 }),
+        // A device that fails reads may only be detached, so that is the error to report.
+        (_, Found::Damaged(error @ Error::Unreadable { .. }))
+        | (Found::Damaged(error), _)
+        | (_, Found::Damaged(error)) => return Err(error),
     };
     unless_full(replace(disk, &outdated, &bytes))?;
     Ok(Some(bytes))
@@ -38,12 +41,15 @@ fn second(path: &str) -> String {
 }
 
 fn find(disk: &dyn Disk, path: &str) -> Result<Found> {
-    let file = match disk.open(path) {
+    let sealed = match disk.open(path).and_then(|file| file.read(0, file.size()? as usize)) {
         Err(Error::Missing { .. }) => return Ok(Found::Absent),
-        opened => opened?,
+        Err(error) if error.is_damage() => return Ok(Found::Damaged(error)),
+        read => read?,
     };
-    let sealed = file.read(0, file.size()? as usize)?;
-    Ok(unseal(path, &sealed)?.map_or(Found::Damaged, |bytes| Found::Whole(bytes.to_vec())))
+    Ok(match unseal(path, &sealed)? {
+        Some(bytes) => Found::Whole(bytes.to_vec()),
+        None => Found::Damaged(Error::Corrupt { path: path.into(), at: 0 }),
+    })
 }
 
 fn replace(disk: &dyn Disk, path: &str, bytes: &[u8]) -> Result<()> {

@@ -119,7 +119,7 @@ fn read(
 
 /// Any other error stops the node.
 fn report_damage(partition: PartitionId, error: Error, node: &Node) {
-    if !matches!(error, Error::Corrupt { .. } | Error::Missing { .. }) {
+    if !error.is_damage() {
         halt(error);
     }
     warn!("{error}, and will be written again from memory");

@@ -79,7 +79,7 @@ impl Cluster {
         };
         let (piece, is_lost) = match done {
             Ok(piece) => (piece, false),
-            Err(Error::Corrupt { .. } | Error::Missing { .. }) => (None, true),
+            Err(error) if error.is_damage() => (None, true),
             Err(Error::Full) => return self.agenda.after(RETRY_PAUSE, retry),
             Err(error) => {
                 // The thread has met its end, and is not there to be interrupted.

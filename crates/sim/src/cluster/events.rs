@@ -14,10 +14,17 @@ use super::{Cluster, HostId, Process};
 /// Small, so that a short run sweeps and closes segments.
 const CONFIG: EventStoreConfig =
     EventStoreConfig { memory_bytes: 16 << 10, segment_bytes: 4 << 10, extent_bytes: 512 };
-const SOUND: &str = "the disk of events fails only by losing power";
+const SOUND: &str = "damage makes a hole, and the disk of events fails in no other way";
 
 pub(super) fn open(disk: &MemoryDisk) -> EventStore {
-    EventStore::open(Arc::new(disk.clone()), CONFIG).expect(SOUND)
+    let store = EventStore::open(Arc::new(disk.clone()), CONFIG).expect(SOUND);
+    scrub(&store);
+    store
+}
+
+/// One pass of what a node does in the background.
+pub(super) fn scrub(store: &EventStore) {
+    store.scrub(usize::MAX).for_each(|step| _ = step.expect(SOUND));
 }
 
 /// Does to the store what the server does.

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use kore_control::DiskId;
-use kore_storage::{Checkpoints, Health, MemoryDisk, Wal, WalConfig};
+use kore_storage::{BadSector, Checkpoints, Health, MemoryDisk, Wal, WalConfig};
 use tracing::info;
 
-use super::{Cluster, HostId};
+use super::{Cluster, HostId, events};
 
 /// As a backup of a running node would be: all that a reader saw at one instant.
 #[derive(Clone, Debug)]
@@ -18,9 +18,22 @@ pub struct DiskCopy {
 
 #[derive(Clone, Debug)]
 pub enum Harm {
-    FlipBit { path: String, bit: u64 },
-    Truncate { path: String, size: u64 },
-    Delete { path: String },
+    FlipBit {
+        path: String,
+        bit: u64,
+    },
+    Truncate {
+        path: String,
+        size: u64,
+    },
+    Delete {
+        path: String,
+    },
+    /// Reads of the sector that holds this byte fail.
+    BadSector {
+        path: String,
+        byte: u64,
+    },
 }
 
 impl Harm {
@@ -29,6 +42,7 @@ impl Harm {
             Self::FlipBit { path, bit } => disk.flip_bit(path, *bit),
             Self::Truncate { path, size } => disk.truncate(path, *size),
             Self::Delete { path } => disk.delete(path),
+            Self::BadSector { path, byte } => disk.break_sector(path, *byte, BadSector::Remapped),
         }
     }
 }
@@ -83,6 +97,19 @@ impl Cluster {
             }
         }
         self[host].events_disk = events_disk;
+    }
+
+    /// The files that hold the host's events, and their sizes.
+    pub fn event_files(&self, host: HostId) -> Vec<(String, u64)> {
+        self[host].events_disk.files()
+    }
+
+    /// Damages one of them. A process that runs finds that at once.
+    pub fn harm_events(&mut self, host: HostId, harm: &Harm) {
+        harm.inflict(&self[host].events_disk);
+        if let Some(process) = self[host].process() {
+            events::scrub(&process.events);
+        }
     }
 
     /// Whether it is of the disk that the host has now.

@@ -61,27 +61,53 @@ impl Amnesia {
         files.retain(|(_, size)| *size > 0);
         let (path, size) = self.chance.pick_if_any(&files)?;
         let is_scrubbed = path.starts_with("checkpoints/");
-        let harm = match self.chance.within(0..5) {
+        let harm = match self.chance.within(0..7) {
             0 => Harm::Delete { path },
             1 => Harm::Truncate { path, size: self.chance.within(0..size) },
-            _ => Harm::FlipBit { path, bit: self.chance.within(0..8 * size) },
+            2..5 => Harm::FlipBit { path, bit: self.chance.within(0..8 * size) },
+            _ => Harm::BadSector { path, byte: self.chance.within(0..size) },
         };
         info!("{harm:?}");
         let harmed = cluster.copy_disk(host).harmed(&harm);
         if !(is_scrubbed || harmed.shows_damage()) || self.chance.percent(60) {
-            return self.put_back(cluster, host, &harmed);
+            self.put_back(cluster, host, &harmed)?;
+        } else {
+            let loss = self.allow(cluster, host)?;
+            harm.inflict(&cluster[host].disk);
+            self.forgetful.insert(host, Loss { unaware: cluster[host].incarnation(), ..loss });
         }
-        let loss = self.allow(cluster, host)?;
-        harm.inflict(&cluster[host].disk);
-        self.forgetful.insert(host, Loss { unaware: cluster[host].incarnation(), ..loss });
+        if self.chance.percent(50) {
+            self.damage_events(cluster, host);
+        }
         Some(host)
+    }
+
+    /// Damages one of the host's event segments, mostly near its end, where the events are.
+    fn damage_events(&mut self, cluster: &mut Cluster, host: HostId) {
+        let mut files = cluster.event_files(host);
+        files.retain(|(_, size)| *size > 0);
+        let Some((path, size)) = self.chance.pick_if_any(&files) else { return };
+        let (anywhere, from_end) = (self.chance.within(0..size), self.chance.within(1..1024));
+        let last = size.saturating_sub(from_end);
+        let byte = self.chance.pick(&[0, anywhere, last, last, last]);
+        let harm = match self.chance.percent(70) {
+            true => Harm::BadSector { path, byte },
+            false => Harm::FlipBit { path, bit: 8 * byte },
+        };
+        info!("{harm:?}");
+        cluster.harm_events(host, &harm);
     }
 
     /// Strikes off those that have caught up. The unaware find out sooner or later.
     pub fn review(&mut self, cluster: &mut Cluster) {
         self.forgetful.retain(|&host, loss| {
             if !loss.is_unnoticed(cluster, host) {
-                return !loss.is_made_good(cluster, host);
+                let is_made_good = loss.is_made_good(cluster, host);
+                if is_made_good {
+                    // One in unused space could be met later, when it is another's turn to forget.
+                    cluster[host].disk.remap_bad_sectors();
+                }
+                return !is_made_good;
             }
             if self.chance.percent(20) {
                 cluster.kill(host);

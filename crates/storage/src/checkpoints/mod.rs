@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 
 pub use self::frame::Place;
 use self::frame::{Frame, HEADER_BYTES};
+use crate::error::unless_damaged;
 use crate::seal::{seal, unseal};
 use crate::{Disk, Error, File, Result};
 
@@ -47,7 +48,8 @@ impl Checkpoints {
         let mut state = State::default();
         for name in disk.list(DIRECTORY)? {
             let path = format!("{DIRECTORY}/{name}");
-            let header = disk.open(&path)?.read(0, 512)?;
+            let header = disk.open(&path).and_then(|file| file.read(0, 512));
+            let header = unless_damaged(header)?.unwrap_or_default();
             let header = unseal(&path, &header)?.and_then(|it| postcard::from_bytes(it).ok());
             match header.filter(|&(partition, _)| path == file_path(partition)) {
                 Some((partition, file)) => {
@@ -75,7 +77,9 @@ impl Checkpoints {
         let (path, start) = (file_path(partition), self.state.lock().sealed[&partition]);
         let file = self.disk.open(&path)?;
         let (mut at, mut end, size) = (start, start, file.size()?);
-        while let Some(Frame { is_seal, next, .. }) = frame::read(&*file, at, size)? {
+        while let Some(Frame { is_seal, next, .. }) =
+            unless_damaged(frame::read(&*file, at, size))?.flatten()
+        {
             (at, end) = (next, if is_seal { next } else { end });
         }
         file.resize(end.offset)?;
@@ -142,7 +146,7 @@ impl Checkpoints {
         let file = self.disk.open(&path);
         drop(state);
         let read = file.and_then(|file| read_blocks(&*file, &path, start, end, max_bytes));
-        if let Err(Error::Corrupt { .. } | Error::Missing { .. }) = read {
+        if read.as_ref().is_err_and(Error::is_damage) {
             self.state.lock().damaged.insert(partition, end.file);
         }
         read.map(Some)

@@ -4,6 +4,7 @@
 //! - Until then a crash may keep, lose or garble each written sector, in any combination. It
 //!   harms no other sector.
 //! - A rename happens whole or not at all.
+//! - Any page may become unreadable. That is damage, like a flipped bit, and harms no other page.
 
 mod aligned;
 mod memory;
@@ -11,12 +12,13 @@ mod real;
 mod trickle;
 
 use std::fmt::Debug;
+use std::ops::Range;
 
 pub(crate) use aligned::Aligned;
-pub use memory::MemoryDisk;
+pub use memory::{BadSector, MemoryDisk};
 pub use real::RealDisk;
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// One data directory. A path is `name` or `directory/name`, and the top directory is `""`.
 pub trait Disk: Debug + Send + Sync {
@@ -59,6 +61,9 @@ pub trait File: Debug + Send + Sync {
     /// Fills `buffer`, unless the file ends first. Returns how many bytes were read.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize>;
 
+    /// The unit in which reads fail.
+    fn page_bytes(&self) -> usize;
+
     /// From now on a read takes from the device only what it asks for, so its caller can pace it.
     fn forgo_read_ahead(&self) {}
 
@@ -71,6 +76,38 @@ pub trait File: Debug + Send + Sync {
     fn read(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
         let mut bytes = vec![0; len];
         let read = self.read_at(offset, &mut bytes)?;
+        bytes.truncate(read);
+        Ok(bytes)
+    }
+
+    /// Like [`Self::read_at`], but each page that cannot be read is given as zeroes, which pass no
+    /// checksum. Also returns where in the file those pages are.
+    fn salvage_at(&self, offset: u64, buffer: &mut [u8]) -> Result<(usize, Vec<Range<u64>>)> {
+        match self.read_at(offset, buffer) {
+            Err(Error::Unreadable { .. }) => {}
+            read => return Ok((read?, Vec::new())),
+        }
+        let end = self.size()?.clamp(offset, offset + buffer.len() as u64);
+        let (mut at, mut unreadable) = (offset, Vec::new());
+        while at < end {
+            let next = (at + 1).next_multiple_of(self.page_bytes() as u64).min(end);
+            let page = &mut buffer[(at - offset) as usize..(next - offset) as usize];
+            match self.read_at(at, page) {
+                Err(Error::Unreadable { .. }) => {
+                    page.fill(0);
+                    unreadable.push(at..next);
+                }
+                read => page[read?..].fill(0),
+            }
+            at = next;
+        }
+        Ok(((end - offset) as usize, unreadable))
+    }
+
+    /// Like [`Self::read`], with zeroes for each page that cannot be read.
+    fn salvage(&self, offset: u64, len: usize) -> Result<Vec<u8>> {
+        let mut bytes = vec![0; len];
+        let (read, _) = self.salvage_at(offset, &mut bytes)?;
         bytes.truncate(read);
         Ok(bytes)
     }

@@ -60,7 +60,8 @@ impl RealDisk {
     }
 
     fn file(&self, path: &str, options: &OpenOptions) -> Result<RealFile> {
-        let cached = self.at(path, |full| options.open(full))?.into();
+        let opened = options.open(self.root.join(path));
+        let cached = opened.map_err(|cause| Error::reading(path, 0, cause))?.into();
         Ok(RealFile {
             path: path.into(),
             cached,
@@ -138,20 +139,25 @@ impl File for RealFile {
     }
 
     fn resize(&self, size: u64) -> Result<()> {
-        self.cached.set_len(size).map_err(|cause| Error::io(&self.path, cause))
+        self.cached.set_len(size).map_err(|cause| Error::reading(&self.path, size, cause))
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
         let mut filled = 0;
         while filled < buffer.len() {
-            match self.cached.read_at(&mut buffer[filled..], offset + filled as u64) {
+            let at = offset + filled as u64;
+            match self.cached.read_at(&mut buffer[filled..], at) {
                 Ok(0) => break,
                 Ok(read) => filled += read,
                 Err(cause) if cause.kind() == io::ErrorKind::Interrupted => {}
-                Err(cause) => return Err(Error::io(&self.path, cause)),
+                Err(cause) => return Err(Error::reading(&self.path, at, cause)),
             }
         }
         Ok(filled)
+    }
+
+    fn page_bytes(&self) -> usize {
+        PAGE_BYTES
     }
 
     #[cfg(target_os = "linux")]

@@ -62,7 +62,9 @@ impl Trickle {
         bytes: &[u8],
     ) -> Result<()> {
         for (offset, bytes) in (offset..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES)) {
-            file.write_all_at(bytes, offset).map_err(|cause| Error::io(path, cause))?;
+            // This only fills the page cache, so the device can have failed nothing but a read.
+            file.write_all_at(bytes, offset)
+                .map_err(|cause| Error::reading(path, offset, cause))?;
             let piece = Piece { file: file.clone(), path: path.clone(), offset, len: bytes.len() };
             let width = if self.is_wide.load(Relaxed) { WIDE_BYTES } else { NARROW_BYTES };
             self.window.lock().admit(piece, width)?;

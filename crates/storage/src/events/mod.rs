@@ -14,6 +14,7 @@ mod index;
 mod inventory;
 pub(crate) mod name;
 mod run;
+mod salvage;
 mod segment;
 mod series;
 mod tail;

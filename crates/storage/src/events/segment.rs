@@ -8,6 +8,7 @@
 
 use std::borrow::Cow;
 use std::ops::Range;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,6 +18,8 @@ use kore_records::RecordBatch;
 use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, Index};
 use super::name::{Label, Name, Summary};
 use super::run::Held;
+use super::salvage::{Placed, sound_batches};
+use crate::error::unless_damaged;
 use crate::seal::{seal, unseal};
 use crate::{Disk, Error, File, Result};
 
@@ -29,6 +32,8 @@ pub struct Segment {
     pub label: Label,
     pub summary: Summary,
     open: Option<Box<Open>>,
+    /// In the place of a damaged index on disk. It is made once, by reading the file through.
+    rebuilt: OnceLock<Box<Index>>,
 }
 
 #[derive(Clone, Debug)]
@@ -55,37 +60,31 @@ impl Segment {
         let open = Open { index: Index::default(), synced: 0, begun: Some(time) };
         let summary =
             Summary { end: label.first, latest: time, max_timestamp: Timestamp(0), bytes: 0 };
-        Self { label, summary, open: Some(open.into()) }
+        Self::opened(label, summary, open)
     }
 
     pub fn closed(label: Label, summary: Summary) -> Self {
-        Self { label, summary, open: None }
+        Self { label, summary, open: None, rebuilt: OnceLock::new() }
+    }
+
+    fn opened(label: Label, summary: Summary, open: Open) -> Self {
+        Self { open: Some(open.into()), ..Self::closed(label, summary) }
     }
 
     /// What a crash has left of an open segment, which may be nothing.
     pub fn recover(disk: &dyn Disk, label: Label, extent_bytes: usize) -> Result<Option<Self>> {
         let path = Name::Open(label).path();
-        let file = disk.open(&path)?;
-        let mut index = read_index(&*file, label)?;
+        let Some(file) = unless_damaged(disk.open(&path))? else { return Ok(None) };
+        let mut index = salvage_index(&*file, label)?;
         let synced = index.0.len();
-        if has_header(&*file, &path, label)? {
-            let (start, mut next) =
-                index.0.last().map_or((BATCHES_AT, label.first), |last| (last.after(), last.end));
-            let rest = file.read(start as u64, (file.size()? as usize).saturating_sub(start))?;
-            let find = |at: usize, next| Some((at, verify(rest.get(at - start..)?, next)?));
-            let mut at = start;
-            while let Some((found, batch)) =
-                find(at, next).or_else(|| find(at.next_multiple_of(PAGE_BYTES), next))
-                && index.push(found, &batch, synced, extent_bytes)
-            {
-                (at, next) = (found + batch.len, batch.end());
-            }
+        if unless_damaged(has_header(&*file, &path, label))? == Some(true) {
+            index_the_rest(&*file, label, &mut index, extent_bytes)?;
         }
         let Some(&Extent { end, latest, .. }) = index.0.last() else { return Ok(None) };
         let max_timestamp = index.0.iter().map(|it| it.max_timestamp).max().unwrap_or_default();
         let bytes = index.0.iter().map(|it| it.len as u64).sum();
         let summary = Summary { end, latest, max_timestamp, bytes };
-        Ok(Some(Self { label, summary, open: Some(Open { index, synced, begun: None }.into()) }))
+        Ok(Some(Self::opened(label, summary, Open { index, synced, begun: None })))
     }
 
     pub fn takes(&self, batch: &RecordBatch, shape: &Shape) -> bool {
@@ -132,7 +131,7 @@ impl Segment {
     pub fn as_synced(&self) -> Option<Self> {
         let open = self.open.as_deref().filter(|open| open.synced < open.index.0.len())?;
         let open = Open { synced: open.index.0.len(), ..open.clone() };
-        Some(Self { open: Some(open.into()), ..*self })
+        Some(Self::opened(self.label, self.summary, open))
     }
 
     pub fn sync(&self, disk: &dyn Disk) -> Result<()> {
@@ -199,18 +198,70 @@ impl Segment {
         max_bytes: usize,
     ) -> Result<(Vec<Bytes>, Offset)> {
         let (bytes, batches) = self.load(disk, |index| index.covering(from, max_bytes))?;
-        let (mut runs, mut total, mut next) = (Vec::<Range<usize>>::new(), 0, from);
+        Ok(self.select(&bytes, batches, from, max_bytes))
+    }
+
+    /// Like [`Self::read`], for a segment that is known to be damaged. It gives as many sound
+    /// record batches as follow each other from `from`, or `None` if that one is lost.
+    pub fn salvage(
+        &self,
+        disk: &dyn Disk,
+        from: Offset,
+        max_bytes: usize,
+        extent_bytes: usize,
+    ) -> Option<(Vec<Bytes>, Offset)> {
+        let path = self.name().path();
+        let file = disk.open(&path).ok()?;
+        file.forgo_read_ahead();
+        let stored = salvage_index(&*file, self.label).ok()?;
+        // The checksums of the index are seeded with the label, so it too shows whose file this is.
+        if stored.0.is_empty() && !has_header(&*file, &path, self.label).ok()? {
+            return None;
+        }
+        let index = match &self.open {
+            Some(open) => &open.index,
+            None if stored.0.last().is_some_and(|last| from < last.end) => &stored,
+            None => self.rebuilt.get_or_init(|| {
+                let mut index = stored.clone();
+                // After an error, it is as long as it was.
+                _ = index_the_rest(&*file, self.label, &mut index, extent_bytes);
+                index.into()
+            }),
+        };
+        let extents = index.covering(from, max_bytes);
+        let (start, end) = (extents.first()?.at, extents.last()?.after());
+        let bytes = Bytes::from(file.salvage(start as u64, end - start).ok()?);
+        let batches = extents.iter().flat_map(|extent| {
+            let skip = extent.at - start;
+            let sound = sound_batches(bytes.get(skip..).unwrap_or_default(), extent);
+            sound.into_iter().map(move |(at, batch)| (skip + at, batch))
+        });
+        Some(self.select(&bytes, batches, from, max_bytes)).filter(|&(_, next)| next > from)
+    }
+
+    /// The runs of a read, up to the first gap in `batches`.
+    fn select(
+        &self,
+        bytes: &Bytes,
+        batches: impl IntoIterator<Item = Placed>,
+        from: Offset,
+        max_bytes: usize,
+    ) -> (Vec<Bytes>, Offset) {
+        let (mut runs, mut total) = (Vec::<Range<usize>>::new(), 0);
+        // A scrub may ask from within the hole that comes before the segment.
+        let mut next = from.max(self.label.first);
         let is_wanted = |batch: &RecordBatch| from < batch.end() && batch.first < self.summary.end;
         for (at, batch) in batches.into_iter().filter(|(_, batch)| is_wanted(batch)) {
             total += batch.len;
             match runs.last_mut() {
+                _ if batch.first > next => break,
                 Some(_) if total > max_bytes => break,
                 Some(run) if run.end == at => run.end += batch.len,
                 _ => runs.push(at..at + batch.len),
             }
             next = batch.end();
         }
-        Ok((runs.into_iter().map(|run| bytes.slice(run)).collect(), next))
+        (runs.into_iter().map(|run| bytes.slice(run)).collect(), next)
     }
 
     /// Its first event at or after `time`, which must not be past its latest.
@@ -243,7 +294,7 @@ impl Segment {
         &self,
         disk: &dyn Disk,
         choose: impl FnOnce(&Index) -> &[Extent],
-    ) -> Result<(Bytes, Vec<(usize, RecordBatch)>)> {
+    ) -> Result<(Bytes, Vec<Placed>)> {
         let path = self.name().path();
         let file = disk.open(&path)?;
         // The kernel would read megabytes at once, and the log's flushes would wait behind them.
@@ -292,4 +343,32 @@ fn has_header(file: &dyn File, path: &str, label: Label) -> Result<bool> {
 fn read_index(file: &dyn File, label: Label) -> Result<Index> {
     let bytes = file.read(INDEX_AT as u64, BATCHES_AT - INDEX_AT)?;
     Ok(Index::decode(&label_bytes(label), label.first, &bytes))
+}
+
+/// As many entries as come before any damage.
+fn salvage_index(file: &dyn File, label: Label) -> Result<Index> {
+    let bytes = file.salvage(INDEX_AT as u64, BATCHES_AT - INDEX_AT)?;
+    Ok(Index::decode(&label_bytes(label), label.first, &bytes))
+}
+
+/// Adds to `index` the record batches that follow its last entry, as far as they are whole.
+fn index_the_rest(
+    file: &dyn File,
+    label: Label,
+    index: &mut Index,
+    extent_bytes: usize,
+) -> Result<()> {
+    let fixed = index.0.len();
+    let (start, mut next) =
+        index.0.last().map_or((BATCHES_AT, label.first), |last| (last.after(), last.end));
+    let rest = file.salvage(start as u64, (file.size()? as usize).saturating_sub(start))?;
+    let find = |at: usize, next| Some((at, verify(rest.get(at - start..)?, next)?));
+    let mut at = start;
+    while let Some((found, batch)) =
+        find(at, next).or_else(|| find(at.next_multiple_of(PAGE_BYTES), next))
+        && index.push(found, &batch, fixed, extent_bytes)
+    {
+        (at, next) = (found + batch.len, batch.end());
+    }
+    Ok(())
 }

@@ -126,10 +126,11 @@ impl Series {
         if let Some(answer) = self.read_tail(from, max_bytes) {
             return Ok(answer);
         }
-        let read = |segment: &Segment| segment.read(&*self.directory.disk, from, max_bytes);
+        let (disk, extent_bytes) = (&*self.directory.disk, self.directory.config.extent_bytes);
+        let read = |segment: &Segment| segment.read(disk, from, max_bytes);
         let found = self.consult(|inventory| inventory.holding(from), read)?.or_else(|| {
             let remnants = self.inventory.lock().remnants_holding(from);
-            remnants.iter().find_map(|remnant| read(remnant).ok())
+            remnants.iter().find_map(|remnant| remnant.salvage(disk, from, max_bytes, extent_bytes))
         });
         Ok(match found {
             Some((record_batches, next)) => Ok(Fetched { record_batches, next, end: self.end() }),
@@ -184,7 +185,7 @@ impl Series {
 
     /// Turns damage into a hole, and passes any other error on. The keeper's lock must be held.
     pub fn condemn(&self, segment: &Segment, error: Error) -> Result<()> {
-        if !matches!(error, Error::Corrupt { .. } | Error::Missing { .. }) {
+        if !error.is_damage() {
             return Err(error);
         }
         let _writer = self.writer.lock();

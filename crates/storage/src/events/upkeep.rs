@@ -156,7 +156,7 @@ impl Series {
             let mut segment = before.map_or_else(new, Arc::unwrap_or_clone);
             match segment.extend(&*self.directory.disk, &batches[..lacking], &shape) {
                 // The next sync or read of it finds the same, and makes a hole of it.
-                Err(Error::Missing { .. }) if !is_new => may_extend = false,
+                Err(error) if error.is_damage() && !is_new => may_extend = false,
                 count => {
                     batches = &batches[count?..];
                     self.inventory.lock().put(segment);

@@ -54,7 +54,7 @@ impl WalReader {
     }
 
     fn note<T>(&self, read: Result<T>) -> Result<T> {
-        read.inspect_err(|_| self.0.has_decayed.store(true, SeqCst))
+        read.inspect_err(|_| self.0.note_decay())
     }
 }
 

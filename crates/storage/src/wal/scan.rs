@@ -1,12 +1,14 @@
 //! Reads the log in order, holding one flush and one window of a file at a time.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use super::block::{Address, BLOCK_BYTES, PAYLOAD_BYTES, Stamp};
 use super::layout::{self, Placed};
 use super::manifest::Manifest;
 use super::segment::{self, PIECE_BYTES, Segment};
-use crate::{Disk, Result};
+use crate::error::unless_damaged;
+use crate::{Disk, Error, Result};
 
 /// The place between two flushes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +32,8 @@ pub struct Blocks {
     size: u64,
     window: Vec<u8>,
     window_offset: u64,
+    /// The parts of the window that could not be read.
+    unreadable: Vec<Range<u64>>,
 }
 
 impl Scan {
@@ -39,7 +43,8 @@ impl Scan {
         Self { disk, cursor, blocks: None }
     }
 
-    /// `None` if no whole flush is at the cursor, which then stays where it is.
+    /// `None` if no whole flush is at the cursor, which then stays where it is. So it does after
+    /// [`Error::Unreadable`], which is given only for a block that the flush needs.
     pub fn next_flush(&mut self) -> Result<Option<Vec<Placed>>> {
         let Cursor { next: start, digest } = self.cursor;
         if self.blocks.as_ref().is_none_or(|open| open.segment.header.number != start.segment) {
@@ -59,20 +64,32 @@ impl Scan {
 impl Blocks {
     pub fn open(disk: &dyn Disk, number: u32) -> Result<Option<Self>> {
         let Some(segment) = Segment::open(disk, number)? else { return Ok(None) };
-        Ok(Some(Self { size: segment.file.size()?, segment, window: Vec::new(), window_offset: 0 }))
+        let size = segment.file.size()?;
+        Ok(Some(Self {
+            segment,
+            size,
+            window: Vec::new(),
+            window_offset: 0,
+            unreadable: Vec::new(),
+        }))
     }
 
     pub fn is_short(&self) -> bool {
         self.size < self.segment.header.size
     }
 
-    /// Shows each valid block from `from` on.
-    pub fn survey(&mut self, from: Address, mut see: impl FnMut(Address, Stamp)) -> Result<()> {
+    /// Shows each valid block from `from` on, and says whether all blocks could be read.
+    pub fn survey(&mut self, from: Address, mut see: impl FnMut(Address, Stamp)) -> Result<bool> {
+        let mut is_readable = true;
         for block in from.block..(self.size / BLOCK_BYTES as u64) as u32 {
             let address = Address { block, ..from };
-            self.get(address)?.into_iter().for_each(|(stamp, _)| see(address, stamp));
+            match unless_damaged(self.get(address))? {
+                Some(Some((stamp, _))) => see(address, stamp),
+                Some(None) => {}
+                None => is_readable = false,
+            }
         }
-        Ok(())
+        Ok(is_readable)
     }
 
     /// The stamp and the joined payloads of the flush at `start`, if all its blocks are there.
@@ -98,9 +115,12 @@ impl Blocks {
         if !(self.window_offset..self.window_offset + self.window.len() as u64).contains(&offset) {
             self.window
                 .resize(self.size.saturating_sub(offset).min(PIECE_BYTES as u64) as usize, 0);
-            let read = self.segment.file.read_at(offset, &mut self.window)?;
+            let (read, unreadable) = self.segment.file.salvage_at(offset, &mut self.window)?;
             self.window.truncate(read);
-            self.window_offset = offset;
+            (self.window_offset, self.unreadable) = (offset, unreadable);
+        }
+        if self.unreadable.iter().any(|page| page.contains(&offset)) {
+            return Err(Error::Unreadable { path: segment::path(address.segment), at: offset });
         }
         let block = &self.window[(offset - self.window_offset) as usize..];
         Ok(Stamp::verify(address, block).map(|stamp| (stamp, &block[..PAYLOAD_BYTES])))

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use super::block::{Address, BLOCK_BYTES};
 use crate::disk::Aligned;
+use crate::error::unless_damaged;
 use crate::seal::{seal, unseal};
-use crate::{Disk, Error, File, Result};
+use crate::{Disk, File, Result};
 
 pub const DIRECTORY: &str = "wal";
 /// The header has the largest sector to itself.
@@ -60,11 +61,8 @@ impl Segment {
     /// `None` if it is missing, its header is damaged, or it is another segment under this name.
     pub fn open(disk: &dyn Disk, number: u32) -> Result<Option<Self>> {
         let path = path(number);
-        let file = match disk.open_direct(&path) {
-            Err(Error::Missing { .. }) => return Ok(None),
-            opened => opened?,
-        };
-        let sealed = file.read(0, BLOCK_BYTES)?;
+        let Some(file) = unless_damaged(disk.open_direct(&path))? else { return Ok(None) };
+        let sealed = file.salvage(0, BLOCK_BYTES)?;
         let header = unseal(&path, &sealed)?.and_then(|bytes| postcard::from_bytes(bytes).ok());
         let header = header.filter(|header: &Header| header.number == number);
         Ok(header.map(|header| Self { header, file }))
@@ -77,7 +75,10 @@ impl Segment {
 }
 
 impl Header {
+    /// It writes the whole page, so that a reused file's old header need not be readable.
     pub fn write(self, file: &dyn File) -> Result<()> {
-        file.write_at(0, &seal(&postcard::to_stdvec(&self).expect("numbers serialize")))
+        let mut page = seal(&postcard::to_stdvec(&self).expect("numbers serialize"));
+        page.resize(HEADER_BYTES, 0);
+        file.write_at(0, &page)
     }
 }

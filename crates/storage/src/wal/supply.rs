@@ -17,7 +17,7 @@ use super::segment::{self, DIRECTORY, HEADER_BYTES, Header, Segment};
 use crate::{Disk, Error, File, Result};
 
 const SPARE: &str = "wal/spare";
-const DRAFT: &str = "wal/draft";
+pub const DRAFT: &str = "wal/draft";
 
 /// Trimmed segments that are kept for reuse. Trimming comes in steps, and this evens them out.
 const RECYCLED_MAX: usize = 8;
@@ -42,6 +42,8 @@ pub struct Supply {
     /// The position before which all is synced.
     pub end: AtomicU64,
     pub has_decayed: AtomicBool,
+    /// The segments before this one were in the log when a read failed, so none is reused.
+    suspect_before: AtomicU32,
     poisoned: AtomicBool,
 }
 
@@ -134,6 +136,7 @@ impl Supply {
             unused: AtomicU32::new(unused),
             end: AtomicU64::new(tail.position()),
             has_decayed: AtomicBool::new(false),
+            suspect_before: AtomicU32::new(0),
             poisoned: AtomicBool::new(false),
         }
     }
@@ -176,6 +179,12 @@ impl Supply {
         self.openings.lock().insert(opening.next.segment, opening.digest);
     }
 
+    /// A reader has failed.
+    pub fn note_decay(&self) {
+        self.suspect_before.fetch_max(self.listed.load(SeqCst), SeqCst);
+        self.has_decayed.store(true, SeqCst);
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.manifest.lock().damaged
     }
@@ -193,8 +202,10 @@ impl Supply {
     }
 
     fn delete_trimmed(&self, kept: usize) -> Result<()> {
-        let mut surplus = self.trimmed()?.into_iter().skip(kept);
-        surplus.try_for_each(|old| self.disk.remove(&segment::path(old)))
+        let trimmed = self.trimmed()?;
+        let suspects = trimmed.partition_point(|&old| old < self.suspect_before.load(SeqCst));
+        let mut unwanted = trimmed[..suspects].iter().chain(trimmed.iter().skip(suspects + kept));
+        unwanted.try_for_each(|&old| self.disk.remove(&segment::path(old)))
     }
 
     /// Makes a blank file of full size the log's last segment.

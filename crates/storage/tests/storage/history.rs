@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{Offset, PartitionId, Retention, Timestamp};
-use kore_storage::{Absent, Disk, EventStore, Hole, MemoryDisk, Result};
+use kore_storage::{
+    Absent, BadSector, Disk, EventStore, EventStoreConfig, Hole, MemoryDisk, Result,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -253,6 +255,106 @@ fn two_replicas_damaged_in_different_places_mend_each_other() {
     replicas[0].mend(&replicas[1], usize::MAX).unwrap();
     replicas[1].mend(&replicas[0], usize::MAX).unwrap();
     assert!(replicas.iter().all(|replica| replica.store.holes().is_empty() && replica.has(0..60)));
+}
+
+/// Sixty events in one segment. In `open`, each pair is an extent of the index, as each was synced.
+/// In `closed`, an extent has several pairs.
+fn one_segment() -> [Replica; 2] {
+    [true, false].map(|is_open| {
+        let config = EventStoreConfig { segment_bytes: 1 << 20, extent_bytes: 3000, ..TINY };
+        let disk = MemoryDisk::new();
+        let store = EventStore::open(Arc::new(disk.clone()), config).unwrap();
+        let replica = Replica { disk, store };
+        for at in (0..60).step_by(2) {
+            replica.publish(at, at + 2).unwrap();
+            if is_open || at == 58 {
+                replica.store.sync(STREAM, FIRST).unwrap();
+            }
+        }
+        let replica = replica.restart(0);
+        if !is_open {
+            replica.tend(0, FOR_EVER).unwrap();
+        }
+        assert_eq!(replica.disk.files().len(), 1);
+        replica
+    })
+}
+
+#[test]
+fn any_bad_sector_in_a_segment_is_mended_whether_it_is_met_at_a_start_or_later() {
+    for (whole, is_met_at_start) in one_segment().iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (path, size) = whole.disk.files().remove(0);
+        for byte in (0..size).step_by(512) {
+            let mut replica = Replica::on(whole.disk.copy());
+            replica.disk.break_sector(&path, byte, BadSector::Permanent);
+            if is_met_at_start {
+                replica = replica.restart(0);
+            }
+            replica.store.resume(STREAM, FIRST, Offset(60));
+            for _ in 0..2 {
+                replica.scrub();
+                replica.mend(whole, usize::MAX).unwrap();
+                replica.tend(0, FOR_EVER).unwrap();
+            }
+            assert!(replica.missing() == 0 && replica.restart(0).has(0..60), "byte {byte}");
+        }
+    }
+}
+
+#[test]
+fn events_go_to_a_new_segment_if_the_end_of_the_last_cannot_be_read() {
+    let (peer, replica) = (Replica::with(200), Replica::with(0));
+    let mut next = 0;
+    while replica.disk.files().is_empty() {
+        replica.publish(next, next + 2).unwrap();
+        replica.store.sweep().unwrap();
+        next += 2;
+    }
+    let (path, size) = replica.disk.files().pop().unwrap();
+    replica.disk.break_sector(&path, size - 1, BadSector::Permanent);
+    replica.publish(next, 200).unwrap();
+    replica.store.sync(STREAM, FIRST).unwrap();
+    replica.scrub();
+    replica.mend(&peer, usize::MAX).unwrap();
+    replica.tend(0, FOR_EVER).unwrap();
+    assert!(replica.restart(0).has(0..200));
+}
+
+#[test]
+fn a_flipped_bit_costs_a_replica_no_more_than_the_record_batch_that_has_it() {
+    let [_, whole] = one_segment();
+    let (path, size) = whole.disk.files().remove(0);
+    for byte in (0..23).chain(4096..4096 + 64).chain((BATCHES_AT..size).step_by(3)) {
+        let replica = Replica::on(whole.disk.copy());
+        replica.disk.flip_bit(&path, byte * 8 + byte % 8);
+        let is_lost = |&at: &u64| match replica.store.read(STREAM, FIRST, Offset(at), usize::MAX) {
+            Ok(Ok(fetched)) => check(&fetched, FIRST, Offset(at), usize::MAX).is_empty(),
+            _ => true,
+        };
+        let lost = (0..60).step_by(2).filter(is_lost).count();
+        assert_eq!(lost, usize::from(byte >= BATCHES_AT), "byte {byte}");
+    }
+}
+
+#[test]
+fn replicas_that_are_all_damaged_within_one_page_mend_each_other() {
+    let [_, whole] = one_segment();
+    let path = whole.disk.files().remove(0).0;
+    for is_unreadable in [false, true] {
+        let replicas = [100, 1600].map(|place| {
+            let replica = Replica::on(whole.disk.copy());
+            match is_unreadable {
+                true => replica.disk.break_sector(&path, BATCHES_AT + place, BadSector::Permanent),
+                false => replica.disk.flip_bit(&path, (BATCHES_AT + place) * 8),
+            }
+            replica.scrub();
+            replica
+        });
+        assert!((0..60).all(|at| replicas.iter().any(|replica| replica.find(at).is_none())));
+        replicas[0].mend(&replicas[1], usize::MAX).unwrap();
+        replicas[1].mend(&replicas[0], usize::MAX).unwrap();
+        assert!(replicas.iter().all(|it| it.store.holes().is_empty() && it.has(0..60)));
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@ mod history;
 mod identity;
 mod log;
 mod memory_disk;
+mod read_errors;
 mod real_disk;
 mod wal_crashes;
 mod wal_damage;

@@ -1,5 +1,6 @@
 //! One file of a memory disk: its bytes, and how to undo what has not been synced.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
@@ -13,6 +14,17 @@ pub struct Contents {
     synced_len: usize,
     /// Oldest first. A sector comes once for each time that it was changed.
     unsynced: Vec<Overwritten>,
+    /// The sectors that cannot be read, by their offsets.
+    bad: BTreeMap<usize, BadSector>,
+}
+
+/// What becomes of an unreadable sector when it is written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum BadSector {
+    /// The device puts a spare sector in its place, as most do.
+    Remapped,
+    /// The write seems to succeed, and the sector stays unreadable for as long as the file has it.
+    Permanent,
 }
 
 struct Overwritten {
@@ -35,12 +47,14 @@ impl Contents {
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {
         let range = offset..offset + bytes.len();
         self.remember(range.clone());
+        self.bad.retain(|start, kind| *kind == BadSector::Permanent || !range.contains(start));
         self.bytes.resize(self.bytes.len().max(range.end), 0);
         self.bytes[range].copy_from_slice(bytes);
     }
 
     pub fn resize(&mut self, len: usize) {
         self.remember(len..self.bytes.len());
+        self.bad.retain(|&start, _| start < len);
         self.bytes.resize(len, 0);
     }
 
@@ -70,7 +84,30 @@ impl Contents {
     }
 
     pub fn copy(&self) -> Self {
-        Self { bytes: self.bytes.clone(), synced_len: self.bytes.len(), unsynced: Vec::new() }
+        let (bytes, bad) = (self.bytes.clone(), self.bad.clone());
+        Self { synced_len: bytes.len(), bytes, unsynced: Vec::new(), bad }
+    }
+
+    pub fn break_sector(&mut self, offset: usize, kind: BadSector) {
+        self.bad.insert(offset / SECTOR_BYTES * SECTOR_BYTES, kind);
+    }
+
+    pub fn remap_bad_sectors(&mut self) {
+        for start in std::mem::take(&mut self.bad).into_keys() {
+            self.bytes.iter_mut().skip(start).take(SECTOR_BYTES).for_each(|byte| *byte = 0);
+        }
+    }
+
+    /// Whether a read of these bytes would meet a bad sector.
+    pub fn fails_read(&self, offset: usize, len: usize) -> bool {
+        let end = self.bytes.len().min(offset + len);
+        offset < end && self.bad.keys().any(|&start| start < end && offset < start + SECTOR_BYTES)
+    }
+
+    /// Whether a write would cover only part of a bad sector, and so have to read the rest.
+    pub fn fails_write(&self, offset: usize, len: usize) -> bool {
+        let is_split = |start: usize, at: usize| start < at && at < start + SECTOR_BYTES;
+        self.bad.keys().any(|&start| is_split(start, offset) || is_split(start, offset + len))
     }
 
     pub fn flip_bit(&mut self, bit: u64) {
@@ -96,6 +133,7 @@ impl Contents {
     /// Gives the file the length `len`, and each unsynced change its `fate`, newest first.
     fn settle(&mut self, len: usize, mut fate: impl FnMut(&mut [u8], &[u8])) {
         self.bytes.resize(len, 0);
+        self.bad.retain(|&start, _| start < len);
         for Overwritten { start, old } in self.unsynced.iter().rev().filter(|o| o.start < len) {
             fate(&mut self.bytes[*start..len.min(start + SECTOR_BYTES)], old);
         }

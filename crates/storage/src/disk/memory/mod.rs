@@ -13,11 +13,12 @@ use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+pub use self::contents::BadSector;
 use self::contents::{Contents, SECTOR_BYTES};
 use self::faults::Faults;
 use self::names::Names;
 use super::{Disk, File, directory_of};
-use crate::Result;
+use crate::{Error, Result};
 
 /// Clones are handles to one disk. For a disk of its own, see [`Self::copy`].
 #[derive(Clone, Debug, Default)]
@@ -96,6 +97,17 @@ impl MemoryDisk {
         self.damage(path, |contents| contents.flip_bit(bit));
     }
 
+    /// Reads of the sector that holds this byte fail with [`Error::Unreadable`] from now on, and so
+    /// do writes to part of it.
+    pub fn break_sector(&self, path: &str, byte: u64, kind: BadSector) {
+        self.damage(path, |contents| contents.break_sector(byte as usize, kind));
+    }
+
+    /// Puts a blank sector in the place of each bad one, as a device's own repair does.
+    pub fn remap_bad_sectors(&self) {
+        self.names.lock().iter().for_each(|(_, contents)| contents.lock().remap_bad_sectors());
+    }
+
     pub fn truncate(&self, path: &str, size: u64) {
         self.damage(path, |contents| contents.truncate(size));
     }
@@ -168,12 +180,23 @@ impl File for MemoryFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<usize> {
-        Ok(self.contents.lock().read(offset as usize, buffer))
+        let contents = self.contents.lock();
+        if contents.fails_read(offset as usize, buffer.len()) {
+            return Err(Error::Unreadable { path: self.path.clone(), at: offset });
+        }
+        Ok(contents.read(offset as usize, buffer))
+    }
+
+    fn page_bytes(&self) -> usize {
+        SECTOR_BYTES
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         let mut faults = self.faults.lock();
         faults.step(&self.path)?;
+        if self.contents.lock().fails_write(offset as usize, bytes.len()) {
+            return Err(Error::Unreadable { path: self.path.clone(), at: offset });
+        }
         let outcome = faults.write(&self.path);
         let len = if outcome.is_ok() { bytes.len() } else { bytes.len() / 2 };
         self.contents.lock().write(offset as usize, &bytes[..len]);

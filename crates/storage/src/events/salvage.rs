@@ -1,0 +1,83 @@
+//! Finds the sound record batches in an extent that has damage.
+//!
+//! Replicas that are damaged in different places can repair each other only if each still serves
+//! what lies on both sides of its own damage.
+//!
+//! A damaged header says nothing of where the next record batch begins, so that is searched for.
+//! A checksum alone would not prove a find: it leaves out the first offset, and an event's value
+//! may itself be a record batch. So a find counts only if it leads, with no gap in bytes or in
+//! offsets, to the very end that the index gives for the extent.
+
+use kore_model::Offset;
+use kore_records::RecordBatch;
+
+use super::index::Extent;
+use super::segment::verify;
+
+/// A record batch, after the place at which it begins.
+pub type Placed = (usize, RecordBatch);
+
+/// Those before the first damage and those after the last. `bytes` begins where the extent does,
+/// and places are counted from there.
+pub fn sound_batches(bytes: &[u8], extent: &Extent) -> Vec<Placed> {
+    let bytes = &bytes[..extent.len.min(bytes.len())];
+    let mut sound = Vec::new();
+    let (mut at, lost) = follow(bytes, 0, extent.first, &mut sound);
+    let before_damage = sound.len();
+    while at < bytes.len() {
+        let start = at;
+        if let Ok(RecordBatch { first, .. }) = RecordBatch::peek(&bytes[start..])
+            && first > lost
+        {
+            let end;
+            (at, end) = follow(bytes, start, first, &mut sound);
+            if (at, end) != (extent.len, extent.end) {
+                sound.truncate(before_damage);
+            }
+        }
+        at = at.max(start + 1);
+    }
+    sound
+}
+
+/// Adds to `found` the consecutive record batches from `at`. Returns the place and the offset that
+/// follow them.
+fn follow(
+    bytes: &[u8],
+    mut at: usize,
+    mut next: Offset,
+    found: &mut Vec<Placed>,
+) -> (usize, Offset) {
+    while let Some(batch) = verify(&bytes[at..], next) {
+        found.push((at, batch));
+        (at, next) = (at + batch.len, batch.end());
+    }
+    (at, next)
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::BytesMut;
+    use kore_model::{Event, Timestamp};
+
+    use super::*;
+
+    #[test]
+    fn a_record_batch_inside_a_damaged_one_is_not_taken_for_events() {
+        let encode = |first, value: &[u8], to: &mut BytesMut| {
+            let events = [Event::new("", ""), Event::new("", value.to_vec())];
+            kore_records::encode(Offset(first), Timestamp(0), &events, to);
+        };
+        let (mut inner, mut bytes) = (BytesMut::new(), BytesMut::new());
+        encode(2, b"forged", &mut inner);
+        encode(0, &inner, &mut bytes);
+        let second = bytes.len();
+        encode(2, b"true", &mut bytes);
+        bytes[10] ^= 1;
+
+        let (first, end, latest) = (Offset(0), Offset(4), Timestamp(0));
+        let extent = Extent { at: 0, len: bytes.len(), first, end, latest, max_timestamp: latest };
+        let sound = sound_batches(&bytes, &extent);
+        assert!(matches!(sound[..], [(at, _)] if at == second));
+    }
+}

@@ -1,0 +1,97 @@
+//! A sector that cannot be read is damage, and has the same outcome as a flipped bit. The tests of
+//! event segments are in `history.rs`.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kore_model::PartitionId;
+use kore_storage::BadSector::{Permanent, Remapped};
+use kore_storage::{Checkpoints, Error, Health, MemoryDisk, Result, identity};
+
+use crate::log::{HEADER_BYTES, filled, flush, noise, open, replay, segment};
+
+const PARTITION: PartitionId = PartitionId(7);
+
+/// The first byte of every sector of every file.
+fn sectors(disk: &MemoryDisk) -> Vec<(String, u64)> {
+    let of_file =
+        |(path, size): (String, u64)| (0..size).step_by(512).map(move |at| (path.clone(), at));
+    disk.files().into_iter().flat_map(of_file).collect()
+}
+
+#[test]
+fn a_bad_sector_in_the_log_leaves_a_prefix_and_is_reported_if_anything_is_lost() {
+    let (whole, kept) = filled(10);
+    for (path, byte) in sectors(&whole) {
+        for kind in [Remapped, Permanent] {
+            let disk = whole.copy();
+            disk.break_sector(&path, byte, kind);
+            let mut wal = open(&disk).unwrap();
+            let mut found = replay(&wal);
+            assert!(kept.starts_with(&found));
+            assert!(found == kept || wal.health() == Health::Damaged, "{path} at {byte}");
+
+            // The log goes on, and the same sector does not take what follows.
+            wal.forget_damage().unwrap();
+            (0..8).for_each(|seed| flush(&mut wal, &[noise(seed, 600)], &mut found).unwrap());
+            disk.crash(byte);
+            let wal = open(&disk).unwrap();
+            assert!((wal.health(), replay(&wal)) == (Health::Intact, found), "{path} at {byte}");
+        }
+    }
+}
+
+#[test]
+fn a_segment_that_failed_a_read_is_not_used_again() {
+    let (disk, kept) = filled(10);
+    let mut wal = open(&disk).unwrap();
+    disk.break_sector(&segment(0), HEADER_BYTES + 1024, Permanent);
+    let error = wal.reader().scrub().find_map(Result::err);
+    assert!(matches!(error, Some(Error::Unreadable { .. })) && wal.has_decayed());
+
+    wal.preparer().trim(kept[8].0).unwrap();
+    for seed in 0..16 {
+        wal.preparer().prepare().unwrap();
+        wal.flush(&[noise(seed, 600)]).unwrap();
+    }
+    assert!(wal.reader().scrub().all(|read| read.is_ok()));
+}
+
+#[test]
+fn a_bad_sector_in_a_checkpoint_is_reported_once_and_leaves_an_earlier_one() {
+    let load = |disk: &MemoryDisk| -> (Checkpoints, Vec<Bytes>) {
+        let files = Checkpoints::open(Arc::new(disk.clone())).unwrap();
+        let blocks = files.partitions().into_iter().flat_map(|it| files.load(it).unwrap());
+        let blocks = blocks.map(Result::unwrap).collect();
+        (files, blocks)
+    };
+    let (whole, blocks) = (MemoryDisk::new(), Vec::from_iter((0..8).map(|seed| noise(seed, 300))));
+    let (files, _) = load(&whole);
+    for (index, pair) in blocks.chunks(2).enumerate() {
+        files.save(PARTITION, index == 0, pair, true).unwrap();
+    }
+    for (path, byte) in sectors(&whole) {
+        let disk = whole.copy();
+        let (files, _) = load(&disk);
+        disk.break_sector(&path, byte, Permanent);
+        match files.read(PARTITION, None, usize::MAX) {
+            Ok(found) => assert_eq!(found.unwrap().0, blocks),
+            Err(_) => assert!(files.read(PARTITION, None, usize::MAX).unwrap().is_none()),
+        }
+        let (_, loaded) = load(&disk);
+        assert!(blocks.starts_with(&loaded) && loaded.len() % 2 == 0);
+    }
+}
+
+#[test]
+fn an_unreadable_identity_is_mended_from_its_copy_and_never_taken_for_a_new_directory() {
+    let disk = MemoryDisk::new();
+    identity::write(&disk, b"node 1").unwrap();
+    for path in ["identity", "identity.copy"] {
+        disk.break_sector(path, 0, Permanent);
+        assert_eq!(identity::read(&disk).unwrap().unwrap(), b"node 1");
+    }
+    disk.break_sector("identity", 0, Permanent);
+    disk.break_sector("identity.copy", 0, Permanent);
+    assert!(matches!(identity::read(&disk), Err(Error::Unreadable { .. })));
+}
