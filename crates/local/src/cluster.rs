@@ -281,7 +281,7 @@ impl Cluster {
         let mut words: Vec<OsString> = prefix.iter().map(OsString::from).collect();
         words.push(self.options.binary.clone().into());
         let mut command = Command::new(&words[0]);
-        command.args(&words[1..]).arg("serve");
+        command.args(&words[1..]).arg("serve").envs(self.options.env.iter().cloned());
         command.args(["--listen", address, "--seeds", &self.addresses().join(",")]);
         command.args(["--kafka-listen", &self.kafka_address(node)]);
         command.args(self.http_address(node).map(|it| format!("--http-listen={it}")));

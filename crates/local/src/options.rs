@@ -24,6 +24,8 @@ pub struct Options {
     pub flags: Vec<String>,
     /// And for each of the first few nodes alone.
     pub own_flags: Vec<Vec<String>>,
+    /// Further environment variables for every node, as names and values.
+    pub env: Vec<(String, String)>,
     /// One for each node, overriding `nodes`. If empty, nodes get free loopback ports.
     pub hosts: Vec<Host>,
     /// For the first node. Otherwise a node serves Kafka on the port after its own.
@@ -60,6 +62,7 @@ impl Options {
             shards: None,
             flags: Vec::new(),
             own_flags: Vec::new(),
+            env: Vec::new(),
             hosts: Vec::new(),
             kafka_port: None,
             reserves_http: false,

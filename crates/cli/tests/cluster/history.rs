@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use kore_client::{Error, Fetch, Page, Record, Start};
+use kore_disk_faults::BadSectors;
 use kore_local::Options;
 use kore_model::{Batch, Event, Invalid, Offset, Refusal, Retention, StreamPartition};
 use kore_wire::pb;
@@ -132,6 +134,52 @@ async fn damaged_and_lost_segments_are_found_with_no_reader_and_repaired() {
     let log = || fs::read_to_string(kore.nodes.log_file(1)).unwrap();
     until("the scrub finds it", async || log().contains("will be fetched again")).await;
     for node in 1..3 {
+        until_whole(&kore, node).await;
+    }
+}
+
+#[tokio::test]
+async fn replicas_with_flipped_bits_in_nearby_events_serve_them_all_and_repair_each_other() {
+    damage_every_replica(false).await;
+}
+
+#[tokio::test]
+async fn replicas_with_bad_sectors_in_nearby_events_serve_them_all_and_repair_each_other() {
+    damage_every_replica(true).await;
+}
+
+/// In events that are 250 KB apart, and so within one page of a fetch.
+async fn damage_every_replica(is_unreadable: bool) {
+    let mut bad_sectors = BadSectors::new().unwrap();
+    let (flags, env) = (vec!["--log-size=1MiB".into()], bad_sectors.env());
+    let mut kore = Kore::start_with(Options { flags, env, ..Kore::options(3) }).await;
+    write(&kore, STREAM, 0..EVENTS).await;
+    let before = kore.replay(0).await;
+    let find = |kore: &Kore, node: usize| {
+        let value = event(kore, 102 + 25 * node as u64).value.unwrap();
+        segments(kore, node).into_iter().find_map(|path| {
+            let at = fs::read(&path).ok()?.windows(value.len()).position(|bytes| bytes == value)?;
+            Some((path, at as u64))
+        })
+    };
+    for node in 0..3 {
+        until_whole(&kore, node).await;
+        until("the event is in a file", async || find(&kore, node).is_some()).await;
+    }
+    kore.nodes.kill_all();
+    for node in 0..3 {
+        let (path, at) = find(&kore, node).unwrap();
+        if is_unreadable {
+            bad_sectors.add(&path, at).unwrap();
+        } else {
+            fs::File::options().write(true).open(path).unwrap().write_all_at(b"1", at).unwrap();
+        }
+        kore.nodes.restart(node).unwrap();
+    }
+    kore.settle().await;
+
+    assert!(kore.replay(0).await == before);
+    for node in 0..3 {
         until_whole(&kore, node).await;
     }
 }

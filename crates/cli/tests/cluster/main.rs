@@ -10,6 +10,7 @@ mod bench;
 mod commands;
 mod crashes;
 mod dev;
+mod disks;
 mod edge;
 mod framed;
 mod generators;

@@ -19,11 +19,11 @@ impl Clocks {
         Some(Self { library: candidates.into_iter().find(|path| path.exists())?, dir: dir.into() })
     }
 
-    /// What goes before the node's command line.
+    /// What goes before the node's command line. It keeps the library that makes bad sectors.
     pub fn prefix(&self, node: usize) -> Vec<String> {
         vec![
             "env".into(),
-            format!("LD_PRELOAD={}", self.library.display()),
+            format!("LD_PRELOAD={}:{}", self.library.display(), kore_disk_faults::LIBRARY),
             format!("FAKETIME_TIMESTAMP_FILE={}", self.file(node).display()),
             "FAKETIME_CACHE_DURATION=1".into(),
             "FAKETIME_DONT_FAKE_MONOTONIC=1".into(),

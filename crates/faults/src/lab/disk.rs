@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use kore_disk_faults::BadSectors;
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use xshell::{Shell, cmd};
@@ -19,6 +20,8 @@ pub enum Damage {
     FlipBit,
     Truncate,
     Delete,
+    /// Reads of one page fail.
+    BadSector,
 }
 
 /// Gives the directory a file system of its own, which can be filled.
@@ -58,22 +61,35 @@ pub fn copy(sh: &Shell, from: &Path, to: &Path) -> Result<()> {
     Ok(cmd!(sh, "cp -a {from}/. {to}").quiet().run()?)
 }
 
-/// Harms one file, of any kind alike, and says what it did.
-pub fn damage(dir: &Path, damage: Damage, rng: &mut impl Rng) -> Result<String> {
-    let mut files = files(dir)?;
-    let kinds: BTreeSet<_> = files.iter().map(|path| kind(path)).collect();
-    let chosen = kinds.into_iter().choose(rng);
-    files.retain(|path| Some(kind(path)) == chosen);
-    let path = files.choose(rng).context("no file to damage")?;
-    // Files are made long before they are written, and harm to zeroes proves little.
-    let written = last_change(&[], &fs::read(path)?);
-    let at = rng.random_range(0..=written);
-    match damage {
-        Damage::FlipBit => flip(path, at, rng)?,
-        Damage::Truncate => File::options().write(true).open(path)?.set_len(at)?,
-        Damage::Delete => fs::remove_file(path)?,
+/// Harms one file, of any kind alike, and says what it did. Bad sectors come in numbers, so one
+/// file of each kind gets one.
+pub fn damage(
+    dir: &Path,
+    damage: Damage,
+    bad_sectors: &mut BadSectors,
+    rng: &mut impl Rng,
+) -> Result<String> {
+    let files = files(dir)?;
+    let mut kinds: BTreeSet<_> = files.iter().map(|path| kind(path)).collect();
+    if !matches!(damage, Damage::BadSector) {
+        kinds = [kinds.into_iter().choose(rng).context("no file to damage")?].into();
     }
-    Ok(format!("{damage:?} {} at byte {at} of {written}", path.strip_prefix(dir)?.display()))
+    let mut places = Vec::new();
+    for chosen in kinds {
+        let of_kind: Vec<_> = files.iter().filter(|path| kind(path) == chosen).collect();
+        let path = of_kind.choose(rng).expect("each kind has a file");
+        // Files are made long before they are written, and harm to zeroes proves little.
+        let written = last_change(&[], &fs::read(path)?);
+        let at = rng.random_range(0..=written);
+        match damage {
+            Damage::FlipBit => flip(path, at, rng)?,
+            Damage::Truncate => File::options().write(true).open(path)?.set_len(at)?,
+            Damage::Delete => fs::remove_file(path)?,
+            Damage::BadSector => bad_sectors.add(path, at)?,
+        }
+        places.push(format!("{} at byte {at} of {written}", path.strip_prefix(dir)?.display()));
+    }
+    Ok(format!("{damage:?} {}", places.join(", ")))
 }
 
 /// The log's newest file at one moment. Files are reused, so only a second look tells where in
@@ -102,7 +118,7 @@ impl LogEnd {
     }
 }
 
-fn is_log(path: &Path) -> bool {
+pub fn is_log(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "wal")
 }
 

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use kore_check::record::{Record, Spell};
+use kore_disk_faults::BadSectors;
 use kore_drivers::Drivers;
 use kore_local::{Cluster, Options, network};
 use rand::rngs::StdRng;
@@ -49,6 +50,7 @@ pub struct Lab {
     may_have_moved: bool,
     cluster: Cluster,
     clocks: Option<Clocks>,
+    bad_sectors: BadSectors,
     sh: Shell,
     frozen: BTreeSet<usize>,
     cuts: BTreeSet<(usize, usize)>,
@@ -77,6 +79,8 @@ impl Lab {
                 host.prefix.extend(clocks.prefix(node));
             }
         }
+        let bad_sectors = BadSectors::new()?;
+        options.env = bad_sectors.env();
         let cluster = Cluster::start(Options { dir: Some(dir), ..options })?;
         let clients = Clients::connect(&cluster.addresses(), &Naming::default(), out).await?;
 
@@ -91,6 +95,7 @@ impl Lab {
             may_have_moved: false,
             cluster,
             clocks,
+            bad_sectors,
             sh,
             frozen: BTreeSet::new(),
             cuts: BTreeSet::new(),
@@ -218,7 +223,8 @@ impl Lab {
         // A node that runs renames and deletes its files.
         self.cluster.freeze(node);
         sleep(ONSET).await;
-        let what = disk::damage(&self.cluster.data_dir(node), damage, &mut self.rng)?;
+        let dir = self.cluster.data_dir(node);
+        let what = disk::damage(&dir, damage, &mut self.bad_sectors, &mut self.rng)?;
         self.cluster.thaw(node);
         say!(self, "  node{}: {what}", node + 1);
         if self.cluster.pid(node).is_some() {
@@ -226,6 +232,12 @@ impl Lab {
             self.cluster.kill(node);
         }
         Ok(())
+    }
+
+    /// A bad sector in a log file that awaits reuse would strike later, perhaps while another node
+    /// has forgotten too. Those in other files stay for as long as the files do.
+    pub fn remap_log_sectors(&mut self) -> Result<()> {
+        Ok(self.bad_sectors.remove(disk::is_log)?)
     }
 
     /// Kills the node, and flips a bit in the last thing that it logged. That looks like a torn

@@ -46,6 +46,8 @@ pub enum Scenario {
     Truncate,
     /// Delete one of a node's files
     DeleteFile,
+    /// Fail the reads of one page in each kind of a node's files
+    BadSectors,
     /// Bring a node back with nothing
     EmptyDisk,
     /// Bring a node back with an old copy of its disk
@@ -126,7 +128,8 @@ impl Scenario {
             restart_in_turn(lab).await?;
         }
         lab.expect_service().await?;
-        lab.expect_recovery().await
+        lab.expect_recovery().await?;
+        lab.remap_log_sectors()
     }
 
     async fn harm(self, lab: &mut Lab) -> Result<()> {
@@ -167,12 +170,16 @@ impl Scenario {
             Self::FlipBit => return recover(lab, a, Amnesia::Damaged(Damage::FlipBit)).await,
             Self::Truncate => return recover(lab, a, Amnesia::Damaged(Damage::Truncate)).await,
             Self::DeleteFile => return recover(lab, a, Amnesia::Damaged(Damage::Delete)).await,
+            Self::BadSectors => return recover(lab, a, Amnesia::Damaged(Damage::BadSector)).await,
             Self::EmptyDisk => return recover(lab, a, Amnesia::Empty).await,
             Self::OldDisk => return recover(lab, a, Amnesia::Old).await,
             Self::OldDiskTrap => return trap(lab, [a, b, c], Amnesia::Old).await,
             Self::EmptyDiskTrap => return trap(lab, [a, b, c], Amnesia::Empty).await,
             Self::DamagedDiskTrap => {
-                let damage = pick(lab, &[Damage::FlipBit, Damage::Truncate, Damage::Delete]);
+                let damage = pick(
+                    lab,
+                    &[Damage::FlipBit, Damage::Truncate, Damage::Delete, Damage::BadSector],
+                );
                 return trap(lab, [a, b, c], Amnesia::Damaged(damage)).await;
             }
             Self::LastWriteTrap => {
