@@ -17,6 +17,12 @@ pub enum Judge {
     Trap(String),
     /// A unit test of `crates/node`.
     Unit(String),
+    /// A unit test of another crate: the package, and the test.
+    Lib(String, String),
+    /// A test in `crates/storage/tests/storage`.
+    Storage(String),
+    /// A test on real processes, in `crates/cli/tests/cluster`.
+    Cluster(String),
     /// The simulator, on this many seeds from the first.
     Seeds(u64),
 }
@@ -54,6 +60,10 @@ impl Judge {
                 name,
             ),
             Self::Unit(name) => test("-p kore-node --lib", name),
+            // With the features that the cluster tests have, so that both share one build.
+            Self::Lib(package, name) => test(&format!("-p kore-cli -p {package} --lib"), name),
+            Self::Storage(name) => test("-p kore-storage --test storage", name),
+            Self::Cluster(name) => test("-p kore-cli --test cluster", name),
             Self::Seeds(seeds) => {
                 let target = "--release -p kore-sim";
                 (format!("build {target}"), format!("run {target} -- --seeds {seeds} --failures 1"))
@@ -68,7 +78,9 @@ impl fmt::Display for Judge {
             Self::Story(name) => write!(f, "story {name}"),
             Self::Model(name) => write!(f, "the model of {name}"),
             Self::Trap(name) => write!(f, "the simulator's {name}"),
-            Self::Unit(name) => write!(f, "the test {name}"),
+            Self::Unit(name) | Self::Lib(_, name) | Self::Storage(name) | Self::Cluster(name) => {
+                write!(f, "the test {name}")
+            }
             Self::Seeds(seeds) => write!(f, "the simulator, within {seeds} seeds"),
         }
     }

@@ -11,7 +11,7 @@ pub mod handshake;
 mod inbound;
 mod outbound;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod witnesses;
 
 use std::io;

@@ -53,7 +53,7 @@ fn config(id: u32) -> Config {
 }
 
 /// Its workers do not run, so their mail can be read.
-fn node(id: u32, address: &str) -> Arc<Node> {
+pub fn node(id: u32, address: &str) -> Arc<Node> {
     node_with(id, map(address), &MemoryDisk::new())
 }
 
@@ -109,7 +109,7 @@ fn send_heartbeat(from: &Arc<Node>) -> Outbox {
     outbox
 }
 
-fn take(node: &Node, bag: &mut Bag, give_up: Instant) {
+pub fn take(node: &Node, bag: &mut Bag, give_up: Instant) {
     let inbox = node.inbox(WorkerId::STEWARD);
     while bag.mail.is_empty() && Instant::now() < give_up {
         block_in_place(|| inbox.wait(&mut mio::Events::with_capacity(1), Some(give_up)));

@@ -29,6 +29,11 @@ impl Witnesses {
         self.connections.lock().iter().filter_map(Weak::upgrade).for_each(|it| it.confide(&note));
     }
 
+    #[cfg(test)]
+    pub fn last_told(&self) -> u64 {
+        self.flushed.load(SeqCst)
+    }
+
     pub(super) fn add(&self, connection: &Arc<Connection>) {
         self.connections.lock().push(Arc::downgrade(connection));
     }

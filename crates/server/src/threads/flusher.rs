@@ -185,3 +185,62 @@ impl Device {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use kore_storage::{BadSector, MemoryDisk, WalConfig, WalReader};
+
+    use super::*;
+    use crate::ServeArgs;
+    use crate::peer::tests::{node, take};
+    use crate::threads::{Bag, Mail};
+
+    /// A flusher that runs, on a node whose workers do not.
+    struct Fixture {
+        disk: MemoryDisk,
+        reader: WalReader,
+        chunks: Arc<Chunks>,
+        node: Arc<Node>,
+        log_bytes: u64,
+    }
+
+    impl Fixture {
+        fn start() -> Self {
+            let (disk, chunks, node) = (MemoryDisk::new(), Arc::default(), node(1, "unused:2"));
+            let wal = Wal::open(Arc::new(disk.clone()), WalConfig { segment_bytes: 4096 }).unwrap();
+            let (reader, options) = (wal.reader(), ServeArgs::default().resolve().unwrap());
+            let space = Arc::new(Space::new(node.clone()));
+            Flusher::start(wal, Arc::clone(&chunks), node.clone(), space, &options).unwrap();
+            Self { disk, reader, chunks, node, log_bytes: options.log_bytes }
+        }
+
+        /// Writes a chunk for the steward, and returns all that it is told of that flush.
+        fn write(&self) -> Vec<Input> {
+            self.chunks.write(WorkerId::STEWARD, "vote".into());
+            let mut bag = Bag::default();
+            take(&self.node, &mut bag, Instant::now() + Duration::from_secs(60));
+            let input = |mail| if let Mail::Input(input) = mail { Some(input) } else { None };
+            bag.mail.into_iter().filter_map(input).collect()
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn the_witnesses_know_of_each_flush_that_a_worker_hears_of() {
+        let fixture = Fixture::start();
+        for _ in 0..20 {
+            let Input::Written { position } = fixture.write()[0] else { panic!("not written") };
+            assert_eq!(fixture.node.witnesses.last_told(), position);
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_failed_read_of_the_log_makes_every_checkpoint_due() {
+        let fixture = Fixture::start();
+        fixture.write();
+        fixture.disk.break_sector("wal/0000000000.wal", 4096, BadSector::Permanent);
+        assert!(fixture.reader.scrub().any(|read| read.is_err()));
+        let is_whole_budget =
+            |it: &Input| matches!(it, Input::LogGrew { bytes, .. } if *bytes == fixture.log_bytes);
+        assert!(fixture.write().iter().any(is_whole_budget));
+    }
+}
