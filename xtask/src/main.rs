@@ -10,6 +10,7 @@ mod faults;
 mod figures;
 mod fuzz;
 mod ledger;
+mod monitoring;
 mod mutants;
 mod sim;
 mod targets;
@@ -27,8 +28,10 @@ use xshell::Shell;
 #[derive(Parser)]
 #[command(bin_name = "cargo xtask", about = "Chores for Kore's developers")]
 enum Chore {
+    Alerts(monitoring::Alerts),
     Compare(compare::Args),
     Conformance(conformance::Args),
+    Console(monitoring::Console),
     Faults(faults::Args),
     Fuzz(fuzz::Args),
     Ledger(ledger::Args),
@@ -50,8 +53,10 @@ fn run() -> Result<()> {
     let sh = Shell::new()?;
     sh.change_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(".."));
     match Chore::parse() {
+        Chore::Alerts(args) => args.run(&sh),
         Chore::Compare(args) => args.run(&sh),
         Chore::Conformance(args) => args.run(&sh),
+        Chore::Console(args) => args.run(&sh),
         Chore::Faults(args) => args.run(&sh),
         Chore::Fuzz(args) => args.run(&sh),
         Chore::Ledger(args) => args.run(&sh),

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
-use crate::{compare, conformance, drivers, faults, ledger, tidy, tools};
+use crate::{compare, conformance, drivers, faults, ledger, monitoring, tidy, tools};
 
 /// Check format, tidiness, lints, docs, tests, Kafka clients and faults, as CI does
 #[derive(clap::Args)]
@@ -22,6 +22,7 @@ impl Args {
             .env("RUSTDOCFLAGS", "-D warnings")
             .run()?;
         cmd!(sh, "cargo test --locked --workspace --no-fail-fast").run()?;
+        monitoring::briefly(sh)?;
         compare::test(sh)?;
         drivers::install(sh)?;
         conformance::run(sh, &[])?;

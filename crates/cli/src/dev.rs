@@ -19,6 +19,7 @@ use crate::output::{Output, columns, count, note, or_dash};
 const WATCH_EVERY: Duration = Duration::from_millis(200);
 /// The first node's, unless it is taken.
 const KAFKA_PORT: u16 = 9092;
+const HTTP_PORT: u16 = 7480;
 
 const NEXT_STEPS: &str = "
 Try these in another terminal. Ctrl-C here stops the cluster.
@@ -50,8 +51,11 @@ pub struct Args {
 impl Args {
     pub async fn run(self, output: Output) -> Result<(), Failure> {
         let usual_port = kore_local::reserve_port(KAFKA_PORT);
+        let usual_http_port = kore_local::reserve_port(HTTP_PORT);
         let options = Options {
+            http_port: usual_http_port.as_ref().map(|_| HTTP_PORT),
             kafka_port: usual_port.as_ref().map(|_| KAFKA_PORT),
+            reserves_http: true,
             nodes: self.nodes.get(),
             partitions: self.partitions,
             dir: self.dir,
@@ -100,6 +104,7 @@ struct Node {
     node: usize,
     address: String,
     kafka: String,
+    http: String,
     pid: Option<u32>,
     dir: String,
 }
@@ -110,6 +115,7 @@ impl Ready {
             node: node + 1,
             address: cluster.address(node).into(),
             kafka: cluster.kafka_address(node),
+            http: cluster.http_address(node).unwrap_or_default(),
             pid: cluster.pid(node),
             dir: cluster.data_dir(node).display().to_string(),
         };
@@ -120,9 +126,18 @@ impl Ready {
 impl fmt::Display for Ready {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "Kore is ready, with {}.\n", count(self.nodes.len(), "node"))?;
-        let row = |Node { node, address, kafka, pid, dir }: &Node| {
-            [node.to_string(), address.clone(), kafka.clone(), or_dash(*pid), dir.clone()]
+        let row = |Node { node, address, kafka, http, pid, dir }: &Node| {
+            [
+                node.to_string(),
+                address.clone(),
+                kafka.clone(),
+                http.clone(),
+                or_dash(*pid),
+                dir.clone(),
+            ]
         };
-        columns(f, ["NODE", "ADDRESS", "KAFKA", "PID", "DIRECTORY"], self.nodes.iter().map(row))
+        let heading = ["NODE", "ADDRESS", "KAFKA", "HTTP", "PID", "DIRECTORY"];
+        columns(f, heading, self.nodes.iter().map(row))?;
+        writeln!(f, "\nThe console is at http://{}", self.nodes[0].http)
     }
 }

@@ -123,8 +123,10 @@ impl Cluster {
     }
 
     /// `None` unless [`Options::reserves_http`].
-    pub fn http_address(&self, node: usize) -> Option<&str> {
-        self.http_ports.get(node).map(|port| &*port.address)
+    pub fn http_address(&self, node: usize) -> Option<String> {
+        let reserved = self.http_ports.get(node)?.address.clone();
+        let chosen = self.options.http_port.filter(|_| node == 0);
+        Some(chosen.map_or(reserved, |port| format!("127.0.0.1:{port}")))
     }
 
     pub fn node_at(&self, address: &str) -> Option<usize> {

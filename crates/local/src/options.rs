@@ -33,6 +33,8 @@ pub struct Options {
     /// Gives each node a loopback port for HTTP that it keeps when it restarts. Otherwise it
     /// picks its own.
     pub reserves_http: bool,
+    /// For the first node, in place of the one that it was given.
+    pub http_port: Option<u16>,
     /// Turns security on. See [`crate::Cluster::ca_file`] and [`crate::Cluster::root_token_file`].
     pub secure: bool,
     /// How long to wait for nodes to get ready.
@@ -66,6 +68,7 @@ impl Options {
             hosts: Vec::new(),
             kafka_port: None,
             reserves_http: false,
+            http_port: None,
             secure: false,
             patience: Duration::from_secs(120),
         }

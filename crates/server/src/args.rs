@@ -45,6 +45,9 @@ pub struct ServeArgs {
     /// 7480 beside `--listen`, or a free one if that is taken]
     #[arg(long, value_name = "HOST:PORT")]
     pub http_listen: Option<String>,
+    /// Answer /livez and /readyz without a token, even while the node starts
+    #[arg(long)]
+    pub open_probes: bool,
     /// How to write the log, which goes to standard error [default: text]
     #[arg(long, value_name = "FORMAT")]
     pub log_format: Option<LogFormat>,
@@ -140,6 +143,7 @@ pub struct Options {
     pub certs: Option<PathBuf>,
     pub insecure: bool,
     pub audit_dir: PathBuf,
+    pub open_probes: bool,
     pub seeds: Vec<String>,
     pub rack: String,
     pub data_dir: PathBuf,
@@ -196,6 +200,7 @@ impl ServeArgs {
             kafka_listen: self.kafka_listen.or(file.kafka_listen),
             kafka_advertise,
             http_listen: self.http_listen.or(file.http_listen),
+            open_probes: self.open_probes || file.open_probes,
             certs,
             insecure,
             audit_dir: self.audit_dir.or(file.audit_dir).unwrap_or_else(|| data_dir.join("audit")),

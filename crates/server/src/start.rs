@@ -97,7 +97,12 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
         options.seeds.clone(),
         security.clone(),
     ));
-    let http = runtimes.http.block_on(HttpGateway::start(options, bound, door.clone()))?;
+    let http = runtimes.http.block_on(HttpGateway::start(
+        options,
+        bound,
+        door.clone(),
+        security.clone(),
+    ))?;
     let (Membership { node: id, map }, wal) = match identity.membership {
         Some(membership) => {
             door.identify(membership.map.clone());
@@ -145,7 +150,9 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
         runtimes.kafka.spawn(kafka.accept(door.clone(), KafkaHost(api.clone())));
     }
     runtimes.clients.spawn(node.clone().follow_users(api.clone().catch_up_with_map()));
-    http.open(api.clone());
+    if let Some(http) = http {
+        http.open(api.clone());
+    }
     // History is the less urgent part of catching up.
     door.open(node.clone(), api.open(options.catch_up_bytes_per_second / 2));
 

@@ -28,7 +28,7 @@ pub use self::testbed::Testbed;
 use crate::Error;
 use crate::load::{Load, audit, setup};
 use crate::measure::Tally;
-use crate::plan::{Place, Plan};
+use crate::plan::{GiveUp, Place, Plan};
 use crate::progress::Progress;
 use crate::report::{Limit, Report};
 use crate::team::Team;
@@ -63,6 +63,9 @@ async fn run_to_end(plan: &Plan, team: &mut Team) -> Result<Report, Error> {
             let testbed = Testbed::start(local, Load::gateways(plan))?;
             let plan = &Plan { keep_for, ..plan.clone() };
             let seeds = testbed.cluster.lock().addresses();
+            if plan.give_up == GiveUp::Never {
+                testbed.point_to_console(progress);
+            }
             let report = run_on(&seeds, Some(&testbed), plan, team, progress).await;
             // A node's death explains more than whatever followed from it.
             testbed.cluster.lock().check()?;

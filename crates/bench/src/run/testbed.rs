@@ -62,6 +62,7 @@ impl Testbed {
         let (shards, own_flags) =
             (seating.shards.first().map(Vec::len).or(shards), seating.flags());
         let options = Options {
+            reserves_http: hosts.is_empty(),
             own_flags,
             nodes,
             partitions,
@@ -73,6 +74,16 @@ impl Testbed {
             ..options
         };
         Ok(Self { cluster: Mutex::new(Cluster::start(options)?), seating, sync_time, dir })
+    }
+
+    /// It names a few nodes, as a fault may kill any one of them.
+    pub fn point_to_console(&self, progress: &Progress) {
+        let cluster = self.cluster.lock();
+        let addresses = (0..cluster.nodes().min(3)).filter_map(|node| cluster.http_address(node));
+        let urls: Vec<_> = addresses.map(|address| format!("http://{address}")).collect();
+        if !urls.is_empty() {
+            progress.say(format_args!("Watch it in any node's console: {}", urls.join(" ")));
+        }
     }
 
     /// Waits until the checkpoints that a burst of writes has made due are written.

@@ -18,9 +18,15 @@ impl Api {
             |kind: usize, outcome: Outcome| total(|it| &it.requests[kind][outcome as usize]);
         let (batch, get) = (JobKind::Batch as usize, JobKind::Get as usize);
         let refusals = (0..REASONS.len()).filter(|&reason| REASONS[reason] != "not_leader");
-        let hot_key = |(SampledKey { is_event, name, key }, requests_per_second)| {
+        let hot_key = |(SampledKey { is_event, name, key, routing_key }, requests_per_second)| {
             let (name, key) = (name.to_string(), key.into());
-            node_activity::HotKey { name, is_event, key, requests_per_second }
+            node_activity::HotKey {
+                name,
+                is_event,
+                key,
+                routing_key: routing_key.map(Into::into),
+                requests_per_second,
+            }
         };
         let group_lag = |lag: &GroupLag| node_activity::GroupLag {
             group: lag.group.to_string(),

@@ -6,7 +6,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use kore_model::{Condition, Instant, Name, Request};
+use kore_model::{Append, Instant, Key, Name, Request};
 use parking_lot::Mutex;
 
 use super::{Counter, all_threads, local};
@@ -44,6 +44,7 @@ pub struct SampledKey {
     pub is_event: bool,
     pub name: Name,
     pub key: Vec<u8>,
+    pub routing_key: Option<Vec<u8>>,
 }
 
 pub fn observe(request: &Request) {
@@ -111,26 +112,30 @@ impl KeySampler {
     }
 }
 
+/// Whether a sampled key may be only the beginning of the real one.
+pub fn may_be_cut(key: &[u8]) -> bool {
+    key.len() == KEY_BYTES_MAX
+}
+
 fn keys_of(request: &Request) -> Vec<SampledKey> {
-    let copy = |is_event, name: &Name, key: &[u8]| SampledKey {
-        is_event,
-        name: name.clone(),
-        key: key[..key.len().min(KEY_BYTES_MAX)].to_vec(),
+    let cut = |key: &[u8]| key[..key.len().min(KEY_BYTES_MAX)].to_vec();
+    let row = |key: &Key| SampledKey {
+        is_event: false,
+        name: key.table.clone(),
+        key: cut(&key.bytes),
+        routing_key: key.routing_key.as_deref().map(cut),
+    };
+    let event = |append: &Append| {
+        let (name, key) = (append.stream.clone(), cut(append.event.key.as_ref()?));
+        Some(SampledKey { is_event: true, name, key, routing_key: None })
     };
     let batch = match request {
         Request::Batch(batch) => batch,
-        Request::Get(key) => return vec![copy(false, &key.table, &key.bytes)],
+        Request::Get(key) => return vec![row(key)],
         Request::EndOffset { .. } => return Vec::new(),
     };
-    let checked = batch.conditions.iter().filter_map(|condition| match condition {
-        Condition::Key { key, .. } => Some(key),
-        Condition::NextOffset { .. } => None,
-    });
-    let rows = batch.writes.iter().map(|write| &write.key).chain(&batch.reads).chain(checked);
-    let rows = rows.map(|key| copy(false, &key.table, &key.bytes));
-    let events = batch.events.iter().take(KEYS_PER_SAMPLE_MAX);
-    let events = events.filter_map(|it| Some(copy(true, &it.stream, it.event.key.as_ref()?)));
-    let mut keys: Vec<_> = rows.take(KEYS_PER_SAMPLE_MAX).chain(events).collect();
+    let events = batch.events.iter().take(KEYS_PER_SAMPLE_MAX).filter_map(event);
+    let mut keys: Vec<_> = batch.keys().take(KEYS_PER_SAMPLE_MAX).map(row).chain(events).collect();
     keys.sort_unstable();
     keys.dedup();
     keys
@@ -138,8 +143,6 @@ fn keys_of(request: &Request) -> Vec<SampledKey> {
 
 #[cfg(test)]
 mod tests {
-    use kore_model::Key;
-
     use super::*;
 
     #[test]

@@ -66,6 +66,11 @@ impl Traffic {
     }
 }
 
+/// The reason's name in metrics and in the HTTP API.
+pub fn reason(refusal: &Refusal) -> &'static str {
+    REASONS[reason_index(refusal)]
+}
+
 fn reason_index(refusal: &Refusal) -> usize {
     match refusal {
         Refusal::NotLeader { .. } => 0,

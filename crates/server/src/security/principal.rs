@@ -20,7 +20,6 @@ pub enum Protocol {
     Framed,
     Grpc,
     Kafka,
-    #[allow(dead_code, reason = "the HTTP port is on its way")]
     Http,
     Peer,
     /// The handshake failed, so the protocol is not known.

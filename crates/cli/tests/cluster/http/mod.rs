@@ -1,3 +1,6 @@
 //! The HTTP port, and the other ways to watch a node.
 
+mod alerts;
+mod api;
+mod console;
 mod monitoring;

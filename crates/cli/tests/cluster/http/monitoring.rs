@@ -57,6 +57,8 @@ async fn a_node_without_a_majority_is_live_but_not_ready() {
     until("it is not ready", async || http.get("/readyz").await.status == 503).await;
     assert_eq!(http.get("/livez").await.status, 200);
     assert!(http.metric(r#"kore_raft_groups{state="leaderless"}"#).await > 0.0);
+    let reports = async || http.metric(r#"kore_problems{kind="no_majority"}"#).await > 0.0;
+    until("it reports the cause", reports).await;
 
     kore.nodes.restart(1).unwrap();
     kore.nodes.restart(2).unwrap();
@@ -69,7 +71,7 @@ async fn a_node_that_waits_for_its_cluster_answers_probes_and_scrapes() {
     let mut nodes = Cluster::launch(options).unwrap();
     (0..3).for_each(|node| nodes.wipe(node).unwrap());
     nodes.restart(0).unwrap();
-    let address = nodes.http_address(0).unwrap();
+    let address = &nodes.http_address(0).unwrap();
     until("it listens", async || TcpStream::connect(address).is_ok()).await;
 
     let http = Http::new(address);

@@ -2,7 +2,7 @@
 
 use std::error::Error;
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
 use hyper::{HeaderMap, Request, Response};
@@ -27,6 +27,41 @@ pub struct Answer {
     pub text: String,
 }
 
+/// An answer that goes on, with a JSON value on each line.
+pub struct Lines {
+    body: Incoming,
+    unread: BytesMut,
+}
+
+impl Answer {
+    /// Its body, once it is known to have this status.
+    #[track_caller]
+    pub fn json(&self, status: u16) -> Value {
+        assert_eq!(self.status, status, "{}", self.text);
+        serde_json::from_str(&self.text).unwrap()
+    }
+}
+
+impl Lines {
+    /// `None` once the answer has ended, or the connection has.
+    pub async fn next(&mut self) -> Option<Value> {
+        let next = async {
+            loop {
+                match self.unread.iter().position(|&byte| byte == b'\n') {
+                    Some(0) => self.unread.advance(1),
+                    Some(end) => {
+                        return Some(serde_json::from_slice(&self.unread.split_to(end)).unwrap());
+                    }
+                    None => {
+                        self.unread.extend_from_slice(self.body.frame().await?.ok()?.data_ref()?)
+                    }
+                }
+            }
+        };
+        soon(next).await
+    }
+}
+
 impl Kore {
     /// A cluster whose HTTP ports are known.
     pub async fn start_with_http(nodes: usize) -> Self {
@@ -34,7 +69,7 @@ impl Kore {
     }
 
     pub fn http(&self, node: usize) -> Http {
-        Http::new(self.nodes.http_address(node).expect("its HTTP ports were reserved"))
+        Http::new(&self.nodes.http_address(node).expect("its HTTP ports were reserved"))
     }
 }
 
@@ -53,6 +88,19 @@ impl Http {
 
     pub async fn get(&self, path: &str) -> Answer {
         self.send("GET", path, None).await.unwrap()
+    }
+
+    /// With as long a timeout as there is.
+    pub async fn batch(&self, batch: &Value) -> Answer {
+        self.send("POST", "/v1/batch?timeout=55s", Some(batch)).await.unwrap()
+    }
+
+    pub async fn lines(&self, path: &str) -> Result<Lines, Failure> {
+        let response = self.open("GET", path, None).await?;
+        if response.status() != 200 {
+            return Err(response.status().to_string().into());
+        }
+        Ok(Lines { body: response.into_body(), unread: BytesMut::new() })
     }
 
     pub async fn send(
@@ -75,7 +123,7 @@ impl Http {
     ) -> Result<Response<Incoming>, Failure> {
         let mut request = Request::builder().method(method).uri(path);
         for (name, value) in &self.headers {
-            request = request.header(name, value);
+            request = request.header(name, value.as_bytes());
         }
         if body.is_some() && self.headers.iter().all(|(name, _)| name != "content-type") {
             request = request.header("content-type", "application/json");

@@ -1,9 +1,11 @@
 //! What the tests share.
 
+pub mod browser;
 pub mod command;
 pub mod http;
 mod kore;
 pub mod load;
+pub mod tool;
 
 use std::time::{Duration, Instant};
 

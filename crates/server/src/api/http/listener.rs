@@ -1,20 +1,26 @@
 //! Accepts and serves HTTP connections.
 
-use std::io::ErrorKind::AddrInUse;
+use std::io;
+use std::io::ErrorKind::{AddrInUse, TimedOut};
 use std::net::SocketAddr;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use futures::future::{Either, select};
 use hyper::server::conn::http1;
+use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::service::TowerToHyperService;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tracing::{debug, info};
+use tower::ServiceExt;
+use tracing::debug;
 
+use super::guard::HttpConnection;
 use crate::Error;
 use crate::door::{self, Door};
+use crate::security::Security;
 
 const USUAL_PORT: u16 = 7480;
 /// Further connections are closed at once.
@@ -25,7 +31,10 @@ const HEADERS_TIMEOUT: Duration = Duration::from_secs(30);
 const BUFFER_BYTES_MAX: usize = 128 << 10;
 
 /// `given` is `--http-listen`, and `native` is where the node's first port is bound.
-pub async fn bind(given: Option<&str>, native: SocketAddr) -> Result<Option<TcpListener>, Error> {
+pub async fn bind(
+    given: Option<&str>,
+    native: SocketAddr,
+) -> Result<Option<(TcpListener, SocketAddr)>, Error> {
     let beside = |port| SocketAddr::new(native.ip(), port).to_string();
     let wanted = match given {
         Some("off") => return Ok(None),
@@ -41,27 +50,61 @@ pub async fn bind(given: Option<&str>, native: SocketAddr) -> Result<Option<TcpL
     };
     let cannot_listen = |cause| Error::Listen { address: wanted.clone(), cause };
     let listener = listening.map_err(cannot_listen)?;
-    info!(address = %listener.local_addr().map_err(cannot_listen)?, "serving HTTP");
-    Ok(Some(listener))
+    let bound = listener.local_addr().map_err(cannot_listen)?;
+    Ok(Some((listener, bound)))
 }
 
-pub async fn accept(listener: TcpListener, door: Arc<Door>, routes: Router) {
+pub async fn accept(
+    listener: TcpListener,
+    door: Arc<Door>,
+    security: Arc<Security>,
+    routes: Router,
+) {
     let slots = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     loop {
         let (socket, caller) = door::next_caller(&listener).await;
-        let Ok(slot) = slots.clone().try_acquire_owned() else { continue };
         if !socket.set_nodelay(true).and_then(|()| door.takes_client(&socket)).unwrap_or(false) {
             continue;
         }
-        let service = TowerToHyperService::new(routes.clone());
+        let (security, routes, slots) = (security.clone(), routes.clone(), slots.clone());
         tokio::spawn(async move {
-            let mut server = http1::Builder::new();
-            server.timer(TokioTimer::new()).header_read_timeout(HEADERS_TIMEOUT);
-            server.max_buf_size(BUFFER_BYTES_MAX);
-            if let Err(error) = server.serve_connection(TokioIo::new(socket), service).await {
+            if let Err(error) = serve(socket, caller, &security, routes, &slots).await {
                 debug!(%caller, %error, "lost an HTTP connection");
             }
-            drop(slot);
         });
     }
+}
+
+/// On a secured node, a connection takes a slot only once it has shown a valid token, and has little
+/// time for that. So strangers cannot keep users out.
+async fn serve(
+    socket: TcpStream,
+    caller: SocketAddr,
+    security: &Arc<Security>,
+    routes: Router,
+    slots: &Semaphore,
+) -> io::Result<()> {
+    let mut login = security.begin_login(caller);
+    let socket = login.run(security.accept(socket)).await.ok_or(TimedOut)??;
+    let connection = Arc::new(HttpConnection::new(caller));
+    let service = service_fn(|mut request| {
+        request.extensions_mut().insert(connection.clone());
+        routes.clone().oneshot(request)
+    });
+    let mut server = http1::Builder::new();
+    server.timer(TokioTimer::new()).header_read_timeout(HEADERS_TIMEOUT);
+    // Without a copy, so that an answer counts against the backlog until it has been sent.
+    server.max_buf_size(BUFFER_BYTES_MAX).writev(true);
+    let mut serving = pin!(server.serve_connection(TokioIo::new(socket), service));
+    if security.is_on() {
+        let logged_in = pin!(connection.logged_in.notified());
+        if let Either::Left((ended, _)) =
+            login.run(select(&mut serving, logged_in)).await.ok_or(TimedOut)?
+        {
+            return ended.map_err(io::Error::other);
+        }
+    }
+    drop(login);
+    let _slot = slots.try_acquire().map_err(io::Error::other)?;
+    serving.await.map_err(io::Error::other)
 }

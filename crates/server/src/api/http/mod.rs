@@ -1,45 +1,82 @@
-//! The HTTP port: metrics and probes.
+//! The HTTP port: the JSON API of `docs/http.md`, metrics, probes and the console.
 //!
-//! It opens before the node has joined or replayed its log, so that probes can tell a node that is
-//! starting from one that is dead.
+//! - It opens before the node has joined or replayed its log, so that probes can tell a node that
+//!   is starting from one that is dead.
+//! - Every route is behind [`guard::authenticate`]. Requests for data then go through the same
+//!   checks of rights and quotas as those of any other protocol.
 
+mod console;
+mod failure;
+mod guard;
 mod listener;
 mod probes;
 mod prometheus;
+mod streams;
+mod tables;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, UNIX_EPOCH};
 
 use axum::Router;
 use axum::extract::State;
-use axum::routing::get;
-use kore_model::Refusal;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::middleware::from_fn_with_state;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use kore_model::{Doubt, Refusal, Timestamp};
+use serde::Serialize;
+use tokio::sync::Semaphore;
 
+use self::console::ConsoleCache;
+use self::failure::HttpError;
 use super::Api;
 use crate::Error;
 use crate::args::Options;
 use crate::door::Door;
+use crate::security::Security;
+
+const OPENAPI: &str = include_str!("../../../../../proto/openapi.yaml");
 
 /// What the HTTP routes share.
-#[derive(Default)]
 pub struct HttpGateway {
     api: OnceLock<Arc<Api>>,
+    security: Arc<Security>,
+    has_open_probes: bool,
+    is_on_loopback: bool,
+    /// In bytes.
+    bodies: Semaphore,
+    console: ConsoleCache,
 }
 
 type Shared = State<Arc<HttpGateway>>;
 
 impl HttpGateway {
-    /// Serves the port on the current runtime, unless it is turned off.
+    /// Serves the port on the current runtime. `None` if it is turned off.
     pub async fn start(
         options: &Options,
         native: SocketAddr,
         door: Arc<Door>,
-    ) -> Result<Arc<Self>, Error> {
-        let gateway = Arc::new(Self::default());
-        if let Some(listener) = listener::bind(options.http_listen.as_deref(), native).await? {
-            tokio::spawn(listener::accept(listener, door, routes(gateway.clone())));
-        }
-        Ok(gateway)
+        security: Arc<Security>,
+    ) -> Result<Option<Arc<Self>>, Error> {
+        let Some((listener, bound)) =
+            listener::bind(options.http_listen.as_deref(), native).await?
+        else {
+            return Ok(None);
+        };
+        security.check_exposure(bound)?;
+        tracing::info!(address = %bound, tls = security.is_on(), "serving HTTP");
+        let gateway = Arc::new(Self {
+            api: OnceLock::new(),
+            security: security.clone(),
+            has_open_probes: options.open_probes,
+            is_on_loopback: bound.ip().to_canonical().is_loopback(),
+            bodies: Semaphore::new(tables::BODIES_BYTES_MAX),
+            console: ConsoleCache::default(),
+        });
+        tokio::spawn(listener::accept(listener, door, security, routes(gateway.clone())));
+        Ok(Some(gateway))
     }
 
     /// The node has replayed its log, and takes requests from now on.
@@ -53,9 +90,47 @@ impl HttpGateway {
 }
 
 fn routes(gateway: Arc<HttpGateway>) -> Router {
-    Router::new()
+    let about_the_cluster = console::routes()
         .route("/livez", get(probes::livez))
         .route("/readyz", get(probes::readyz))
         .route("/metrics", get(prometheus::scrape))
+        .route("/openapi.yaml", get(async || ([(CONTENT_TYPE, "application/yaml")], OPENAPI)))
+        .route_layer(from_fn_with_state(gateway.clone(), guard::require_cluster_read));
+    let refuse = |status, reason, why| async move || HttpError::refused(status, reason, why);
+    about_the_cluster
+        .route("/v1/batch", post(tables::batch))
+        .route("/v1/tables", get(tables::list))
+        .route("/v1/tables/{table}/keys/{*key}", get(tables::get))
+        .route("/v1/streams", get(streams::list))
+        .route("/v1/streams/{stream}/partitions/{partition}/events", get(streams::page))
+        .route("/v1/streams/{stream}/tail", get(streams::tail))
+        .fallback(refuse(
+            StatusCode::NOT_FOUND,
+            "unknown_route",
+            "see /openapi.yaml for the routes",
+        ))
+        .method_not_allowed_fallback(refuse(
+            StatusCode::METHOD_NOT_ALLOWED,
+            "wrong_method",
+            "see /openapi.yaml for this route's method",
+        ))
+        .layer(from_fn_with_state(gateway.clone(), guard::authenticate))
         .with_state(gateway)
+}
+
+/// A success, which counts against the node's backlog until its client has taken it.
+///
+/// If there is no room the outcome is unknown, and not refused: it may be a batch's receipt.
+fn json_response(api: &Api, value: &impl Serialize) -> Result<Response, HttpError> {
+    let mut text = serde_json::to_vec(value).expect("it is plain data");
+    text.push(b'\n');
+    let counted = api.backlog.count(text.into()).ok_or(Doubt::Interrupted)?;
+    Ok(([(CONTENT_TYPE, "application/json")], counted).into_response())
+}
+
+fn rfc3339(time: Timestamp) -> String {
+    /// The end of the year 9999, and of what RFC 3339 can say.
+    const LAST_MILLIS: u64 = 253_402_300_799_999;
+    let time = UNIX_EPOCH + Duration::from_millis(time.0.min(LAST_MILLIS));
+    humantime::format_rfc3339_millis(time).to_string()
 }

@@ -3,6 +3,7 @@
 //! - A node reports on itself alone, so that a scrape works when no other node does.
 //! - No metric has a series for each partition or peer, so a scrape is as small in a large cluster.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
@@ -36,6 +37,7 @@ pub async fn scrape(gateway: Shared) -> impl IntoResponse {
         cluster(&mut out, api);
         if let Ok(status) = &status {
             replicas(&mut out, status);
+            problems(&mut out, api, status);
         }
         groups(&mut out, &lags);
     }
@@ -192,6 +194,22 @@ fn replicas(out: &mut Exposition, status: &NodeStatus) {
         .value(sum(|it| it.missing_events));
     out.counter("kore_snapshot_received_bytes_total", "Fetched of peers' checkpoints.")
         .value(status.transferred_bytes);
+}
+
+fn problems(out: &mut Exposition, api: &Api, status: &NodeStatus) {
+    let mut counts = BTreeMap::<String, usize>::new();
+    for problem in kore_health::own_problems(&api.node.view.map(), status) {
+        // The name that `kore cluster status --json` gives it.
+        if let Some(kind) = serde_json::json!(problem.cause)["kind"].as_str()
+            && problem.is_fault()
+        {
+            *counts.entry(kind.into()).or_default() += 1;
+        }
+    }
+    out.gauge("kore_problems", "Faults that this node can see without asking any other.");
+    for (kind, count) in &counts {
+        out.labelled(&[("kind", kind)], count);
+    }
 }
 
 fn groups(out: &mut Exposition, lags: &[GroupLag]) {

@@ -1,0 +1,129 @@
+// The pages for keys and events. They use the public HTTP API, with the rights of whoever logged in.
+
+import { byId, data, element, getJson, request, show, table } from './dom.js';
+
+const PAGE_EVENTS = 25;
+const keyForm = byId('key-form');
+const eventForm = byId('event-form');
+
+/** Aborted when something else is asked for, so that a slow answer cannot overwrite a newer one. */
+let current = new AbortController();
+
+export function leave() {
+  current.abort();
+  current = new AbortController();
+  show('follow', 'Follow all partitions');
+}
+
+async function attempt(id, action) {
+  leave();
+  const { signal } = current;
+  try {
+    await action(signal);
+  } catch (error) {
+    if (signal.aborted) return;
+    leave();
+    show(id, element('p.error', data(error.message)));
+  }
+}
+
+function fill(form, field, names, parameters) {
+  const chosen = form[field].value;
+  form[field].replaceChildren(...names.map((name) => element('option', name)));
+  if (names.includes(chosen)) form[field].value = chosen;
+  for (const [name, value] of parameters) {
+    const input = form.elements.namedItem(name);
+    if (input) input.value = value;
+  }
+}
+
+/** The form goes into the address, which can then be shared. */
+function submitTo(page, form) {
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    history.pushState(null, '', `#${page}?${new URLSearchParams(new FormData(form))}`);
+    dispatchEvent(new Event('hashchange'));
+  };
+}
+
+export const openKeys = (parameters) => attempt('row', async (signal) => {
+  const { tables } = await getJson('v1/tables', { signal });
+  fill(keyForm, 'table', tables.map((it) => it.name), parameters);
+  if (!parameters.has('key')) return show('row', tables.length ? '' : element('p.empty', 'There is no table that you may read.'));
+  const text = parameters.get('key');
+  const key = parameters.get('encoding') === 'base64' ? { base64: text } : text;
+  const get = { table: parameters.get('table'), key, routing_key: parameters.get('routing') || undefined };
+  // A batch, because a browser would rewrite a key such as `..` in a path.
+  const { reads: [row] } = await getJson('v1/batch', {
+    method: 'POST',
+    headers: { 'Content-Type': 'application/json' },
+    body: JSON.stringify({ parts: [{ get }] }),
+    signal,
+  });
+  if (row === null) return show('row', element('p.empty', 'The table has no key ', data(key), '.'));
+  const fields = { Key: data(key), Value: data(row.value, 100_000), Version: row.version, Expires: row.expires ?? 'never' };
+  show('row', element('dl', ...Object.entries(fields).flatMap(([name, it]) => [element('dt', name), element('dd', it)])));
+});
+
+function showEvents(events, empty) {
+  const header = ({ name, value }) => element('div', data(name, 100), ': ', data(value, 100));
+  const hasHeaders = events.some((it) => it.headers.length > 0);
+  table('event-list', [
+    ['Partition', 'number', (it) => it.partition],
+    ['Offset', 'number', (it) => it.offset],
+    ['Committed', 'muted', (it) => it.time],
+    ['Key', 'wrap', (it) => data(it.key, 200)],
+    ['Value', 'wrap', (it) => data(it.value)],
+    ...(hasHeaders ? [['Headers', 'wrap', (it) => element('div', ...it.headers.map(header))]] : []),
+  ], events, { empty, most: PAGE_EVENTS });
+}
+
+function pageButton(id, from) {
+  byId(id).disabled = from === null;
+  byId(id).onclick = () => {
+    eventForm.from.value = from;
+    eventForm.requestSubmit();
+  };
+}
+
+const streamPath = () => `v1/streams/${encodeURIComponent(eventForm.stream.value)}`;
+
+export const openEvents = (parameters) => attempt('event-list', async (signal) => {
+  const { streams } = await getJson('v1/streams', { signal });
+  eventForm.from.value = '';
+  fill(eventForm, 'stream', streams.map((it) => it.name), parameters);
+  if (!eventForm.stream.value) return showEvents([], 'There is no such stream that you may read.');
+  const path = `${streamPath()}/partitions/${Number(eventForm.partition.value)}/events`;
+  const read = (from) => getJson(`${path}?${new URLSearchParams({ from, limit: PAGE_EVENTS })}`, { signal });
+  const { first_offset: oldest, end_offset: end } = await read('oldest');
+  const page = await read(eventForm.from.value.trim() || Math.max(oldest, end - PAGE_EVENTS));
+  showEvents(page.events, `No events here. The next will have offset ${page.end_offset}.`);
+  pageButton('earlier', page.first_offset > oldest ? Math.max(oldest, page.first_offset - PAGE_EVENTS) : null);
+  pageButton('later', page.next_offset < page.end_offset ? page.next_offset : null);
+});
+
+const follow = () => attempt('event-list', async (signal) => {
+  show('follow', 'Stop following');
+  ['earlier', 'later'].forEach((id) => pageButton(id, null));
+  const response = await request(`${streamPath()}/tail`, { signal });
+  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+  let [events, partial] = [[], ''];
+  for (;;) {
+    showEvents(events, 'Waiting for the next event…');
+    const { value, done } = await reader.read();
+    if (done) throw new Error('the node ended the tail');
+    const lines = (partial + value).split('\n');
+    partial = lines.pop();
+    const messages = lines.filter(Boolean).slice(-PAGE_EVENTS).map((line) => JSON.parse(line));
+    const stop = messages.find((it) => it.type === 'error');
+    if (stop) throw new Error(stop.message);
+    events = [...messages.filter((it) => it.type === 'event').reverse(), ...events].slice(0, PAGE_EVENTS);
+    // Nobody can read faster, and the node sends more only as this is taken.
+    await new Promise((resolve) => setTimeout(resolve, 100));
+    signal.throwIfAborted();
+  }
+});
+
+submitTo('keys', keyForm);
+submitTo('events', eventForm);
+byId('follow').onclick = () => (byId('follow').textContent.startsWith('Stop') ? leave() : follow());

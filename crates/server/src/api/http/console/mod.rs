@@ -1,0 +1,124 @@
+//! The web console: plain files that are compiled in, and one JSON document that they draw.
+//!
+//! Nothing is gathered unless somebody is looking. However many are, the nodes are asked at most
+//! once a second, and less often in a large cluster.
+
+mod overview;
+mod rates;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::Response;
+use axum::routing::get;
+use axum::{Extension, Router};
+use futures::future::join_all;
+use kore_client::ClusterStatus;
+use kore_control::{Permission, Right};
+use kore_model::NodeId;
+use kore_wire::pb::NodeActivity;
+use tokio::sync::Mutex;
+
+use self::overview::Overview;
+use self::rates::{ClusterRates, Rates};
+use super::failure::HttpError;
+use super::{HttpGateway, Shared, json_response};
+use crate::api::Api;
+use crate::security::Principal;
+
+const REFRESH_MIN: Duration = Duration::from_millis(900);
+const REFRESH_PER_NODE: Duration = Duration::from_millis(5);
+/// Rates over a longer time would not be those of the present.
+const RATE_SPAN_MAX: Duration = Duration::from_secs(15);
+const ACTIVITY_TIMEOUT: Duration = Duration::from_secs(2);
+const HISTORY: Duration = Duration::from_secs(180);
+
+/// Each file's path, type and contents.
+const ASSETS: [(&str, &str, &str); 8] = [
+    ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
+    ("/console/icon.svg", "image/svg+xml", include_str!("assets/icon.svg")),
+    ("/console/style.css", "text/css; charset=utf-8", include_str!("assets/style.css")),
+    ("/console/browse.js", SCRIPT, include_str!("assets/browse.js")),
+    ("/console/chart.js", SCRIPT, include_str!("assets/chart.js")),
+    ("/console/dom.js", SCRIPT, include_str!("assets/dom.js")),
+    ("/console/main.js", SCRIPT, include_str!("assets/main.js")),
+    ("/console/overview.js", SCRIPT, include_str!("assets/overview.js")),
+];
+const SCRIPT: &str = "text/javascript; charset=utf-8";
+
+/// What the console last learned of the cluster.
+#[derive(Default)]
+pub struct ConsoleCache(Mutex<Option<(ClusterSample, Arc<Overview>)>>);
+
+/// What every node said of itself at about one moment.
+struct ClusterSample {
+    began: Instant,
+    status: ClusterStatus,
+    activity: BTreeMap<NodeId, NodeActivity>,
+}
+
+pub fn routes() -> Router<Arc<HttpGateway>> {
+    ASSETS.into_iter().fold(
+        Router::new().route("/console/overview", get(overview)),
+        |routes, (path, kind, text)| {
+            routes.route(path, get(async move || ([(CONTENT_TYPE, kind)], text)))
+        },
+    )
+}
+
+/// Keys and groups are shown only to those who may read them.
+async fn overview(
+    State(gateway): Shared,
+    Extension(principal): Extension<Principal>,
+) -> Result<Response, HttpError> {
+    let api = gateway.api()?;
+    let mut overview = Overview::clone(&*gateway.console.overview(api).await);
+    overview.hot_keys.retain(|it| {
+        let permission = if it.is_event { Permission::stream } else { Permission::table };
+        api.node.allows(&principal, permission(Right::Read, &it.name))
+    });
+    overview
+        .groups
+        .retain(|it| api.node.allows(&principal, Permission::group(Right::Read, &it.group)));
+    json_response(api, &overview)
+}
+
+impl ConsoleCache {
+    async fn overview(&self, api: &Api) -> Arc<Overview> {
+        let mut cache = self.0.lock().await;
+        if let Some((sample, overview)) = &*cache {
+            let refresh = REFRESH_MIN.max(REFRESH_PER_NODE * sample.status.members.len() as u32);
+            // By the time of the answers: a frozen node makes each round take seconds.
+            if overview.made.elapsed() < refresh {
+                return overview.clone();
+            }
+        }
+        let sample = ClusterSample::take(api).await;
+        let mut history = cache.as_ref().map_or_else(VecDeque::new, |it| it.1.history.clone());
+        let earlier = cache.as_ref().map(|it| &it.0);
+        let earlier = earlier.filter(|it| sample.began - it.began < RATE_SPAN_MAX);
+        let rates = earlier.map(|earlier| ClusterRates::between(earlier, &sample));
+        history.extend(rates.as_ref().map(|rates| rates.total.clone()));
+        history.retain(|point: &Rates| point.age() < HISTORY);
+        let overview = Overview::new(api.node.id, &sample, &rates.unwrap_or_default(), history);
+        cache.insert((sample, Arc::new(overview))).1.clone()
+    }
+}
+
+impl ClusterSample {
+    async fn take(api: &Api) -> Self {
+        let (began, map) = (Instant::now(), api.node.view.map());
+        let client = &api.forwarder().with_timeout(ACTIVITY_TIMEOUT);
+        let mut asked = Vec::new();
+        for (node, member) in map.nodes() {
+            asked.push(
+                async move { Some((node, client.node_activity(&member.address).await.ok()?)) },
+            );
+        }
+        let (status, activity) = tokio::join!(client.status(), join_all(asked));
+        Self { began, status, activity: activity.into_iter().flatten().collect() }
+    }
+}

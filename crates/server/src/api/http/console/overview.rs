@@ -1,0 +1,326 @@
+//! The document that the console draws. It is no public API, and changes with `assets/`.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use kore_control::{ClusterMap, Standing};
+use kore_health::{Cause, Health};
+use kore_model::{Key, Name, NodeId, PartitionId};
+use kore_wire::json::data::Data;
+use kore_wire::{Gauge, NodeStatus, ReplicaStatus};
+use serde::Serialize;
+
+use super::ClusterSample;
+use super::rates::{ClusterRates, Rates, statuses};
+
+/// Younger intents are just batches in flight.
+const UNDECIDED_AGE_MIN: Duration = Duration::from_millis(500);
+const HOT_KEYS_MAX: usize = 40;
+
+#[derive(Clone, Serialize)]
+pub struct Overview {
+    #[serde(skip)]
+    pub(super) made: Instant,
+    cluster: String,
+    served_by: NodeId,
+    healthy: bool,
+    problems: Vec<ProblemLine>,
+    pub(super) history: VecDeque<Rates>,
+    nodes: Vec<NodeRow>,
+    partitions: Vec<PartitionTile>,
+    pub hot_keys: Vec<HotKeyRow>,
+    pub groups: Vec<GroupRow>,
+    undecided: Vec<UndecidedRow>,
+    catching_up: Vec<CatchUpRow>,
+}
+
+#[derive(Clone, Serialize)]
+struct ProblemLine {
+    text: String,
+    is_fault: bool,
+}
+
+#[derive(Clone, Serialize)]
+struct NodeRow {
+    node: NodeId,
+    address: String,
+    rack: String,
+    state: &'static str,
+    leads: Option<usize>,
+    replicas: Option<usize>,
+    memory: Option<Gauge>,
+    disk: Option<Gauge>,
+    committed: Option<f64>,
+    p99_ms: Option<f64>,
+    sync_p99_ms: Option<f64>,
+    cpu_cores: Option<f64>,
+}
+
+#[derive(Clone, Serialize)]
+struct PartitionTile {
+    state: &'static str,
+    leader: Option<NodeId>,
+    replicas: Vec<NodeId>,
+    requests: f32,
+    keys: u64,
+    bytes: u64,
+}
+
+#[derive(Clone, Serialize)]
+pub struct HotKeyRow {
+    pub name: Name,
+    pub is_event: bool,
+    key: Data,
+    routing_key: Option<Data>,
+    /// The stream's own number, for an event's key.
+    partition: Option<u32>,
+    requests: f64,
+}
+
+#[derive(Clone, Serialize)]
+pub struct GroupRow {
+    pub group: String,
+    stream: String,
+    members: u32,
+    lag: u64,
+    is_partial: bool,
+}
+
+#[derive(Clone, Serialize)]
+struct UndecidedRow {
+    partition: PartitionId,
+    batches: u64,
+    oldest_ms: u64,
+}
+
+#[derive(Clone, Serialize)]
+struct CatchUpRow {
+    node: NodeId,
+    replicas: usize,
+    behind: usize,
+    snapshots: usize,
+    bytes_per_second: f64,
+    entries: u64,
+    events: u64,
+}
+
+/// A sample, arranged for the rows that are made of it.
+struct Findings<'a> {
+    sample: &'a ClusterSample,
+    map: &'a ClusterMap,
+    rates: &'a ClusterRates,
+    health: Health,
+    /// The replica of each partition that has applied the most.
+    freshest: BTreeMap<PartitionId, &'a ReplicaStatus>,
+    answered: BTreeSet<NodeId>,
+    /// By node, the partitions in which it does not yet count as a full copy.
+    behind: BTreeMap<NodeId, BTreeSet<PartitionId>>,
+}
+
+impl Overview {
+    pub(super) fn new(
+        served_by: NodeId,
+        sample: &ClusterSample,
+        rates: &ClusterRates,
+        history: VecDeque<Rates>,
+    ) -> Self {
+        let findings = Findings::new(sample, rates);
+        let problems = findings.health.problems.iter();
+        let problems =
+            problems.map(|it| ProblemLine { text: it.to_string(), is_fault: it.is_fault() });
+        Self {
+            made: Instant::now(),
+            cluster: findings.map.cluster.to_string(),
+            served_by,
+            healthy: findings.health.is_healthy(),
+            problems: problems.collect(),
+            history,
+            nodes: findings.nodes(),
+            partitions: findings.partitions(),
+            hot_keys: findings.hot_keys(),
+            groups: findings.groups(),
+            undecided: findings.undecided(),
+            catching_up: statuses(sample).filter_map(|it| findings.catch_up(it)).collect(),
+        }
+    }
+}
+
+impl<'a> Findings<'a> {
+    fn new(sample: &'a ClusterSample, rates: &'a ClusterRates) -> Self {
+        let health = sample.status.health();
+        let mut freshest = BTreeMap::new();
+        let mut behind = BTreeMap::<_, BTreeSet<_>>::new();
+        for status in statuses(sample) {
+            for (partition, replica) in partitions_of(status) {
+                let best = freshest.entry(partition).or_insert(replica);
+                if (!replica.restoring, replica.applied_index)
+                    > (!best.restoring, best.applied_index)
+                {
+                    *best = replica;
+                }
+                // The health verdict excuses a replica that is being moved here.
+                if replica.restoring || replica.missing_events > 0 {
+                    behind.entry(status.node).or_default().insert(partition);
+                }
+            }
+        }
+        for problem in &health.problems {
+            if let Cause::Waiting { node, .. } | Cause::CatchingUp { node } = problem.cause {
+                behind.entry(node).or_default().extend(&problem.groups.partitions);
+            }
+        }
+        let answered = statuses(sample).map(|status| status.node).collect();
+        Self { sample, map: &sample.status.map, rates, health, freshest, answered, behind }
+    }
+
+    fn nodes(&self) -> Vec<NodeRow> {
+        let mut leads = BTreeMap::<NodeId, usize>::new();
+        for (_, &leader) in self.health.leaders.iter().filter(|it| it.0.partition().is_some()) {
+            *leads.entry(leader).or_default() += 1;
+        }
+        let rows = self.sample.status.members.iter().map(|answer| {
+            let (node, status) = (answer.node, answer.status.as_ref().ok());
+            let (member, rates) = (&self.map.members[&node], self.rates.nodes.get(&node));
+            NodeRow {
+                node,
+                address: member.address.clone(),
+                rack: member.rack.clone(),
+                state: match member.standing {
+                    _ if status.is_none() => "unreachable",
+                    Standing::Draining => "draining",
+                    Standing::Removing => "removing",
+                    _ if self.behind.contains_key(&node) => "catching up",
+                    _ => "up",
+                },
+                leads: status.map(|_| leads.get(&node).copied().unwrap_or(0)),
+                replicas: status.map(|status| partitions_of(status).count()),
+                memory: status.map(|status| status.memory),
+                disk: status.map(|status| status.disk),
+                committed: rates.map(|it| it.committed),
+                p99_ms: rates.and_then(|it| it.p99_ms),
+                sync_p99_ms: rates.and_then(|it| it.sync_p99_ms),
+                cpu_cores: self.rates.cpu_cores.get(&node).copied(),
+            }
+        });
+        rows.collect()
+    }
+
+    fn partitions(&self) -> Vec<PartitionTile> {
+        let problems = self.health.problems.iter();
+        let stopped = problems.filter(|it| matches!(it.cause, Cause::NoMajority { .. }));
+        let stopped: BTreeSet<_> = stopped.flat_map(|it| &it.groups.partitions).collect();
+        let tiles = (0..).map(PartitionId).zip(&self.map.partitions).map(|(id, placement)| {
+            // A leader that has lost its majority takes a moment to notice.
+            let leader = self.health.leaders.get(&id.into()).filter(|_| !stopped.contains(&id));
+            let is_short = |node| {
+                !self.answered.contains(node)
+                    || self.behind.get(node).is_some_and(|behind| behind.contains(&id))
+            };
+            PartitionTile {
+                state: match leader {
+                    None => "down",
+                    Some(_) if placement.replicas.iter().any(is_short) => "degraded",
+                    Some(_) => "good",
+                },
+                leader: leader.copied(),
+                replicas: placement.replicas.to_vec(),
+                requests: self.rates.requests.get(&id).copied().unwrap_or(0.0) as f32,
+                keys: self.freshest.get(&id).map_or(0, |replica| replica.keys),
+                bytes: self.freshest.get(&id).map_or(0, |replica| replica.bytes),
+            }
+        });
+        tiles.collect()
+    }
+
+    fn hot_keys(&self) -> Vec<HotKeyRow> {
+        let mut sums = BTreeMap::<_, f64>::new();
+        for it in self.sample.activity.values().flat_map(|activity| &activity.hot_keys) {
+            let key = (&it.name, it.is_event, &it.key, &it.routing_key);
+            *sums.entry(key).or_default() += it.requests_per_second;
+        }
+        let mut sums = Vec::from_iter(sums);
+        sums.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let rows = sums.into_iter().map(|((name, is_event, key, routing_key), requests)| {
+            let name = Name::new(name);
+            HotKeyRow {
+                partition: self.partition_of(&name, is_event, key, routing_key),
+                key: Data(key.clone()),
+                routing_key: routing_key.clone().map(Data),
+                name,
+                is_event,
+                requests,
+            }
+        });
+        rows.take(HOT_KEYS_MAX).collect()
+    }
+
+    fn partition_of(
+        &self,
+        name: &Name,
+        is_event: bool,
+        key: &Bytes,
+        routing_key: &Option<Bytes>,
+    ) -> Option<u32> {
+        let catalog = &self.map.catalog;
+        if crate::metrics::hot_keys::may_be_cut(routing_key.as_ref().unwrap_or(key)) {
+            None
+        } else if is_event {
+            Some(catalog.stream(name).ok()?.partition_of_key(key).0)
+        } else {
+            let row =
+                Key { routing_key: routing_key.clone(), ..Key::new(name.clone(), key.clone()) };
+            Some(catalog.partition_of_row(&row).0)
+        }
+    }
+
+    fn groups(&self) -> Vec<GroupRow> {
+        let lags = self.sample.activity.values().flat_map(|activity| &activity.group_lags);
+        // Two nodes may report a group just after its coordinator has moved.
+        let lags: BTreeMap<_, _> = lags.map(|it| ((&it.group, &it.stream), it)).collect();
+        let rows = lags.into_values().map(|it| GroupRow {
+            group: it.group.clone(),
+            stream: it.stream.clone(),
+            members: it.members,
+            lag: it.events,
+            is_partial: it.partitions_unanswered > 0,
+        });
+        let mut rows: Vec<_> = rows.collect();
+        rows.sort_by_key(|row| Reverse(row.lag));
+        rows
+    }
+
+    fn undecided(&self) -> Vec<UndecidedRow> {
+        let rows = self.freshest.iter().filter_map(|(&partition, replica)| {
+            let oldest = replica.oldest_intent.filter(|&age| age > UNDECIDED_AGE_MIN)?;
+            let oldest_ms = oldest.as_millis() as u64;
+            Some(UndecidedRow { partition, batches: replica.intents, oldest_ms })
+        });
+        let mut rows: Vec<_> = rows.collect();
+        rows.sort_by_key(|row| Reverse(row.oldest_ms));
+        rows
+    }
+
+    fn catch_up(&self, status: &NodeStatus) -> Option<CatchUpRow> {
+        let behind = self.behind.get(&status.node)?;
+        let late = || partitions_of(status).filter(|(partition, _)| behind.contains(partition));
+        let entries = late().map(|(partition, replica)| {
+            self.freshest[&partition].applied_index.saturating_sub(replica.applied_index)
+        });
+        Some(CatchUpRow {
+            node: status.node,
+            replicas: partitions_of(status).count() + behind.len() - late().count(),
+            behind: behind.len(),
+            snapshots: late().filter(|(_, replica)| replica.restoring).count(),
+            bytes_per_second: self.rates.snapshot_bytes.get(&status.node).copied().unwrap_or(0.0),
+            entries: entries.sum(),
+            events: late().map(|(_, replica)| replica.missing_events).sum(),
+        })
+        .filter(|row| row.behind > 0)
+    }
+}
+
+fn partitions_of(status: &NodeStatus) -> impl Iterator<Item = (PartitionId, &ReplicaStatus)> {
+    status.replicas.iter().filter_map(|replica| Some((replica.group.partition()?, replica)))
+}

@@ -1,0 +1,169 @@
+//! The answers that are not a success, as status codes and JSON.
+//!
+//! Each outcome has codes of its own: 409 is rejected, 504 is unknown, and any other error is a
+//! refusal. The body's `outcome` says the same, and tells Kore's answer from a proxy's.
+
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::{HeaderValue, StatusCode};
+use axum::response::{IntoResponse, Response};
+use kore_model::{Doubt, Found, Invalid, Refusal, Rejection};
+use kore_wire::json::data::Data;
+use serde_json::{Value, json};
+
+use crate::metrics;
+
+/// An HTTP answer for a request that was rejected or refused, or whose outcome is unknown.
+pub struct HttpError {
+    status: StatusCode,
+    body: Value,
+    retry_after: Option<Duration>,
+}
+
+pub fn malformed(why: impl ToString) -> HttpError {
+    Invalid::Malformed(why.to_string()).into()
+}
+
+impl HttpError {
+    /// A refusal that sending the same request again would not mend.
+    pub fn refused(status: StatusCode, reason: &str, message: impl ToString) -> Self {
+        Self::new(status, "refused", reason, message)
+    }
+
+    pub fn with(mut self, field: &str, value: impl serde::Serialize) -> Self {
+        self.body[field] = json!(value);
+        self
+    }
+
+    pub fn into_body(self) -> Value {
+        self.body
+    }
+
+    fn new(status: StatusCode, outcome: &str, reason: &str, message: impl ToString) -> Self {
+        let message = message.to_string();
+        let body =
+            json!({ "outcome": outcome, "reason": reason, "message": message, "retryable": false });
+        Self { status, body, retry_after: None }
+    }
+}
+
+impl From<Rejection> for HttpError {
+    fn from(rejection: Rejection) -> Self {
+        let because = |reason| Self::new(StatusCode::CONFLICT, "rejected", reason, &rejection);
+        match rejection.clone() {
+            Rejection::ConditionFailed { condition, found } => {
+                let found = match found {
+                    Found::Absent => Value::Null,
+                    Found::Present { version, value } => {
+                        json!({ "version": version, "value": value.map(Data) })
+                    }
+                    Found::NextOffset(offset) => json!({ "next_offset": offset }),
+                };
+                because("condition_failed").with("condition", condition).with("found", found)
+            }
+            Rejection::OutOfBounds { write, current } => {
+                because("out_of_bounds").with("write", write).with("current", current)
+            }
+            Rejection::Overflow { write, current } => {
+                because("overflow").with("write", write).with("current", current)
+            }
+            Rejection::NotACounter { write } => because("not_a_counter").with("write", write),
+            Rejection::ReadsTooLarge => because("reads_too_large"),
+            Rejection::Dropped => because("dropped"),
+            Rejection::Fenced { .. } => because("fenced"),
+            Rejection::Moved { .. } => because("offset_moved"),
+        }
+    }
+}
+
+impl From<Refusal> for HttpError {
+    fn from(refusal: Refusal) -> Self {
+        let (status, retry_after) = match refusal {
+            Refusal::Invalid(invalid) => return invalid.into(),
+            Refusal::Busy { retry_after } => (StatusCode::TOO_MANY_REQUESTS, Some(retry_after)),
+            Refusal::DiskFull | Refusal::NearLimit { .. } => {
+                (StatusCode::INSUFFICIENT_STORAGE, None)
+            }
+            _ => (StatusCode::SERVICE_UNAVAILABLE, Some(Duration::ZERO)),
+        };
+        let refused = Self::refused(status, metrics::reason(&refusal), &refusal);
+        Self { retry_after, ..refused.with("retryable", true) }
+    }
+}
+
+impl From<Invalid> for HttpError {
+    fn from(invalid: Invalid) -> Self {
+        let because = |status, reason| Self::refused(status, reason, &invalid);
+        match invalid {
+            Invalid::Unauthenticated => because(StatusCode::UNAUTHORIZED, "unauthenticated"),
+            Invalid::PermissionDenied { .. } => because(StatusCode::FORBIDDEN, "permission_denied"),
+            Invalid::TooLarge { .. } => because(StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
+            Invalid::UnknownTable(_) => because(StatusCode::NOT_FOUND, "unknown_table"),
+            Invalid::UnknownStream(_) => because(StatusCode::NOT_FOUND, "unknown_stream"),
+            Invalid::UnknownPartition { .. } => because(StatusCode::NOT_FOUND, "unknown_partition"),
+            Invalid::IdReused => because(StatusCode::UNPROCESSABLE_ENTITY, "id_reused"),
+            Invalid::OffsetDropped { first, .. } => {
+                because(StatusCode::GONE, "offset_dropped").with("first_offset", first)
+            }
+            _ => because(StatusCode::BAD_REQUEST, "invalid"),
+        }
+    }
+}
+
+impl From<Doubt> for HttpError {
+    fn from(doubt: Doubt) -> Self {
+        let reason = match doubt {
+            Doubt::TimedOut => "timed_out",
+            Doubt::Interrupted => "interrupted",
+            Doubt::TooOld => "too_old",
+        };
+        Self::new(StatusCode::GATEWAY_TIMEOUT, "unknown", reason, doubt)
+            .with("retryable", doubt != Doubt::TooOld)
+    }
+}
+
+/// For a response other than the one that was hoped for. A success of the wrong kind proves nothing.
+impl From<kore_model::Response> for HttpError {
+    fn from(response: kore_model::Response) -> Self {
+        match response {
+            kore_model::Response::Verdict(Err(rejection)) => rejection.into(),
+            kore_model::Response::Refused(refusal) => refusal.into(),
+            kore_model::Response::Unknown(doubt) => doubt.into(),
+            _ => Doubt::Interrupted.into(),
+        }
+    }
+}
+
+impl From<QueryRejection> for HttpError {
+    fn from(rejection: QueryRejection) -> Self {
+        malformed(rejection.body_text())
+    }
+}
+
+impl From<PathRejection> for HttpError {
+    fn from(rejection: PathRejection) -> Self {
+        malformed(rejection.body_text())
+    }
+}
+
+impl IntoResponse for HttpError {
+    fn into_response(self) -> Response {
+        let mut response = (self.status, Json(self.body)).into_response();
+        if let Some(wait) = self.retry_after {
+            let seconds = (wait.as_secs_f64().ceil() as u64).max(1);
+            response.headers_mut().insert(RETRY_AFTER, seconds.into());
+        }
+        if self.status == StatusCode::UNAUTHORIZED {
+            // A browser asks for the token when it sees the first of these.
+            for challenge in [r#"Basic realm="Kore", charset="UTF-8""#, r#"Bearer realm="Kore""#] {
+                response
+                    .headers_mut()
+                    .append(WWW_AUTHENTICATE, HeaderValue::from_static(challenge));
+            }
+        }
+        response
+    }
+}

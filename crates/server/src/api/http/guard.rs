@@ -1,0 +1,139 @@
+//! What every request passes through, whatever its route: the login, and defences against other
+//! web pages that the user's browser has open.
+//!
+//! A browser sends its remembered login with any page's request, and a node without security trusts
+//! anyone who can reach it. So no other origin may read an answer (there are no CORS headers), send
+//! a batch (that takes a JSON content type, and so a preflight), or pose as this one by its DNS.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::{Request, State};
+use axum::http::header::{self, AUTHORIZATION, HOST};
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use kore_control::{Permission, Right};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use super::failure::HttpError;
+use super::{HttpGateway, Shared};
+use crate::security::{Principal, Protocol};
+
+const PROBES: [&str; 2] = ["/livez", "/readyz"];
+const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
+    connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+    require-trusted-types-for 'script'; trusted-types 'none'";
+const HEADERS: [(HeaderName, &str); 5] = [
+    (header::CONTENT_SECURITY_POLICY, POLICY),
+    (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
+    (header::REFERRER_POLICY, "no-referrer"),
+    (header::CACHE_CONTROL, "no-store"),
+    (HeaderName::from_static("cross-origin-resource-policy"), "same-origin"),
+];
+
+/// What the requests of one connection share.
+pub struct HttpConnection {
+    from: SocketAddr,
+    /// The last valid token, and whose it is. That user's quota counts this connection.
+    login: Mutex<Option<(Option<String>, Principal)>>,
+    pub logged_in: Notify,
+}
+
+impl HttpConnection {
+    pub fn new(from: SocketAddr) -> Self {
+        Self { from, login: Mutex::default(), logged_in: Notify::new() }
+    }
+}
+
+/// Gives the route a [`Principal`], or refuses the request.
+pub async fn authenticate(
+    State(gateway): Shared,
+    Extension(connection): Extension<Arc<HttpConnection>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let principal = if gateway.has_open_probes && PROBES.contains(&request.uri().path()) {
+        Ok(Principal::UNCHECKED)
+    } else {
+        log_in(&gateway, &connection, request.headers()).await
+    };
+    let mut response = match principal {
+        Ok(principal) => {
+            request.extensions_mut().insert(principal);
+            next.run(request).await
+        }
+        Err(error) => error.into_response(),
+    };
+    for (name, value) in HEADERS {
+        response.headers_mut().insert(name, HeaderValue::from_static(value));
+    }
+    response
+}
+
+/// For the routes that describe the cluster, and not a table or a stream.
+pub async fn require_cluster_read(
+    State(gateway): Shared,
+    Extension(principal): Extension<Principal>,
+    request: Request,
+    next: Next,
+) -> Result<Response, HttpError> {
+    // Until the node has started, only those get this far who need no rights.
+    if let Ok(api) = gateway.api() {
+        api.node.authorize(&principal, Permission::cluster(Right::Read))?;
+        api.node.charge(&principal, 0)?;
+    }
+    Ok(next.run(request).await)
+}
+
+async fn log_in(
+    gateway: &HttpGateway,
+    connection: &HttpConnection,
+    headers: &HeaderMap,
+) -> Result<Principal, HttpError> {
+    if !gateway.security.is_on() {
+        if gateway.is_on_loopback && !headers.get(HOST).is_none_or(is_beyond_dns) {
+            let why = "on loopback and without security, a node answers only to `localhost` or an \
+                IP address";
+            return Err(HttpError::refused(StatusCode::MISDIRECTED_REQUEST, "wrong_host", why));
+        }
+        return Ok(Principal::UNCHECKED);
+    }
+    let (node, token) = (&gateway.api()?.node, token(headers));
+    let known = connection.login.lock().clone().filter(|(last, _)| *last == token);
+    if let Some((_, principal)) = known {
+        node.check_token(&principal)?;
+        return Ok(principal);
+    }
+    connection.login.lock().take();
+    let principal = node.authenticate(token.as_deref(), connection.from, Protocol::Http).await?;
+    node.count_connection(&principal)?;
+    *connection.login.lock() = Some((token, principal.clone()));
+    connection.logged_in.notify_one();
+    Ok(principal)
+}
+
+/// A bearer token, or the password of a basic login. A token names its user, so the name is unused.
+fn token(headers: &HeaderMap) -> Option<String> {
+    let (scheme, credentials) = headers.get(AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    match &*scheme.to_ascii_lowercase() {
+        "bearer" => Some(credentials.trim().into()),
+        "basic" => {
+            let pair = String::from_utf8(BASE64_STANDARD.decode(credentials.trim()).ok()?).ok()?;
+            Some(pair.split_once(':')?.1.into())
+        }
+        _ => None,
+    }
+}
+
+/// Whether no stranger could have pointed this host's name at us (DNS rebinding).
+fn is_beyond_dns(host: &HeaderValue) -> bool {
+    Authority::try_from(host.as_bytes()).is_ok_and(|authority| {
+        let host = authority.host().trim_matches(['[', ']']);
+        host.eq_ignore_ascii_case("localhost") || host.parse::<IpAddr>().is_ok()
+    })
+}

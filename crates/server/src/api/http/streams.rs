@@ -1,0 +1,264 @@
+//! Reading streams: a page of one partition, or a tail of many as lines of JSON.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures::{StreamExt, stream};
+use kore_control::{Permission, Right};
+use kore_model::{Header, Name, Offset, StreamPartition, Timestamp, limits};
+use kore_records::{DecodeError, Record};
+use kore_wire::json::data::Data;
+use kore_wire::json::document::EventHeader;
+use kore_wire::{Fetch, Page, Position, Push, Role, Start, Subscription};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::failure::{HttpError, malformed};
+use super::{Shared, json_response, rfc3339};
+use crate::api::names::LOOK_UP_PATIENCE;
+use crate::security::Principal;
+use crate::threads::Charge;
+
+const EVENTS_DEFAULT: usize = 100;
+const EVENTS_MAX: usize = 10_000;
+/// A quiet tail sends an empty line this often, for proxies, and to find out that its reader left.
+const KEEP_ALIVE: Duration = Duration::from_secs(2);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PageParameters {
+    from: Option<String>,
+    limit: Option<usize>,
+    #[serde(default, with = "humantime_serde")]
+    wait: Option<Duration>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TailParameters {
+    from: Option<String>,
+    /// `3,4` for two partitions, or `3:120,4:77` to say where to resume each.
+    partitions: Option<String>,
+}
+
+#[derive(Serialize)]
+struct EventJson {
+    partition: StreamPartition,
+    offset: Offset,
+    time: String,
+    key: Option<Data>,
+    value: Option<Data>,
+    headers: Vec<EventHeader>,
+}
+
+/// One line of a tail.
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+enum Line {
+    /// Comes before a partition's first event, so that a reader can resume without having seen one.
+    Start {
+        partition: StreamPartition,
+        offset: Offset,
+    },
+    Event(EventJson),
+    /// The last line.
+    Error(Value),
+}
+
+/// Turns a subscription's pushes into lines.
+struct TailEncoder {
+    started: BTreeSet<StreamPartition>,
+    last_sent: Instant,
+    has_ended: bool,
+}
+
+/// The streams that the caller may read, by this node's map.
+pub async fn list(
+    State(gateway): Shared,
+    Extension(principal): Extension<Principal>,
+) -> Result<Response, HttpError> {
+    let api = gateway.api()?;
+    api.node.charge(&principal, 0)?;
+    let (map, mut streams) = (api.node.view.map(), Vec::new());
+    for (name, stream) in &map.catalog.streams {
+        if api.node.allows(&principal, Permission::stream(Right::Read, name)) {
+            streams.push(json!({ "name": name, "partitions": stream.partitions }));
+        }
+    }
+    json_response(api, &json!({ "streams": streams }))
+}
+
+pub async fn page(
+    State(gateway): Shared,
+    Extension(principal): Extension<Principal>,
+    path: Result<Path<(Name, StreamPartition)>, PathRejection>,
+    parameters: Result<Query<PageParameters>, QueryRejection>,
+) -> Result<Response, HttpError> {
+    #[derive(Serialize)]
+    struct PageJson {
+        first_offset: Offset,
+        next_offset: Offset,
+        end_offset: Offset,
+        events: Vec<EventJson>,
+    }
+
+    let (api, Path((stream, partition))) = (gateway.api()?, path?);
+    let Query(PageParameters { from, limit, wait }) = parameters?;
+    let start = parse_start(from.as_deref().unwrap_or("oldest"))?;
+    let wait = wait.unwrap_or_default().min(limits::TIMEOUT);
+    let _room = api.make_room(Charge::of(stream.len()))?;
+    let page =
+        api.fetch(&principal, Fetch { wait, ..Fetch::new(stream, partition, start) }).await?;
+    let limit = limit.unwrap_or(EVENTS_DEFAULT).clamp(1, EVENTS_MAX);
+    let events = events_of(&page).take(limit).collect::<Result<Vec<_>, _>>()?;
+    let next_offset = Offset(page.first.0 + events.len() as u64);
+    let page = PageJson { first_offset: page.first, next_offset, end_offset: page.end, events };
+    json_response(api, &page)
+}
+
+pub async fn tail(
+    State(gateway): Shared,
+    Extension(principal): Extension<Principal>,
+    path: Result<Path<Name>, PathRejection>,
+    parameters: Result<Query<TailParameters>, QueryRejection>,
+) -> Result<Response, HttpError> {
+    let (api, Path(name), Query(parameters)) = (gateway.api()?.clone(), path?, parameters?);
+    // First, or the answer would tell a stranger whether the stream exists.
+    api.node.authorize(&principal, Permission::stream(Right::Read, &name))?;
+    let found = api.look_up(LOOK_UP_PATIENCE, false, |map| map.catalog.stream(&name).copied());
+    let found = found.await?;
+    let from = parameters.positions(found.partitions)?;
+    let stream_id = Some(found.id);
+    let subscription =
+        Subscription { stream: name, stream_id, from, decoded: false, role: Role::Any };
+    let mut pushes = api.tail(&principal, subscription).await;
+    // A refusal that comes at once gets its status code.
+    let first = pushes.next().await.unwrap_or_default();
+    if let Some(stop) = first.stops.first() {
+        return Err(HttpError::from(stop.why.clone()).with("partition", stop.partition));
+    }
+    let encoder =
+        TailEncoder { started: BTreeSet::new(), last_sent: Instant::now(), has_ended: false };
+    let pushes = stream::iter([first]).chain(pushes);
+    let chunks = stream::unfold((pushes, encoder), async |(mut pushes, mut encoder)| {
+        while !encoder.has_ended {
+            let chunk = encoder.encode(pushes.next().await?);
+            if !chunk.is_empty() {
+                return Some((chunk, (pushes, encoder)));
+            }
+        }
+        None
+    });
+    let counted = chunks.map(move |chunk| {
+        api.backlog.count(chunk.into()).ok_or(io::Error::from(io::ErrorKind::OutOfMemory))
+    });
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(counted)).into_response())
+}
+
+impl TailParameters {
+    fn positions(&self, count: u32) -> Result<Vec<Position>, HttpError> {
+        let start = parse_start(self.from.as_deref().unwrap_or("end"))?;
+        let mut starts = BTreeMap::new();
+        for item in self.partitions.iter().flat_map(|list| list.split(',')) {
+            let (partition, start) = match item.split_once(':') {
+                Some((partition, own)) => (partition, parse_start(own)?),
+                None => (item, start),
+            };
+            let partition: u32 = partition
+                .parse()
+                .map_err(|_| malformed("`partitions` is like `3,4` or `3:120,4:77`"))?;
+            if partition >= count {
+                return Err(kore_model::Invalid::UnknownPartition { partition, count }.into());
+            }
+            if starts.insert(partition, start).is_some() {
+                return Err(malformed(format!("partition {partition} is named twice")));
+            }
+        }
+        if self.partitions.is_none() {
+            starts.extend((0..count).map(|partition| (partition, start)));
+        }
+        let position =
+            |(partition, start)| Position { partition: StreamPartition(partition), start };
+        Ok(starts.into_iter().map(position).collect())
+    }
+}
+
+impl TailEncoder {
+    fn encode(&mut self, push: Push) -> Vec<u8> {
+        let mut chunk = Vec::new();
+        // One stopped partition ends the whole tail, or its reader could miss that it is missing one.
+        if let Err(error) = self.put_push(push, &mut chunk) {
+            put_line(&Line::Error(error.into_body()), &mut chunk);
+            self.has_ended = true;
+        }
+        if chunk.is_empty() && self.last_sent.elapsed() > KEEP_ALIVE {
+            chunk.push(b'\n');
+        }
+        if !chunk.is_empty() {
+            self.last_sent = Instant::now();
+        }
+        chunk
+    }
+
+    fn put_push(
+        &mut self,
+        Push { pages, stops }: Push,
+        chunk: &mut Vec<u8>,
+    ) -> Result<(), HttpError> {
+        for page in pages {
+            if self.started.insert(page.partition) {
+                put_line(&Line::Start { partition: page.partition, offset: page.first }, chunk);
+            }
+            for event in events_of(&page) {
+                put_line(&Line::Event(event?), chunk);
+            }
+        }
+        match stops.into_iter().next() {
+            Some(stop) => Err(HttpError::from(stop.why).with("partition", stop.partition)),
+            None => Ok(()),
+        }
+    }
+}
+
+fn put_line(line: &Line, chunk: &mut Vec<u8>) {
+    serde_json::to_writer(&mut *chunk, line).expect("it is plain data");
+    chunk.push(b'\n');
+}
+
+fn events_of(page: &Page) -> impl Iterator<Item = Result<EventJson, HttpError>> {
+    let damaged =
+        |why: DecodeError| HttpError::refused(StatusCode::INTERNAL_SERVER_ERROR, "damaged", why);
+    page.records().map(move |record| {
+        let Record { offset, time, event } = record.map_err(damaged)?;
+        let header = |Header { name, value }| EventHeader { name, value: value.map(Data) };
+        Ok(EventJson {
+            partition: page.partition,
+            offset,
+            time: rfc3339(time),
+            key: event.key.map(Data),
+            value: event.value.map(Data),
+            headers: event.headers.into_iter().map(header).collect(),
+        })
+    })
+}
+
+fn parse_start(text: &str) -> Result<Start, HttpError> {
+    let time = || humantime::parse_rfc3339(text).ok()?.duration_since(UNIX_EPOCH).ok();
+    let start = match text {
+        "oldest" => Some(Start::OLDEST),
+        "end" => Some(Start::End),
+        _ => text.parse().ok().map(|offset| Start::Offset(Offset(offset))),
+    };
+    let start = start.or_else(|| Some(Start::Time(Timestamp(0) + time()?)));
+    start.ok_or_else(|| {
+        malformed("`from` is an offset, `oldest`, `end` or a time in RFC 3339 and UTC")
+    })
+}

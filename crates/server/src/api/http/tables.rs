@@ -1,0 +1,194 @@
+//! Batches and gets. A batch is spelt as for `kore batch --file`.
+
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::response::Response as HttpResponse;
+use bytes::Bytes;
+use futures::StreamExt;
+use kore_control::{Permission, Right};
+use kore_model::{Batch, Key, Receipt, Request, RequestId, Response, Row, Written, limits};
+use kore_wire::json::data::Data;
+use kore_wire::json::document::Document;
+use kore_wire::{Answer, Call, DEFAULT_TIMEOUT, MESSAGE_BYTES_MAX, Options};
+use percent_encoding::percent_decode_str;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use super::failure::{HttpError, malformed};
+use super::{Shared, json_response, rfc3339};
+use crate::api::Api;
+use crate::security::Principal;
+use crate::threads::{BUSY, Charge};
+
+/// For all the bodies that are being read. Only bytes that have come are counted.
+pub const BODIES_BYTES_MAX: usize = 4 * MESSAGE_BYTES_MAX;
+const BODY_TIMEOUT: Duration = Duration::from_secs(10);
+/// What payment APIs have taught their callers to expect.
+const KEEP_DEFAULT: Duration = Duration::from_secs(24 * 3600);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BatchParameters {
+    #[serde(default, with = "humantime_serde")]
+    timeout: Option<Duration>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GetParameters {
+    #[serde(default, with = "humantime_serde")]
+    timeout: Option<Duration>,
+    routing_key: Option<String>,
+}
+
+pub async fn batch(
+    State(gateway): Shared,
+    Extension(principal): Extension<Principal>,
+    parameters: Result<Query<BatchParameters>, QueryRejection>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<HttpResponse, HttpError> {
+    let (api, time) = (gateway.api()?, parameters?.timeout);
+    check_content_type(&headers)?;
+    let id = request_id(&headers)?;
+    let too_slow =
+        |_| HttpError::refused(StatusCode::REQUEST_TIMEOUT, "slow_body", "the body is late");
+    let read = timeout(BODY_TIMEOUT, read_batch(body, &gateway.bodies)).await;
+    let (batch, size) = read.map_err(too_slow)??;
+    let request = Request::Batch(Batch { id: id.clone(), ..batch });
+    let Answer { minted, response, .. } = call(api, &principal, request, size, time).await?;
+    let id = id.or(minted).map(|id| id.to_string());
+    match response {
+        Response::Verdict(Ok(receipt)) => json_response(api, &committed(id, receipt)),
+        other => Err(HttpError::from(other).with("request_id", id)),
+    }
+}
+
+pub async fn get(
+    State(gateway): Shared,
+    Extension(principal): Extension<Principal>,
+    parameters: Result<Query<GetParameters>, QueryRejection>,
+    uri: Uri,
+) -> Result<HttpResponse, HttpError> {
+    let (api, Query(GetParameters { timeout, routing_key })) = (gateway.api()?, parameters?);
+    // From the path as it was sent, because a key need not be UTF-8.
+    let mut segments = uri.path().splitn(6, '/').map(percent_decode_str);
+    let (table, key) = segments.nth(3).zip(segments.nth(1)).expect("the route has both");
+    let key = Key::new(table.decode_utf8_lossy(), key.collect::<Vec<u8>>());
+    let request = Request::Get(Key { routing_key: routing_key.map(Bytes::from), ..key });
+    match call(api, &principal, request, uri.path().len(), timeout).await?.response {
+        Response::Row(Some(found)) => json_response(api, &row(found)),
+        Response::Row(None) => {
+            let absent = HttpError::refused(StatusCode::NOT_FOUND, "absent", "the key is absent");
+            Err(absent.with("outcome", "absent"))
+        }
+        other => Err(other.into()),
+    }
+}
+
+/// The tables that the caller may read, by this node's map.
+pub async fn list(
+    State(gateway): Shared,
+    Extension(principal): Extension<Principal>,
+) -> Result<HttpResponse, HttpError> {
+    let api = gateway.api()?;
+    api.node.charge(&principal, 0)?;
+    let map = api.node.view.map();
+    let names = map.catalog.tables.keys();
+    let readable =
+        names.filter(|name| api.node.allows(&principal, Permission::table(Right::Read, name)));
+    let tables: Vec<_> = readable.map(|name| json!({ "name": name })).collect();
+    json_response(api, &json!({ "tables": tables }))
+}
+
+async fn call(
+    api: &Api,
+    principal: &Principal,
+    request: Request,
+    size: usize,
+    timeout: Option<Duration>,
+) -> Result<Answer, HttpError> {
+    let room = api.make_room(Charge::of(size)).inspect_err(crate::metrics::refused)?;
+    let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT);
+    let call = Call { number: 0, options: Options { timeout, direct: false }, request };
+    Ok(api.call(principal, call, room).await)
+}
+
+/// This also keeps other web pages from sending batches: see [`super::guard`].
+fn check_content_type(headers: &HeaderMap) -> Result<(), HttpError> {
+    let given = header(headers, CONTENT_TYPE.as_str())?.and_then(|it| it.split(';').next());
+    if given.is_some_and(|it| it.trim().eq_ignore_ascii_case("application/json")) {
+        return Ok(());
+    }
+    let why = "a batch needs `Content-Type: application/json`";
+    Err(HttpError::refused(StatusCode::UNSUPPORTED_MEDIA_TYPE, "not_json", why))
+}
+
+fn request_id(headers: &HeaderMap) -> Result<Option<RequestId>, HttpError> {
+    let keep = header(headers, "idempotency-keep")?.map(humantime::parse_duration).transpose();
+    let keep = keep.map_err(|why| malformed(format!("Idempotency-Keep is no duration: {why}")))?;
+    match (header(headers, "idempotency-key")?, header(headers, "kore-request-id")?) {
+        (Some(key), None) => {
+            // The IETF's draft has it in quotes, and most clients leave them out.
+            let key = key.strip_prefix('"').and_then(|it| it.strip_suffix('"')).unwrap_or(key);
+            Ok(Some(RequestId::chosen(key.to_owned().into(), keep.unwrap_or(KEEP_DEFAULT))))
+        }
+        (Some(_), Some(_)) => Err(malformed("send Idempotency-Key or Kore-Request-Id, not both")),
+        (None, _) if keep.is_some() => Err(malformed("Idempotency-Keep needs an Idempotency-Key")),
+        (None, minted) => Ok(minted.map(str::parse).transpose()?.map(RequestId::Minted)),
+    }
+}
+
+/// One that cannot be read is an error, lest a batch run without the ID that was meant for it.
+fn header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, HttpError> {
+    let mut values = headers.get_all(name).iter().map(|value| value.to_str());
+    match (values.next().transpose(), values.next()) {
+        (Ok(value), None) => Ok(value),
+        _ => Err(malformed(format!("the header {name} must be ASCII, and be sent once"))),
+    }
+}
+
+/// Returns the size of its JSON too.
+async fn read_batch(body: Body, budget: &Semaphore) -> Result<(Batch, usize), HttpError> {
+    let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
+    let mut held = budget.try_acquire_many(0).map_err(|_| BUSY)?;
+    while let Some(chunk) = chunks.next().await.transpose().map_err(malformed)? {
+        limits::at_most("the body's size in bytes", bytes.len() + chunk.len(), MESSAGE_BYTES_MAX)?;
+        held.merge(budget.try_acquire_many(chunk.len() as u32).map_err(|_| BUSY)?);
+        bytes.extend_from_slice(&chunk);
+    }
+    let document: Document = serde_json::from_slice(&bytes).map_err(malformed)?;
+    let batch = Batch::from(document);
+    // Now, because tiny parts take far more memory than their JSON, by which it is counted.
+    limits::check_batch(&batch)?;
+    Ok((batch, bytes.len()))
+}
+
+fn committed(request_id: Option<String>, Receipt { reads, writes, events }: Receipt) -> Value {
+    let reads: Vec<_> = reads.into_iter().map(|found| found.map(row)).collect();
+    let written = |written| match written {
+        Written::Version(version) => json!({ "version": version }),
+        Written::Counter { version, value } => json!({ "version": version, "sum": value }),
+        Written::Added => json!({}),
+    };
+    let writes: Vec<_> = writes.into_iter().map(written).collect();
+    json!({
+        "outcome": "committed",
+        "request_id": request_id,
+        "reads": reads,
+        "writes": writes,
+        "events": events,
+    })
+}
+
+fn row(Row { value, version, expires }: Row) -> Value {
+    json!({ "value": Data(value), "version": version, "expires": expires.map(rfc3339) })
+}

@@ -1,0 +1,402 @@
+openapi: 3.1.0
+info:
+  title: Kore
+  version: "1"
+  summary: Atomic batches, gets and tails, over HTTP and JSON.
+  description: |
+    Any node takes any request, and forwards it if it must. A batch has one of four outcomes:
+    committed (200), rejected (409), unknown (504) or refused (any other error with a body from Kore).
+    If no answer from Kore comes at all, the outcome is unknown.
+  license: { name: Apache-2.0, identifier: Apache-2.0 }
+servers:
+  - url: http://127.0.0.1:7480
+security:
+  - token: []
+  - login: []
+  - {}
+paths:
+  /v1/batch:
+    post:
+      operationId: commitBatch
+      summary: Commits a batch, whole or not at all.
+      parameters:
+        - name: Idempotency-Key
+          in: header
+          description: The batch is applied at most once under this key, and a retry gets the first answer.
+          schema: { type: string, minLength: 1, maxLength: 256 }
+        - name: Idempotency-Keep
+          in: header
+          description: How long the key is remembered. After that it is new again.
+          schema: { type: string, default: 24h }
+        - name: Kore-Request-Id
+          in: header
+          description: To retry a batch that was sent without a key, the `request_id` of its answer.
+          schema: { type: string, pattern: "^[0-9a-f]{32}$" }
+        - $ref: "#/components/parameters/timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Batch" }
+            example:
+              parts:
+                - if_absent: { table: orders, key: order/42 }
+                - put: { table: orders, key: order/42, value: paid }
+                - append: { stream: payments, key: merchant-9, value: "order/42:paid" }
+      responses:
+        "200":
+          description: Committed. It was applied once, and is on a majority's disks.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Receipt" }
+        "409":
+          description: Rejected. Nothing was written, and nothing ever will be under this ID.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Error" }
+        "504": { $ref: "#/components/responses/Unknown" }
+        default: { $ref: "#/components/responses/Refused" }
+  /v1/tables:
+    get:
+      operationId: listTables
+      summary: The tables that the caller may read, as far as this node knows.
+      responses:
+        "200":
+          description: In order of their names.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [tables]
+                properties:
+                  tables:
+                    type: array
+                    items:
+                      type: object
+                      required: [name]
+                      properties:
+                        name: { type: string }
+        default: { $ref: "#/components/responses/Refused" }
+  /v1/tables/{table}/keys/{key}:
+    get:
+      operationId: getKey
+      summary: Reads one key, linearizably. To read several at one instant, send a batch of gets.
+      parameters:
+        - { name: table, in: path, required: true, schema: { type: string } }
+        - name: key
+          in: path
+          required: true
+          description: Any bytes, percent-encoded. A slash may be left as it is.
+          schema: { type: string, minLength: 1 }
+        - { name: routing_key, in: query, schema: { type: string } }
+        - $ref: "#/components/parameters/timeout"
+      responses:
+        "200":
+          description: The key is present.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Row" }
+        "404":
+          description: The key is absent if `reason` is `absent`. Otherwise there is no such table.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Error" }
+        "504": { $ref: "#/components/responses/Unknown" }
+        default: { $ref: "#/components/responses/Refused" }
+  /v1/streams:
+    get:
+      operationId: listStreams
+      summary: The streams that the caller may read, as far as this node knows.
+      responses:
+        "200":
+          description: In order of their names.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [streams]
+                properties:
+                  streams:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, partitions]
+                      properties:
+                        name: { type: string }
+                        partitions: { type: integer }
+        default: { $ref: "#/components/responses/Refused" }
+  /v1/streams/{stream}/partitions/{partition}/events:
+    get:
+      operationId: readEvents
+      summary: Reads one page of one stream partition, from a replica that may lag a little.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - { name: partition, in: path, required: true, schema: { type: integer, minimum: 0 } }
+        - name: from
+          in: query
+          description: An offset, `oldest`, `end`, or a time such as `2027-01-01T12:00:00Z`.
+          schema: { type: string, default: oldest }
+        - name: limit
+          in: query
+          description: A page also ends after about 1 MiB.
+          schema: { type: integer, minimum: 1, maximum: 10000, default: 100 }
+        - name: wait
+          in: query
+          description: How long to wait for an event if there is none yet, up to `60s`.
+          schema: { type: string, default: 0s }
+      responses:
+        "200":
+          description: Consecutive events. Continue from `next_offset`.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [first_offset, next_offset, end_offset, events]
+                properties:
+                  first_offset: { type: integer, format: int64 }
+                  next_offset: { type: integer, format: int64 }
+                  end_offset: { type: integer, format: int64 }
+                  events: { type: array, items: { $ref: "#/components/schemas/Event" } }
+        default: { $ref: "#/components/responses/Refused" }
+  /v1/streams/{stream}/tail:
+    get:
+      operationId: tailStream
+      summary: Sends events as they commit, one JSON object on each line.
+      parameters:
+        - $ref: "#/components/parameters/stream"
+        - name: from
+          in: query
+          description: An offset, `oldest`, `end` or a time, for the partitions that have no offset of their own.
+          schema: { type: string, default: end }
+        - name: partitions
+          in: query
+          description: Such as `3,4`, or `3:120,4:77` to resume each at an offset. By default, all.
+          schema: { type: string }
+      responses:
+        "200":
+          description: |
+            Each partition has one `start` line and then its events, with no gaps. An empty line is a
+            sign of life, sent after two seconds without any other. An `error` line is the last.
+          content:
+            application/x-ndjson:
+              schema: { $ref: "#/components/schemas/TailLine" }
+        default: { $ref: "#/components/responses/Refused" }
+  /livez:
+    get:
+      operationId: liveness
+      summary: Fails if one of the node's workers hangs.
+      responses:
+        "200": { description: Live. }
+        "503": { description: Restart the node. }
+  /readyz:
+    get:
+      operationId: readiness
+      summary: Whether clients should be sent to this node.
+      responses:
+        "200": { description: Ready. }
+        "503": { description: The body says why not. }
+  /metrics:
+    get:
+      operationId: metrics
+      summary: This node's metrics, in Prometheus's text format.
+      responses:
+        "200":
+          description: See docs/monitoring.md.
+          content:
+            text/plain:
+              schema: { type: string }
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: A user's token. A node without security needs none.
+    login:
+      type: http
+      scheme: basic
+      description: The token is the password, and the name is ignored.
+  parameters:
+    stream: { name: stream, in: path, required: true, schema: { type: string } }
+    timeout:
+      name: timeout
+      in: query
+      description: Such as `250ms`, and up to `60s`.
+      schema: { type: string, default: 5s }
+  responses:
+    Refused:
+      description: |
+        Refused. This attempt changed nothing, which says nothing of earlier attempts with the same ID.
+        400, 404, 408, 410, 413, 415 and 422 are the caller's mistakes. 401 and 403 are about its token.
+        429 (busy), 503 (unavailable) and 507 (near a limit) may succeed later.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Error" }
+    Unknown:
+      description: Unknown. A batch may have committed, or may yet. Send it again with the same ID.
+      content:
+        application/json:
+          schema: { $ref: "#/components/schemas/Error" }
+  schemas:
+    Bytes:
+      description: UTF-8 is a string, and any other bytes are in base64.
+      oneOf:
+        - type: string
+        - type: object
+          required: [base64]
+          additionalProperties: false
+          properties:
+            base64: { type: string, contentEncoding: base64 }
+    OptionalBytes:
+      oneOf: [{ $ref: "#/components/schemas/Bytes" }, { type: "null" }]
+    Key:
+      type: object
+      required: [table, key]
+      properties:
+        table: { type: string }
+        key: { $ref: "#/components/schemas/Bytes" }
+        routing_key: { $ref: "#/components/schemas/OptionalBytes" }
+    Batch:
+      type: object
+      required: [parts]
+      additionalProperties: false
+      properties:
+        parts: { type: array, minItems: 1, items: { $ref: "#/components/schemas/Part" } }
+        home:
+          description: The partition that coordinates the batch. It affects speed alone.
+          type: [integer, "null"]
+    Part:
+      description: One condition, read, write or event. A field that is not known is an error.
+      type: object
+      minProperties: 1
+      maxProperties: 1
+      additionalProperties: false
+      properties:
+        if_absent: { $ref: "#/components/schemas/Key" }
+        if_present: { $ref: "#/components/schemas/Key" }
+        if_version:
+          allOf:
+            - $ref: "#/components/schemas/Key"
+            - required: [version]
+              properties:
+                version: { type: integer, format: int64, minimum: 0 }
+        if_value:
+          allOf:
+            - $ref: "#/components/schemas/Key"
+            - required: [value]
+              properties:
+                value: { $ref: "#/components/schemas/Bytes" }
+        if_next_offset:
+          type: object
+          required: [stream, partition, offset]
+          properties:
+            stream: { type: string }
+            partition: { type: integer, minimum: 0 }
+            offset: { type: integer, format: int64, minimum: 0 }
+        get: { $ref: "#/components/schemas/Key" }
+        put:
+          allOf:
+            - $ref: "#/components/schemas/Key"
+            - required: [value]
+              properties:
+                value: { $ref: "#/components/schemas/Bytes" }
+                ttl: { type: [string, "null"], examples: [24h] }
+        delete: { $ref: "#/components/schemas/Key" }
+        add:
+          allOf:
+            - $ref: "#/components/schemas/Key"
+            - required: [delta]
+              properties:
+                delta: { type: integer, format: int64 }
+                floor: { type: [integer, "null"], format: int64 }
+                ceiling: { type: [integer, "null"], format: int64 }
+        append:
+          type: object
+          required: [stream]
+          properties:
+            stream: { type: string }
+            partition: { type: [integer, "null"], minimum: 0 }
+            key: { $ref: "#/components/schemas/OptionalBytes" }
+            value: { $ref: "#/components/schemas/OptionalBytes" }
+            headers: { type: array, items: { $ref: "#/components/schemas/Header" } }
+    Header:
+      type: object
+      required: [name]
+      properties:
+        name: { type: string }
+        value: { $ref: "#/components/schemas/OptionalBytes" }
+    Row:
+      type: object
+      required: [value, version, expires]
+      properties:
+        value: { $ref: "#/components/schemas/Bytes" }
+        version: { type: integer, format: int64 }
+        expires: { type: [string, "null"], format: date-time }
+    Receipt:
+      description: One result for each read, write and event, in the batch's order.
+      type: object
+      required: [outcome, request_id, reads, writes, events]
+      properties:
+        outcome: { const: committed }
+        request_id: { type: [string, "null"] }
+        reads:
+          type: array
+          items:
+            oneOf: [{ $ref: "#/components/schemas/Row" }, { type: "null" }]
+        writes:
+          type: array
+          items:
+            description: An add with a floor or a ceiling learns its sum. Any other add learns nothing.
+            type: object
+            properties:
+              version: { type: integer, format: int64 }
+              sum: { type: integer, format: int64 }
+        events:
+          type: array
+          items: { $ref: "#/components/schemas/EventOffset" }
+    EventOffset:
+      type: object
+      required: [partition, offset]
+      properties:
+        partition: { type: integer }
+        offset: { type: integer, format: int64 }
+    Event:
+      allOf:
+        - $ref: "#/components/schemas/EventOffset"
+        - required: [time, key, value, headers]
+          properties:
+            time: { type: string, format: date-time, description: When it committed. }
+            key: { $ref: "#/components/schemas/OptionalBytes" }
+            value: { $ref: "#/components/schemas/OptionalBytes" }
+            headers: { type: array, items: { $ref: "#/components/schemas/Header" } }
+    TailLine:
+      oneOf:
+        - allOf:
+            - $ref: "#/components/schemas/EventOffset"
+            - { required: [type], properties: { type: { const: start } } }
+        - allOf:
+            - $ref: "#/components/schemas/Event"
+            - { required: [type], properties: { type: { const: event } } }
+        - allOf:
+            - $ref: "#/components/schemas/Error"
+            - { required: [type], properties: { type: { const: error } } }
+    Error:
+      type: object
+      required: [outcome, reason, message, retryable]
+      properties:
+        outcome: { enum: [rejected, refused, unknown, absent] }
+        reason: { type: string, examples: [condition_failed, busy, timed_out] }
+        message: { type: string, description: For people. }
+        retryable: { type: boolean, description: Whether sending the same request again may help. }
+        request_id: { type: [string, "null"] }
+        condition: { type: integer, description: "The one that failed, counting conditions from 0." }
+        found:
+          description: What that condition saw instead. Null if the key is absent.
+          type: [object, "null"]
+          properties:
+            version: { type: integer, format: int64 }
+            value: { $ref: "#/components/schemas/OptionalBytes" }
+            next_offset: { type: integer, format: int64 }
+        write: { type: integer, description: "The add that failed, counting writes from 0." }
+        current: { type: integer, format: int64, description: Its counter. }
+        partition: { type: integer, description: The one that ended a tail. }
+        first_offset: { type: integer, format: int64, description: The oldest that is still kept. }
