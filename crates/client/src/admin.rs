@@ -114,7 +114,13 @@ impl Client {
 
     /// Fails if the member's address leads to another node, or to another cluster.
     pub async fn member_status(&self, map: &ClusterMap, node: NodeId) -> Result<NodeStatus, Error> {
-        Connection::ask(self.driver.member(map, node), self.timeout, Connection::node_status).await
+        let target = self.driver.member(map, node);
+        let status = Connection::ask(target, self.timeout, Connection::node_status).await?;
+        if status.node != node {
+            let why = format!("node {} answers in its place", status.node);
+            return Err(Error::Unreachable { address: map.members[&node].address.clone(), why });
+        }
+        Ok(status)
     }
 
     /// Of whichever node is at the address.

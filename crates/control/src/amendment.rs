@@ -23,12 +23,20 @@ const NAME_NOT_YET_FREE: Refusal = Refusal::Busy { retry_after: Duration::from_m
 pub enum Amendment {
     /// Changes nothing. Its answer shows how new a map must be to have all earlier amendments.
     Nothing,
-    /// Admits a data directory. A member at the same address has lost its disk: it is retired,
-    /// and the newcomer inherits its place in every group.
+    /// Admits a data directory at an address that no member has.
     Join {
         disk: DiskId,
         address: String,
         rack: String,
+    },
+    /// Retires the member at the address, and gives this directory its place in every group. Only
+    /// [`ClusterMap::admission`] makes one.
+    Replace {
+        disk: DiskId,
+        address: String,
+        rack: String,
+        /// The ring when the replacement was found to be safe. With any other, it is refused.
+        members: Vec<NodeId>,
     },
     /// A node says where Kafka's clients reach it: nowhere, if the address is empty.
     Advertise {
@@ -107,6 +115,9 @@ impl ClusterMap {
             }
             Amendment::Join { disk, address, rack } => {
                 self.join(Member::new(disk, address, rack))?
+            }
+            Amendment::Replace { disk, address, rack, members } => {
+                self.replace(Member::new(disk, address, rack), &members)?
             }
             Amendment::Advertise { node, kafka } if self.advertises(node, &kafka) => return Ok(()),
             Amendment::Advertise { node, kafka } => self.advertise(node, kafka)?,
@@ -231,7 +242,9 @@ mod tests {
     #[test]
     fn an_empty_disk_inherits_the_place_of_the_lost_one() {
         let mut map = three_nodes(3);
-        map.amend(join(1, 9, "host2:1")).unwrap();
+        let (address, rack, members) = ("host2:1".into(), "".into(), map.ring.clone());
+        let amendment = Amendment::Replace { disk: DiskId(9), address, rack, members };
+        map.amend(Proposal { token: 1, amendment }).unwrap();
         assert!(map.is_retired(NodeId(2)));
         assert_eq!(map.control.replicas, [NodeId(1), NodeId(4), NodeId(3)]);
         assert_eq!(map.partitions[0].founders, [NodeId(1), NodeId(2), NodeId(3)]);

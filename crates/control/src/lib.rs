@@ -4,6 +4,7 @@
 //! ones to its neighbours, so reads, writes and failover never wait for the control group.
 //! The [`Planner`] works out how the map should change as nodes come and go.
 
+mod admission;
 mod amendment;
 mod map;
 mod membership;
@@ -13,6 +14,7 @@ mod rights;
 mod ring;
 mod users;
 
+pub use admission::ReplacementBlocked;
 pub use amendment::{Amendment, Proposal};
 pub use map::{ClusterId, ClusterMap, DiskId, GroupId, Settings};
 pub use membership::{Member, Standing};

@@ -179,6 +179,11 @@ impl ClusterMap {
         self.members.iter().find(|(_, member)| member.disk == disk).map(|(&id, _)| id)
     }
 
+    /// The member that has this address now.
+    pub fn node_at(&self, address: &str) -> Option<NodeId> {
+        self.nodes().find(|(_, member)| member.address == address).map(|(id, _)| id)
+    }
+
     pub fn is_retired(&self, node: NodeId) -> bool {
         self.members.get(&node).is_some_and(Member::is_retired)
     }

@@ -34,7 +34,8 @@ pub enum Standing {
     Draining,
     /// The same, and it is retired once it has none.
     Removing,
-    /// It has been removed, or an empty disk has joined in its place. It is gone for good.
+    /// It has been removed, or another disk has taken its place. It can come back only by taking
+    /// the place of a member at its own address.
     Retired,
 }
 
@@ -52,31 +53,55 @@ impl Member {
     pub fn is_available(&self) -> bool {
         self.standing == Standing::Active && self.silent_since.is_none()
     }
+
+    fn check(&self) -> Result<(), Invalid> {
+        if !(1..=LABEL_BYTES_MAX).contains(&self.address.len()) {
+            return Err(Invalid::Malformed("an address is `host:port`".into()));
+        } else if self.rack.len() > LABEL_BYTES_MAX {
+            return Err(Invalid::Malformed("the name of the rack is too long".into()));
+        }
+        Ok(())
+    }
 }
 
 impl ClusterMap {
     pub(crate) fn join(&mut self, member: Member) -> Result<(), Invalid> {
-        if !(1..=LABEL_BYTES_MAX).contains(&member.address.len()) {
-            return Err(Invalid::Malformed("an address is `host:port`".into()));
-        } else if member.rack.len() > LABEL_BYTES_MAX {
-            return Err(Invalid::Malformed("the name of the rack is too long".into()));
-        } else if self.node_with_disk(member.disk).is_some() {
+        member.check()?;
+        if self.node_with_disk(member.disk).is_some() {
             return Ok(());
+        } else if self.node_at(&member.address).is_some() {
+            return Err(Invalid::Malformed("another member has this address".into()));
         }
-        let new = NodeId(self.members.keys().last().map_or(1, |last| last.0 + 1));
-        let old = self.nodes().find(|(_, old)| old.address == member.address).map(|(id, _)| id);
+        let new = self.next_node();
         self.members.insert(new, member);
-        match old {
-            Some(old) => {
-                let groups = self.partitions.iter_mut().chain([&mut self.control]);
-                groups.for_each(|placement| placement.replace(old, new));
-                self.ring.iter_mut().filter(|node| **node == old).for_each(|node| *node = new);
-                self.members.entry(old).and_modify(|old| old.standing = Standing::Retired);
-            }
-            None => self.ring.insert(self.gap_for(new), new),
-        }
+        self.ring.insert(self.gap_for(new), new);
         self.place_when_ready();
         Ok(())
+    }
+
+    /// A disk that was a member before gets its old number back, since its logs are that node's.
+    pub(crate) fn replace(&mut self, member: Member, members: &[NodeId]) -> Result<(), Invalid> {
+        member.check()?;
+        let new = self.node_with_disk(member.disk).unwrap_or(self.next_node());
+        let is_free = |it: &Member| it.is_retired() && it.address == member.address;
+        if !self.members.get(&new).is_none_or(is_free) {
+            return Ok(());
+        }
+        let Some(old) = self.node_at(&member.address).filter(|_| members == self.ring) else {
+            return Err(Invalid::Malformed("the members have changed meanwhile".into()));
+        };
+        let member = self.members.entry(new).or_insert(member);
+        (member.standing, member.silent_since) = (Standing::Active, None);
+        let groups = self.partitions.iter_mut().chain([&mut self.control]);
+        groups.for_each(|placement| placement.replace(old, new));
+        self.ring.iter_mut().filter(|node| **node == old).for_each(|node| *node = new);
+        self.members.entry(old).and_modify(|old| old.standing = Standing::Retired);
+        self.place_when_ready();
+        Ok(())
+    }
+
+    fn next_node(&self) -> NodeId {
+        NodeId(self.members.keys().last().map_or(1, |last| last.0 + 1))
     }
 
     pub fn advertises(&self, node: NodeId, kafka: &str) -> bool {

@@ -149,10 +149,10 @@ pub enum Link {
     /// no earlier than `dialled`.
     Refused { dialled: Instant },
     /// Our steward sent to the peer, and this run of it accepted the connection. It may still be
-    /// replaying its log.
+    /// replaying its log. Or this run has dialled us.
     Reached(Incarnation),
-    /// Our steward sent to the peer, and a Kore node with an empty disk, which has not yet
-    /// joined any cluster, answered at its address. One that has joined is not reported.
+    /// Our steward sent to the peer, and another disk, which is waiting to be admitted at the
+    /// peer's address, answered there. One that is a member is not reported.
     Blank,
 }
 

@@ -55,6 +55,10 @@ pub struct ServeArgs {
     /// [default: a cluster of one]
     #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
     pub seeds: Option<Vec<String>>,
+    /// With an empty directory, wait for a cluster and never found one. Set it once the cluster
+    /// exists, in case all the seeds boot before their volumes are mounted
+    #[arg(long)]
+    pub join_only: bool,
     /// Nodes that may fail together; a partition's replicas are kept in different ones. Fixed when
     /// the node joins
     #[arg(long, value_name = "NAME")]
@@ -145,6 +149,7 @@ pub struct Options {
     pub audit_dir: PathBuf,
     pub open_probes: bool,
     pub seeds: Vec<String>,
+    pub join_only: bool,
     pub rack: String,
     pub data_dir: PathBuf,
     pub shards: usize,
@@ -205,6 +210,7 @@ impl ServeArgs {
             insecure,
             audit_dir: self.audit_dir.or(file.audit_dir).unwrap_or_else(|| data_dir.join("audit")),
             seeds,
+            join_only: self.join_only || file.join_only,
             rack: self.rack.or(file.rack).unwrap_or_default(),
             data_dir,
             shards: shards.map_or(most_cores, NonZero::get),

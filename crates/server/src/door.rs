@@ -4,6 +4,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsRawFd;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -80,8 +81,15 @@ impl Door {
         self.blank.disk
     }
 
-    pub fn is_blank(&self) -> bool {
-        self.saved_map.get().is_none()
+    pub fn address(&self) -> &str {
+        &self.blank.address
+    }
+
+    /// Whether the node is blank, or has been replaced and wants its place back. Either way the
+    /// member at its address is not here, and peers that restart must not wait to hear from it.
+    pub fn awaits_admission(&self) -> bool {
+        let is_replaced = |node: &Node| node.is_replaced.load(Relaxed);
+        self.saved_map.get().is_none() || self.node().is_some_and(is_replaced)
     }
 
     pub fn node(&self) -> Option<&Node> {
@@ -164,9 +172,9 @@ impl Door {
 }
 
 async fn check_destination(socket: &mut Stream, node: &Node) -> io::Result<()> {
-    let mut meant = [0; Destination::BYTES];
-    socket.read_exact(&mut meant).await?;
-    if meant != (Destination { cluster: node.view.map().cluster, node: node.id }).to_bytes() {
+    let mut bytes = [0; Destination::BYTES];
+    socket.read_exact(&mut bytes).await?;
+    if !Destination::from_bytes(bytes).is_served_by(node.id, &node.view.map()) {
         return Err(io::Error::other("the client means to reach another node"));
     }
     Ok(())

@@ -22,7 +22,7 @@ pub struct Presence {
 }
 
 impl Presence {
-    fn member(&self) -> Member {
+    pub fn member(&self) -> Member {
         Member::new(self.disk, &self.address, &self.rack)
     }
 }
@@ -103,15 +103,22 @@ pub fn check(me: &Presence, ours: &ClusterMap, answers: &[Option<Presence>]) -> 
             return Err(Misfit::OtherCluster { ours: ours.cluster, theirs });
         }
     }
-    let known = maps(answers).chain([ours]).filter(|map| map.cluster == ours.cluster);
-    for member in known.flat_map(|map| map.members.values()).filter(|m| m.disk == me.disk) {
-        if member.is_retired() {
-            return Err(Misfit::Retired);
-        } else if member.address != me.address {
-            return Err(Misfit::OtherAddress(member.address.clone()));
+    let map = newest(ours, answers);
+    match map.members.iter().find(|(_, member)| member.disk == me.disk) {
+        Some((&node, member)) if member.is_retired() && !map.is_replaced(node) => {
+            Err(Misfit::Retired)
         }
+        Some((_, member)) if member.address != me.address => {
+            Err(Misfit::OtherAddress(member.address.clone()))
+        }
+        _ => Ok(()),
     }
-    Ok(())
+}
+
+/// The newest map of our own cluster.
+pub fn newest<'a>(ours: &'a ClusterMap, answers: &'a [Option<Presence>]) -> &'a ClusterMap {
+    let theirs = maps(answers).filter(|map| map.cluster == ours.cluster);
+    theirs.chain([ours]).max_by_key(|map| map.version).unwrap_or(ours)
 }
 
 fn maps(answers: &[Option<Presence>]) -> impl Iterator<Item = &ClusterMap> {
@@ -120,7 +127,8 @@ fn maps(answers: &[Option<Presence>]) -> impl Iterator<Item = &ClusterMap> {
 
 #[cfg(test)]
 mod tests {
-    use kore_control::{Amendment, Proposal, Settings};
+    use kore_control::{Amendment, Proposal, Settings, Standing};
+    use kore_model::NodeId;
 
     use super::*;
 
@@ -194,10 +202,20 @@ mod tests {
     }
 
     #[test]
-    fn a_disk_that_was_replaced_or_moved_stops() {
+    fn a_disk_that_was_replaced_may_start() {
         let mut newer = cluster(7);
-        let amendment = Amendment::Join { disk: DiskId(9), address: "c".into(), rack: "".into() };
+        let (address, rack, members) = ("c".into(), "".into(), newer.ring.clone());
+        let amendment = Amendment::Replace { disk: DiskId(9), address, rack, members };
         newer.amend(Proposal { token: 1, amendment }).unwrap();
+        let answers = [member(1, "a", &newer), None, None];
+        assert_eq!(check(&blank(3, "c"), &cluster(7), &answers), Ok(()));
+    }
+
+    #[test]
+    fn a_disk_that_was_removed_or_moved_stops() {
+        let mut newer = cluster(7);
+        newer.version += 1;
+        newer.members.get_mut(&NodeId(3)).unwrap().standing = Standing::Retired;
         let answers = [member(1, "a", &newer), None, None];
         assert_eq!(check(&blank(3, "c"), &cluster(7), &answers), Err(Misfit::Retired));
         let moved = check(&blank(2, "z"), &cluster(7), &answers);

@@ -1,6 +1,7 @@
 //! Asks the seeds, and does what [`crate::founding`] makes of their answers.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -12,35 +13,36 @@ use crate::founding::{self, Misfit, Presence, Step};
 use crate::node::Node;
 use crate::peer::handshake::{self, Answer, Hello};
 use crate::security::Security;
+use crate::{Error, halt, planning};
 
 const PAUSE_MIN: Duration = Duration::from_millis(10);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
+const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(3);
 /// What one frozen seed may add to a restart.
 const CHECK_PATIENCE: Duration = Duration::from_millis(500);
 
-/// Returns, however long it takes, a map that has this blank node's disk.
-pub async fn find_cluster(security: &Security, me: &Presence, settings: Settings) -> ClusterMap {
-    let amendment =
-        Amendment::Join { disk: me.disk, address: me.address.clone(), rack: me.rack.clone() };
-    let proposal = Proposal { token: rand::random(), amendment };
+/// Returns, however long it takes, a map that has this blank node's disk. With no `settings`, it
+/// never founds a cluster.
+pub async fn find_cluster(
+    security: &Security,
+    me: &Presence,
+    settings: Option<Settings>,
+) -> ClusterMap {
     let (mut pause, mut complained) = (PAUSE_MIN, Instant::now());
     loop {
         let answers = ask_all(security, &me.seeds, &Hello::WhoAreYou, handshake::PATIENCE).await;
-        let why = match founding::decide(me, &answers) {
-            Step::Found(founders) => {
+        let why = match (founding::decide(me, &answers), settings) {
+            (Step::Found(founders), Some(settings)) => {
                 return ClusterMap::found(ClusterId(rand::random()), settings, founders);
             }
-            Step::Adopt(map) => return map.clone(),
-            Step::Join(map) => {
-                let answers = propose(security, map, proposal.clone()).await;
-                let mut maps = answers.into_iter().filter_map(|answer| answer?.map);
-                if let Some(map) = maps.find(|map| map.node_with_disk(me.disk).is_some()) {
-                    return map;
-                }
-                "the control group has yet to admit this node".to_owned()
-            }
-            Step::Wait(obstacle) => obstacle.to_string(),
+            (Step::Found(_), None) => "no seed has one, and --join-only forbids founding it".into(),
+            (Step::Adopt(map), _) => return map.clone(),
+            (Step::Join(map), _) => match seek_admission(me, map, security).await {
+                Ok(map) => return map,
+                Err(why) => why,
+            },
+            (Step::Wait(obstacle), _) => obstacle.to_string(),
         };
         if complained.elapsed() > COMPLAIN_EVERY {
             info!("waiting to join a cluster: {why}");
@@ -49,6 +51,60 @@ pub async fn find_cluster(security: &Security, me: &Presence, settings: Settings
         sleep(pause).await;
         pause = PAUSE_MAX.min(pause + pause / 4);
     }
+}
+
+/// Acts whenever a peer says that this node is retired. If it was removed, the process stops. If
+/// another directory was admitted at its address, as when its volume was mounted late, it asks for
+/// its place back.
+pub async fn reclaim(node: Arc<Node>, me: Presence) {
+    let mut tellers = node.retired_by.subscribe();
+    tellers.mark_changed();
+    // The newest map that we have been shown. Peers send none to a node that they hold retired.
+    let (mut map, mut complained) = (ClusterMap::clone(&node.view.map()), Instant::now());
+    while node.is_replaced.load(Relaxed) || tellers.changed().await.is_ok() {
+        let Some(teller) = tellers.borrow_and_update().clone() else { continue };
+        let voters = map.control.holders().map(|voter| map.members[&voter].address.clone());
+        let addresses: Vec<_> = voters.chain([teller]).collect();
+        let answers = ask_all(&node.security, &addresses, &Hello::WhoAreYou, CHECK_PATIENCE).await;
+        map = founding::newest(&map, &answers).clone();
+        let ours = node.view.map();
+        if ours.version > map.version {
+            map = ClusterMap::clone(&ours);
+        }
+        if map.is_replaced(node.id) {
+            node.is_replaced.store(true, Relaxed);
+            match seek_admission(&me, &map, &node.security).await {
+                Ok(_) => info!("took this node's place back from the directory that replaced it"),
+                Err(why) if complained.elapsed() > COMPLAIN_EVERY => {
+                    warn!("waiting to take this node's place back: {why}");
+                    complained = Instant::now();
+                }
+                Err(_) => {}
+            }
+        } else if map.is_retired(node.id) {
+            halt(Error::Misfit(Misfit::Retired));
+        } else if node.is_replaced.load(Relaxed) {
+            let caught_up = timeout(PAUSE_MAX, node.view.map_after(map.version - 1)).await;
+            node.is_replaced.store(caught_up.is_err(), Relaxed);
+        }
+        sleep(PAUSE_MAX / 2).await;
+    }
+}
+
+/// Tries once. Returns a map in which this node is a member, or why there is none yet.
+async fn seek_admission(
+    me: &Presence,
+    map: &ClusterMap,
+    security: &Security,
+) -> Result<ClusterMap, String> {
+    let client = security.client().timeout(SURVEY_TIMEOUT).with_map(Arc::new(map.clone()));
+    let survey = planning::survey(&client, map, map.nodes_to_survey(&me.address)).await;
+    let amendment = map.admission(me.member(), &survey).map_err(|why| why.to_string())?;
+    let answers = propose(security, map, Proposal { token: rand::random(), amendment }).await;
+    let newest = founding::newest(map, &answers);
+    let is_member = newest.nodes().any(|(_, member)| member.disk == me.disk);
+    let refused = || "the control group has yet to admit this node".into();
+    is_member.then(|| newest.clone()).ok_or_else(refused)
 }
 
 /// Sees to it for ever that the map has the node's Kafka address. One that has it at the start may

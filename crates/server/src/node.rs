@@ -8,7 +8,7 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, PartitionId, Refusal, Response};
 use kore_node::{Config, Job, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::api::ReplyTo;
 use crate::archive::Archive;
@@ -21,6 +21,12 @@ use crate::view::View;
 pub struct Node {
     pub id: NodeId,
     pub fence: Fence,
+    /// The address of the last peer to say that this node is retired.
+    pub retired_by: watch::Sender<Option<String>>,
+    /// Another directory has taken this node's place, and no map has yet come that gives it back.
+    pub is_replaced: AtomicBool,
+    /// It has printed `ready`.
+    pub was_ready: AtomicBool,
     /// By [`WorkerId`].
     pub inboxes: &'static [Inbox],
     /// By partition: its worker, or one that will pass on what is for it.
@@ -54,6 +60,9 @@ impl Node {
             workers: workers.map(AtomicU16::new).collect(),
             id: config.id,
             fence,
+            retired_by: watch::Sender::new(None),
+            is_replaced: false.into(),
+            was_ready: false.into(),
             // Each call in flight names one, and they last as long as the process.
             inboxes: inboxes.collect::<io::Result<Vec<_>>>()?.leak(),
             bells: Arc::new(Bells::new(map.settings.partitions)),
@@ -122,6 +131,7 @@ impl Node {
         let partitions = (0..map.settings.partitions).map(|p| PartitionId(p).into());
         let mut groups = partitions.chain([GroupId::Control]);
         map.is_formed()
+            && !self.is_replaced.load(Relaxed)
             && groups.all(|g| !self.has_replica(&map, g) || self.view.leader(g).is_some())
     }
 }

@@ -31,7 +31,7 @@ pub async fn run(node: Arc<Node>) {
             continue;
         }
         let map = node.view.map();
-        let survey = survey(&client, &map).await;
+        let survey = survey(&client, &map, map.ring.clone()).await;
         for amendment in planner.plan(clock::instant(), node.view.now(), &map, &survey) {
             log(&amendment);
             let job = Job::amend(Proposal { token: rand::random(), amendment });
@@ -43,10 +43,10 @@ pub async fn run(node: Arc<Node>) {
     }
 }
 
-async fn survey(client: &Client, map: &ClusterMap) -> Survey {
+pub async fn survey(client: &Client, map: &ClusterMap, nodes: Vec<NodeId>) -> Survey {
     let ask =
         async |node: NodeId| Some((node, client.member_status(map, node).await.ok()?.conditions()));
-    let questions: Vec<_> = map.nodes().map(|(node, _)| ask(node)).collect();
+    let questions: Vec<_> = nodes.into_iter().map(ask).collect();
     join_all(questions).await.into_iter().flatten().collect()
 }
 

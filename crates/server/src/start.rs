@@ -2,6 +2,7 @@
 
 use std::io::Write;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use kore_control::DiskId;
@@ -13,7 +14,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
-use crate::api::{Api, HttpGateway, KafkaHost};
+use crate::api::{self, Api, HttpGateway, KafkaHost};
 use crate::args::Options;
 use crate::door::{self, Door};
 use crate::error::halt_on_panic;
@@ -38,12 +39,15 @@ const SHARDS_PER_CLIENTS_THREAD: usize = 4;
 /// A smaller node would rather have the memory than the speed.
 const SHARDS_WORTH_WARMING: usize = 3;
 const READY_POLL: Duration = Duration::from_millis(10);
+/// Asking every worker for its status costs more.
+const TAKE_OVER_POLL: Duration = Duration::from_millis(100);
 
 /// Runs a node until it is sent SIGTERM, or returns why it cannot start. The caller must then end
 /// the process. It makes its own runtimes, so call it from outside any.
 ///
 /// The node logs through `tracing`. On standard output it prints one line, which starts with
-/// `ready`, once every partition that it holds has a leader.
+/// `ready`, once every partition that it holds has a leader. A node that replaces another also
+/// waits until it has all the data, and votes.
 pub fn run(args: ServeArgs) -> Result<(), Error> {
     let options = args.resolve()?;
     halt_on_panic();
@@ -161,18 +165,33 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     runtimes.clients.spawn(planning::run(node.clone()));
     runtimes.clients.spawn(outage_log::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
+    runtimes.peers.spawn(joining::reclaim(node.clone(), door.presence()));
     runtimes.peers.spawn(announce_when_ready(node.clone(), address, kafka_address));
     Ok(node)
 }
 
 async fn announce_when_ready(node: Arc<Node>, address: String, kafka: String) {
-    while !node.is_ready() || !node.view.map().advertises(node.id, &kafka) {
+    while !node.is_ready()
+        || !node.view.map().advertises(node.id, &kafka)
+        || is_taking_over(&node).await
+    {
         tokio::time::sleep(READY_POLL).await;
     }
+    node.was_ready.store(true, Relaxed);
     info!("ready");
     let id = node.id;
     let kafka = if kafka.is_empty() { kafka } else { format!(", and Kafka on {kafka}") };
     _ = writeln!(std::io::stdout(), "ready: node {id} is serving on {address}{kafka}");
+}
+
+/// Whether the node has replaced another, and the cluster cannot yet spare a second.
+async fn is_taking_over(node: &Node) -> bool {
+    if !node.view.map().is_replacement(node.id) {
+        return false;
+    }
+    tokio::time::sleep(TAKE_OVER_POLL).await;
+    let replicas = api::status(node).await.conditions();
+    !node.view.map().has_taken_over(node.id, &replicas)
 }
 
 fn runtime(name: &str, threads: usize, rest: fn()) -> Result<Runtime, Error> {
@@ -198,7 +217,8 @@ fn open_empty_log(disk: &Arc<dyn Disk>, options: &Options) -> Result<Wal, Error>
 }
 
 async fn join(door: &Door, disk: &dyn Disk, options: &Options) -> Result<Membership, Error> {
-    let map = joining::find_cluster(&door.security, &door.presence(), options.settings).await;
+    let settings = (!options.join_only).then_some(options.settings);
+    let map = joining::find_cluster(&door.security, &door.presence(), settings).await;
     let node = map.node_with_disk(door.disk()).expect("it was found or joined with this disk");
     let membership = Membership { node, map };
     Identity { disk: door.disk(), membership: Some(membership.clone()) }.save(disk)?;

@@ -22,6 +22,7 @@ const AFTERSHOCK: Duration = Duration::from_millis(500);
 
 const CHURN_PERCENT: u32 = 35;
 const CLOCK_JUMPS_PERCENT: u32 = 25;
+const CONFUSED_NODES_PERCENT: u32 = 25;
 const GROUPS_PERCENT: u32 = 40;
 const MISPLACED_TRUST_PERCENT: u32 = 15;
 
@@ -84,6 +85,7 @@ fn simulate(seed: u64, listener: &Listener) -> Judgement<Report> {
     }
     // Next to two clocks that have jumped, one that is slightly wrong would be followed, as it may.
     shape.clock_jumps = !shape.wrong_clock && churn.percent(CLOCK_JUMPS_PERCENT);
+    shape.confuses_nodes = Chance::new(seed.rotate_left(16) ^ 2).percent(CONFUSED_NODES_PERCENT);
     let mut world = World::new(shape, chance.bits())?;
     info!("{shape:?}");
     let mut traffic = Traffic::new(chance.fork(), shape.settings.id_window);

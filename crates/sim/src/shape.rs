@@ -31,6 +31,8 @@ pub struct Shape {
     pub wrong_clock: bool,
     /// Whether most or all wall clocks may jump, by a minute or more.
     pub clock_jumps: bool,
+    /// Whether volumes are mounted late, nodes are cloned and addresses are swapped.
+    pub confuses_nodes: bool,
     /// Whether nodes come and go, and the planner runs.
     pub churns: bool,
     /// Machines that are off until the operator adds them.
@@ -56,6 +58,7 @@ impl Shape {
             is_restless: false,
             wrong_clock: false,
             clock_jumps: false,
+            confuses_nodes: false,
             churns: false,
             spares: 0,
             racks: 1,

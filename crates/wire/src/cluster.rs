@@ -158,6 +158,7 @@ impl From<Amend> for pb::AmendRequest {
             Amendment::AlterUser { name, change } => Kind::AlterUser((name, change).into()),
             // No client may ask for these, so the API has no words for them, and they are refused.
             Amendment::Join { .. }
+            | Amendment::Replace { .. }
             | Amendment::Advertise { .. }
             | Amendment::FreeName { .. }
             | Amendment::Restore(_)

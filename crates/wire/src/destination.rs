@@ -5,7 +5,7 @@
 //! of the framed pipeline, a tail or gRPC. Any other node closes the connection unread, and the
 //! client's next attempt looks the name up again. It costs no round trip.
 
-use kore_control::ClusterId;
+use kore_control::{ClusterId, ClusterMap};
 use kore_model::NodeId;
 
 /// The node that a connection is meant for.
@@ -26,5 +26,38 @@ impl Destination {
         bytes[1..9].copy_from_slice(&self.cluster.0.to_be_bytes());
         bytes[9..].copy_from_slice(&self.node.0.to_be_bytes());
         bytes
+    }
+
+    pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
+        let [_, cluster @ .., a, b, c, d] = bytes;
+        let (cluster, node) = (u64::from_be_bytes(cluster), u32::from_be_bytes([a, b, c, d]));
+        Self { cluster: ClusterId(cluster), node: NodeId(node) }
+    }
+
+    /// A node also answers for those that it has replaced. Otherwise a client could learn nothing
+    /// more once every node in its map had been given a new disk.
+    pub fn is_served_by(self, node: NodeId, map: &ClusterMap) -> bool {
+        let address = |node| map.members.get(&node).map(|member| &member.address);
+        self.cluster == map.cluster && address(self.node) == address(node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_control::{DiskId, Member, Settings};
+
+    use super::*;
+
+    #[test]
+    fn a_node_serves_only_connections_for_its_own_address_and_cluster() {
+        let at = |(disk, address)| Member::new(DiskId(disk), address, "");
+        let members = [(1, "a:1"), (2, "b:1"), (3, "a:1")].map(at).into();
+        let map = ClusterMap::found(ClusterId(7), Settings::default(), members);
+        for (cluster, node, is_served) in
+            [(7, 3, true), (7, 1, true), (7, 2, false), (7, 9, false), (8, 3, false)]
+        {
+            let sent = Destination { cluster: ClusterId(cluster), node: NodeId(node) }.to_bytes();
+            assert_eq!(Destination::from_bytes(sent).is_served_by(NodeId(3), &map), is_served);
+        }
     }
 }

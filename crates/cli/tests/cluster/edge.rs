@@ -148,7 +148,7 @@ fn a_misplaced_directory_is_refused_and_unharmed() {
 }
 
 #[tokio::test]
-async fn an_empty_disk_joins_and_the_one_it_replaced_cannot_come_back() {
+async fn an_empty_disk_joins_and_the_one_it_replaced_may_come_back() {
     let mut kore = Kore::start(3).await;
     for n in 0..20 {
         kore.client.append(STREAM, Event::new(n.to_string(), "e")).await.unwrap();
@@ -160,7 +160,10 @@ async fn an_empty_disk_joins_and_the_one_it_replaced_cannot_come_back() {
     kore.nodes.wait_ready().unwrap();
     read(&mut subscribe(&mut kore.plain(0).await).await, 20).await;
 
-    kore.nodes.kill(0);
-    let complaint = complaint(&old, kore.nodes.address(0), &kore.nodes.addresses());
-    assert!(complaint.contains("has joined in its place"), "{complaint}");
+    kore.client.append(STREAM, Event::new("meanwhile", "e")).await.unwrap();
+    kore.nodes.wipe(0).unwrap();
+    std::fs::rename(&old, kore.nodes.data_dir(0)).unwrap();
+    kore.nodes.restart(0).unwrap();
+    kore.nodes.wait_ready().unwrap();
+    read(&mut subscribe(&mut kore.plain(0).await).await, 21).await;
 }

@@ -96,7 +96,7 @@ async fn an_empty_node_serves_all_history_before_it_has_it_and_gets_it_through_a
     let records = kore.replay(0).await;
     kore.nodes.wipe(0).unwrap();
     kore.nodes.restart(0).unwrap();
-    kore.settle().await;
+    kore.settle_leaders().await;
     until("it has a hole", async || kore.replica(0, 0).await.missing_events > 0).await;
 
     let middle = &records[records.len() / 2];

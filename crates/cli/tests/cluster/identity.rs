@@ -2,6 +2,7 @@
 //! wrong node.
 
 use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,10 +12,107 @@ use kore_local::{Cluster, Options};
 use kore_model::{Batch, NodeId};
 use tokio::task::block_in_place;
 
+use crate::support::load::Load;
 use crate::support::{Kore, STREAM, committed, key, until};
 
 fn log(nodes: &Cluster, node: usize) -> String {
     fs::read_to_string(nodes.log_file(node)).unwrap()
+}
+
+fn volume(nodes: &Cluster, node: usize) -> PathBuf {
+    nodes.data_dir(node).with_extension("volume")
+}
+
+/// Kills the node, and leaves it with no data directory.
+fn unmount(nodes: &mut Cluster, node: usize) {
+    nodes.kill(node);
+    fs::rename(nodes.data_dir(node), volume(nodes, node)).unwrap();
+}
+
+fn mount_and_restart(nodes: &mut Cluster, node: usize) {
+    nodes.wipe(node).unwrap();
+    fs::rename(volume(nodes, node), nodes.data_dir(node)).unwrap();
+    nodes.restart(node).unwrap();
+}
+
+async fn members(kore: &Kore) -> Vec<u32> {
+    kore.client.describe().await.unwrap().nodes().map(|(node, _)| node.0).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_nodes_that_boot_without_their_volumes_retire_nobody() {
+    let mut kore = Kore::start(5).await;
+    let load = Load::start(&kore).await;
+    load.advance().await;
+    (0..2).for_each(|node| unmount(&mut kore.nodes, node));
+    (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
+    until("both have been admitted or refused", async || {
+        let is_refused = |node| log(&kore.nodes, node).contains("would have no majority");
+        (0..2).all(is_refused) || members(&kore).await != [1, 2, 3, 4, 5]
+    })
+    .await;
+    assert_eq!(members(&kore).await, [1, 2, 3, 4, 5]);
+
+    (0..2).for_each(|node| mount_and_restart(&mut kore.nodes, node));
+    kore.settle().await;
+    load.advance().await;
+    load.audit(&kore).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_disk_that_was_replaced_takes_its_place_back() {
+    let mut kore = Kore::start(3).await;
+    let load = Load::start(&kore).await;
+    load.advance().await;
+    unmount(&mut kore.nodes, 0);
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    assert_eq!(members(&kore).await, [2, 3, 4]);
+    load.advance().await;
+
+    mount_and_restart(&mut kore.nodes, 0);
+    kore.settle().await;
+    assert_eq!(members(&kore).await, [1, 2, 3]);
+    kore.nodes.kill(1);
+    load.advance().await;
+    kore.nodes.restart(1).unwrap();
+    load.audit(&kore).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rolling_replacement_may_go_on_as_soon_as_a_node_is_ready() {
+    let flags = vec!["--catch-up-rate=2MiB".into()];
+    let mut kore = Kore::start_with(Options { flags, ..Kore::options(3) }).await;
+    for n in 0..20 {
+        let event = kore.event_on(n % Kore::PARTITIONS, "e".repeat(50_000));
+        let batch = Batch::new().put(key(n), "v".repeat(50_000)).append(STREAM, event);
+        committed(kore.client.commit(batch).await);
+    }
+    for node in 0..3 {
+        kore.nodes.wipe(node).unwrap();
+        kore.nodes.restart(node).unwrap();
+        block_in_place(|| kore.nodes.wait_ready()).unwrap();
+        let status = kore.client.node_status(kore.nodes.address(node)).await.unwrap();
+        for replica in status.replicas {
+            assert!(replica.is_whole() && replica.voters.contains(&status.node), "{replica:?}");
+        }
+    }
+    for n in 0..20 {
+        assert!(kore.value(&key(n)).await.is_some());
+        assert_eq!(kore.replay(n % Kore::PARTITIONS).await.len(), 4);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn seeds_that_may_only_join_found_nothing_when_all_boot_without_their_volumes() {
+    let mut kore = Kore::start(1).await;
+    kore.client.put(key("k"), "kept").await.unwrap();
+    kore.nodes.options_mut().flags.push("--join-only".into());
+    unmount(&mut kore.nodes, 0);
+    kore.nodes.restart(0).unwrap();
+    until("it says why it waits", async || log(&kore.nodes, 0).contains("--join-only")).await;
+    mount_and_restart(&mut kore.nodes, 0);
+    assert!(kore.value(&key("k")).await.is_some());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -29,8 +29,8 @@ pub async fn serve(mut socket: Stream, door: &Door) -> io::Result<()> {
         (Hello::Envelopes(Sender { expects, .. }) | Hello::WhichEpoch(expects), _)
             if expects != door.disk() =>
         {
-            if door.is_blank() {
-                Answer::Blank
+            if door.awaits_admission() {
+                Answer::Blank { address: door.address().into() }
             } else {
                 Answer::Stranger
             }
@@ -65,6 +65,9 @@ async fn refusal(sender: &Sender, node: &Node) -> io::Result<Option<Answer>> {
     match (node.fence.compare(sender.node, sender.epoch), map.members.get(&sender.node)) {
         (EpochOrder::Fenced(later), _) => return Ok(Some(Answer::Fenced(later))),
         (EpochOrder::Newer, Some(member)) => {
+            // Whether or not we can reach it, we must not vouch later as if it had never run.
+            let link = Link::Reached(sender.epoch.incarnation);
+            node.inbox(WorkerId::STEWARD).post([Input::Link { peer: sender.node, link }]);
             match handshake::dial(&node.security, &member.address, &Hello::WhichEpoch(member.disk))
                 .await?
                 .1

@@ -26,7 +26,8 @@ const VERSION: u8 = 2;
 pub const MAGIC: [u8; 5] = [b'K', b'O', b'R', b'E', VERSION];
 /// For a whole handshake, connecting included.
 pub const PATIENCE: Duration = Duration::from_secs(3);
-const HELLO_BYTES_MAX: usize = 4 << 10;
+/// A replacement lists the cluster's members.
+const HELLO_BYTES_MAX: usize = 16 << 10;
 /// An answer may hold the cluster's map.
 const ANSWER_BYTES_MAX: usize = 32 << 20;
 
@@ -59,9 +60,11 @@ pub enum Answer {
     Welcome(Epoch),
     /// The right node, but its workers do not run yet.
     Starting(Incarnation),
-    /// Another disk, which has joined no cluster.
-    Blank,
-    /// Another disk, which has.
+    /// Another disk, which is waiting to be admitted at this address.
+    Blank {
+        address: String,
+    },
+    /// Another disk, which is a member of some cluster.
     Stranger,
     /// The sender is no member any more.
     Retired,

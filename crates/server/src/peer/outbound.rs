@@ -20,7 +20,6 @@ use tracing::debug;
 
 use super::handshake::{self, Answer, Hello, Sender};
 use super::{frame, reset_on_close, watch};
-use crate::founding::Misfit;
 use crate::node::Node;
 use crate::{Error, clock, halt, metrics};
 
@@ -187,11 +186,12 @@ impl Connection {
                 return Ok(Some(Arc::new(socket)));
             }
             Answer::Starting(incarnation) => self.report(Link::Reached(incarnation)),
-            Answer::Blank => self.report(Link::Blank),
-            Answer::Retired => halt(Error::Misfit(Misfit::Retired)),
+            // One that was given another address says nothing of this peer's disk: DNS is late.
+            Answer::Blank { address } if address == member.address => self.report(Link::Blank),
+            Answer::Retired => _ = self.node.retired_by.send_replace(Some(member.address.clone())),
             Answer::Fenced(later) => self.node.fence.stop(later).await,
             Answer::Duplicate => halt(Error::Duplicate),
-            Answer::Stranger | Answer::Presence(_) | Answer::Epoch(_) => {}
+            Answer::Blank { .. } | Answer::Stranger | Answer::Presence(_) | Answer::Epoch(_) => {}
         }
         Ok(None)
     }

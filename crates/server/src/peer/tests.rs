@@ -261,6 +261,8 @@ async fn a_clone_fences_the_original_on_open_connections_and_across_a_restart() 
     let (_clone, answer) = dial_as(LATER, &address).await;
     assert!(matches!(answer, Answer::Welcome(_)));
 
+    assert_eq!(next_link(&node), (0, Link::Reached(LATER.incarnation)));
+
     let mut bytes = Vec::new();
     frame::put(&mut bytes, |out| heartbeat().encode(out));
     original.write_all(&bytes).await.unwrap();
@@ -316,4 +318,24 @@ async fn nodes_of_two_versions_each_name_both() {
     let mut reply = [0; handshake::MAGIC.len()];
     older.read_exact(&mut reply).await.unwrap();
     assert_eq!(reply, handshake::MAGIC);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_node_that_was_reached_by_another_nodes_name_says_nothing_of_that_node() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let sender = node(1, &listener.local_addr().unwrap().to_string());
+    let mut outbox = send_heartbeat(&sender);
+    for answer in [Answer::Blank { address: "another:1".into() }, Answer::Starting(INCARNATION)] {
+        let mut socket = loop {
+            outbox.put(NodeId(2), &heartbeat());
+            outbox.send();
+            let accepting = tokio::time::timeout(Duration::from_millis(10), listener.accept());
+            if let Ok(accepted) = accepting.await {
+                break Stream::plain(accepted.unwrap().0);
+            }
+        };
+        handshake::hear(&mut socket).await.unwrap();
+        handshake::answer(&mut socket, &answer).await.unwrap();
+    }
+    assert_eq!(next_link(&sender), (0, Link::Reached(INCARNATION)));
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use kore_control::DiskId;
+use kore_node::Epochs;
 use kore_storage::{BadSector, Checkpoints, Health, MemoryDisk, Wal, WalConfig};
 use tracing::info;
 
@@ -13,6 +14,7 @@ use super::{Cluster, HostId, events};
 pub struct DiskCopy {
     disk: MemoryDisk,
     events_disk: MemoryDisk,
+    epochs: Epochs,
     of: DiskId,
 }
 
@@ -68,7 +70,12 @@ impl DiskCopy {
 impl Cluster {
     pub fn copy_disk(&self, host: HostId) -> DiskCopy {
         let host = &self[host];
-        DiskCopy { disk: host.disk.copy(), events_disk: host.events_disk.copy(), of: host.disk_id }
+        DiskCopy {
+            disk: host.disk.copy(),
+            events_disk: host.events_disk.copy(),
+            epochs: host.epochs.clone(),
+            of: host.disk_id,
+        }
     }
 
     /// Kills the host's process, and replaces its disk with an earlier copy.
@@ -78,6 +85,7 @@ impl Cluster {
         info!("{host} gets an old copy of its disk");
         self[host].disk = copy.disk.copy();
         self[host].events_disk = copy.events_disk.copy();
+        self[host].epochs = copy.epochs.clone();
     }
 
     /// Kills the host's process, and puts back only its write-ahead log, as damage that cut the log

@@ -6,10 +6,11 @@ use std::ops::Range;
 
 use kore_control::{ClusterMap, DiskId};
 use kore_model::{Instant, NodeId, Timestamp};
-use kore_node::{Boot, DiskState, Incarnation, Now};
+use kore_node::{Boot, DiskState, Epochs, Incarnation, Now};
 use kore_storage::MemoryDisk;
 use tracing::info;
 
+use super::joining::Volume;
 use super::{Cluster, HostId, Process, Sight};
 use crate::wall_clock;
 
@@ -28,6 +29,8 @@ pub struct Host {
     pub(super) disk_id: DiskId,
     /// The node's ID and first map, once the disk has joined.
     pub(super) identity: Option<(NodeId, ClusterMap)>,
+    pub(super) epochs: Epochs,
+    pub(super) unmounted: Option<Volume>,
     /// How many rounds of heartbeats its stewards have sent, all told.
     pub beats: u64,
     /// How many of those it had sent when it first knew cluster time.
@@ -61,6 +64,8 @@ impl Host {
             life: Life::Idle,
             disk_id,
             identity: None,
+            epochs: Epochs::default(),
+            unmounted: None,
             beats: 0,
             beats_without_time: None,
             power_cuts: 0,
@@ -81,6 +86,10 @@ impl Host {
 
     pub fn is_shelved(&self) -> bool {
         matches!(self.life, Life::Shelved)
+    }
+
+    pub fn has_unmounted_volume(&self) -> bool {
+        self.unmounted.is_some()
     }
 
     pub fn node(&self) -> Option<NodeId> {
@@ -158,7 +167,8 @@ impl Cluster {
     /// Empties and shelves each host whose node has been removed.
     pub fn clear_away_retired(&mut self) {
         for host in (0..self.hosts.len()).map(HostId) {
-            if self[host].node().is_some_and(|node| self.map.is_retired(node)) {
+            let is_removed = |node| self.map.is_retired(node) && !self.map.is_replaced(node);
+            if self[host].node().is_some_and(is_removed) {
                 self.wipe_disk(host);
                 self.shelve(host);
             }

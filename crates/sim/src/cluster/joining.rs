@@ -1,9 +1,11 @@
-//! A host that has lost its disk comes back as a new member.
+//! A host that has lost its disk, or has booted without it, asks to be admitted at its address.
 
+use std::mem::{replace, take};
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterMap, DiskId};
-use kore_node::{DiskState, Incarnation};
+use kore_control::{ClusterMap, DiskId, Member, Survey};
+use kore_model::NodeId;
+use kore_node::{DiskState, Epochs, Incarnation};
 use kore_storage::MemoryDisk;
 use tracing::info;
 
@@ -12,15 +14,67 @@ use super::{Cluster, Due, HostId};
 
 const PAUSE: Duration = Duration::from_millis(150);
 
+/// All that a data directory holds, while it is not mounted.
+#[derive(Clone)]
+pub(super) struct Volume {
+    disk: MemoryDisk,
+    events_disk: MemoryDisk,
+    disk_id: DiskId,
+    identity: Option<(NodeId, ClusterMap)>,
+    epochs: Epochs,
+}
+
 impl Cluster {
     /// Kills the host's process, and gives it an empty disk.
     pub fn wipe_disk(&mut self, host: HostId) {
+        self.take_volume(host);
+    }
+
+    /// The same, but the old disk is kept for [`Self::mount`].
+    pub fn unmount(&mut self, host: HostId) {
+        let volume = self.take_volume(host);
+        assert!(self[host].unmounted.replace(volume).is_none(), "{host} has one volume");
+    }
+
+    /// If the host has a volume that is not mounted, kills its process and mounts that.
+    pub fn mount(&mut self, host: HostId) {
+        if let Some(volume) = self[host].unmounted.take() {
+            info!("{host}'s volume is mounted");
+            self.put_volume(host, volume);
+        }
+    }
+
+    pub(super) fn copy_volume(&self, host: HostId) -> Volume {
+        let host = &self[host];
+        Volume {
+            disk: host.disk.copy(),
+            events_disk: host.events_disk.copy(),
+            disk_id: host.disk_id,
+            identity: host.identity.clone(),
+            epochs: host.epochs.clone(),
+        }
+    }
+
+    pub(super) fn put_volume(&mut self, host: HostId, volume: Volume) {
+        self.kill(host);
+        let host = &mut self[host];
+        (host.disk, host.events_disk) = (volume.disk, volume.events_disk);
+        (host.disk_id, host.identity) = (volume.disk_id, volume.identity);
+        host.epochs = volume.epochs;
+    }
+
+    fn take_volume(&mut self, host: HostId) -> Volume {
         self.kill(host);
         info!("{host} gets an empty disk");
         let disk_id = DiskId(self.chance.bits());
         let host = &mut self[host];
-        (host.disk, host.disk_id, host.identity) = (MemoryDisk::new(), disk_id, None);
-        host.events_disk = MemoryDisk::new();
+        Volume {
+            disk: replace(&mut host.disk, MemoryDisk::new()),
+            events_disk: replace(&mut host.events_disk, MemoryDisk::new()),
+            disk_id: replace(&mut host.disk_id, disk_id),
+            identity: host.identity.take(),
+            epochs: take(&mut host.epochs),
+        }
     }
 
     pub(super) fn begin_joining(&mut self, host: HostId) {
@@ -31,29 +85,58 @@ impl Cluster {
         self.agenda.after(Duration::ZERO, Due::Join(host, incarnation));
     }
 
-    /// Adopts a peer's map if that has our disk, and else asks every peer to admit it.
+    /// Adopts a peer's map if that has our disk, and else asks to be admitted.
     pub(super) fn try_to_join(&mut self, host: HostId) {
         let Life::Joining { incarnation, disk } = self[host].life else { return };
-        let disk_id = self[host].disk_id;
-        for peer in self.hosts() {
-            let is_reachable = self.network.joins(host.into(), peer.into());
-            let Some(process) = self[peer].process().filter(|p| is_reachable && !p.is_paused)
-            else {
-                continue;
-            };
-            if let Some(node) = process.map.node_with_disk(disk_id) {
+        if let Some(map) = self.newest_map_in_reach(host) {
+            if let Some(node) = map.node_with_disk(self[host].disk_id) {
                 info!("{host} joins as node {node}");
-                self[host].identity = Some((node, ClusterMap::clone(&process.map)));
+                self[host].identity = Some((node, map));
                 self[host].life = Life::Idle;
                 return self.boot(host, disk);
             }
-            let amendment = Amendment::Join {
-                disk: disk_id,
-                address: host.to_string(),
-                rack: self.shape.rack(host),
-            };
-            self.amend(peer, incarnation.0, amendment);
+            self.seek_admission(host, &map);
         }
         self.agenda.after(PAUSE, Due::Join(host, incarnation));
+    }
+
+    /// A process whose node has been replaced asks, now and then, for its place back.
+    pub(super) fn reclaim(&mut self, host: HostId) {
+        let node = self.running(host).node;
+        if self.map.is_replaced(node)
+            && host != self.clone_host()
+            && self.chance.percent(10)
+            && let Some(map) = self.newest_map_in_reach(host).filter(|map| map.is_replaced(node))
+        {
+            self.seek_admission(host, &map);
+        }
+    }
+
+    fn seek_admission(&mut self, host: HostId, map: &ClusterMap) {
+        let me = Member::new(self[host].disk_id, host.to_string(), self.shape.rack(host));
+        let nodes = map.nodes_to_survey(&me.address).into_iter();
+        let survey: Survey = nodes.filter_map(|node| Some((node, self.ask(host, node)?))).collect();
+        match map.admission(me, &survey) {
+            Ok(amendment) => {
+                let token = self.chance.bits();
+                for peer in self.peers_in_reach(host) {
+                    self.amend(peer, token, amendment.clone());
+                }
+            }
+            Err(why) => info!("{host} is not admitted: {why}"),
+        }
+    }
+
+    fn newest_map_in_reach(&self, host: HostId) -> Option<ClusterMap> {
+        let peers = self.peers_in_reach(host).into_iter().filter_map(|peer| self[peer].process());
+        peers.map(|it| &*it.map).max_by_key(|map| map.version).cloned()
+    }
+
+    fn peers_in_reach(&self, host: HostId) -> Vec<HostId> {
+        let answers = |&peer: &HostId| {
+            self[peer].process().is_some_and(|process| !process.is_paused)
+                && self.network.joins(host.into(), peer.into())
+        };
+        self.hosts().filter(answers).collect()
     }
 }

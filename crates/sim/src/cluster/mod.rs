@@ -6,6 +6,7 @@
 mod checkpoints;
 mod disk;
 mod events;
+mod fencing;
 mod forgetting;
 mod host;
 mod joining;
@@ -21,7 +22,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterId, ClusterMap, DiskId, GroupId, Member};
 use kore_model::{Event, NodeId, Offset, PartitionId, Response, StreamId, Timestamp};
-use kore_node::{Caller, DiskState, Incarnation, Input, Job, WorkerId};
+use kore_node::{Caller, DiskState, Epoch, Incarnation, Input, Job, WorkerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use forgetting::{DiskCopy, Harm};
@@ -65,8 +66,11 @@ pub(crate) enum Due {
     Checkpointed(HostId, Incarnation),
     Join(HostId, Incarnation),
     Plan(HostId, Incarnation),
-    /// For whichever process runs as its node when it arrives.
-    Arrival(Box<Parcel>),
+    /// The process has been told of this later epoch of its node.
+    Fenced(HostId, Incarnation, Epoch),
+    Start(HostId),
+    /// For whichever process of its node runs on the host when it arrives.
+    Arrival(HostId, Box<Parcel>),
 }
 
 /// What can be seen of a cluster from outside.
@@ -102,6 +106,8 @@ impl Cluster {
         let mut hosts: Vec<_> = (0..shape.settings.nodes + shape.spares)
             .map(|_| Host::new(DiskId(chance.bits())))
             .collect();
+        // For clones.
+        hosts.push(Host::new(DiskId(0)));
         hosts[shape.settings.nodes as usize..]
             .iter_mut()
             .for_each(|host| host.life = Life::Shelved);
@@ -153,7 +159,7 @@ impl Cluster {
     }
 
     pub fn shelved(&self) -> impl Iterator<Item = HostId> {
-        (0..self.hosts.len()).map(HostId).filter(|&host| self[host].is_shelved())
+        (0..self.clone_host().0).map(HostId).filter(|&host| self[host].is_shelved())
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
@@ -169,6 +175,11 @@ impl Cluster {
     pub fn host_of(&self, node: NodeId) -> HostId {
         let address = self.map.members[&node].address.as_bytes();
         HostId(usize::from(address[0] - b'A'))
+    }
+
+    /// Where the node's address leads for this party, which may be to another host.
+    pub fn reached(&self, by: impl Into<Party>, node: NodeId) -> HostId {
+        self.network.resolve(by.into(), self.host_of(node))
     }
 
     /// The running hosts that believe they lead the group, the one with the latest term first.
@@ -192,13 +203,15 @@ impl Cluster {
     pub(crate) fn step(&mut self) {
         let Some(due) = self.agenda.pop() else { return };
         let (host, incarnation) = match due {
-            Due::Arrival(parcel) => return self.deliver(*parcel),
+            Due::Arrival(host, parcel) => return self.deliver_at(host, *parcel),
+            Due::Start(host) => return self.start(host),
             Due::Tick(host, incarnation)
             | Due::Wake(host, incarnation, _)
             | Due::Input(host, incarnation, ..)
             | Due::Flushed(host, incarnation)
             | Due::Checkpointed(host, incarnation)
             | Due::Plan(host, incarnation)
+            | Due::Fenced(host, incarnation, _)
             | Due::Join(host, incarnation) => (host, incarnation),
         };
         if self[host].incarnation() != Some(incarnation) {
@@ -213,7 +226,8 @@ impl Cluster {
             Due::Checkpointed(..) => self.finish_task(host),
             Due::Plan(..) => self.plan(host),
             Due::Join(..) => self.try_to_join(host),
-            Due::Arrival(_) => unreachable!("it has been delivered"),
+            Due::Fenced(.., later) => self.stop_fenced(host, later),
+            Due::Arrival(..) | Due::Start(_) => unreachable!("these are for no one process"),
         }
         set_scene(self.now(), None);
     }

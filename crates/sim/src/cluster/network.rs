@@ -4,7 +4,7 @@
 //! a *line*. A line that loses one is broken, and its far end finds that out late or never. Only a
 //! line that has lost nothing can end in order, and only when its process ends on a live machine.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::Duration;
 
@@ -63,11 +63,14 @@ pub struct Network {
     pub held: Vec<Parcel>,
     /// From, to.
     cuts: BTreeSet<(Party, Party)>,
+    /// For a party and a host, the other host to which that one's address leads.
+    wrong_routes: BTreeMap<(Party, HostId), HostId>,
     rule: Option<Rule>,
 }
 
 /// A steward's connection to one process of a peer.
 pub(super) struct Line {
+    host: HostId,
     far_end: Incarnation,
     last_arrival: Time,
     had_heartbeat: bool,
@@ -103,12 +106,26 @@ impl Network {
         self.cuts.remove(&(from, to));
     }
 
+    /// From now on, `party` gets to `host` when it dials the address of `meant`, as with DNS that is
+    /// out of date. If the two are the same, the address is right again.
+    pub fn misdirect(&mut self, party: impl Into<Party>, meant: HostId, host: HostId) {
+        self.wrong_routes.insert((party.into(), meant), host);
+    }
+
+    pub(super) fn forget_routes_to(&mut self, host: HostId) {
+        self.wrong_routes.retain(|_, to| *to != host);
+    }
+
+    pub(super) fn resolve(&self, party: Party, meant: HostId) -> HostId {
+        self.wrong_routes.get(&(party, meant)).copied().unwrap_or(meant)
+    }
+
     /// Lets `rule` choose the fate of every parcel from now on.
     pub fn intercept(&mut self, rule: impl FnMut(&Parcel) -> Fate + 'static) {
         self.rule = Some(Box::new(rule));
     }
 
-    /// Ends all cuts, bad weather and interception.
+    /// Ends all cuts, bad weather, wrong routes and interception.
     pub fn heal(&mut self) {
         *self = Self { held: std::mem::take(&mut self.held), ..Self::default() };
     }
@@ -137,8 +154,11 @@ impl Cluster {
     }
 
     /// Hands a parcel to its node now, if that is running.
-    pub fn deliver(&mut self, Parcel { from, to, envelope }: Parcel) {
-        let host = self.host_of(to);
+    pub fn deliver(&mut self, parcel: Parcel) {
+        self.deliver_at(self.host_of(parcel.to), parcel);
+    }
+
+    pub(super) fn deliver_at(&mut self, host: HostId, Parcel { from, to, envelope }: Parcel) {
         if let Some(process) = self[host].process().filter(|process| process.node == to) {
             self.post(host, process.worker_of(envelope.group()), Input::Peer { from, envelope });
         }
@@ -148,19 +168,28 @@ impl Cluster {
         let from = self.running(host).node;
         assert_ne!(from, to, "a node sends nothing to itself");
         let parcel = Parcel { from, to, envelope: self.through_bytes(&envelope) };
+        let peer = self.reached(host, to);
         let passes = self.network.lets_pass(&parcel)
-            && self.network.reaches(host.into(), self.host_of(to).into())
-            && !self.chance.percent(self.network.weather.loss_percent);
+            && self.network.reaches(host.into(), peer.into())
+            && !self.chance.percent(self.network.weather.loss_percent)
+            && match self[peer].process() {
+                Some(process) if process.node == to => self.shake_hands(host, peer),
+                // No handshake could be made, so a shard's envelope cannot wait for a clone.
+                _ => {
+                    peer == self.host_of(to)
+                        && (sender == WorkerId::STEWARD || self[self.clone_host()].is_shelved())
+                }
+            };
         trace!("{} node {to} {envelope:?}", if passes { "->" } else { "-x" });
         if sender == WorkerId::STEWARD {
             self.send_on_line(host, parcel, passes);
         } else if passes {
             if self.chance.percent(self.network.weather.repeat_percent) {
                 let delay = self.chance.micros(50..3_000_000);
-                self.agenda.after(delay, Due::Arrival(Box::new(parcel.clone())));
+                self.agenda.after(delay, Due::Arrival(peer, Box::new(parcel.clone())));
             }
             let delay = self.network.weather.delay(&mut self.chance);
-            self.agenda.after(delay, Due::Arrival(Box::new(parcel)));
+            self.agenda.after(delay, Due::Arrival(peer, Box::new(parcel)));
         }
     }
 
@@ -173,15 +202,18 @@ impl Cluster {
 
     fn send_on_line(&mut self, host: HostId, parcel: Parcel, passes: bool) {
         let (group, Parcel { from, to, envelope }) = (parcel.envelope.group(), parcel);
-        let (peer, incarnation) = (self.host_of(to), self.running(host).incarnation);
+        let (peer, incarnation) = (self.reached(host, to), self.running(host).incarnation);
         let line = self.running(host).lines.remove(&to);
         if !passes {
-            return line.into_iter().for_each(|line| self.break_line(from, incarnation, to, &line));
+            return line.into_iter().for_each(|line| self.break_line(from, incarnation, &line));
         }
         let link = match &self[peer].life {
             Life::Shelved | Life::Off => return,
             Life::Idle => Link::Refused { dialled: self.clocks(host).instant },
             Life::Joining { .. } => Link::Blank,
+            Life::Running(process) if process.node != to && self.map.is_replaced(process.node) => {
+                Link::Blank
+            }
             Life::Running(process) if process.node != to => return,
             Life::Running(process) => {
                 let (far_end, is_paused) = (process.incarnation, process.is_paused);
@@ -198,7 +230,7 @@ impl Cluster {
                     envelope.is_heartbeat() || line.as_ref().is_some_and(|line| line.had_heartbeat);
                 self.running(host)
                     .lines
-                    .insert(to, Line { far_end, last_arrival: arrival, had_heartbeat });
+                    .insert(to, Line { host: peer, far_end, last_arrival: arrival, had_heartbeat });
                 let input = Box::new(Input::Peer { from, envelope });
                 let worker = self.running(peer).worker_of(group);
                 self.agenda.at(arrival, Due::Input(peer, far_end, worker, input));
@@ -213,8 +245,8 @@ impl Cluster {
 
     /// The host's process has ended.
     pub(super) fn close_lines(&mut self, host: HostId, process: &Process) {
-        for (&to, line) in &process.lines {
-            let peer = self.host_of(to);
+        for line in process.lines.values() {
+            let peer = line.host;
             let is_orderly = line.had_heartbeat
                 && self[host].has_power()
                 && self.network.reaches(host.into(), peer.into())
@@ -224,15 +256,15 @@ impl Cluster {
                 let link = Link::Ended { run: process.incarnation, flushed: process.log.flushed };
                 self.tell(peer, line.far_end, arrival.max(line.last_arrival), process.node, link);
             } else {
-                self.break_line(process.node, process.incarnation, to, line);
+                self.break_line(process.node, process.incarnation, line);
             }
         }
     }
 
-    fn break_line(&mut self, from: NodeId, incarnation: Incarnation, to: NodeId, line: &Line) {
+    fn break_line(&mut self, from: NodeId, incarnation: Incarnation, line: &Line) {
         if self.chance.percent(70) {
             let at = self.now().max(line.last_arrival) + self.chance.millis(1..4000);
-            self.tell(self.host_of(to), line.far_end, at, from, Link::Broken(incarnation));
+            self.tell(line.host, line.far_end, at, from, Link::Broken(incarnation));
         }
     }
 

@@ -68,8 +68,12 @@ impl Cluster {
         self.agenda.after(self.chance.micros(100..100_000), next);
     }
 
-    fn ask(&mut self, asker: HostId, node: NodeId) -> Option<BTreeMap<GroupId, Condition>> {
-        let host = self.host_of(node);
+    pub(super) fn ask(
+        &mut self,
+        asker: HostId,
+        node: NodeId,
+    ) -> Option<BTreeMap<GroupId, Condition>> {
+        let host = self.reached(asker, node);
         let answers = self[host].process().is_some_and(|it| it.node == node && !it.is_paused)
             && self.network.joins(asker.into(), host.into());
         // The server fills holes all the time, and a move has to wait for it.

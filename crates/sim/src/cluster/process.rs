@@ -8,7 +8,8 @@ use std::time::Duration;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{ClockStatus, NodeId, Resource, Timestamp};
 use kore_node::{
-    Caller, Config, DiskState, Effect, Incarnation, Input, ReplicaStatus, Status, Worker, WorkerId,
+    Caller, Config, DiskState, Effect, Epoch, Incarnation, Input, ReplicaStatus, Status, Worker,
+    WorkerId,
 };
 use kore_storage::EventStore;
 use kore_wire::{Description, Leadership};
@@ -27,6 +28,7 @@ use crate::wall_clock;
 pub struct Process {
     pub node: NodeId,
     pub incarnation: Incarnation,
+    pub(super) epoch: Epoch,
     pub map: Arc<ClusterMap>,
     pub is_paused: bool,
     pub is_stopping: bool,
@@ -206,7 +208,10 @@ impl Cluster {
                 stalled_until: Time::ZERO,
             }
         });
+        let wall = self.clocks(host).wall;
+        let epoch = self[host].epochs.begin(node, config.incarnation, wall);
         let process = Process {
+            epoch,
             node,
             incarnation: config.incarnation,
             map: Arc::new(map),
@@ -245,6 +250,7 @@ impl Cluster {
         let (next, workers) = (Due::Tick(host, process.incarnation), process.workers());
         if !process.is_paused {
             workers.for_each(|worker| self.post(host, worker, Input::Tick));
+            self.reclaim(host);
         }
         if self.shape.is_restless && self.chance.percent(20) {
             let shards = 1..self.running(host).threads.len();

@@ -18,6 +18,8 @@ pub struct Amnesia {
     chance: Chance,
     copies: BTreeMap<HostId, DiskCopy>,
     forgetful: BTreeMap<HostId, Loss>,
+    /// The host that has a clone. Each of the two lacks what the other does.
+    cloned: Option<HostId>,
 }
 
 struct Loss {
@@ -31,7 +33,7 @@ struct Loss {
 
 impl Amnesia {
     pub fn new(chance: Chance) -> Self {
-        Self { chance, copies: BTreeMap::new(), forgetful: BTreeMap::new() }
+        Self { chance, copies: BTreeMap::new(), forgetful: BTreeMap::new(), cloned: None }
     }
 
     pub fn copy_disk(&mut self, cluster: &Cluster, host: HostId) {
@@ -54,6 +56,45 @@ impl Amnesia {
         cluster.wipe_disk(host);
         self.forgetful.insert(host, loss);
         Some(host)
+    }
+
+    /// Two hosts may lose their volumes together, even if they are a majority: they get them back.
+    pub fn unmount(
+        &mut self,
+        cluster: &mut Cluster,
+        host: HostId,
+        other: Option<HostId>,
+    ) -> Vec<HostId> {
+        let other = other.filter(|&other| other != host && self.forgetful.is_empty());
+        let hosts = [host].into_iter().chain(other);
+        let losses: Vec<_> = hosts.filter_map(|it| Some((it, self.allow(cluster, it)?))).collect();
+        let hosts = losses.iter().map(|&(host, _)| host).collect();
+        for (host, loss) in losses {
+            self.stop(cluster, host);
+            cluster.unmount(host);
+            self.forgetful.insert(host, loss);
+        }
+        hosts
+    }
+
+    /// Whatever the host stored in the meantime is forgotten.
+    pub fn mount(&mut self, cluster: &mut Cluster, host: HostId) {
+        self.forgetful.insert(host, Loss::of_now(cluster));
+        cluster.mount(host);
+    }
+
+    /// Returns the clone's host.
+    pub fn start_clone(&mut self, cluster: &mut Cluster, host: HostId) -> Option<HostId> {
+        cluster[host].node().filter(|_| self.cloned.is_none())?;
+        self.forgetful.insert(host, self.allow(cluster, host)?);
+        self.cloned = Some(host);
+        Some(cluster.start_clone(host))
+    }
+
+    pub fn destroy_clone(&mut self, cluster: &mut Cluster, of: HostId) {
+        self.forgetful.insert(of, Loss::of_now(cluster));
+        self.cloned = None;
+        cluster.destroy_clone();
     }
 
     pub fn damage(&mut self, cluster: &mut Cluster, host: HostId) -> Option<HostId> {
@@ -101,6 +142,9 @@ impl Amnesia {
     /// Strikes off those that have caught up. The unaware find out sooner or later.
     pub fn review(&mut self, cluster: &mut Cluster) {
         self.forgetful.retain(|&host, loss| {
+            if self.cloned == Some(host) || cluster[host].has_unmounted_volume() {
+                return true;
+            }
             if !loss.is_unnoticed(cluster, host) {
                 let is_made_good = loss.is_made_good(cluster, host);
                 if is_made_good {
@@ -134,15 +178,9 @@ impl Amnesia {
 
     fn allow(&self, cluster: &mut Cluster, host: HostId) -> Option<Loss> {
         let has_room = self.forgetful.len() < cluster.shape().forgetful_max();
-        if !has_room || self.forgetful.contains_key(&host) || cluster[host].is_shelved() {
-            return None;
-        }
-        let mut marks = BTreeMap::new();
-        for replica in cluster.hosts().flat_map(|host| cluster.status(host)) {
-            let mark: &mut u64 = marks.entry(replica.group).or_default();
-            *mark = replica.last_index.max(*mark);
-        }
-        Some(Loss { marks, unaware: None, caught_up: None })
+        let is_in_service = !cluster[host].is_shelved() && host != cluster.clone_host();
+        (has_room && !self.forgetful.contains_key(&host) && is_in_service)
+            .then(|| Loss::of_now(cluster))
     }
 
     fn stop(&mut self, cluster: &mut Cluster, host: HostId) {
@@ -151,6 +189,15 @@ impl Amnesia {
 }
 
 impl Loss {
+    fn of_now(cluster: &mut Cluster) -> Self {
+        let mut marks = BTreeMap::new();
+        for replica in cluster.hosts().flat_map(|host| cluster.status(host)) {
+            let mark: &mut u64 = marks.entry(replica.group).or_default();
+            *mark = replica.last_index.max(*mark);
+        }
+        Self { marks, unaware: None, caught_up: None }
+    }
+
     fn is_unnoticed(&self, cluster: &Cluster, host: HostId) -> bool {
         self.unaware.is_some() && self.unaware == cluster[host].incarnation()
     }
@@ -180,6 +227,7 @@ impl Loss {
             // Or its roster may be out of sight, on hosts that are down.
             && (map.members.values().all(|it| !it.is_retired())
                 || map.groups().all(|(group, _)| !cluster.leaders(group).is_empty()))
+            && !map.is_replaced(node)
             && replicas.len() == map.groups().filter(|(_, it)| it.is_held_by(node)).count()
             && replicas.iter().all(|replica| {
                 // The marks leave out whoever was down at the time.

@@ -25,8 +25,10 @@ impl Nemesis {
         let (active, leaving): (Vec<_>, Vec<_>) =
             members.partition(|(_, member)| member.standing == Standing::Active);
         let node = cluster[victim].node();
-        let is_active =
-            |&host: &HostId| active.iter().any(|(node, _)| cluster[host].node() == Some(*node));
+        let is_active = |&host: &HostId| {
+            host != cluster.clone_host()
+                && active.iter().any(|(node, _)| cluster[host].node() == Some(*node))
+        };
         let set = |standing| move |node| Amendment::SetStanding { node, standing };
         let amendment = match fault {
             Fault::Drain => node.map(set(Standing::Draining)),

@@ -6,6 +6,7 @@
 
 mod amnesia;
 mod churn;
+mod identity;
 mod plots;
 
 use std::collections::BTreeMap;
@@ -50,6 +51,9 @@ pub enum Fault {
     OldDiskTrap,
     LostLetters,
     UndeadLeader,
+    NoVolume,
+    ClonedNode,
+    SwappedAddresses,
     AddNode,
     Drain,
     Undrain,
@@ -140,12 +144,19 @@ impl Nemesis {
         let is_fair = |fault: &Fault| match fault {
             Fault::WrongClock => shape.wrong_clock,
             Fault::DamagedDisk | Fault::OldDisk | Fault::EmptyDisk => shape.forgetful_max() > 0,
+            Fault::NoVolume | Fault::ClonedNode => shape.forgetful_max() > 0,
             Fault::OldDiskTrap => shape.forgetful_max() == 1,
             _ => true,
         };
         let mut mix = chance.mix(&FAULTS.into_iter().filter(is_fair).collect::<Vec<_>>());
         mix.extend([Fault::WrongClock; 4].into_iter().filter(is_fair));
         mix.extend([Fault::ClockJump; 4].into_iter().filter(|_| shape.clock_jumps));
+        if shape.confuses_nodes {
+            // About a third of all that happens.
+            let faults = [Fault::NoVolume, Fault::ClonedNode, Fault::SwappedAddresses];
+            let faults: Vec<_> = faults.into_iter().filter(is_fair).collect();
+            mix.extend(faults.repeat(mix.len().div_ceil(6)));
+        }
         if shape.churns {
             // About half of all that happens.
             let churn =
@@ -349,6 +360,9 @@ impl Nemesis {
             Fault::OldDiskTrap => self.set_trap(cluster),
             Fault::LostLetters => self.lose_letters(cluster, 2 * span),
             Fault::UndeadLeader => self.raise_undead(cluster),
+            Fault::NoVolume => self.boot_without_volume(cluster, victim, span),
+            Fault::ClonedNode => self.clone_node(cluster, victim, span),
+            Fault::SwappedAddresses => self.swap_addresses(cluster, victim, span),
             Fault::AddNode
             | Fault::Drain
             | Fault::Undrain

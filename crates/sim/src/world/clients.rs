@@ -255,7 +255,12 @@ impl World {
         let route = Route { client, node, connection: number };
         let answers = self.cluster[host].has_power()
             && self.cluster.network.joins(Party::Client(client), host.into());
-        let far_end = self.cluster[host].process().filter(|_| answers).map(|p| p.incarnation);
+        // Any other node closes the connection. Clones are asked directly, as any leader is.
+        let is_misdirected = self.cluster.reached(Party::Client(client), node) != host;
+        let far_end = self.cluster[host]
+            .process()
+            .filter(|_| answers && !is_misdirected)
+            .map(|p| p.incarnation);
         let connection = Connection { number, far_end, last_arrival: Time::ZERO };
         self.clients.all[client].connections.insert(node, connection);
         if far_end.is_none() {

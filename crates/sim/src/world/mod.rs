@@ -81,7 +81,7 @@ impl World {
             clients: Clients::new(shape.clients, cluster.map(), &mut chance),
             coordinators: BTreeMap::new(),
             jobs: BTreeMap::new(),
-            published: vec![BTreeMap::new(); (settings.nodes + shape.spares) as usize],
+            published: vec![BTreeMap::new(); cluster.clone_host().0 + 1],
             cluster,
             chance,
         };

@@ -105,6 +105,13 @@ impl World {
         info!("all is healed");
         let cluster = &mut self.cluster;
         cluster.network.heal();
+        cluster.destroy_clone();
+        cluster
+            .hosts()
+            .chain(cluster.shelved())
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|host| cluster.mount(host));
         cluster.clear_away_retired();
         for id in cluster.shelved().collect::<Vec<_>>() {
             // One that has been replaced may stay dead.

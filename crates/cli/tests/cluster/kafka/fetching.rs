@@ -253,7 +253,13 @@ async fn the_earliest_offset_can_be_fetched_from_a_new_node_that_lacks_its_histo
 
     kore.nodes.wipe(0).unwrap();
     kore.nodes.restart(0).unwrap();
-    kore.nodes.wait_ready().unwrap();
+    // Not until it is `ready`, for by then it has its history.
+    until("it knows its leaders", async || {
+        let status = kore.client.node_status(kore.nodes.address(0)).await;
+        let replicas = status.map(|it| it.replicas).unwrap_or_default();
+        !replicas.is_empty() && replicas.iter().all(|it| it.leader.is_some())
+    })
+    .await;
     let (mut wire, end) = (Wire::to(&kore, 0).await, kore.end(0).await.0 as i64);
     let mut earliest = 0;
     until("it answers", async || {

@@ -110,6 +110,11 @@ impl Kore {
     /// Waits until every replica takes part, and every group is led by its first.
     pub async fn settle(&mut self) {
         self.nodes.wait_ready().unwrap_or_else(|error| panic!("{error}"));
+        self.settle_leaders().await;
+    }
+
+    /// The same, but a node that replaces another may not be `ready`, as it still lacks old events.
+    pub async fn settle_leaders(&self) {
         until("the cluster has settled", async || {
             let status = self.client.status().await;
             let (map, leaders) = (&status.map, status.leaders());

@@ -1,0 +1,194 @@
+//! When a data directory may become a member, and when it may take another member's place.
+//!
+//! An empty directory at a member's address may mean a lost disk, or only a volume that is not
+//! mounted yet. Nothing tells the two apart, so a replacement must be harmless in both cases:
+//!
+//! - The old member is retired only while every group that it holds has a leader, and a majority of
+//!   complete replicas, without it.
+//! - If its disk comes back, it takes its place again by the same rule.
+//!
+//! See `journal/identity.md`.
+
+use std::collections::BTreeMap;
+
+use derive_more::Display;
+use kore_model::NodeId;
+
+use crate::{Amendment, ClusterMap, Condition, GroupId, Member, Survey};
+
+/// Why a directory may not yet take the place of the member at its address.
+#[derive(Clone, Copy, Debug, Display, PartialEq, Eq)]
+pub enum ReplacementBlocked {
+    #[display("node {_0} has this address, and still answers at it")]
+    StillAnswers(NodeId),
+    #[display(
+        "node {old} has this address, and without it {group} would have no majority of complete \
+         replicas; if this machine's volume is not mounted, mount it and restart the node"
+    )]
+    NoMajority { old: NodeId, group: GroupId },
+}
+
+impl ClusterMap {
+    /// The nodes whose replicas [`Self::admission`] needs to know of.
+    pub fn nodes_to_survey(&self, address: &str) -> Vec<NodeId> {
+        let with_neighbours = |old| self.neighbours(old).into_iter().chain([old]);
+        self.node_at(address).into_iter().flat_map(with_neighbours).collect()
+    }
+
+    /// The amendment that admits the newcomer. The survey must be no older than this map.
+    pub fn admission(
+        &self,
+        newcomer: Member,
+        survey: &Survey,
+    ) -> Result<Amendment, ReplacementBlocked> {
+        let Member { disk, address, rack, .. } = newcomer;
+        let Some(old) = self.node_at(&address) else {
+            return Ok(Amendment::Join { disk, address, rack });
+        };
+        if survey.contains_key(&old) {
+            return Err(ReplacementBlocked::StillAnswers(old));
+        }
+        for (group, placement) in self.groups().filter(|(_, it)| it.is_held_by(old)) {
+            let condition = |node: &NodeId| survey.get(node)?.get(&group);
+            let is_complete = |node: &&NodeId| condition(node).is_some_and(|it| it.is_whole);
+            let has_majority = |leader: &Condition| {
+                leader.voters.iter().filter(is_complete).count() > leader.voters.len() / 2
+            };
+            let conditions = placement.holders().filter_map(|node| condition(&node));
+            if !conditions.filter(|it| it.leads).any(has_majority) {
+                return Err(ReplacementBlocked::NoMajority { old, group });
+            }
+        }
+        Ok(Amendment::Replace { disk, address, rack, members: self.ring.clone() })
+    }
+
+    /// Whether the node is retired, and another member has its address. It may then come back.
+    pub fn is_replaced(&self, node: NodeId) -> bool {
+        self.is_retired(node) && self.node_at(&self.members[&node].address).is_some()
+    }
+
+    /// Whether some retired member had this node's address.
+    pub fn is_replacement(&self, node: NodeId) -> bool {
+        let address = self.members.get(&node).map(|member| &member.address);
+        self.members.values().any(|old| old.is_retired() && Some(&old.address) == address)
+    }
+
+    /// Whether the node votes, with a complete copy, in every group that it has been given, and no
+    /// retired member does. Only then may the next node be replaced.
+    pub fn has_taken_over(&self, node: NodeId, replicas: &BTreeMap<GroupId, Condition>) -> bool {
+        let is_done = |it: &Condition| {
+            it.is_whole
+                && it.voters.contains(&node)
+                && !it.voters.iter().any(|&voter| self.is_retired(voter))
+        };
+        let mut given = self.groups().filter(|(_, placement)| placement.replicas.contains(&node));
+        !self.is_retired(node) && given.all(|(group, _)| replicas.get(&group).is_some_and(is_done))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_model::PartitionId;
+
+    use super::*;
+    use crate::{ClusterId, DiskId, Proposal, Settings};
+
+    const P0: GroupId = GroupId::Partition(PartitionId(0));
+
+    fn disk_at(disk: u64, host: u64) -> Member {
+        Member::new(DiskId(disk), format!("host{host}:1"), "")
+    }
+
+    /// The one partition is on nodes 1, 2 and 3, and all five are in the control group.
+    fn five_nodes() -> ClusterMap {
+        let settings = Settings { partitions: 1, ..Settings::default() };
+        ClusterMap::found(ClusterId(1), settings, (1..=5).map(|n| disk_at(n, n)).collect())
+    }
+
+    /// These answer, and are complete. Each group is led by the first of them that holds it.
+    fn survey(map: &ClusterMap, nodes: &[u32]) -> Survey {
+        let mut survey = Survey::new();
+        for (group, placement) in map.groups() {
+            let holders = placement.holders().filter(|node| nodes.contains(&node.0));
+            for (nth, node) in holders.enumerate() {
+                let condition = Condition {
+                    leads: nth == 0,
+                    moves: placement.moves,
+                    voters: placement.replicas.clone(),
+                    has_learners: false,
+                    is_whole: true,
+                    requests: 0,
+                };
+                survey.entry(node).or_default().insert(group, condition);
+            }
+        }
+        survey
+    }
+
+    fn amend(map: &mut ClusterMap, amendment: Amendment) -> bool {
+        map.amend(Proposal { token: map.version, amendment }).is_ok()
+    }
+
+    fn admit(map: &mut ClusterMap, newcomer: Member, answering: &[u32]) {
+        let amendment = map.admission(newcomer, &survey(map, answering)).unwrap();
+        assert!(amend(map, amendment));
+    }
+
+    #[test]
+    fn nobody_is_retired_while_a_group_would_lose_its_majority() {
+        let map = five_nodes();
+        let blocked = Err(ReplacementBlocked::NoMajority { old: NodeId(1), group: P0 });
+        assert_eq!(map.admission(disk_at(9, 1), &survey(&map, &[3, 4, 5])), blocked);
+        let mut answers = survey(&map, &[2, 3, 4, 5]);
+        assert!(map.admission(disk_at(9, 1), &answers).is_ok());
+        answers.get_mut(&NodeId(3)).unwrap().get_mut(&P0).unwrap().is_whole = false;
+        assert_eq!(map.admission(disk_at(9, 1), &answers), blocked);
+    }
+
+    #[test]
+    fn a_member_that_answers_is_not_replaced() {
+        let mut map = five_nodes();
+        let blocked = map.admission(disk_at(9, 1), &survey(&map, &[1, 2, 3, 4, 5]));
+        assert_eq!(blocked, Err(ReplacementBlocked::StillAnswers(NodeId(1))));
+        let join = Amendment::Join { disk: DiskId(9), address: "host1:1".into(), rack: "".into() };
+        assert!(!amend(&mut map, join));
+    }
+
+    #[test]
+    fn a_replacement_that_was_overtaken_by_another_is_refused() {
+        let mut map = five_nodes();
+        let late = map.admission(disk_at(9, 1), &survey(&map, &[2, 3, 4, 5])).unwrap();
+        admit(&mut map, disk_at(8, 2), &[1, 3, 4, 5]);
+        assert!(!amend(&mut map, late) && !map.is_retired(NodeId(1)));
+    }
+
+    #[test]
+    fn a_replaced_disk_comes_back_as_the_node_that_it_was() {
+        let mut map = five_nodes();
+        admit(&mut map, disk_at(9, 1), &[2, 3, 4, 5]);
+        assert!(map.is_replaced(NodeId(1)) && map.is_replacement(NodeId(6)));
+        admit(&mut map, disk_at(1, 1), &[2, 3, 4, 5]);
+        assert!(map.is_replaced(NodeId(6)) && !map.is_retired(NodeId(1)));
+        assert_eq!(map.partitions[0].replicas, [1, 2, 3].map(NodeId));
+        assert_eq!(map.ring, five_nodes().ring);
+    }
+
+    #[test]
+    fn a_replacement_has_taken_over_once_it_votes_with_a_complete_copy() {
+        let (mut map, new) = (five_nodes(), NodeId(6));
+        admit(&mut map, disk_at(9, 1), &[2, 3, 4, 5]);
+        let done = survey(&map, &[6]).remove(&new).unwrap();
+        assert!(map.has_taken_over(new, &done));
+        assert!(!map.has_taken_over(new, &BTreeMap::new()));
+        let flaws: [fn(&mut Condition); 3] = [
+            |it| it.is_whole = false,
+            |it| it.voters.retain(|voter| voter.0 != 6),
+            |it| it.voters.push(NodeId(1)),
+        ];
+        for flaw in flaws {
+            let mut replicas = done.clone();
+            flaw(replicas.get_mut(&P0).unwrap());
+            assert!(!map.has_taken_over(new, &replicas));
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! Clones, and the handshake by which nodes fence all but one process of each peer.
+//!
+//! The rules are those of [`kore_node::Epochs`]. Here every envelope has a handshake of its own,
+//! which takes no time.
+
+use std::time::Duration;
+
+use kore_node::EpochOrder;
+use tracing::info;
+
+use super::{Cluster, Due, HostId};
+
+/// How long it takes a supervisor to start a process that has stopped itself.
+const RESTART_DELAY: Duration = Duration::from_millis(700);
+
+impl Cluster {
+    /// The machine on which a clone runs. No member has its address.
+    pub fn clone_host(&self) -> HostId {
+        HostId(self.hosts.len() - 1)
+    }
+
+    /// Starts a second process from a copy of the host's disk, and leaves the first running. It is
+    /// sent nothing until [`super::Network::misdirect`] says so.
+    pub fn start_clone(&mut self, of: HostId) -> HostId {
+        let (clone, volume) = (self.clone_host(), self.copy_volume(of));
+        info!("{clone} is a clone of {of}");
+        self.put_volume(clone, volume);
+        self.unshelve(clone);
+        clone
+    }
+
+    pub fn destroy_clone(&mut self) {
+        let clone = self.clone_host();
+        if !self[clone].is_shelved() {
+            self.network.forget_routes_to(clone);
+            self.wipe_disk(clone);
+            self.shelve(clone);
+        }
+    }
+
+    /// Whether the two running processes will talk. One that learns that it is fenced stops.
+    pub(super) fn shake_hands(&mut self, sender: HostId, receiver: HostId) -> bool {
+        self.accepts(receiver, sender) && self.accepts(sender, receiver)
+    }
+
+    fn accepts(&mut self, host: HostId, other: HostId) -> bool {
+        let (node, epoch) = (self.running(other).node, self.running(other).epoch);
+        match self[host].epochs.compare(node, epoch) {
+            EpochOrder::Current => return true,
+            EpochOrder::Newer if self.reached(host, node) == other => {
+                self[host].epochs.raise(node, epoch);
+                return true;
+            }
+            // It would be told to stop, but a clone that stays is the harder test.
+            EpochOrder::Newer => {}
+            EpochOrder::Fenced(later) if self.network.joins(host.into(), other.into()) => {
+                self.agenda.after(Duration::ZERO, Due::Fenced(other, epoch.incarnation, later));
+            }
+            EpochOrder::Fenced(_) => {}
+        }
+        false
+    }
+
+    pub(super) fn stop_fenced(&mut self, host: HostId, later: kore_node::Epoch) {
+        info!("{host} is fenced");
+        let node = self.running(host).node;
+        self[host].epochs.raise(node, later);
+        self.kill(host);
+        self.agenda.after(RESTART_DELAY, Due::Start(host));
+    }
+}

@@ -1,0 +1,72 @@
+//! Faults in which an address leads to something other than the node that has it.
+
+use std::time::Duration;
+
+use super::Nemesis;
+use crate::{Cluster, HostId, Party};
+
+impl Nemesis {
+    /// One host, or two at once, boots with an empty directory and has its volume mounted later.
+    pub(super) fn boot_without_volume(
+        &mut self,
+        cluster: &mut Cluster,
+        victim: HostId,
+        span: Duration,
+    ) {
+        // If replicas moved meanwhile, one group could come to depend on both empty directories.
+        let other = Some(self.victim(cluster)).filter(|_| !cluster.shape().churns);
+        for host in self.amnesia.unmount(cluster, victim, other) {
+            self.keep_down(host, span / 20);
+            let mounted_after = span.mul_f64(self.chance.within(0.1..2.0));
+            self.then(mounted_after, move |nemesis, cluster| nemesis.amnesia.mount(cluster, host));
+        }
+    }
+
+    /// Starts a clone of the victim. Each peer finds one copy or the other at its address, and
+    /// changes its mind a few times. Often the two sides then lose touch.
+    pub(super) fn clone_node(&mut self, cluster: &mut Cluster, victim: HostId, span: Duration) {
+        let peers: Vec<_> = cluster.hosts().filter(|&host| host != victim).collect();
+        let Some(loyal) = self.chance.pick_if_any(&peers) else { return };
+        let Some(clone) = self.amnesia.start_clone(cluster, victim) else { return };
+        for &peer in &peers {
+            cluster.network.misdirect(peer, victim, clone);
+        }
+        // The original is not told that it is fenced until this ends.
+        let cuts = peers.iter().flat_map(|&peer| [(peer, victim), (victim, peer)]);
+        let apart = span.mul_f64(self.chance.within(0.1..1.0));
+        self.cut(cluster, cuts.collect(), apart);
+        self.then(apart, move |nemesis, cluster| {
+            cluster.network.misdirect(loyal, victim, victim);
+            if nemesis.chance.percent(70) {
+                let rest = peers.into_iter().chain([clone]).filter(|&host| host != loyal);
+                let cuts =
+                    rest.flat_map(|it| [(it, loyal), (loyal, it), (it, victim), (victim, it)]);
+                nemesis.cut(cluster, cuts.collect(), span);
+            }
+            if nemesis.chance.percent(30) {
+                nemesis.stop(cluster, loyal, Cluster::kill, span / 20);
+            }
+        });
+        self.then(apart + span, move |nemesis, cluster| {
+            nemesis.amnesia.destroy_clone(cluster, victim);
+        });
+    }
+
+    /// Two hosts swap their IP addresses, and each party's DNS catches up in its own time.
+    pub(super) fn swap_addresses(&mut self, cluster: &mut Cluster, one: HostId, span: Duration) {
+        let other = self.victim(cluster);
+        if [one, other].contains(&cluster.clone_host()) {
+            return;
+        }
+        let clients = (0..cluster.shape().clients).map(Party::Client);
+        for party in cluster.hosts().map(Party::Host).chain(clients) {
+            cluster.network.misdirect(party, one, other);
+            cluster.network.misdirect(party, other, one);
+            let late = span.mul_f64(self.chance.within(0.0..1.0));
+            self.undo(late, move |cluster| {
+                cluster.network.misdirect(party, one, one);
+                cluster.network.misdirect(party, other, other);
+            });
+        }
+    }
+}

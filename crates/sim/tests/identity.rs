@@ -1,0 +1,116 @@
+//! Volumes that are mounted late, clones, and swapped addresses.
+
+use std::time::Duration;
+
+use kore_control::GroupId;
+use kore_model::{Batch, Expect, Key, NodeId, PartitionId, Request, RequestId, Response};
+use kore_sim::{FOR_EVER, HostId, Judgement, PATIENCE, Party, Shape, TABLE, World};
+
+const A: HostId = HostId(0);
+const B: HostId = HostId(1);
+const C: HostId = HostId(2);
+const P0: GroupId = GroupId::Partition(PartitionId(0));
+const A_WHILE: Duration = Duration::from_secs(5);
+
+fn claim(world: &World, key: &'static str) -> Request {
+    let (id, key) = (world.history.next_id(), Key::new(TABLE, key));
+    let batch = Batch::new().with_id(RequestId::chosen(id.label(0), FOR_EVER));
+    Request::Batch(batch.expect(key.clone(), Expect::Absent).put(key, id.label(0)))
+}
+
+fn wins(response: Option<Response>) -> bool {
+    matches!(response, Some(Response::Verdict(Ok(_))))
+}
+
+fn commit(world: &mut World, key: &'static str) -> Judgement {
+    assert!(wins(Some(world.call(claim(world, key), PATIENCE)?)), "{key} was not committed");
+    Ok(())
+}
+
+fn members(world: &World) -> Vec<u32> {
+    world.cluster.map().nodes().map(|(node, _)| node.0).collect()
+}
+
+/// The control group has five voters, so it could admit both.
+#[test]
+fn two_nodes_that_boot_without_their_volumes_retire_nobody() -> Judgement {
+    let mut world = World::new(Shape::plain(5, 1), 0)?;
+    commit(&mut world, "before")?;
+    for host in [A, B] {
+        world.cluster.unmount(host);
+        world.cluster.start(host);
+    }
+    world.run_for(A_WHILE)?;
+    assert_eq!(members(&world), [1, 2, 3, 4, 5]);
+    world.settle()
+}
+
+/// The replacement votes when it vanishes, and B restarts with no witness, so must not wait for it.
+#[test]
+fn a_disk_that_was_replaced_takes_its_place_back() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    commit(&mut world, "before")?;
+    world.cluster.unmount(A);
+    world.cluster.start(A);
+    world.run_for(A_WHILE)?;
+    assert_eq!(members(&world), [2, 3, 4]);
+    commit(&mut world, "meanwhile")?;
+
+    world.cluster.cut_power(B);
+    world.settle()?;
+    assert_eq!(world.cluster[A].node(), Some(NodeId(1)));
+    assert_eq!(members(&world), [1, 2, 3]);
+    Ok(())
+}
+
+/// The clone is accepted by B and C. Then A and B are one side of a cut, and it and C the other.
+#[test]
+fn a_claim_has_one_winner_though_a_node_is_cloned() -> Judgement {
+    for restarts_b in [false, true] {
+        let mut world = World::new(Shape::plain(3, 1), 0)?;
+        commit(&mut world, "before")?;
+        world.cluster.pause(A);
+        let clone = world.cluster.start_clone(A);
+        for peer in [B, C] {
+            world.cluster.network.misdirect(peer, A, clone);
+        }
+        world.run_for(A_WHILE)?;
+        if restarts_b {
+            world.cluster.kill(B);
+            world.cluster.start(B);
+            world.run_for(A_WHILE)?;
+        }
+
+        world.cluster.network.misdirect(B, A, A);
+        for (one, other) in [(A, C), (B, C), (B, clone)] {
+            world.cluster.network.cut(one, other);
+        }
+        world.cluster.resume(A);
+        world.run_for(A_WHILE)?;
+        let mut winners = 0;
+        for leader in world.cluster.leaders(P0) {
+            winners += u32::from(wins(world.ask(leader, claim(&world, "claim"), A_WHILE)?));
+        }
+        assert_eq!(winners, 1);
+        world.settle()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn service_returns_once_dns_has_caught_up_with_swapped_addresses() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 3), 0)?;
+    commit(&mut world, "before")?;
+    for party in [A.into(), B.into(), C.into(), Party::Client(0)] {
+        world.cluster.network.misdirect(party, A, B);
+        world.cluster.network.misdirect(party, B, A);
+    }
+    for host in [A, B] {
+        world.cluster.kill(host);
+        world.cluster.start(host);
+    }
+    world.call(claim(&world, "meanwhile"), Duration::from_secs(3))?;
+    world.settle()?;
+    assert_eq!(members(&world), [1, 2, 3]);
+    Ok(())
+}
