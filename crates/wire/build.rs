@@ -4,6 +4,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     const PROTO: &str = "../../proto";
     println!("cargo::rerun-if-changed={PROTO}");
     let files = protox::compile(["kore/v1/kore.proto"], [PROTO])?;
+    let descriptors = std::path::Path::new(&std::env::var("OUT_DIR")?).join("descriptors.bin");
+    std::fs::write(descriptors, protox::prost::Message::encode_to_vec(&files))?;
     let builder = tonic_prost_build::configure().bytes(".").codec_path("crate::codec::Codec");
     Ok(builder.boxed(".kore.v1.Answer.response.description").compile_fds(files)?)
 }

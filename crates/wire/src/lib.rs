@@ -37,6 +37,9 @@ pub use group::{GroupCall, GroupList, GroupRequest};
 pub use page::{Page, PageRecords};
 pub use stream::{Fetch, KEEP_ALIVE, Position, Push, Role, Start, Stop, Subscription};
 
+/// All of `proto/`, as an encoded `FileDescriptorSet`, for gRPC's reflection.
+pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));
+
 /// The largest message that either side takes: the largest batch or page, with
 /// ample room for names and framing.
 pub const MESSAGE_BYTES_MAX: usize = 16 << 20;

@@ -54,8 +54,14 @@ struct Owner {
 /// Gives each request to `inner` its [`Principal`], or refuses it.
 #[derive(Clone)]
 pub struct Authenticated<S> {
-    pub node: Arc<Node>,
-    pub inner: S,
+    node: Arc<Node>,
+    inner: S,
+}
+
+impl<S> Authenticated<S> {
+    pub fn new(node: &Arc<Node>, inner: S) -> Self {
+        Self { node: node.clone(), inner }
+    }
 }
 
 impl GrpcSocket {
@@ -103,8 +109,12 @@ impl GrpcCaller {
 
 /// The right on the cluster that a method needs. One that is not listed is for admins, so a new
 /// method is never open by mistake.
-fn cluster_right(method: &str) -> Option<Right> {
-    match method {
+fn cluster_right(path: &str) -> Option<Right> {
+    // Health checks and reflection tell no more than any client needs to know.
+    if path.starts_with("/grpc.health.") || path.starts_with("/grpc.reflection.") {
+        return None;
+    }
+    match path.strip_prefix("/kore.v1.Kore/").unwrap_or_default() {
         // These check what each request names.
         "Batch" | "Get" | "EndOffset" | "Pipeline" | "Fetch" | "Tail" | "Group" | "ListGroups"
         | "Amend" => None,
@@ -144,8 +154,7 @@ where
             let principal = async {
                 let caller = head.extensions.get::<GrpcCaller>().ok_or(Invalid::Unauthenticated)?;
                 let principal = caller.log_in(&node, &head.headers).await?;
-                let method = head.uri.path().strip_prefix("/kore.v1.Kore/").unwrap_or_default();
-                if let Some(right) = cluster_right(method) {
+                if let Some(right) = cluster_right(head.uri.path()) {
                     node.authorize(&principal, Permission::cluster(right))?;
                     node.charge(&principal, 0)?;
                 }

@@ -10,6 +10,7 @@ mod feed;
 mod fetch;
 mod front;
 mod groups;
+mod grpc_health;
 mod grpc_login;
 mod http;
 mod kafka;
@@ -36,7 +37,9 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tonic::codegen::http::Response;
+use tonic::service::Routes;
 use tonic::transport::Server;
+use tonic_health::pb::health_server::HealthServer;
 use tower::util::MapResponseLayer;
 
 pub use self::admin::status;
@@ -45,6 +48,7 @@ use self::backlog::Backlog;
 use self::borrow::Silences;
 pub use self::front::{Connection, ConnectionId, Front};
 pub use self::groups::Groups;
+use self::grpc_health::HealthService;
 use self::grpc_login::{Authenticated, GrpcSocket};
 pub use self::http::HttpGateway;
 pub use self::kafka::KafkaHost;
@@ -115,8 +119,8 @@ impl Api {
         self.runtime.spawn(self.clone().mend(mend_bytes_per_second));
         let service =
             KoreServer::new(Service(self.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
-        let (node, service) =
-            (self.node.clone(), Authenticated { node: self.node.clone(), inner: service });
+        let node = self.node.clone();
+        let services = self.standard_services().add_service(Authenticated::new(&node, service));
         let (grpc, mut arrivals) = mpsc::channel::<GrpcArrival>(ARRIVALS_MAX);
         let sockets = futures::stream::poll_fn(move |cx| {
             let open = |(socket, from, login): GrpcArrival| {
@@ -127,15 +131,30 @@ impl Api {
         let backlog = self.backlog.clone();
         self.runtime.spawn(async move {
             let meter = move |response: Response<_>| response.map(|body| backlog.meter(body));
-            let server = Server::builder()
+            let mut server = Server::builder()
                 .max_concurrent_streams(STREAMS_MAX)
                 .layer(MapResponseLayer::new(meter));
             server
-                .serve_with_incoming(service, sockets)
+                .add_routes(services)
+                .serve_with_incoming(sockets)
                 .await
                 .expect("the service has no settings to fail");
         });
         Entrance { api: self, admitted: 0.into(), grpc }
+    }
+
+    /// gRPC's health checks, and reflection in both the versions that tools ask for.
+    fn standard_services(self: &Arc<Self>) -> Routes {
+        const VALID: &str = "the descriptors were made by the build";
+        let reflection = || {
+            tonic_reflection::server::Builder::configure()
+                .register_encoded_file_descriptor_set(kore_wire::DESCRIPTORS)
+                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+        };
+        let (node, health) = (&self.node, HealthServer::new(HealthService(self.clone())));
+        Routes::new(Authenticated::new(node, health))
+            .add_service(Authenticated::new(node, reflection().build_v1().expect(VALID)))
+            .add_service(Authenticated::new(node, reflection().build_v1alpha().expect(VALID)))
     }
 
     fn make_room(&self, charge: Charge) -> Result<Room, Refusal> {

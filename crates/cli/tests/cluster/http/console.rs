@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_client::{Client, Start};
+use kore_client::{Client, Start, UserChange};
 use kore_local::Options;
 use kore_model::{Add, Batch, Event, Header, Key, Retention};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::json;
 
+use super::security::{secured, user};
 use crate::support::browser::Browser;
 use crate::support::{Kore, STREAM, TABLE, committed, key, until};
 
@@ -189,4 +191,29 @@ async fn it_stays_short_with_1000_nodes_and_4096_partitions() {
     browser.screenshot("large").await;
     browser.type_into("#node-filter", "777").await;
     browser.wait_for("#nodes tr:nth-child(2)", "10.0.3.8:7420").await;
+}
+
+#[tokio::test]
+#[ignore = "it needs Chromium"]
+async fn it_is_behind_the_login_and_reads_with_its_users_rights() {
+    let kore = secured(1, &[]).await;
+    kore.client.put(key("order/1"), "paid").await.unwrap();
+    let token = user(&kore, "watcher", &["read:cluster", "read:table:orders"]).await;
+    let (browser, address) = (Browser::start().await, kore.nodes.http_address(0).unwrap());
+    // As if it had been typed into the browser's prompt.
+    let password = utf8_percent_encode(token.expose(), NON_ALPHANUMERIC);
+    browser.visit(&format!("https://watcher:{password}@{address}/")).await;
+    browser.visit(&format!("https://{address}/")).await;
+    browser.wait_for("#verdict", "Healthy").await;
+    browser.click("nav a[href='#keys']").await;
+    browser.wait_for("#key-form", TABLE).await;
+    browser.type_into("#key-form [name=key]", "order/1").await;
+    browser.click("#key-form button").await;
+    browser.wait_for("#row", "paid").await;
+    browser.screenshot("key").await;
+    browser.click("nav a[href='#events']").await;
+    browser.wait_for("#event-list", "no such stream that you may read").await;
+
+    kore.client.alter_user("watcher", UserChange::RevokeToken(token.hash().id())).await.unwrap();
+    browser.wait_for("#offline", "no answer").await;
 }

@@ -5,9 +5,18 @@ use std::net::TcpStream;
 use kore_local::{Cluster, Options};
 use kore_model::{Batch, Expect, Outcome};
 use serde_json::Value;
+use tonic::Code;
+use tonic::transport::Channel;
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
+use tonic_reflection::pb::v1::ServerReflectionRequest;
+use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
+use tonic_reflection::pb::v1::server_reflection_response::MessageResponse;
 
 use crate::support::http::Http;
-use crate::support::{Kore, key, until};
+use crate::support::{Kore, key, soon, until};
 
 #[tokio::test]
 async fn metrics_count_each_request_once_and_by_its_outcome() {
@@ -52,9 +61,17 @@ async fn a_node_without_a_majority_is_live_but_not_ready() {
     let http = kore.http(0);
     until("it is ready", async || http.get("/readyz").await.status == 200).await;
 
+    let mut health = HealthClient::new(channel(&kore).await);
+    let mut watch = health.watch(HealthCheckRequest::default()).await.unwrap().into_inner();
+    let mut wait_for = async |status| {
+        while soon(watch.message()).await.unwrap().unwrap().status() != status {}
+    };
+    wait_for(ServingStatus::Serving).await;
+
     kore.nodes.kill(1);
     kore.nodes.kill(2);
     until("it is not ready", async || http.get("/readyz").await.status == 503).await;
+    wait_for(ServingStatus::NotServing).await;
     assert_eq!(http.get("/livez").await.status, 200);
     assert!(http.metric(r#"kore_raft_groups{state="leaderless"}"#).await > 0.0);
     let reports = async || http.metric(r#"kore_problems{kind="no_majority"}"#).await > 0.0;
@@ -63,6 +80,31 @@ async fn a_node_without_a_majority_is_live_but_not_ready() {
     kore.nodes.restart(1).unwrap();
     kore.nodes.restart(2).unwrap();
     until("it is ready again", async || http.get("/readyz").await.status == 200).await;
+    wait_for(ServingStatus::Serving).await;
+}
+
+#[tokio::test]
+async fn grpc_tools_can_check_and_describe_the_service() {
+    let kore = Kore::start(1).await;
+    let mut health = HealthClient::new(channel(&kore).await);
+    let mut check = async |service: &str| {
+        let answer = health.check(HealthCheckRequest { service: service.into() }).await;
+        answer.map(|it| it.get_ref().status()).map_err(|status| status.code())
+    };
+    assert_eq!(check("kore.v1.Kore").await, Ok(ServingStatus::Serving));
+    assert_eq!(check("other").await, Err(Code::NotFound));
+
+    let symbol = MessageRequest::FileContainingSymbol("kore.v1.Kore.Batch".into());
+    let asked = ServerReflectionRequest { host: String::new(), message_request: Some(symbol) };
+    let mut reflection = ServerReflectionClient::new(channel(&kore).await);
+    let answers = reflection.server_reflection_info(futures::stream::iter([asked])).await;
+    let answer = answers.unwrap().into_inner().message().await.unwrap().unwrap().message_response;
+    assert!(matches!(answer, Some(MessageResponse::FileDescriptorResponse(_))), "{answer:?}");
+}
+
+async fn channel(kore: &Kore) -> Channel {
+    let endpoint = Channel::from_shared(format!("http://{}", kore.nodes.address(0)));
+    endpoint.unwrap().connect().await.unwrap()
 }
 
 #[tokio::test]

@@ -1,12 +1,14 @@
-//! A plain HTTP client, with a connection for each request.
+//! A plain HTTP client, which opens a connection for each request unless it is given one.
 
 use std::error::Error;
 
 use bytes::{Buf, Bytes, BytesMut};
 use http_body_util::{BodyExt, Full};
 use hyper::body::Incoming;
+use hyper::client::conn::http1::{SendRequest, handshake};
 use hyper::{HeaderMap, Request, Response};
 use hyper_util::rt::TokioIo;
+use kore_tls::Connector;
 use serde_json::Value;
 use tokio::net::TcpStream;
 
@@ -17,6 +19,7 @@ pub type Failure = Box<dyn Error + Send + Sync>;
 #[derive(Clone)]
 pub struct Http {
     address: String,
+    tls: Connector,
     headers: Vec<(String, String)>,
 }
 
@@ -34,6 +37,12 @@ pub struct Lines {
 }
 
 impl Answer {
+    pub async fn read(response: Response<Incoming>) -> Result<Self, Failure> {
+        let (head, body) = response.into_parts();
+        let text = String::from_utf8(soon(body.collect()).await?.to_bytes().into())?;
+        Ok(Self { status: head.status.as_u16(), headers: head.headers, text })
+    }
+
     /// Its body, once it is known to have this status.
     #[track_caller]
     pub fn json(&self, status: u16) -> Value {
@@ -68,14 +77,18 @@ impl Kore {
         Self::start_with(kore_local::Options { reserves_http: true, ..Self::options(nodes) }).await
     }
 
+    /// With TLS if the cluster is secured, and no token.
     pub fn http(&self, node: usize) -> Http {
-        Http::new(&self.nodes.http_address(node).expect("its HTTP ports were reserved"))
+        let http = Http::new(&self.nodes.http_address(node).expect("its HTTP ports were reserved"));
+        let ca = Some(self.nodes.ca_file()).filter(|file| file.exists());
+        Http { tls: ca.map(|ca| Connector::trusting(ca).unwrap()).unwrap_or_default(), ..http }
     }
 }
 
 impl Http {
     pub fn new(address: &str) -> Self {
-        Self { address: address.into(), headers: Vec::new() }.with("host", address)
+        Self { address: address.into(), tls: Connector::default(), headers: Vec::new() }
+            .with("host", address)
     }
 
     /// A client that sends this header too, in place of any of the same name.
@@ -109,14 +122,30 @@ impl Http {
         path: &str,
         body: Option<&Value>,
     ) -> Result<Answer, Failure> {
-        let (head, body) = self.open(method, path, body).await?.into_parts();
-        let text = String::from_utf8(soon(body.collect()).await?.to_bytes().into())?;
-        Ok(Answer { status: head.status.as_u16(), headers: head.headers, text })
+        Answer::read(self.open(method, path, body).await?).await
     }
 
     /// Returns once the answer's headers have come.
     pub async fn open(
         &self,
+        method: &str,
+        path: &str,
+        body: Option<&Value>,
+    ) -> Result<Response<Incoming>, Failure> {
+        self.request(&mut self.connect().await?, method, path, body).await
+    }
+
+    pub async fn connect(&self) -> Result<SendRequest<Full<Bytes>>, Failure> {
+        let socket = TcpStream::connect(&self.address).await?;
+        let socket = self.tls.handshake(socket, &self.address).await?;
+        let (sender, connection) = handshake(TokioIo::new(socket)).await?;
+        tokio::spawn(connection);
+        Ok(sender)
+    }
+
+    pub async fn request(
+        &self,
+        sender: &mut SendRequest<Full<Bytes>>,
         method: &str,
         path: &str,
         body: Option<&Value>,
@@ -129,9 +158,7 @@ impl Http {
             request = request.header("content-type", "application/json");
         }
         let body = Bytes::from(body.map(Value::to_string).unwrap_or_default());
-        let socket = TokioIo::new(TcpStream::connect(&self.address).await?);
-        let (mut sender, connection) = hyper::client::conn::http1::handshake(socket).await?;
-        tokio::spawn(connection);
+        sender.ready().await?;
         Ok(soon(sender.send_request(request.body(Full::new(body))?)).await?)
     }
 

@@ -31,6 +31,7 @@ use tokio::sync::Semaphore;
 
 use self::console::ConsoleCache;
 use self::failure::HttpError;
+pub use self::probes::readiness;
 use super::Api;
 use crate::Error;
 use crate::args::Options;

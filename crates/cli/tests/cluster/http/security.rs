@@ -1,0 +1,235 @@
+//! On a secured node, every route is behind TLS, the login and its rights.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::client::conn::http2;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use kore_client::{Grant, Quotas, Start, Token, UserChange};
+use kore_local::Options;
+use kore_model::Event;
+use kore_tls::Connector;
+use serde_json::{Value, json};
+use tokio::net::TcpStream;
+use tonic::Code;
+
+use crate::support::http::{Answer, Http};
+use crate::support::{Kore, STREAM, TABLE, key, until};
+
+const OPENAPI: &str = include_str!("../../../../../proto/openapi.yaml");
+
+/// They need `read:cluster`.
+const CLUSTER_ROUTES: [&str; 13] = [
+    "/",
+    "/console/browse.js",
+    "/console/chart.js",
+    "/console/dom.js",
+    "/console/icon.svg",
+    "/console/main.js",
+    "/console/overview",
+    "/console/overview.js",
+    "/console/style.css",
+    "/livez",
+    "/metrics",
+    "/openapi.yaml",
+    "/readyz",
+];
+/// They need a right on what they name.
+const DATA_ROUTES: [&str; 4] = [
+    "/v1/batch",
+    "/v1/tables/{table}/keys/{key}",
+    "/v1/streams/{stream}/partitions/{partition}/events",
+    "/v1/streams/{stream}/tail",
+];
+/// They show only what the caller may read.
+const LISTS: [&str; 2] = ["/v1/tables", "/v1/streams"];
+
+pub async fn secured(nodes: usize, flags: &[&str]) -> Kore {
+    let flags = flags.iter().map(|&flag| flag.into()).collect();
+    Kore::start_with(Options { secure: true, reserves_http: true, flags, ..Kore::options(nodes) })
+        .await
+}
+
+pub async fn user(kore: &Kore, name: &str, grants: &[&str]) -> Token {
+    let grants = grants.iter().flat_map(|grant| Grant::parse(grant).unwrap());
+    kore.client.create_user(name, grants, Quotas::default()).await.unwrap().0
+}
+
+fn bearer(http: &Http, token: &Token) -> Http {
+    http.with("authorization", &format!("Bearer {}", token.expose()))
+}
+
+fn payment(order: &str) -> Value {
+    json!({ "parts": [
+        { "put": { "table": TABLE, "key": order, "value": "paid" } },
+        { "append": { "stream": STREAM, "partition": 0, "value": order } },
+    ] })
+}
+
+async fn status(http: &Http, route: &str) -> u16 {
+    let path = route.replace("{table}", TABLE).replace("{stream}", STREAM);
+    let path = path.replace("{key}", "present").replace("{partition}", "0");
+    let opened = match route {
+        "/v1/batch" => http.open("POST", "/v1/batch?timeout=55s", Some(&payment("tried"))).await,
+        _ => http.open("GET", &path, None).await,
+    };
+    opened.unwrap().status().as_u16()
+}
+
+#[tokio::test]
+async fn every_route_refuses_missing_wrong_and_revoked_tokens_and_missing_rights() {
+    let routes = [&CLUSTER_ROUTES[..], &DATA_ROUTES, &LISTS].concat();
+    let documented = OPENAPI.lines().filter_map(|line| line.strip_prefix("  ")?.strip_suffix(':'));
+    for route in documented.filter(|it| it.starts_with('/')) {
+        assert!(routes.contains(&route), "{route} is not tested");
+    }
+    let kore = secured(1, &[]).await;
+    kore.client.put(key("present"), "yes").await.unwrap();
+    let all = ["read:cluster", "read,write:table:*", "read,write:stream:*"];
+    let (good, gone) = (user(&kore, "good", &all).await, user(&kore, "gone", &all).await);
+    let elsewhere = user(&kore, "elsewhere", &["admin:table:other", "admin:stream:other"]).await;
+    let anonymous = kore.http(0);
+    assert_eq!(status(&bearer(&anonymous, &gone), "/metrics").await, 200);
+    kore.client.alter_user("gone", UserChange::RevokeToken(gone.hash().id())).await.unwrap();
+
+    let wrong = Token::new("good", rand::random());
+    let no_colon =
+        anonymous.with("authorization", &format!("Basic {}", BASE64_STANDARD.encode("good")));
+    for caller in
+        [anonymous.clone(), no_colon, bearer(&anonymous, &wrong), bearer(&anonymous, &gone)]
+    {
+        let asked = routes.iter().chain(&["/no/such/route"]).map(async |route| {
+            assert_eq!(status(&caller, route).await, 401, "{route}");
+        });
+        futures::future::join_all(asked).await;
+    }
+    let elsewhere = bearer(&anonymous, &elsewhere);
+    for route in CLUSTER_ROUTES.iter().chain(&DATA_ROUTES) {
+        assert_eq!(status(&elsewhere, route).await, 403, "{route}");
+    }
+    assert_eq!(elsewhere.get("/v1/streams/unknown/tail").await.status, 403);
+    assert_eq!(elsewhere.get("/v1/tables").await.json(200), json!({ "tables": [] }));
+    assert_eq!(elsewhere.get("/v1/streams").await.json(200), json!({ "streams": [] }));
+    let half = bearer(&anonymous, &user(&kore, "half", &["write:table:*"]).await);
+    assert_eq!(status(&half, "/v1/batch").await, 403);
+    let unencrypted = bearer(&Http::new(&kore.nodes.http_address(0).unwrap()), &good);
+    assert!(unencrypted.send("POST", "/v1/batch", Some(&payment("tried"))).await.is_err());
+    assert_eq!(kore.value(&key("tried")).await, None);
+    assert!(kore.values(0).await.is_empty());
+
+    let login = format!("Basic {}", BASE64_STANDARD.encode(format!("anyone:{}", good.expose())));
+    for caller in [bearer(&anonymous, &good), anonymous.with("authorization", &login)] {
+        for route in &routes {
+            assert_eq!(status(&caller, route).await, 200, "{route}");
+        }
+    }
+    let refusals = kore.nodes.data_dir(0).join("audit/refusals.log");
+    let is_audited = async || {
+        std::fs::read_to_string(&refusals).unwrap_or_default().contains(r#""protocol":"http""#)
+    };
+    until("the refusals are in the audit log", is_audited).await;
+}
+
+#[tokio::test]
+async fn a_revoked_token_ends_its_tail_and_its_open_connection() {
+    let kore = secured(1, &[]).await;
+    let token = user(&kore, "reader", &["read:stream:*"]).await;
+    let http = bearer(&kore.http(0), &token);
+    let mut tail = http.lines(&format!("/v1/streams/{STREAM}/tail?partitions=0")).await.unwrap();
+    assert_eq!(tail.next().await.unwrap()["type"], "start");
+    let mut connection = http.connect().await.unwrap();
+    let mut list = async |http: &Http| {
+        let response = http.request(&mut connection, "GET", "/v1/streams", None).await?;
+        Answer::read(response).await.map(|answer| answer.status)
+    };
+    assert_eq!(list(&http).await.unwrap(), 200);
+    // A proxy sends many callers' requests on one connection.
+    assert_eq!(list(&kore.http(0)).await.unwrap(), 401);
+    assert_eq!(list(&http).await.unwrap(), 200);
+
+    kore.client.alter_user("reader", UserChange::RevokeToken(token.hash().id())).await.unwrap();
+    kore.client.append(STREAM, Event::new(kore.key_on(0, "m").bytes, "secret")).await.unwrap();
+    assert_ne!(list(&http).await.ok(), Some(200));
+    while let Some(line) = tail.next().await {
+        assert_eq!(line["reason"], "unauthenticated", "{line}");
+    }
+}
+
+#[tokio::test]
+async fn an_idempotency_key_is_private_to_its_user_on_every_node() {
+    let kore = secured(3, &[]).await;
+    let grants = ["write:table:*", "write:stream:*"];
+    let (alice, bob) = (user(&kore, "alice", &grants).await, user(&kore, "bob", &grants).await);
+    let pay = async |node, token, order| {
+        let http = bearer(&kore.http(node), token).with("idempotency-key", "pay-1");
+        http.batch(&payment(order)).await.json(200)
+    };
+    let first = pay(0, &alice, "alice's").await;
+    assert_eq!(first["request_id"], "pay-1");
+    pay(1, &bob, "bob's").await;
+    for node in 0..3 {
+        assert_eq!(pay(node, &alice, "alice's").await, first);
+    }
+    assert_eq!(kore.values(0).await, ["alice's", "bob's"]);
+}
+
+#[tokio::test]
+async fn the_console_shows_only_the_keys_and_groups_that_its_user_may_read() {
+    let kore = secured(3, &[]).await;
+    kore.client.reset_group("ledger", STREAM, Start::OLDEST).await.unwrap();
+    let watcher = bearer(&kore.http(0), &user(&kore, "watcher", &["read:cluster"]).await);
+    let grants = ["read:cluster", "read:table:orders", "read:group:ledger"];
+    let owner = bearer(&kore.http(0), &user(&kore, "owner", &grants).await);
+    until("the owner sees both", async || {
+        kore.value(&key("secret")).await;
+        let hidden = watcher.get("/console/overview").await.text;
+        assert!(!hidden.contains("secret") && !hidden.contains("ledger"), "{hidden}");
+        let shown = owner.get("/console/overview").await.text;
+        shown.contains("secret") && shown.contains("ledger")
+    })
+    .await;
+    let hidden = watcher.get("/console/overview").await.json(200);
+    assert_eq!((&hidden["hot_keys"], &hidden["groups"]), (&json!([]), &json!([])));
+    assert!(!watcher.get("/metrics").await.text.contains("secret"));
+}
+
+#[tokio::test]
+async fn open_probes_open_nothing_else() {
+    let kore = secured(1, &["--open-probes"]).await;
+    for route in [&CLUSTER_ROUTES[..], &DATA_ROUTES, &LISTS, &["/livez/../metrics"]].concat() {
+        let expected = if ["/livez", "/readyz"].contains(&route) { 200 } else { 401 };
+        assert_eq!(status(&kore.http(0), route).await, expected, "{route}");
+    }
+}
+
+#[tokio::test]
+async fn grpc_health_and_reflection_need_a_token_and_activity_needs_an_admin() {
+    let kore = secured(1, &[]).await;
+    let (address, tls) =
+        (kore.nodes.address(0), Connector::trusting(kore.nodes.ca_file()).unwrap());
+    let socket = tls.handshake(TcpStream::connect(address).await.unwrap(), address).await.unwrap();
+    let opening = http2::handshake(TokioExecutor::new(), TokioIo::new(socket));
+    let (mut sender, connection) = opening.await.unwrap();
+    tokio::spawn(connection);
+    // The status of a call with one empty message, unless that got past the login.
+    let mut refusal = async |method: &str, token: &str| {
+        let request = hyper::Request::post(format!("https://{address}/{method}"))
+            .header("content-type", "application/grpc")
+            .header("authorization", format!("Bearer {token}"));
+        let request = request.body(Full::new(Bytes::from_static(&[0; 5]))).unwrap();
+        let response = sender.send_request(request).await.unwrap();
+        response.headers().get("grpc-status").map(|code| Code::from_bytes(code.as_bytes()))
+    };
+    let token = user(&kore, "watcher", &["read:cluster"]).await;
+    for method in [
+        "grpc.health.v1.Health/Check",
+        "grpc.health.v1.Health/Watch",
+        "grpc.reflection.v1.ServerReflection/ServerReflectionInfo",
+        "grpc.reflection.v1alpha.ServerReflection/ServerReflectionInfo",
+    ] {
+        assert_eq!(refusal(method, token.expose()).await, None, "{method}");
+        assert_eq!(refusal(method, "").await, Some(Code::Unauthenticated), "{method}");
+    }
+    let activity = refusal("kore.v1.Kore/NodeActivity", token.expose()).await;
+    assert_eq!(activity, Some(Code::PermissionDenied));
+}

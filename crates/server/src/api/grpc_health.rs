@@ -1,0 +1,64 @@
+//! gRPC's standard health service. It says what `/readyz` does.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
+use kore_wire::pb::kore_server::SERVICE_NAME;
+use tonic::{Request, Response, Status};
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_server::Health;
+use tonic_health::pb::{HealthCheckRequest, HealthCheckResponse};
+
+use super::Api;
+use super::http::readiness;
+
+/// Well within the time for which a stopping node goes on answering.
+const WATCH_EVERY: Duration = Duration::from_millis(250);
+
+pub struct HealthService(pub Arc<Api>);
+
+fn status(api: &Arc<Api>, service: &str) -> ServingStatus {
+    match service {
+        "" | SERVICE_NAME if readiness(Some(api)).is_ok() => ServingStatus::Serving,
+        "" | SERVICE_NAME => ServingStatus::NotServing,
+        _ => ServingStatus::ServiceUnknown,
+    }
+}
+
+#[tonic::async_trait]
+impl Health for HealthService {
+    type WatchStream = BoxStream<'static, Result<HealthCheckResponse, Status>>;
+
+    async fn check(
+        &self,
+        request: Request<HealthCheckRequest>,
+    ) -> Result<Response<HealthCheckResponse>, Status> {
+        match status(&self.0, &request.get_ref().service) {
+            ServingStatus::ServiceUnknown => Err(Status::not_found("there is no such service")),
+            status => Ok(Response::new(HealthCheckResponse { status: status.into() })),
+        }
+    }
+
+    /// A watch counts as a subscription, which bounds how many there are.
+    async fn watch(
+        &self,
+        request: Request<HealthCheckRequest>,
+    ) -> Result<Response<Self::WatchStream>, Status> {
+        let permit = self.0.subscriptions.clone().try_acquire_owned();
+        let permit = permit.map_err(|_| Status::resource_exhausted("too many subscriptions"))?;
+        let watch = (self.0.clone(), request.into_inner().service, permit);
+        let changes = stream::unfold((watch, None), async |(watch, told)| {
+            loop {
+                let status = status(&watch.0, &watch.1);
+                if Some(status) != told {
+                    let response = HealthCheckResponse { status: status.into() };
+                    return Some((Ok(response), (watch, Some(status))));
+                }
+                tokio::time::sleep(WATCH_EVERY).await;
+            }
+        });
+        Ok(Response::new(changes.boxed()))
+    }
+}
