@@ -10,7 +10,7 @@ use kore_model::{Doubt, Instant, NodeId, PartitionId, Refusal, Response, Timesta
 use kore_partition::{Attempt, IdShare, Priority, Ruling, Unordered, Vote, rare};
 
 use crate::run::{Next, Run, answer_to};
-use crate::{Context, Plan};
+use crate::{Action, Context, Plan};
 
 /// About 100 ms of the hottest partition that we expect. Beyond either, batches are refused.
 const RUNS_MAX: usize = 8192;
@@ -77,8 +77,7 @@ impl<C> Coordinator<C> {
         if (self.runs.len() >= RUNS_MAX / 2 || self.bytes >= BYTES_MAX / 2)
             && let Some(silent) = plan.away.iter().find(|it| self.silent.contains(&it.partition))
         {
-            let refusal = Refusal::Unavailable { partition: Some(silent.partition) };
-            return cx.reply(caller, Response::Refused(refusal));
+            return cx.actions.push(Action::Refuse { caller, late: silent.partition });
         }
         self.bytes += plan.bytes;
         let first = self.next_attempt(cx);

@@ -50,6 +50,12 @@ pub enum Action<C> {
         caller: C,
         response: Response,
     },
+    /// Refuse the batch: home is short of room, and the votes of `late` are overdue. Only the node
+    /// can tell whether that partition is down or merely busy.
+    Refuse {
+        caller: C,
+        late: PartitionId,
+    },
 }
 
 /// What a leader may look at, and where it puts what it wants done.

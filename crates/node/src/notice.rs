@@ -13,7 +13,7 @@ pub struct Notice(pub(crate) News);
 
 #[derive(Clone, Debug)]
 pub(crate) enum News {
-    /// From the steward, as are all but the last three.
+    /// From the steward, as are all but the last four.
     Map(Arc<ClusterMap>),
     Clock(Clocks),
     /// The peer's process is known not to be running.
@@ -32,6 +32,8 @@ pub(crate) enum News {
     Cramped(NodeId, Option<Resource>),
     /// From a shard to all: the partition has a new leader.
     Elected(PartitionId, NodeId),
+    /// From a shard to all: its replica of the partition knows of no leader, or is gone.
+    Leaderless(PartitionId),
     /// To the shard that ceded it.
     Adopted(PartitionId),
     /// To the steward: by this map, every replica of the shard is past its probation.

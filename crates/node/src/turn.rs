@@ -94,7 +94,11 @@ impl Setting {
             News::Unaware(witnesses) => self.unaware.clone_from(witnesses),
             News::Cramped(node, Some(resource)) => _ = self.cramped.insert(*node, *resource),
             News::Cramped(node, None) => _ = self.cramped.remove(node),
-            News::Adopted(_) | News::Down(_) | News::Elected(..) | News::Proven { .. } => {}
+            News::Adopted(_)
+            | News::Down(_)
+            | News::Elected(..)
+            | News::Leaderless(_)
+            | News::Proven { .. } => {}
         }
     }
 }

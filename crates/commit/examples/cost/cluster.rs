@@ -148,6 +148,7 @@ impl Cluster {
                     let mail = &mut self.mail[usize::from(to != self.hot)];
                     postcard::to_io(&(from, to, &message), mail).expect("memory has no limit");
                 }
+                Action::Refuse { late, .. } => panic!("the votes of {late} are late"),
                 Action::Reply { response, .. } => {
                     assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
                 }

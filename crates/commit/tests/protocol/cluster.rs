@@ -146,6 +146,10 @@ impl Cluster {
                 Action::Send { to, message, .. } => {
                     self.news.push(News::Sent(Letter { from, to, message }));
                 }
+                Action::Refuse { caller, late } => {
+                    let refusal = kore_model::Refusal::Unavailable { partition: Some(late) };
+                    self.news.push(News::Replied(caller, Response::Refused(refusal)));
+                }
                 Action::Reply { caller, response } => {
                     self.news.push(News::Replied(caller, response));
                 }

@@ -389,6 +389,8 @@ impl Replica {
             if let Some((partition, leader)) = self.group.partition().zip(leader) {
                 self.handover.conclude();
                 turn.tell_shards(&News::Elected(partition, leader));
+            } else if let Some(partition) = self.group.partition() {
+                turn.tell_shards(&News::Leaderless(partition));
             }
         }
     }

@@ -254,6 +254,7 @@ impl Shard {
                 self.routes.learn(partition, leader, turn.now.instant);
                 self.moved.insert(partition);
             }
+            News::Leaderless(partition) => self.routes.note_leaderless(partition),
             News::Adopted(partition) => _ = self.ceded.remove(&partition),
             // Every host is stirred at its next Raft tick, and acts on these then.
             News::Clock(_)
@@ -331,6 +332,7 @@ impl Shard {
         }
         turn.node.wal.append(id.into(), &Record::Discard);
         turn.effects.push(Effect::Discard { partition: id });
+        turn.tell_shards(&News::Leaderless(id));
         turn.effects.push(Effect::Leader { group: id.into(), leader: None, term: 0 });
     }
 

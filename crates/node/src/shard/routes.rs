@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use hashbrown::HashMap;
 use hashbrown::hash_map::Entry;
+use hashbrown::{HashMap, HashSet};
 use kore_model::{Instant, NodeId, PartitionId};
 use rand::seq::IndexedRandom;
 
@@ -15,12 +15,16 @@ use crate::turn::Turn;
 
 /// A guess that is younger than this is kept, however many letters go unanswered.
 const GRACE: Duration = Duration::from_millis(100);
+/// A leader that has lost its majority finds out in about this long, and falls silent.
+const HEARD_LATELY: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
 pub(super) struct Routes {
     routes: HashMap<PartitionId, Route>,
     /// When each peer was last found to have stopped.
     down: HashMap<NodeId, Instant>,
+    /// The partitions whose replicas on this node have a leader.
+    led: HashSet<PartitionId>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +60,17 @@ impl Routes {
 
     pub fn learn(&mut self, partition: PartitionId, leader: NodeId, now: Instant) {
         self.routes.insert(partition, Route::new(leader, now));
+        self.led.insert(partition);
+    }
+
+    pub fn note_leaderless(&mut self, partition: PartitionId) {
+        self.led.remove(&partition);
+    }
+
+    /// Whether the partition is known to have a leader, however far behind that may be.
+    pub fn is_led(&self, partition: PartitionId, now: Instant) -> bool {
+        let heard = self.routes.get(&partition).and_then(|route| route.heard);
+        self.led.contains(&partition) || heard.is_some_and(|heard| now - heard < HEARD_LATELY)
     }
 
     pub fn lose(&mut self, peer: NodeId, now: Instant) {

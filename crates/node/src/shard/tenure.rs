@@ -206,6 +206,13 @@ fn carry_out(
                 turn.send(node, to.into(), Body::Commit(letter));
             }
         }
+        Action::Refuse { caller: Asker::Batch(caller) | Asker::Get(caller), late } => {
+            let is_led = routes.is_led(late, turn.now.instant);
+            turn.refuse(
+                caller,
+                if is_led { BUSY } else { Refusal::Unavailable { partition: Some(late) } },
+            );
+        }
         Action::Reply { caller: Asker::Batch(caller), response } => turn.reply(caller, response),
         Action::Reply { caller: Asker::Get(caller), response } => {
             let response = match response {
