@@ -4,12 +4,12 @@
 
 use std::collections::BTreeMap;
 
-use kore_model::{PartitionId, Refusal};
+use kore_model::{Name, PartitionId, Refusal};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::office::{Business, Context, Office, Ousted};
-use crate::{Caller, Chore, Effect, Input, Outlook, limits};
+use crate::{Caller, Chore, Effect, Input, Outlook, Request, footprint, limits};
 
 #[derive(Debug)]
 pub struct Coordinator {
@@ -21,11 +21,19 @@ pub struct Coordinator {
 struct Offices {
     open: BTreeMap<PartitionId, Office>,
     last_number: u64,
+    /// For all the groups together.
+    bytes_max: Option<usize>,
 }
 
 impl Coordinator {
     pub fn new(seed: u64) -> Self {
         Self { offices: Offices::default(), rng: ChaCha8Rng::seed_from_u64(seed) }
+    }
+
+    /// Members that would take its groups beyond this much memory are refused as busy.
+    pub fn with_bytes_max(mut self, bytes: usize) -> Self {
+        self.offices.bytes_max = Some(bytes);
+        self
     }
 
     /// Whether it has no use for ticks.
@@ -82,11 +90,24 @@ impl Offices {
             Ok(term) => term,
             Err(refusal) => return cx.effects.push(Effect::Reply(caller, Err(refusal.into()))),
         };
+        if let Business::Ask(group, request) = &business
+            && !self.has_room(partition, group, request)
+        {
+            return cx.effects.push(Effect::Reply(caller, Err(limits::BUSY)));
+        }
         let office = self.open.entry(partition).or_insert_with(|| {
             self.last_number += 1;
             Office::open(partition, term, self.last_number, cx)
         });
         office.serve(caller, business, cx);
+    }
+
+    fn has_room(&self, partition: PartitionId, group: &Name, request: &Request) -> bool {
+        let group = self.open.get(&partition).and_then(|office| office.group(group));
+        let growth = footprint::growth(group, request);
+        let Some(bytes_max) = self.bytes_max.filter(|_| growth > 0) else { return true };
+        let bytes: usize = self.open.values().map(Office::bytes).sum();
+        bytes + growth <= footprint::ceiling(group, growth, bytes_max)
     }
 
     /// Closes an office whose term is over, and returns the term that this node leads in now.

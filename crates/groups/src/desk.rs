@@ -16,7 +16,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::group::{Group, Members};
 use crate::streams::{LaneId, Streams};
 use crate::turn::{Turn, Upshot};
-use crate::{Answer, Caller, Denial, Lane, Reply, Request, TICK, limits};
+use crate::{Answer, Caller, Denial, Lane, Reply, Request, TICK, footprint, limits};
 
 /// For how long replies wait for a batch that does not get through.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -31,6 +31,8 @@ pub struct Desk {
     /// Which of its partition's rows for groups is this one's.
     pub slot: u32,
     group: Group,
+    /// The group's footprint at its last change.
+    pub bytes: usize,
     /// It does not before its first change, or after it has been deleted.
     exists: bool,
     /// As of the last batch.
@@ -74,7 +76,7 @@ impl Desk {
     pub fn new(slot: u32, name: Name) -> Self {
         let (claims, streams, idle, unsaved, saving, ready) = Default::default();
         let group = Group { name, ..Group::default() };
-        Self { slot, group, exists: false, claims, streams, idle, unsaved, saving, ready }
+        Self { slot, group, bytes: 0, exists: false, claims, streams, idle, unsaved, saving, ready }
     }
 
     /// Every member's session begins afresh.
@@ -82,7 +84,11 @@ impl Desk {
         let group: Group = postcard::from_bytes(row).expect("a coordinator wrote it");
         let (name, claims, streams) =
             (group.name.clone(), claims(&group), group.estate.streams.clone());
-        (name.clone(), Self { group, exists: true, claims, streams, ..Self::new(slot, name) })
+        let bytes = footprint::of_group(&group);
+        (
+            name.clone(),
+            Self { group, bytes, exists: true, claims, streams, ..Self::new(slot, name) },
+        )
     }
 
     pub fn key(slot: u32) -> Key {
@@ -204,6 +210,9 @@ impl Desk {
     }
 
     fn note(&mut self, Upshot { is_changed, positions, replies }: Upshot) {
+        if is_changed {
+            self.bytes = footprint::of_group(&self.group);
+        }
         let unsaved = &mut self.unsaved;
         unsaved.is_changed |= is_changed;
         unsaved.note_bytes +=

@@ -20,6 +20,7 @@ mod answer;
 mod classic;
 mod coordinator;
 mod desk;
+mod footprint;
 mod group;
 mod io;
 mod limits;

@@ -19,7 +19,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::desk::Desk;
 use crate::group::Group;
 use crate::io::Purpose;
-use crate::{Answer, Caller, Chore, Denial, Effect, Reply, Request, limits};
+use crate::{Answer, Caller, Chore, Denial, Effect, Reply, Request, footprint, limits};
 
 #[derive(Debug)]
 pub struct Office {
@@ -29,6 +29,7 @@ pub struct Office {
     /// `None` until it has opened.
     seal: Option<Version>,
     early: Vec<(Caller, Business)>,
+    early_bytes: usize,
     desks: BTreeMap<Name, Desk>,
     unanswered: BTreeSet<Caller>,
 }
@@ -59,7 +60,8 @@ fn slots(map: &ClusterMap) -> std::ops::Range<u32> {
 impl Office {
     pub fn open(partition: PartitionId, term: u64, number: u64, cx: &mut Context) -> Self {
         let (early, desks, unanswered) = Default::default();
-        let office = Self { term, number, partition, seal: None, early, desks, unanswered };
+        let office =
+            Self { term, number, partition, seal: None, early, early_bytes: 0, desks, unanswered };
         let batch = slots(cx.map).map(Desk::key).fold(Batch::new(), Batch::read);
         office.run(Purpose::TakeOver, batch.put(seal(), ""), cx);
         office
@@ -71,8 +73,20 @@ impl Office {
         effects.extend(early.chain(begun).map(|(caller, why)| Effect::Reply(caller, Err(why))));
     }
 
+    pub fn group(&self, name: &Name) -> Option<&Group> {
+        self.desks.get(name)?.group()
+    }
+
+    /// About the memory that its groups take, with the requests that wait for it to open.
+    pub fn bytes(&self) -> usize {
+        self.early_bytes + self.desks.values().map(|desk| desk.bytes).sum::<usize>()
+    }
+
     pub fn serve(&mut self, caller: Caller, business: Business, cx: &mut Context) {
         if self.seal.is_none() {
+            if let Business::Ask(_, request) = &business {
+                self.early_bytes += footprint::growth(None, request);
+            }
             return self.early.push((caller, business));
         }
         self.unanswered.insert(caller);
@@ -153,7 +167,7 @@ impl Office {
 
     fn take_over(&mut self, receipt: Receipt, cx: &mut Context) {
         let [Written::Version(seal)] = receipt.writes[..] else { panic!("it wrote only the seal") };
-        self.seal = Some(seal);
+        (self.seal, self.early_bytes) = (Some(seal), 0);
         let rows = (0..).zip(receipt.reads);
         self.desks.extend(rows.filter_map(|(slot, row)| Some(Desk::load(slot, &row?.value))));
         for (caller, business) in take(&mut self.early) {

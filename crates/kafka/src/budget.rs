@@ -1,7 +1,8 @@
-//! Bounds the memory that clients can make a node hold.
+//! Bounds the memory of fetch sessions. They last as long as their connections, so unlike requests
+//! and responses they are never evicted.
 //!
 //! Small things are not counted, and large ones may take only the first half of a budget. So
-//! however greedy some connections are, heartbeats get through, and so do requests of usual sizes.
+//! however greedy some connections are, sessions of usual sizes can still be opened.
 
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::failure::Hangup;
 
 pub const SMALL_BYTES: usize = 64 << 10;
-/// Twice what clients allow themselves for a record batch.
+/// Several thousand partitions.
 const USUAL_BYTES: usize = 2 << 20;
 
 pub struct Budget {

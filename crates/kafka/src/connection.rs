@@ -11,11 +11,11 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::ProduceRequest;
+use kore_budget::{Claim, Evictor};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{JoinError, JoinHandle};
 use tracing::{debug, warn};
 
-use crate::budget::Claim;
 use crate::failure::Hangup;
 use crate::fetch::Session;
 use crate::frame::Frames;
@@ -26,6 +26,9 @@ use crate::{Broker, Host};
 
 /// Beyond this, the connection is not read.
 const PRODUCING_MAX: usize = 256;
+/// A connection may have this many small requests under way that do not count against the budget.
+const UNCOUNTED_MAX: usize = 8;
+const SMALL_BYTES: usize = 16 << 10;
 
 /// `None` if the producer wants no answer. A response counts as its request did until it is sent.
 type Produced = Result<Option<(Response, Claim)>, Hangup>;
@@ -34,6 +37,8 @@ struct Connection<H: Host, W> {
     broker: Arc<Broker<H>>,
     caller: IpAddr,
     outgoing: W,
+    /// For the response that is being sent.
+    unsent: Claim,
     /// Each is a task, so that it lets go of what others need though its client stops reading.
     producing: FuturesOrdered<JoinHandle<Produced>>,
     relays: Relays,
@@ -48,10 +53,28 @@ impl<H: Host> Broker<H> {
         outgoing: impl AsyncWrite + Unpin,
         caller: SocketAddr,
     ) {
+        let Some(_slot) = self.memory.connection_slot() else {
+            return debug!(%caller, "turned away a Kafka connection, as there are too many");
+        };
+        let evictor = Evictor::default();
+        let frames = Frames::new(incoming, self.memory.requests.claim(&evictor));
+        let unsent = self.memory.responses.claim(&evictor);
         let (producing, relays, session) = Default::default();
-        let connection =
-            Connection { broker: self, caller: caller.ip(), outgoing, producing, relays, session };
-        match connection.run(Frames::new(incoming)).await {
+        let connection = Connection {
+            broker: self,
+            caller: caller.ip(),
+            outgoing,
+            unsent,
+            producing,
+            relays,
+            session,
+        };
+        let served = tokio::select! {
+            biased;
+            why = evictor.evicted() => Err(why.into()),
+            served = connection.run(frames) => served,
+        };
+        match served {
             Ok(()) => {}
             Err(Hangup::Io(error)) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
                 debug!(%caller, %error, "lost a Kafka connection");
@@ -67,10 +90,13 @@ impl<H: Host, W: AsyncWrite + Unpin> Connection<H, W> {
             let has_room = self.producing.len() < PRODUCING_MAX;
             tokio::select! {
                 Some(produced) = self.producing.next() => self.acknowledge(produced).await?,
-                frame = frames.next(&self.broker.requests), if has_room => {
+                frame = frames.next(), if has_room => {
                     let Some((frame, mut claim)) = frame? else { return self.drain().await };
                     let request = Request::decode(frame)?;
-                    self.broker.requests.raise(&mut claim, request.bytes)?;
+                    let bytes = request.bytes.max(claim.bytes());
+                    if bytes > SMALL_BYTES || self.producing.len() >= UNCOUNTED_MAX {
+                        claim.set(bytes)?;
+                    }
                     self.handle(request, claim).await?;
                 }
             }
@@ -113,7 +139,7 @@ impl<H: Host, W: AsyncWrite + Unpin> Connection<H, W> {
             }
             Body::DeleteGroups(it) => Response::new(head, &broker.delete_groups(it).await),
         };
-        response?.send(&mut self.outgoing, &broker.responses).await
+        response?.send(&mut self.outgoing, &mut self.unsent).await
     }
 
     async fn produce(
@@ -144,7 +170,7 @@ impl<H: Host, W: AsyncWrite + Unpin> Connection<H, W> {
         let Some((response, _claim)) = produced.expect("a panic ends the process")? else {
             return Ok(());
         };
-        response.send(&mut self.outgoing, &self.broker.responses).await
+        response.send(&mut self.outgoing, &mut self.unsent).await
     }
 
     async fn drain(&mut self) -> Result<(), Hangup> {

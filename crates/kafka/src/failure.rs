@@ -18,12 +18,18 @@ pub enum Hangup {
     Unsupported { key: i16, version: i16 },
     #[error("a message is malformed, or has too many parts: {0}")]
     Codec(#[from] anyhow::Error),
-    #[error("Kafka's clients are taking too much of this node's memory")]
+    #[error("it stalled, or clients are taking too much of this node's memory")]
     NoRoom,
     #[error("the client stalled in the middle of a message")]
     Stalled,
     #[error("a producer that wants no answers was refused")]
     Unheard,
+}
+
+impl From<kore_budget::NoRoom> for Hangup {
+    fn from(_: kore_budget::NoRoom) -> Self {
+        Self::NoRoom
+    }
 }
 
 /// What a client is told. It retries or gives up by the code alone.

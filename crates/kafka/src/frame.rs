@@ -6,10 +6,10 @@ use std::io::ErrorKind::UnexpectedEof;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use kore_budget::Claim;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, timeout_at};
 
-use crate::budget::{Budget, Claim};
 use crate::failure::Hangup;
 
 /// As in Kafka, since some clients count on it.
@@ -28,19 +28,22 @@ pub struct Frames<R> {
 }
 
 impl<R: AsyncRead + Unpin> Frames<R> {
-    pub fn new(socket: R) -> Self {
-        Self { socket, buffer: BytesMut::new(), claim: Claim::default(), deadline: None }
+    pub fn new(socket: R, claim: Claim) -> Self {
+        Self { socket, buffer: BytesMut::new(), claim, deadline: None }
     }
 
     /// `None` once the client has sent its last. Dropping the future loses nothing.
-    pub async fn next(&mut self, budget: &Budget) -> Result<Option<(Bytes, Claim)>, Hangup> {
+    pub async fn next(&mut self) -> Result<Option<(Bytes, Claim)>, Hangup> {
         loop {
             let whole = self.whole_len()?;
             if let Some(whole) = whole.filter(|&whole| whole <= self.buffer.len()) {
                 return Ok(Some(self.take(whole)));
             }
             if self.buffer.len() == self.buffer.capacity() {
-                self.grow(whole.unwrap_or(0), budget)?;
+                self.grow(whole.unwrap_or(0));
+            }
+            if self.buffer.capacity() > BUFFER_BYTES {
+                self.claim.receive(self.buffer.capacity(), self.buffer.len())?;
             }
             let has_begun = !self.buffer.is_empty();
             let read = self.socket.read_buf(&mut self.buffer);
@@ -66,13 +69,11 @@ impl<R: AsyncRead + Unpin> Frames<R> {
     }
 
     /// A large frame gets a buffer of its own, which goes when the frame does.
-    fn grow(&mut self, whole: usize, budget: &Budget) -> Result<(), Hangup> {
+    fn grow(&mut self, whole: usize) {
         let size = whole.min(4 * self.buffer.len()).max(BUFFER_BYTES);
-        budget.raise(&mut self.claim, size)?;
         let mut larger = BytesMut::with_capacity(size);
         larger.extend_from_slice(&self.buffer);
         self.buffer = larger;
-        Ok(())
     }
 
     fn take(&mut self, whole: usize) -> (Bytes, Claim) {
@@ -82,6 +83,7 @@ impl<R: AsyncRead + Unpin> Frames<R> {
         }
         frame.advance(LENGTH_BYTES);
         self.deadline = None;
-        (frame, std::mem::take(&mut self.claim))
+        let next = self.claim.sibling();
+        (frame, std::mem::replace(&mut self.claim, next))
     }
 }

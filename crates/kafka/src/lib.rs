@@ -30,6 +30,7 @@ mod topics;
 
 use std::sync::{Arc, OnceLock};
 
+use kore_budget::ClientMemory;
 use tokio::sync::Semaphore;
 
 use self::budget::Budget;
@@ -39,20 +40,18 @@ pub use self::place::Place;
 pub use self::produce::Parcel;
 use self::produce::{Issuer, RoutingKeys};
 
-/// Requests that are arriving, or have yet to be answered.
-const REQUEST_BYTES_MAX: usize = 512 << 20;
-/// Responses that their clients have yet to take.
-const RESPONSE_BYTES_MAX: usize = 512 << 20;
 /// What connections remember of their fetches: some three million partitions.
 const SESSION_BYTES_MAX: usize = 1 << 30;
+const SESSION_BYTES_MIN: usize = 16 << 20;
 /// Produced events, from their decompression to their commit. Further ones wait.
 const UNPACKED_BYTES_MAX: usize = 128 << 20;
+/// Room for the heaviest record batch, which would otherwise wait for ever.
+const UNPACKED_BYTES_MIN: usize = 48 << 20;
 
 /// What all of a node's Kafka connections share.
 pub struct Broker<H> {
     host: H,
-    requests: Budget,
-    responses: Budget,
+    memory: ClientMemory,
     sessions: Budget,
     unpacked: Semaphore,
     hearsay: Hearsay,
@@ -61,13 +60,12 @@ pub struct Broker<H> {
 }
 
 impl<H: Host> Broker<H> {
-    pub fn new(host: H) -> Arc<Self> {
+    pub fn new(host: H, memory: ClientMemory) -> Arc<Self> {
         Arc::new(Self {
             host,
-            requests: Budget::new(REQUEST_BYTES_MAX),
-            responses: Budget::new(RESPONSE_BYTES_MAX),
-            sessions: Budget::new(SESSION_BYTES_MAX),
-            unpacked: Semaphore::new(UNPACKED_BYTES_MAX),
+            sessions: Budget::new(memory.share(SESSION_BYTES_MIN, SESSION_BYTES_MAX)),
+            unpacked: Semaphore::new(memory.share(UNPACKED_BYTES_MIN, UNPACKED_BYTES_MAX)),
+            memory,
             hearsay: Hearsay::default(),
             issuer: Issuer::new(),
             routing_keys: OnceLock::new(),

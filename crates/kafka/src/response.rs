@@ -3,12 +3,13 @@
 use std::io::IoSlice;
 
 use bytes::{BufMut, Bytes, BytesMut};
+use futures::FutureExt;
 use kafka_protocol::messages::ResponseHeader;
 use kafka_protocol::protocol::Encodable;
+use kore_budget::Claim;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::budget::{Budget, Claim};
 use crate::failure::Hangup;
 use crate::frame::TRAVEL_TIME_MAX;
 use crate::request::Head;
@@ -47,11 +48,10 @@ impl Response {
     pub async fn send(
         mut self,
         socket: &mut (impl AsyncWrite + Unpin),
-        budget: &Budget,
+        claim: &mut Claim,
     ) -> Result<(), Hangup> {
         self.pieces.push(self.open.freeze());
-        let (len, mut claim) = (self.pieces.iter().map(Bytes::len).sum(), Claim::default());
-        budget.raise(&mut claim, len)?;
+        let len: usize = self.pieces.iter().map(Bytes::len).sum();
         let length = (len as u32).to_be_bytes();
         let pieces = self.pieces.iter().map(|piece| &piece[..]);
         let mut slices: Vec<_> =
@@ -59,9 +59,17 @@ impl Response {
         let write = async {
             let mut rest = &mut slices[..];
             while !rest.is_empty() {
-                let written = socket.write_vectored(rest).await?;
+                // Only what the kernel does not take at once counts against the budget.
+                let written = match socket.write_vectored(rest).now_or_never() {
+                    Some(written) => written?,
+                    None => {
+                        claim.set(len)?;
+                        socket.write_vectored(rest).await?
+                    }
+                };
                 IoSlice::advance_slices(&mut rest, written);
             }
+            claim.clear();
             Ok(())
         };
         timeout(TRAVEL_TIME_MAX, write).await.map_err(|_| Hangup::Stalled)?

@@ -10,6 +10,7 @@ pub mod network;
 mod options;
 mod ports;
 mod process;
+pub mod stalled;
 
 use std::io;
 use std::path::PathBuf;

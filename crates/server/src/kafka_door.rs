@@ -58,7 +58,8 @@ impl KafkaDoor {
     }
 
     pub async fn accept(self, door: Arc<Door>, host: KafkaHost) {
-        let broker = Broker::new(host);
+        let memory = host.0.memory.clone();
+        let broker = Broker::new(host, memory);
         loop {
             let (socket, caller) = door::next_caller(&self.listener).await;
             if socket.set_nodelay(true).and_then(|()| door.takes_client(&socket)).unwrap_or(false) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use kore_budget::ClientMemory;
 use kore_control::DiskId;
 use kore_node::{Config, DiskState, Worker};
 use kore_storage::{
@@ -143,7 +144,8 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let fence = Fence::open(disk, id, door.incarnation, clock::wall())?;
     let node = Node::new(&config, map.clone(), fence, events, checkpoints, security);
     let node = Arc::new(node.map_err(Error::Thread)?);
-    let api = Api::new(node.clone(), runtimes.clients.clone());
+    let api =
+        Api::new(node.clone(), runtimes.clients.clone(), ClientMemory::new(options.memory_limit));
     let began = Instant::now();
     threads::start(&node, &api, Worker::all(&config, map), wal, runtimes, options)?;
     info!(took = ?began.elapsed(), "replayed the log");

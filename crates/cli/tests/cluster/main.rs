@@ -24,6 +24,7 @@ mod joining;
 mod kafka;
 mod limits;
 mod membership;
+mod memory;
 mod outages;
 mod random;
 mod referrals;

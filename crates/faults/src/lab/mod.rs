@@ -6,6 +6,7 @@
 mod clock;
 pub mod disk;
 mod health;
+mod stalled;
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};

@@ -76,6 +76,8 @@ pub enum Scenario {
     Surge,
     /// Slow every disk until it cannot keep up, and send crowds
     Overload,
+    /// Restart a node with a small memory limit, and send it more than that in half-sent requests
+    StalledRequests,
     /// Start the nodes in turn with other numbers of shards, while crowds come
     Reshard,
     /// Set one node's clock seconds to days off
@@ -124,7 +126,14 @@ impl Scenario {
         *lab.options() = usual;
         harmed?;
         lab.heal()?;
-        if matches!(self, Self::DiskLimit | Self::SlowDisks | Self::Overload | Self::Reshard) {
+        if matches!(
+            self,
+            Self::DiskLimit
+                | Self::SlowDisks
+                | Self::Overload
+                | Self::Reshard
+                | Self::StalledRequests
+        ) {
             restart_in_turn(lab).await?;
         }
         lab.expect_service().await?;
@@ -195,6 +204,7 @@ impl Scenario {
             Self::SlowDisks => return strain::overlap_flushes(lab, [a, b, c]).await,
             Self::Surge => return strain::surge(lab).await,
             Self::Overload => return strain::overload(lab, a).await,
+            Self::StalledRequests => return strain::stall_requests(lab, a).await,
             Self::Reshard => strain::reshard(lab).await?,
             Self::WrongClock => {
                 wrong_clock(lab, a).await?;

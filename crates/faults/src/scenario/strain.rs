@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rand::Rng;
 
 use super::{Amnesia, cast, lagging_witness, pause, pick, restart_in_turn, storm, take_away, trap};
@@ -75,6 +75,24 @@ pub async fn overload(lab: &mut Lab, node: usize) -> Result<()> {
     }
     take_away(lab, node)?;
     pause(lab, 1000, 3000).await
+}
+
+/// The node must stay within its limit, and every partition must take writes meanwhile.
+pub async fn stall_requests(lab: &mut Lab, node: usize) -> Result<()> {
+    const SPARE_BYTES: u64 = 400 << 20;
+    let limit = 2 * lab.memory_of(node).await?.used + SPARE_BYTES;
+    lab.options().own_flags = vec![Vec::new(); lab.nodes()];
+    lab.options().own_flags[node].push(format!("--memory-limit={limit}"));
+    lab.kill(node)?;
+    lab.revive(node)?;
+    lab.expect_recovery().await?;
+    let stalled = lab.stall_requests(node, limit + limit / 2).await?;
+    pause(lab, 500, 1500).await?;
+    let memory = lab.memory_of(node).await?;
+    ensure!(!memory.is_near && memory.used < limit, "stalled requests filled the node: {memory:?}");
+    lab.expect_service().await?;
+    drop(stalled);
+    Ok(())
 }
 
 pub async fn reshard(lab: &mut Lab) -> Result<()> {

@@ -23,7 +23,8 @@ use crate::group::Claim;
 use crate::streams::Streams;
 use crate::turn::Turn;
 use crate::{
-    Allotment, Answer, Caller, Credentials, Denial, Profile, State, Sync, Synced, TICK, limits,
+    Allotment, Answer, Caller, Credentials, Denial, Join, Profile, State, Sync, Synced, TICK,
+    footprint, limits,
 };
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -49,6 +50,25 @@ pub struct Classic {
 impl Classic {
     pub fn len(&self) -> usize {
         self.members.len()
+    }
+
+    /// About the memory that its members take.
+    pub fn bytes(&self) -> usize {
+        let protocols = self.members.values().map(|it| footprint::of_protocols(&it.protocols));
+        (self.len() + self.invited.len()) * footprint::MEMBER_BYTES
+            + protocols.sum::<usize>()
+            + self.assigned_bytes()
+    }
+
+    pub fn assigned_bytes(&self) -> usize {
+        self.members.values().map(|member| member.assignment.len()).sum()
+    }
+
+    /// Those of the member that is joining again, if it is one.
+    pub fn bytes_replaced_by(&self, join: &Join) -> usize {
+        let by_instance = join.instance.as_ref().and_then(|instance| self.with_instance(instance));
+        let member = self.members.get(by_instance.as_ref().unwrap_or(&join.member));
+        member.map_or(0, |it| footprint::MEMBER_BYTES + footprint::of_protocols(&it.protocols))
     }
 
     pub fn sync(&mut self, caller: Caller, sync: Sync, turn: &mut Turn) -> Result<(), Denial> {

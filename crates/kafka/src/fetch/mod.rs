@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::FetchRequest;
+use kore_budget::Claim;
 use kore_control::ClusterMap;
 use kore_model::{Name, limits};
 use tokio::time::{Instant, timeout_at};
@@ -19,7 +20,7 @@ use tokio::time::{Instant, timeout_at};
 use self::answer::Answer;
 use self::slot::Reading;
 use self::watch::Watch;
-use crate::budget::{Claim, SMALL_BYTES};
+use crate::budget::SMALL_BYTES;
 use crate::failure::Hangup;
 use crate::place::Topic;
 use crate::request::{Head, millis};
@@ -102,7 +103,8 @@ impl<H: Host> Session<H> {
         terms: Terms,
         has_errors: bool,
     ) {
-        let fair = broker.responses.spare() / SHARES_OF_SPARE;
+        let responses = &broker.memory.responses;
+        let fair = (responses.limit() / 2).saturating_sub(responses.held()) / SHARES_OF_SPARE;
         let room = terms.max_bytes.min(fair.clamp(SMALL_BYTES / 2, RESPONSE_BYTES_MAX));
         let (rack, soon) = (terms.rack.as_deref(), Instant::now() + ERROR_PAUSE);
         let mut reading = Reading { broker, map, rack, room, taken: 0, has_errors };

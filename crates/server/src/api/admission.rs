@@ -42,7 +42,12 @@ impl Entrance {
         if is_pipeline {
             let (shards, told) = (node.shards(), node.view.elections());
             let shard = &shards[self.admitted.fetch_add(1, Relaxed) % shards.len()];
-            shard.post_mail(Mail::Client(Connection::new(socket.into_mio()?, principal, told)));
+            shard.post_mail(Mail::Client(Connection::new(
+                socket.into_mio()?,
+                principal,
+                told,
+                &self.api.memory,
+            )));
         } else {
             self.api.runtime.spawn(self.api.clone().push(socket.into_mio()?, principal));
         }

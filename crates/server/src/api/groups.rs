@@ -6,11 +6,12 @@
 use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
+use kore_budget::ClientMemory;
 use kore_groups::{
     Answer, CHORE_TIMEOUT, Caller, Chore, Coordinator, Effect, Input, Outlook, Reply, Request,
     Summary, TICK,
 };
-use kore_model::{Batch, Name, PartitionId};
+use kore_model::{Batch, Name, PartitionId, Refusal, Resource};
 use kore_node::Job;
 use parking_lot::Mutex;
 use slab::Slab;
@@ -25,6 +26,10 @@ use crate::threads::{BUSY, Charge};
 const CALLERS_MAX: usize = 1 << 16;
 /// About what one row adds to a coordinator's batch.
 const PART_BYTES: usize = 64;
+const SHARE_BYTES_MIN: usize = 32 << 20;
+const SHARE_BYTES_MAX: usize = 2 << 30;
+/// A longer note on a position counts as data, and is refused near the memory limit.
+const SHORT_NOTE_BYTES: usize = 256;
 
 pub struct Groups {
     node: Arc<Node>,
@@ -41,13 +46,23 @@ struct State {
 
 /// A node answers only for the groups that it coordinates. A call that is dropped still runs.
 impl Groups {
-    pub fn new(node: Arc<Node>, runtime: Handle) -> Arc<Self> {
-        let coordinator = Coordinator::new(rand::random());
+    pub fn new(node: Arc<Node>, runtime: Handle, memory: &ClientMemory) -> Arc<Self> {
+        // Half a share, since a group is kept both by its coordinator and as a row on each replica.
+        let bytes_max = memory.share(SHARE_BYTES_MIN, SHARE_BYTES_MAX) / 2;
+        let coordinator = Coordinator::new(rand::random()).with_bytes_max(bytes_max);
         let state = Mutex::new(State { coordinator, callers: Slab::new(), is_ticking: false });
         Arc::new_cyclic(|myself| Self { node, runtime, state, myself: myself.clone() })
     }
 
     pub async fn ask(&self, group: Name, request: Request) -> Reply {
+        if let Request::Save { positions, .. } = &request
+            && positions.iter().any(|(_, saved)| saved.note.len() > SHORT_NOTE_BYTES)
+            && self.node.gauges.read().memory.is_near
+        {
+            return Err(
+                Refusal::NearLimit { node: self.node.id, resource: Resource::Memory }.into()
+            );
+        }
         self.call(|caller| Input::Ask { caller, group, request }).await
     }
 

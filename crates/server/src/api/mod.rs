@@ -3,7 +3,7 @@
 mod activity;
 mod admin;
 mod admission;
-mod backlog;
+mod answer_queue;
 mod borrow;
 mod calls;
 mod feed;
@@ -12,6 +12,7 @@ mod front;
 mod groups;
 mod grpc_health;
 mod grpc_login;
+mod grpc_memory;
 mod http;
 mod kafka;
 mod lag;
@@ -28,7 +29,10 @@ mod tail;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
+use std::time::Duration;
 
+use futures::TryStreamExt;
+use kore_budget::ClientMemory;
 use kore_client::Client;
 use kore_model::Refusal;
 use kore_wire::MESSAGE_BYTES_MAX;
@@ -36,20 +40,19 @@ use kore_wire::pb::kore_server::KoreServer;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tonic::codegen::http::Response;
 use tonic::service::Routes;
 use tonic::transport::Server;
 use tonic_health::pb::health_server::HealthServer;
-use tower::util::MapResponseLayer;
+use tower::layer::layer_fn;
 
 pub use self::admin::status;
 use self::admission::GrpcArrival;
-use self::backlog::Backlog;
 use self::borrow::Silences;
 pub use self::front::{Connection, ConnectionId, Front};
 pub use self::groups::Groups;
 use self::grpc_health::HealthService;
 use self::grpc_login::{Authenticated, GrpcSocket};
+use self::grpc_memory::{EvictableSocket, MeteredService};
 pub use self::http::HttpGateway;
 pub use self::kafka::KafkaHost;
 use self::lag::LagCache;
@@ -60,6 +63,10 @@ use crate::threads::{BUSY, Charge};
 
 /// For requests that have a task of their own: all but a pipeline's `direct` calls.
 const TASK_BYTES_MAX: usize = 64 << 20;
+/// Under a small memory limit. There is still room for the largest message.
+const TASK_BYTES_MIN: usize = MESSAGE_BYTES_MAX + (1 << 20);
+/// How often senders that have stalled are looked for.
+const EXPIRY_PERIOD: Duration = Duration::from_secs(1);
 /// Each may hold one push that its consumer has yet to take.
 const SUBSCRIPTIONS_MAX: usize = 4096;
 /// On one connection.
@@ -72,7 +79,9 @@ pub struct Api {
     runtime: Handle,
     room: Arc<Semaphore>,
     subscriptions: Arc<Semaphore>,
-    backlog: Backlog,
+    pub memory: ClientMemory,
+    /// For answers that were copied from another node, on their way to their connections.
+    copies: Arc<Semaphore>,
     pub groups: Arc<Groups>,
     /// Made when first needed, and again for each new map.
     forwarder: Mutex<Option<(u64, Client)>>,
@@ -94,18 +103,20 @@ pub struct Entrance {
 }
 
 impl Api {
-    pub fn new(node: Arc<Node>, runtime: Handle) -> Arc<Self> {
-        let room = Arc::new(Semaphore::new(TASK_BYTES_MAX));
+    pub fn new(node: Arc<Node>, runtime: Handle, memory: ClientMemory) -> Arc<Self> {
+        let room = Arc::new(Semaphore::new(memory.share(TASK_BYTES_MIN, TASK_BYTES_MAX)));
+        let copies = Arc::new(Semaphore::new(memory.responses.limit()));
         let subscriptions = Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX));
-        let (backlog, (forwarder, silences)) = (Backlog::new(), Default::default());
-        let groups = Groups::new(node.clone(), runtime.clone());
+        let (forwarder, silences) = Default::default();
+        let groups = Groups::new(node.clone(), runtime.clone(), &memory);
         let lags = LagCache::default();
         Arc::new(Self {
             node,
             runtime,
             room,
             subscriptions,
-            backlog,
+            memory,
+            copies,
             groups,
             forwarder,
             silences,
@@ -128,12 +139,16 @@ impl Api {
             };
             arrivals.poll_recv(cx).map(|arrival| arrival.map(open))
         });
-        let backlog = self.backlog.clone();
+        let memory = self.memory.clone();
+        let sockets = sockets.try_filter_map(move |socket| {
+            let socket = memory.connection_slot().map(|slot| EvictableSocket::new(socket, slot));
+            std::future::ready(Ok(socket))
+        });
+        self.runtime.spawn(expire_stalled_senders(self.memory.clone()));
+        let memory = self.memory.clone();
         self.runtime.spawn(async move {
-            let meter = move |response: Response<_>| response.map(|body| backlog.meter(body));
-            let mut server = Server::builder()
-                .max_concurrent_streams(STREAMS_MAX)
-                .layer(MapResponseLayer::new(meter));
+            let meter = layer_fn(move |inner| MeteredService { inner, memory: memory.clone() });
+            let mut server = Server::builder().max_concurrent_streams(STREAMS_MAX).layer(meter);
             server
                 .add_routes(services)
                 .serve_with_incoming(sockets)
@@ -171,5 +186,12 @@ impl Api {
                 stale.insert((map.version, self.node.security.client().with_map(map))).1.clone()
             }
         }
+    }
+}
+
+async fn expire_stalled_senders(memory: ClientMemory) {
+    loop {
+        tokio::time::sleep(EXPIRY_PERIOD).await;
+        memory.requests.expire();
     }
 }

@@ -4,10 +4,11 @@
 
 use std::sync::Arc;
 
-use kore_model::{Instant, Refusal, Request, Response};
+use kore_model::{Doubt, Instant, Refusal, Request, Response};
 use kore_node::Job;
-use kore_wire::{Call, Inquiry};
+use kore_wire::{Answer, Call, Inquiry};
 
+use super::answer_queue::copied_bytes;
 use super::names::may_be_new_name;
 use super::replies::{Due, Outlet, ReplyTo};
 use super::{Api, Room};
@@ -17,6 +18,8 @@ use crate::threads::{BUSY, Charge, Offer};
 
 /// More are refused. Not reading them would let one stuck partition hold up calls to the rest.
 const UNANSWERED_MAX: usize = 1 << 16;
+/// An answer that is no larger takes about as much as its call did.
+const UNCOUNTED_BYTES: usize = 1 << 10;
 
 enum Route {
     Worker { job: Job, deadline: Instant },
@@ -55,7 +58,9 @@ impl Api {
             Ok(Route::Task(call, room)) => {
                 let (api, principal) = (self.clone(), principal.clone());
                 self.runtime.spawn(async move {
-                    outlet.deliver(Due::Answer(api.call(&principal, call, room).await));
+                    let is_read = is_plain_read(&call.request);
+                    let answer = api.call(&principal, call, room).await;
+                    outlet.deliver(api.count_copy(answer, is_read));
                 });
             }
             Err(refusal) => {
@@ -64,6 +69,20 @@ impl Api {
             }
         }
         None
+    }
+
+    /// A forwarded call of a few bytes can bring back megabytes, faster than they are passed on.
+    fn count_copy(&self, mut answer: Answer, is_read: bool) -> Due {
+        let bytes = copied_bytes(&answer.response);
+        if bytes > UNCOUNTED_BYTES {
+            match self.copies.clone().try_acquire_many_owned(bytes as u32) {
+                Ok(permit) => return Due::Copied(Box::new((answer, permit))),
+                Err(_) if is_read => answer.response = Response::Refused(BUSY),
+                // It has run, and a retry gets its answer.
+                Err(_) => answer.response = Response::Unknown(Doubt::Interrupted),
+            }
+        }
+        Due::Answer(answer)
     }
 
     fn route(
@@ -92,4 +111,9 @@ impl Api {
         }
         Ok(Route::Task(call, self.make_room(charge)?))
     }
+}
+
+/// Whether running it leaves no trace, so that it can still be refused afterwards.
+fn is_plain_read(request: &Request) -> bool {
+    !matches!(request, Request::Batch(batch) if batch.id.is_some() || !batch.is_read_only())
 }

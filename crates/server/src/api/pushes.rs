@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use kore_budget::{Claim, Evictor};
 use kore_tls::Stream;
 use kore_wire::pushes::{Frame, MAGIC};
 use kore_wire::{Subscription, codec, pb};
@@ -27,7 +28,14 @@ impl Api {
         socket: Stream<mio::net::TcpStream>,
         principal: Principal,
     ) -> io::Result<()> {
-        let serving = self.serve_pushes(socket.into_tokio()?, &principal);
+        let (socket, evictor) = (socket.into_tokio()?, Evictor::default());
+        let serving = async {
+            tokio::select! {
+                biased;
+                why = evictor.evicted() => Err(why.into()),
+                served = self.serve_pushes(socket, &principal, &evictor) => served,
+            }
+        };
         if principal.user().is_none() {
             return serving.await;
         }
@@ -42,17 +50,19 @@ impl Api {
         self: &Arc<Self>,
         mut socket: Stream,
         principal: &Principal,
+        evictor: &Evictor,
     ) -> io::Result<()> {
-        let subscription = timeout(OPENING_PATIENCE, read_opening(&mut socket)).await??;
+        let opening = read_opening(&mut socket, self.memory.requests.claim(evictor));
+        let subscription = timeout(OPENING_PATIENCE, opening).await??;
         let mut pushes = self.tail(principal, subscription).await;
         while let Some(push) = pushes.next().await {
-            self.write(&Frame::new(push), &mut socket).await?;
+            self.write(&Frame::new(push), &mut socket, evictor).await?;
         }
         Ok(())
     }
 
-    /// Only what the kernel does not take at once counts against the backlog.
-    async fn write(&self, frame: &Frame, socket: &mut Stream) -> io::Result<()> {
+    /// Only what the kernel does not take at once counts against the budget.
+    async fn write(&self, frame: &Frame, socket: &mut Stream, evictor: &Evictor) -> io::Result<()> {
         metrics::sent(Link::Tail, frame.bytes());
         let mut slices = &mut frame.slices()[..];
         let written = match socket.try_write_vectored(slices) {
@@ -60,9 +70,10 @@ impl Api {
             written => written?,
         };
         if written < frame.bytes() {
-            let _held = self.backlog.hold(frame.bytes()).ok_or(ErrorKind::OutOfMemory)?;
+            let mut claim = self.memory.responses.claim(evictor);
             IoSlice::advance_slices(&mut slices, written);
             while !slices.is_empty() {
+                claim.set(frame.bytes())?;
                 let written = socket.write_vectored(slices).await?;
                 IoSlice::advance_slices(&mut slices, written);
             }
@@ -71,14 +82,21 @@ impl Api {
     }
 }
 
-async fn read_opening(socket: &mut Stream) -> io::Result<Subscription> {
+async fn read_opening(socket: &mut Stream, mut claim: Claim) -> io::Result<Subscription> {
     let (mut magic, mut request) = ([0; MAGIC.len()], Vec::new());
     socket.read_exact(&mut magic).await?;
-    let length = socket.read_u32().await?.into();
+    let length: u64 = socket.read_u32().await?.into();
     if magic != MAGIC || length > REQUEST_BYTES_MAX {
         return Err(ErrorKind::InvalidData.into());
     }
-    socket.take(length).read_to_end(&mut request).await?;
+    while request.len() < length as usize {
+        let capacity = request.capacity().max((length as usize).min(2 * request.len() + 1024));
+        claim.receive(capacity, request.len())?;
+        request.reserve_exact(capacity - request.len());
+        if (&mut *socket).take(length - request.len() as u64).read_buf(&mut request).await? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+    }
     let request = codec::decode::<pb::TailRequest>(request.into()).map_err(io::Error::other)?;
     request.try_into().map_err(io::Error::other)
 }

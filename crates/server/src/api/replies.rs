@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kore_model::Response;
 use kore_wire::{Answer, pb};
-use tokio::sync::oneshot;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::admin;
 use super::front::ConnectionId;
@@ -26,7 +26,12 @@ pub enum Outlet {
 /// An answer that has yet to be encoded. Until then it is small, or shares its values.
 pub enum Due {
     Answer(Answer),
-    Description { number: u64, known_version: u64 },
+    /// One with values of its own, which count against the node until its connection has it.
+    Copied(Box<(Answer, OwnedSemaphorePermit)>),
+    Description {
+        number: u64,
+        known_version: u64,
+    },
 }
 
 /// The replies of one worker's round.
@@ -62,9 +67,17 @@ impl Due {
         Self::Answer(Answer { number, minted: None, response })
     }
 
+    pub(super) fn without_permit(self) -> Self {
+        match self {
+            Self::Copied(copied) => Self::Answer(copied.0),
+            other => other,
+        }
+    }
+
     pub(super) fn into_answer(self, node: &Node) -> pb::Answer {
         match self {
             Self::Answer(answer) => answer.into(),
+            Self::Copied(copied) => copied.0.into(),
             Self::Description { number, known_version } => {
                 let description = Box::new(admin::describe(node, known_version).into());
                 let response = Some(pb::answer::Response::Description(description));

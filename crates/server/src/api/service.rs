@@ -86,7 +86,7 @@ impl Kore for Service {
     }
 
     async fn pipeline(&self, calls: Request<Streaming<pb::Call>>) -> Reply<Self::PipelineStream> {
-        reply(PipelineStream::new(self.0.clone(), self.principal(&calls)?, calls.into_inner()))
+        reply(PipelineStream::new(self.0.clone(), self.principal(&calls)?, calls))
     }
 
     async fn fetch(&self, request: Request<pb::FetchRequest>) -> Reply<pb::FetchResponse> {

@@ -3,19 +3,20 @@
 //! One poll both reads calls and yields answers. A client that stops reading answers is no longer
 //! polled, and so its calls are no longer read.
 
-use std::collections::VecDeque;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use futures::task::AtomicWaker;
 use futures::{Stream, StreamExt};
+use kore_budget::Evictor;
 use kore_wire::pb;
 use parking_lot::Mutex;
 use prost::Message;
-use tonic::{Status, Streaming};
+use tonic::{Request, Status, Streaming};
 
 use super::Api;
+use super::answer_queue::AnswerQueue;
 use super::replies::{Due, Outlet};
 use crate::clock;
 use crate::security::Principal;
@@ -24,9 +25,9 @@ use crate::threads::Charge;
 /// So that a flood of calls does not keep answers waiting.
 const CALLS_PER_POLL: usize = 256;
 
-#[derive(Default)]
 pub struct Dues {
-    queue: Mutex<VecDeque<Due>>,
+    queue: Mutex<AnswerQueue>,
+    evictor: Evictor,
     waker: AtomicWaker,
 }
 
@@ -41,14 +42,23 @@ pub struct PipelineStream {
 
 impl Dues {
     pub fn push(&self, due: Due) {
-        self.queue.lock().push_back(due);
+        if self.evictor.is_evicted() || self.queue.lock().push(due).is_err() {
+            return self.evictor.evict();
+        }
         self.waker.wake();
     }
 }
 
 impl PipelineStream {
-    pub(super) fn new(api: Arc<Api>, principal: Principal, calls: Streaming<pb::Call>) -> Self {
-        Self { api, principal, calls: Some(calls), dues: Arc::default(), unanswered: 0 }
+    pub(super) fn new(
+        api: Arc<Api>,
+        principal: Principal,
+        calls: Request<Streaming<pb::Call>>,
+    ) -> Self {
+        let evictor = calls.extensions().get::<Evictor>().expect("every socket has one").clone();
+        let queue = AnswerQueue::new(api.memory.responses.claim(&evictor)).into();
+        let dues = Arc::new(Dues { queue, evictor, waker: AtomicWaker::new() });
+        Self { api, principal, calls: Some(calls.into_inner()), dues, unanswered: 0 }
     }
 
     fn begin(&mut self, call: pb::Call) {
@@ -73,7 +83,7 @@ impl Stream for PipelineStream {
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         self.dues.waker.register(cx.waker());
-        let next = self.dues.queue.lock().pop_front();
+        let next = self.dues.queue.lock().pop();
         if let Some(due) = next {
             self.unanswered -= 1;
             return Poll::Ready(Some(Ok(due.into_answer(&self.api.node))));

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use kore_budget::ClientMemory;
 use kore_control::{ClusterId, ClusterMap, DiskId, Member, Settings};
 use kore_model::{NodeId, Timestamp};
 use kore_node::{
@@ -82,7 +83,10 @@ async fn witness() -> (Arc<Node>, String) {
     let (door, address) = door(DiskId(2)).await;
     let witness = node(2, &address);
     witness.fence.accept(NodeId(1), EPOCH).await.unwrap();
-    door.open(witness.clone(), Api::new(witness.clone(), Handle::current()).open(1 << 20));
+    door.open(
+        witness.clone(),
+        Api::new(witness.clone(), Handle::current(), ClientMemory::new(1 << 30)).open(1 << 20),
+    );
     (witness, address)
 }
 
@@ -248,7 +252,10 @@ async fn receiver(at_address: Epoch, epochs: &MemoryDisk) -> (Arc<Node>, String)
         }
     });
     let node = node_with(2, map, epochs);
-    door.open(node.clone(), Api::new(node.clone(), Handle::current()).open(1 << 20));
+    door.open(
+        node.clone(),
+        Api::new(node.clone(), Handle::current(), ClientMemory::new(1 << 30)).open(1 << 20),
+    );
     (node, address)
 }
 

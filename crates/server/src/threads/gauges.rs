@@ -21,6 +21,8 @@ const CLEAR: u64 = 80;
 /// The same for being *at* the disk's limit. What is left is for checkpoints of what the log holds.
 const AT: u64 = 95;
 const BELOW: u64 = 90;
+/// Over about this many readings, memory that clients have let go of comes to count again.
+const EXCUSE_READINGS: u64 = 50;
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 /// Counting a large directory takes a while, and may have no more than a hundredth of a core.
 /// It is not paced by the clock, or one stall would blind the gauge for a hundred times as long.
@@ -59,10 +61,22 @@ impl Readings {
     }
 }
 
-pub fn watch(node: &Node, resource: Resource, limit: impl Fn() -> u64, measure: impl Fn() -> u64) {
+/// `transient` gives the part of what is measured that clients hold under a budget of its own. It
+/// does not bring the node near its limit, or one client could have everybody's writes refused.
+pub fn watch(
+    node: &Node,
+    resource: Resource,
+    limit: impl Fn() -> u64,
+    measure: impl Fn() -> u64,
+    transient: impl Fn() -> u64,
+) {
+    let mut excused: u64 = 0;
     loop {
         let before = thread_cpu();
-        record(node, resource, measure(), limit());
+        let used = measure();
+        // The allocator takes some seconds to give back what is freed.
+        excused = transient().max(excused - excused.div_ceil(EXCUSE_READINGS));
+        record(node, resource, used, excused, limit());
         sleep(PAUSE_MIN.max((thread_cpu() - before) * PAUSE_PER_READING));
     }
 }
@@ -71,7 +85,7 @@ fn thread_cpu() -> Duration {
     clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
-fn record(node: &Node, resource: Resource, used: u64, limit: u64) {
+fn record(node: &Node, resource: Resource, used: u64, excused: u64, limit: u64) {
     // Held while posting, so that the steward hears the changes in order.
     let mut readings = node.gauges.0.lock();
     if resource == Resource::Disk {
@@ -82,7 +96,7 @@ fn record(node: &Node, resource: Resource, used: u64, limit: u64) {
         Resource::Disk => &mut readings.disk,
     };
     let was_near = gauge.is_near;
-    let is_near = used > limit / 100 * if was_near { CLEAR } else { NEAR };
+    let is_near = used.saturating_sub(excused) > limit / 100 * if was_near { CLEAR } else { NEAR };
     *gauge = Gauge { used, limit, is_near };
     match (was_near, is_near) {
         (false, true) => warn!(used, limit, "near the {resource} limit"),

@@ -98,13 +98,14 @@ pub fn start(
     Flusher::start(wal, chunks, node.clone(), space, options)?;
     replayed.wait();
     spawn("memory-gauge", {
-        let (node, limit) = (node.clone(), options.memory_limit);
+        let (node, limit, clients) = (node.clone(), options.memory_limit, api.memory.clone());
         move || {
             gauges::watch(
                 &node,
                 Resource::Memory,
                 || limit,
                 || kore_heap::resident_bytes().unwrap_or(0),
+                || clients.held() as u64,
             )
         }
     })?;
@@ -112,7 +113,7 @@ pub fn start(
         let (node, options) = (node.clone(), options.clone());
         move || {
             let used = || machine::bytes_under(&options.data_dir);
-            gauges::watch(&node, Resource::Disk, || options.disk_limit_now(), used)
+            gauges::watch(&node, Resource::Disk, || options.disk_limit_now(), used, || 0)
         }
     })?;
     let chores: [(_, fn(&Node)); 3] = [

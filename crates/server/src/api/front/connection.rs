@@ -3,14 +3,15 @@
 //! - Calls are read only while no answer waits to be sent. So a client that stops reading answers
 //!   soon has none of its calls read.
 //! - An answer is encoded only when the socket has taken all before it. What the socket does not
-//!   take counts against the node's backlog, and if that is full the connection ends.
+//!   take counts against the node's memory budget, as does a call that has partly arrived. The
+//!   budget may then evict the connection.
 //! - News of leaders rides ahead of an answer, and so costs no write of its own.
 //! - Room is made only for bytes that have come, so a length that lies allocates nothing.
 
-use std::collections::VecDeque;
 use std::io::{self, ErrorKind, Read, Write};
 
 use bytes::{Buf, Bytes};
+use kore_budget::{Claim, ClientMemory, Evictor};
 use kore_tls::Stream;
 use kore_wire::framed::{self, MAGIC};
 use kore_wire::{Inquiry, codec};
@@ -18,11 +19,14 @@ use mio::event::Event;
 use mio::net::TcpStream;
 
 use crate::api::Api;
-use crate::api::backlog::SMALL_BYTES;
+use crate::api::answer_queue::AnswerQueue;
 use crate::api::replies::Due;
 use crate::metrics::{self, Link};
 use crate::security::Principal;
 use crate::threads::Charge;
+
+/// Answers are gathered into one write until they are this many bytes.
+const WRITE_BYTES: usize = 64 << 10;
 
 pub struct Connection {
     socket: Stream<TcpStream>,
@@ -38,7 +42,10 @@ pub struct Connection {
     /// The start of a message.
     partial: Vec<u8>,
     unsent: Bytes,
-    dues: VecDeque<Due>,
+    dues: AnswerQueue,
+    partial_claim: Claim,
+    unsent_claim: Claim,
+    evictor: Evictor,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -57,7 +64,13 @@ pub enum State {
 }
 
 impl Connection {
-    pub fn new(socket: Stream<TcpStream>, principal: Principal, told: u64) -> Self {
+    pub fn new(
+        socket: Stream<TcpStream>,
+        principal: Principal,
+        told: u64,
+        memory: &ClientMemory,
+    ) -> Self {
+        let evictor = Evictor::default();
         Self {
             is_readable: socket.has_unread(),
             socket,
@@ -69,7 +82,10 @@ impl Connection {
             told,
             partial: Vec::new(),
             unsent: Bytes::new(),
-            dues: VecDeque::new(),
+            dues: AnswerQueue::new(memory.responses.claim(&evictor)),
+            partial_claim: memory.requests.claim(&evictor),
+            unsent_claim: memory.responses.claim(&evictor),
+            evictor,
         }
     }
 
@@ -86,6 +102,10 @@ impl Connection {
     /// Whether no answer is on its way to it, so that it can go to another thread.
     pub fn is_idle(&self) -> bool {
         self.unanswered == 0 && self.phase == Phase::Calling
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.evictor.is_evicted()
     }
 
     pub fn state(&self) -> State {
@@ -118,10 +138,22 @@ impl Connection {
                     self.take_calls(&buffer[..len], begin)?.to_vec()
                 } else {
                     let mut joined = std::mem::take(&mut self.partial);
+                    if joined.spare_capacity_mut().len() < len {
+                        // Doubling, as a vector would, could take the largest call past the budget.
+                        joined.reserve_exact(len + joined.len() / 4);
+                    }
                     joined.extend_from_slice(&buffer[..len]);
                     let rest = self.take_calls(&joined, begin)?;
-                    if rest.len() < joined.len() { rest.to_vec() } else { joined }
+                    if rest.len() < joined.len() {
+                        self.partial_claim.clear();
+                        rest.to_vec()
+                    } else {
+                        joined
+                    }
                 };
+                if !self.partial.is_empty() {
+                    self.partial_claim.receive(self.partial.capacity(), self.partial.len())?;
+                }
             }
         }
         Ok(())
@@ -136,15 +168,22 @@ impl Connection {
     ) -> io::Result<()> {
         if !self.unsent.is_empty() {
             let mut unsent = std::mem::take(&mut self.unsent);
-            unsent.advance(self.send(&unsent)?);
-            if !unsent.is_empty() {
+            let sent = self.send(&unsent)?;
+            unsent.advance(sent);
+            if unsent.is_empty() {
+                self.unsent_claim.clear();
+            } else {
                 self.unsent = unsent;
+                if sent > 0 {
+                    // A slow reader is not evicted ahead of one that has stopped.
+                    self.unsent_claim.set(self.unsent_claim.bytes())?;
+                }
             }
         }
         buffer.clear();
         while self.is_writable
-            && buffer.len() < SMALL_BYTES
-            && let Some(due) = self.dues.pop_front().or_else(|| fresh.next())
+            && buffer.len() < WRITE_BYTES
+            && let Some(due) = self.dues.pop().or_else(|| fresh.next())
         {
             if let Some(leaders) = api.node.view.news(&mut self.told) {
                 framed::put_news(leaders, buffer);
@@ -156,14 +195,10 @@ impl Connection {
             self.unanswered -= 1;
         }
         if let rest @ [_, ..] = &buffer[self.send(buffer)?..] {
-            let counted = api.backlog.count(Bytes::copy_from_slice(rest));
-            self.unsent = counted.ok_or(ErrorKind::QuotaExceeded)?;
+            self.unsent_claim.set(rest.len())?;
+            self.unsent = Bytes::copy_from_slice(rest);
         }
-        self.dues.extend(fresh);
-        if self.dues.is_empty() {
-            self.dues = VecDeque::new();
-        }
-        Ok(())
+        Ok(fresh.try_for_each(|due| self.dues.push(due))?)
     }
 
     fn is_behind(&self) -> bool {

@@ -11,7 +11,9 @@ mod connection;
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
+use kore_model::Instant;
 use mio::event::Event;
 use mio::{Interest, Token};
 use slotmap::{Key, KeyData, SlotMap};
@@ -26,6 +28,8 @@ use crate::threads::{Inbox, Mail, Offer};
 
 /// A few hundred small calls, or a millisecond or two of work.
 const READ_BYTES: usize = 32 << 10;
+/// Looking for evicted connections visits them all, so it is not done in every round.
+const SWEEP_PERIOD: Duration = Duration::from_millis(2);
 
 slotmap::new_key_type! {
     /// Among one front's connections. An answer that comes too late finds no other in its place.
@@ -46,6 +50,8 @@ pub struct Front {
     outgoing: Vec<u8>,
     /// The revision of the users against which the connections were last checked.
     checked: u64,
+    /// The node's count of evictions when ours were last looked for, and the time.
+    swept: (u64, Instant),
 }
 
 impl Front {
@@ -60,11 +66,12 @@ impl Front {
             incoming: vec![0; READ_BYTES].into(),
             outgoing: Vec::new(),
             checked: 0,
+            swept: Default::default(),
         }
     }
 
     pub fn admit(&mut self, connection: Connection) {
-        if self.api.node.is_revoked(&connection.principal) {
+        if connection.is_evicted() || self.api.node.is_revoked(&connection.principal) {
             return;
         }
         let id = self.connections.insert(connection);
@@ -97,6 +104,7 @@ impl Front {
         self.ready.sort_unstable();
         self.ready.dedup();
         let (count, now) = (self.ready.len(), clock::instant());
+        self.close_evicted(now);
         for nth in 0..count {
             let Self { api, inbox, offers, incoming, outgoing, .. } = self;
             let id = self.ready[nth];
@@ -141,6 +149,14 @@ impl Front {
         let (node, revision) = (&self.api.node, self.api.node.security.revision());
         if std::mem::replace(&mut self.checked, revision) != revision {
             self.connections.retain(|_, connection| !node.is_revoked(&connection.principal));
+        }
+    }
+
+    fn close_evicted(&mut self, now: Instant) {
+        let evictions = self.api.memory.evictions();
+        if evictions != self.swept.0 && now - self.swept.1 >= SWEEP_PERIOD {
+            self.swept = (evictions, now);
+            self.connections.retain(|_, connection| !connection.is_evicted());
         }
     }
 

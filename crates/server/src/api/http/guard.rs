@@ -16,6 +16,7 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use kore_budget::Evictor;
 use kore_control::{Permission, Right};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -42,11 +43,17 @@ pub struct HttpConnection {
     /// The last valid token, and whose it is. That user's quota counts this connection.
     login: Mutex<Option<(Option<String>, Principal)>>,
     pub logged_in: Notify,
+    pub evictor: Evictor,
 }
 
 impl HttpConnection {
     pub fn new(from: SocketAddr) -> Self {
-        Self { from, login: Mutex::default(), logged_in: Notify::new() }
+        Self {
+            from,
+            login: Mutex::default(),
+            logged_in: Notify::new(),
+            evictor: Evictor::default(),
+        }
     }
 }
 

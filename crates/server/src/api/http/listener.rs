@@ -93,7 +93,7 @@ async fn serve(
     });
     let mut server = http1::Builder::new();
     server.timer(TokioTimer::new()).header_read_timeout(HEADERS_TIMEOUT);
-    // Without a copy, so that an answer counts against the backlog until it has been sent.
+    // Without a copy, so that an answer counts against the budget until it has been sent.
     server.max_buf_size(BUFFER_BYTES_MAX).writev(true);
     let mut serving = pin!(server.serve_connection(TokioIo::new(socket), service));
     if security.is_on() {
@@ -106,5 +106,8 @@ async fn serve(
     }
     drop(login);
     let _slot = slots.try_acquire().map_err(io::Error::other)?;
-    serving.await.map_err(io::Error::other)
+    tokio::select! {
+        served = serving => served.map_err(io::Error::other),
+        why = connection.evictor.evicted() => Err(why.into()),
+    }
 }

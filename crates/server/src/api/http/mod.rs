@@ -9,6 +9,7 @@ mod console;
 mod failure;
 mod guard;
 mod listener;
+mod metering;
 mod probes;
 mod prometheus;
 mod streams;
@@ -25,7 +26,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use kore_model::{Doubt, Refusal, Timestamp};
+use kore_model::{Refusal, Timestamp};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
@@ -116,17 +117,14 @@ fn routes(gateway: Arc<HttpGateway>) -> Router {
             "see /openapi.yaml for this route's method",
         ))
         .layer(from_fn_with_state(gateway.clone(), guard::authenticate))
+        .layer(from_fn_with_state(gateway.clone(), metering::meter))
         .with_state(gateway)
 }
 
-/// A success, which counts against the node's backlog until its client has taken it.
-///
-/// If there is no room the outcome is unknown, and not refused: it may be a batch's receipt.
-fn json_response(api: &Api, value: &impl Serialize) -> Result<Response, HttpError> {
+fn json_response(value: &impl Serialize) -> Response {
     let mut text = serde_json::to_vec(value).expect("it is plain data");
     text.push(b'\n');
-    let counted = api.backlog.count(text.into()).ok_or(Doubt::Interrupted)?;
-    Ok(([(CONTENT_TYPE, "application/json")], counted).into_response())
+    ([(CONTENT_TYPE, "application/json")], text).into_response()
 }
 
 fn rfc3339(time: Timestamp) -> String {

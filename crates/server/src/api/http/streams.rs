@@ -93,7 +93,7 @@ pub async fn list(
             streams.push(json!({ "name": name, "partitions": stream.partitions }));
         }
     }
-    json_response(api, &json!({ "streams": streams }))
+    Ok(json_response(&json!({ "streams": streams })))
 }
 
 pub async fn page(
@@ -121,7 +121,7 @@ pub async fn page(
     let events = events_of(&page).take(limit).collect::<Result<Vec<_>, _>>()?;
     let next_offset = Offset(page.first.0 + events.len() as u64);
     let page = PageJson { first_offset: page.first, next_offset, end_offset: page.end, events };
-    json_response(api, &page)
+    Ok(json_response(&page))
 }
 
 pub async fn tail(
@@ -157,10 +157,8 @@ pub async fn tail(
         }
         None
     });
-    let counted = chunks.map(move |chunk| {
-        api.backlog.count(chunk.into()).ok_or(io::Error::from(io::ErrorKind::OutOfMemory))
-    });
-    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(counted)).into_response())
+    let chunks = chunks.map(io::Result::Ok);
+    Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(chunks)).into_response())
 }
 
 impl TailParameters {

@@ -67,7 +67,7 @@ pub async fn batch(
     let Answer { minted, response, .. } = call(api, &principal, request, size, time).await?;
     let id = id.or(minted).map(|id| id.to_string());
     match response {
-        Response::Verdict(Ok(receipt)) => json_response(api, &committed(id, receipt)),
+        Response::Verdict(Ok(receipt)) => Ok(json_response(&committed(id, receipt))),
         other => Err(HttpError::from(other).with("request_id", id)),
     }
 }
@@ -85,7 +85,7 @@ pub async fn get(
     let key = Key::new(table.decode_utf8_lossy(), key.collect::<Vec<u8>>());
     let request = Request::Get(Key { routing_key: routing_key.map(Bytes::from), ..key });
     match call(api, &principal, request, uri.path().len(), timeout).await?.response {
-        Response::Row(Some(found)) => json_response(api, &row(found)),
+        Response::Row(Some(found)) => Ok(json_response(&row(found))),
         Response::Row(None) => {
             let absent = HttpError::refused(StatusCode::NOT_FOUND, "absent", "the key is absent");
             Err(absent.with("outcome", "absent"))
@@ -106,7 +106,7 @@ pub async fn list(
     let readable =
         names.filter(|name| api.node.allows(&principal, Permission::table(Right::Read, name)));
     let tables: Vec<_> = readable.map(|name| json!({ "name": name })).collect();
-    json_response(api, &json!({ "tables": tables }))
+    Ok(json_response(&json!({ "tables": tables })))
 }
 
 async fn call(

@@ -83,7 +83,7 @@ async fn overview(
     overview
         .groups
         .retain(|it| api.node.allows(&principal, Permission::group(Right::Read, &it.group)));
-    json_response(api, &overview)
+    Ok(json_response(&overview))
 }
 
 impl ConsoleCache {

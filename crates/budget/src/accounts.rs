@@ -1,0 +1,191 @@
+//! Who holds how much of one budget, and who must go. It has no locks and no clock.
+//!
+//! - The holders that have not been evicted never have more than the limit together.
+//! - With those that have been evicted and have yet to let go, they never have more than one and a
+//!   half times the limit.
+//! - Large and small holders are evicted apart, from whichever kind has more. So a few huge requests
+//!   cannot push out many ordinary ones, nor the reverse.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use slab::Slab;
+
+use crate::{NoRoom, STALL_TIMEOUT};
+
+const SMALL_BYTES: usize = 64 << 10;
+
+/// `T` says whom to tell of an eviction. Times are from any fixed origin.
+#[derive(Debug)]
+pub struct Accounts<T> {
+    limit: usize,
+    holders: Slab<Holder<T>>,
+    /// The small holders and the large ones.
+    classes: [Class; 2],
+    evicted_bytes: usize,
+}
+
+#[derive(Debug)]
+struct Holder<T> {
+    /// `None` once it has been evicted.
+    owner: Option<T>,
+    bytes: usize,
+    progressed: Duration,
+    is_arriving: bool,
+}
+
+#[derive(Debug, Default)]
+struct Class {
+    bytes: usize,
+    /// Stalest first.
+    order: BTreeSet<(Duration, usize)>,
+}
+
+impl<T> Accounts<T> {
+    pub fn new(limit: usize) -> Self {
+        Self { limit, holders: Slab::new(), classes: Default::default(), evicted_bytes: 0 }
+    }
+
+    pub fn held(&self) -> usize {
+        self.live_bytes() + self.evicted_bytes
+    }
+
+    pub fn open(&mut self, owner: T) -> usize {
+        let progressed = Duration::ZERO;
+        self.holders.insert(Holder { owner: Some(owner), bytes: 0, progressed, is_arriving: false })
+    }
+
+    /// Resizes a holder, which has made progress. Returns who is evicted to make room for it.
+    pub fn set(
+        &mut self,
+        key: usize,
+        bytes: usize,
+        is_arriving: bool,
+        now: Duration,
+    ) -> Result<Vec<T>, NoRoom> {
+        let holder = &self.holders[key];
+        let held = self.held() - holder.bytes + bytes;
+        if holder.owner.is_none() || bytes > self.limit || held > self.limit + self.limit / 2 {
+            return Err(NoRoom);
+        }
+        self.unlist(key);
+        let mut evicted = Vec::new();
+        while self.live_bytes() + bytes > self.limit {
+            let fuller =
+                self.classes.iter().max_by_key(|class| class.bytes).expect("there are two");
+            let &(_, stalest) = fuller.order.first().expect("others hold the excess");
+            evicted.push(self.evict(stalest));
+        }
+        let holder = &mut self.holders[key];
+        (holder.bytes, holder.progressed, holder.is_arriving) = (bytes, now, is_arriving);
+        let class = &mut self.classes[usize::from(bytes > SMALL_BYTES)];
+        class.bytes += bytes;
+        class.order.insert((now, key));
+        Ok(evicted)
+    }
+
+    pub fn close(&mut self, key: usize) {
+        match self.holders[key].owner {
+            Some(_) => self.unlist(key),
+            None => self.evicted_bytes -= self.holders[key].bytes,
+        }
+        self.holders.remove(key);
+    }
+
+    /// Evicts the senders that have stalled in the middle of a request.
+    pub fn expire(&mut self, now: Duration) -> Vec<T> {
+        let is_old = |&&(progressed, _): &&(Duration, usize)| progressed + STALL_TIMEOUT <= now;
+        let old = self.classes.iter().flat_map(|class| class.order.iter().take_while(is_old));
+        let stalled = old.map(|&(_, key)| key).filter(|&key| self.holders[key].is_arriving);
+        stalled.collect::<Vec<_>>().into_iter().map(|key| self.evict(key)).collect()
+    }
+
+    fn live_bytes(&self) -> usize {
+        self.classes.iter().map(|class| class.bytes).sum()
+    }
+
+    fn evict(&mut self, key: usize) -> T {
+        self.unlist(key);
+        self.evicted_bytes += self.holders[key].bytes;
+        self.holders[key].owner.take().expect("only live holders are listed")
+    }
+
+    fn unlist(&mut self, key: usize) {
+        let Holder { bytes, progressed, .. } = self.holders[key];
+        let class = &mut self.classes[usize::from(bytes > SMALL_BYTES)];
+        class.order.remove(&(progressed, key));
+        class.bytes -= bytes;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const MIB: usize = 1 << 20;
+
+    fn hold(accounts: &mut Accounts<u64>, second: u64, bytes: usize) -> Result<Vec<u64>, NoRoom> {
+        let key = accounts.open(second);
+        accounts.set(key, bytes, true, Duration::from_secs(second))
+    }
+
+    #[test]
+    fn the_stalest_large_holder_makes_way_and_small_ones_stay() {
+        let mut accounts = Accounts::new(8 * MIB);
+        for (second, bytes) in [(0, 100), (1, 3 * MIB), (2, 3 * MIB)] {
+            assert_eq!(hold(&mut accounts, second, bytes), Ok(vec![]));
+        }
+        assert_eq!(hold(&mut accounts, 3, 3 * MIB), Ok(vec![1]));
+        assert_eq!(hold(&mut accounts, 4, 3 * MIB), Err(NoRoom), "it has yet to let go");
+        accounts.close(1);
+        assert_eq!(hold(&mut accounts, 5, 3 * MIB), Ok(vec![2]));
+    }
+
+    #[test]
+    fn only_a_sender_that_has_stalled_is_timed_out() {
+        let mut accounts = Accounts::new(MIB);
+        let [stalled, slow, reader] = [0, 1, 2].map(|owner| accounts.open(owner));
+        for (key, is_arriving) in [(stalled, true), (slow, true), (reader, false)] {
+            accounts.set(key, 100, is_arriving, Duration::ZERO).unwrap();
+        }
+        accounts.set(slow, 100, true, STALL_TIMEOUT / 2).unwrap();
+        assert!(accounts.expire(STALL_TIMEOUT / 2).is_empty());
+        assert_eq!(accounts.expire(STALL_TIMEOUT), [0]);
+        assert_eq!(accounts.set(stalled, 1, true, STALL_TIMEOUT), Err(NoRoom));
+    }
+
+    proptest! {
+        /// Connections send, stall, hang up and are slow to notice their eviction, in any order.
+        #[test]
+        fn the_bounds_hold_whatever_connections_do(
+            steps in prop::collection::vec((0..12usize, 0..4u8, 0..23u32, 0..3000u64), 0..200),
+        ) {
+            let (mut accounts, mut now) = (Accounts::new(4 * MIB), Duration::ZERO);
+            // Each connection's key, its bytes, and whether it has been evicted.
+            let mut model = [None::<(usize, usize, bool)>; 12];
+            for (who, action, magnitude, millis) in steps {
+                now += Duration::from_millis(millis);
+                let mut evicted = accounts.expire(now);
+                if action == 0 {
+                    model[who].take().into_iter().for_each(|(key, ..)| accounts.close(key));
+                    evicted.retain(|&it| it != who);
+                } else {
+                    let (key, bytes, _) =
+                        model[who].get_or_insert_with(|| (accounts.open(who), 0, false));
+                    if let Ok(more) = accounts.set(*key, 1 << magnitude, action == 1, now) {
+                        prop_assert!(!more.contains(&who));
+                        *bytes = 1 << magnitude;
+                        evicted.extend(more);
+                    }
+                }
+                evicted.into_iter().for_each(|it| model[it].as_mut().unwrap().2 = true);
+                let all = || model.iter().flatten();
+                let live: usize = all().filter(|it| !it.2).map(|it| it.1).sum();
+                prop_assert_eq!(accounts.held(), all().map(|it| it.1).sum::<usize>());
+                prop_assert!(live <= 4 * MIB && accounts.held() <= 6 * MIB);
+            }
+        }
+    }
+}

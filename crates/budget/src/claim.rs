@@ -1,0 +1,189 @@
+//! The accounts, shared between threads.
+
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::task::{Context, Poll};
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures::task::AtomicWaker;
+use parking_lot::Mutex;
+use thiserror::Error;
+
+use crate::PROGRESS_BYTES;
+use crate::accounts::Accounts;
+
+/// A smaller answer is less than what the library keeps for its request anyway.
+const UNCOUNTED_BYTES: usize = 1 << 10;
+
+/// The connection must be closed: it has been evicted, or wants more than can be freed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
+#[error("the connection stalled, or clients are taking too much of this node's memory")]
+pub struct NoRoom;
+
+/// A number of bytes that connections share.
+#[derive(Clone)]
+pub struct Budget(Arc<Shared>);
+
+struct Shared {
+    limit: usize,
+    origin: Instant,
+    accounts: Mutex<Accounts<Evictor>>,
+    evictions: AtomicU64,
+}
+
+/// Tells one connection that it must close. All of the connection's claims share it.
+#[derive(Clone, Debug, Default)]
+pub struct Evictor(Arc<(AtomicBool, AtomicWaker)>);
+
+/// One connection's part of a budget, until it is dropped. An empty one costs the budget nothing.
+pub struct Claim {
+    budget: Budget,
+    evictor: Evictor,
+    key: Option<usize>,
+    bytes: usize,
+    /// How much of an arriving request had come at its last progress, in steps.
+    steps: Option<usize>,
+}
+
+/// Counts against the budget until the connection drops it.
+struct Counted {
+    bytes: Bytes,
+    _claim: Claim,
+}
+
+impl AsRef<[u8]> for Counted {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Budget {
+    pub fn new(limit: usize) -> Self {
+        let (origin, accounts) = (Instant::now(), Accounts::new(limit).into());
+        Self(Arc::new(Shared { limit, origin, accounts, evictions: 0.into() }))
+    }
+
+    pub fn claim(&self, evictor: &Evictor) -> Claim {
+        Claim { budget: self.clone(), evictor: evictor.clone(), key: None, bytes: 0, steps: None }
+    }
+
+    pub fn limit(&self) -> usize {
+        self.0.limit
+    }
+
+    pub fn held(&self) -> usize {
+        self.0.accounts.lock().held()
+    }
+
+    /// Evicts the senders that have stalled. Call it about once a second.
+    pub fn expire(&self) {
+        let stalled = self.0.accounts.lock().expire(self.0.origin.elapsed());
+        self.evict(&stalled);
+    }
+
+    pub(crate) fn evictions(&self) -> u64 {
+        self.0.evictions.load(Acquire)
+    }
+
+    fn evict(&self, connections: &[Evictor]) {
+        for connection in connections {
+            connection.evict();
+            self.0.evictions.fetch_add(1, Release);
+        }
+    }
+}
+
+impl Evictor {
+    pub fn evict(&self) {
+        self.0.0.store(true, Release);
+        self.0.1.wake();
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.0.0.load(Acquire)
+    }
+
+    /// Only the task that asked last is woken.
+    pub fn poll_evicted(&self, cx: &Context<'_>) -> Poll<NoRoom> {
+        self.0.1.register(cx.waker());
+        if self.is_evicted() { Poll::Ready(NoRoom) } else { Poll::Pending }
+    }
+
+    pub async fn evicted(&self) -> NoRoom {
+        poll_fn(|cx| self.poll_evicted(cx)).await
+    }
+}
+
+impl Claim {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// An empty claim on the same budget, for the same connection.
+    pub fn sibling(&self) -> Self {
+        self.budget.claim(&self.evictor)
+    }
+
+    /// For bytes that a library sends: they have a sibling of this claim for as long as they live.
+    pub fn count(&self, bytes: Bytes) -> Result<Bytes, NoRoom> {
+        if bytes.len() <= UNCOUNTED_BYTES {
+            return Ok(bytes);
+        }
+        let mut claim = self.sibling();
+        claim.set(bytes.len())?;
+        Ok(Bytes::from_owner(Counted { bytes, _claim: claim }))
+    }
+
+    /// Resizes the claim, which counts as progress. It is never timed out.
+    pub fn set(&mut self, bytes: usize) -> Result<(), NoRoom> {
+        if bytes == 0 {
+            self.clear();
+            return Ok(());
+        }
+        self.update(bytes, None)
+    }
+
+    /// Claims the buffer of a request of which `received` bytes have come. The connection is evicted
+    /// if that stops rising. Clear the claim between one request and the next.
+    pub fn receive(&mut self, buffer_bytes: usize, received: usize) -> Result<(), NoRoom> {
+        let steps = Some(received / PROGRESS_BYTES);
+        if (buffer_bytes, steps) == (self.bytes, self.steps) {
+            return Ok(());
+        }
+        self.update(buffer_bytes, steps)
+    }
+
+    pub fn clear(&mut self) {
+        if let Some(key) = self.key.take() {
+            self.budget.0.accounts.lock().close(key);
+            (self.bytes, self.steps) = (0, None);
+        }
+    }
+
+    fn update(&mut self, bytes: usize, steps: Option<usize>) -> Result<(), NoRoom> {
+        let now = self.budget.0.origin.elapsed();
+        let mut accounts = self.budget.0.accounts.lock();
+        let key = *self.key.get_or_insert_with(|| accounts.open(self.evictor.clone()));
+        let evicted = accounts.set(key, bytes, steps.is_some(), now)?;
+        drop(accounts);
+        (self.bytes, self.steps) = (bytes, steps);
+        self.budget.evict(&evicted);
+        Ok(())
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.clear();
+    }
+}
+
+impl From<NoRoom> for io::Error {
+    fn from(error: NoRoom) -> Self {
+        Self::new(io::ErrorKind::OutOfMemory, error)
+    }
+}

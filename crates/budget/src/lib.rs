@@ -1,0 +1,76 @@
+//! Bounds the memory that clients can make a node hold, on all its ports together.
+//!
+//! A connection takes a [`Claim`] for the bytes that the node keeps on its behalf: a request that
+//! has partly arrived, or answers that it has yet to read. When a [`Budget`] is full, the
+//! connection that has gone longest without progress is evicted. Refusing the newcomer instead
+//! would let whoever filled the budget shut everybody else out.
+
+mod accounts;
+mod claim;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+pub use claim::{Budget, Claim, Evictor, NoRoom};
+
+/// A request that has begun to arrive must advance by [`PROGRESS_BYTES`] in this time.
+pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Less does not count as progress, so a sender cannot keep its place a byte at a time.
+pub const PROGRESS_BYTES: usize = 16 << 10;
+
+/// Each budget is this fraction of the memory limit. The two, with what they have evicted and not
+/// yet freed, then fit in the 15% of the limit that data may not take.
+const SHARES: u64 = 32;
+/// Room for the largest native message.
+const BUDGET_BYTES_MIN: usize = 24 << 20;
+const BUDGET_BYTES_MAX: usize = 512 << 20;
+/// An idle gRPC or Kafka connection takes about a tenth of this.
+const LIMIT_PER_CONNECTION: u64 = 256 << 10;
+const CONNECTIONS_MIN: usize = 1024;
+
+/// A node's budgets, sized from its memory limit.
+#[derive(Clone)]
+pub struct ClientMemory {
+    pub requests: Budget,
+    pub responses: Budget,
+    limit: u64,
+    connections: Arc<()>,
+}
+
+/// Counts one connection against the node's limit on them, for as long as it is kept.
+pub struct ConnectionSlot {
+    _count: Arc<()>,
+}
+
+impl ClientMemory {
+    pub fn new(limit: u64) -> Self {
+        let budget = || Budget::new(share(limit, BUDGET_BYTES_MIN, BUDGET_BYTES_MAX));
+        Self { requests: budget(), responses: budget(), limit, connections: Arc::default() }
+    }
+
+    /// The size for some other pool of clients' memory.
+    pub fn share(&self, least: usize, most: usize) -> usize {
+        share(self.limit, least, most)
+    }
+
+    /// For a connection that has buffers even when it is idle. `None` if there are too many.
+    pub fn connection_slot(&self) -> Option<ConnectionSlot> {
+        let most = CONNECTIONS_MIN.max((self.limit / LIMIT_PER_CONNECTION) as usize);
+        let slot = ConnectionSlot { _count: self.connections.clone() };
+        (Arc::strong_count(&self.connections) <= most).then_some(slot)
+    }
+
+    /// The bytes that are claimed now.
+    pub fn held(&self) -> usize {
+        self.requests.held() + self.responses.held()
+    }
+
+    /// It rises whenever a connection is evicted, for a thread that cannot be woken by each.
+    pub fn evictions(&self) -> u64 {
+        self.requests.evictions() + self.responses.evictions()
+    }
+}
+
+fn share(limit: u64, least: usize, most: usize) -> usize {
+    (limit / SHARES).clamp(least as u64, most as u64) as usize
+}

@@ -1,0 +1,147 @@
+//! No client can push a node past `--memory-limit`, or make the cluster refuse others' writes.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use futures::{SinkExt, StreamExt, stream};
+use kafka_protocol::messages::JoinGroupRequest;
+use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
+use kore_local::Options;
+use kore_local::stalled::{Transport, half_sent_request};
+use kore_model::{Batch, Refusal, Request, Response, limits};
+use kore_wire::{Answer, Call, framed, pb};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::kafka::wire::{Wire, batch, events, text};
+use crate::support::{Kore, PATIENCE, committed, key, soon};
+
+const LIMIT: u64 = 512 << 20;
+
+async fn start(nodes: usize) -> Kore {
+    let flags = vec![format!("--memory-limit={LIMIT}")];
+    let mut kore = Kore::start_with(Options { flags, ..Kore::options(nodes) }).await;
+    kore.settle().await;
+    kore
+}
+
+/// No node has ever been near its limit, and another client's writes commit, large ones too.
+async fn assert_unharmed(kore: &Kore) {
+    for value in [vec![7; 10], vec![7; limits::VALUE_BYTES]] {
+        committed(kore.client.commit(Batch::new().put(key("bystander"), value)).await);
+    }
+    let mut producer = Wire::to(kore, 0).await;
+    producer.produce(0, batch(&events([0]))).await.unwrap();
+    for address in kore.nodes.addresses() {
+        let peak = kore.client.node_status(&address).await.unwrap().peak_rss_bytes;
+        assert!(peak < LIMIT / 100 * 85, "a node grew to {} MiB", peak >> 20);
+    }
+}
+
+/// The node may hang up at any point.
+async fn send_half(kore: &Kore, transport: Transport, bytes: usize) -> TcpStream {
+    let address = match transport {
+        Transport::Kafka => kore.nodes.kafka_address(0),
+        _ => kore.nodes.address(0).into(),
+    };
+    let socket = tokio::task::spawn_blocking(move || half_sent_request(transport, &address, bytes));
+    let socket = socket.await.unwrap().unwrap();
+    socket.set_nonblocking(true).unwrap();
+    TcpStream::from_std(socket).unwrap()
+}
+
+async fn stall(transport: Transport, connections: usize, bytes: usize) {
+    let (kore, mut stalled) = (start(1).await, Vec::new());
+    for _ in 0..connections {
+        stalled.push(send_half(&kore, transport, bytes).await);
+    }
+    assert_unharmed(&kore).await;
+}
+
+#[tokio::test]
+async fn half_sent_framed_calls() {
+    stall(Transport::Framed, 160, 4_000_000).await;
+}
+
+#[tokio::test]
+async fn half_sent_grpc_calls() {
+    stall(Transport::Grpc, 160, 4_000_000).await;
+}
+
+#[tokio::test]
+async fn half_sent_subscriptions() {
+    stall(Transport::Tail, 640, 1_000_000).await;
+}
+
+#[tokio::test]
+async fn half_sent_kafka_requests() {
+    stall(Transport::Kafka, 400, 2_000_000).await;
+}
+
+#[tokio::test]
+async fn a_sender_that_stalls_is_disconnected_though_there_is_room() {
+    let kore = start(1).await;
+    let stall = async |transport| {
+        let mut socket = send_half(&kore, transport, 100_000).await;
+        _ = soon(socket.read_to_end(&mut Vec::new())).await;
+    };
+    join_all(Transport::ALL.map(stall)).await;
+}
+
+fn get_through_a_follower(kore: &Kore, number: u64) -> pb::Call {
+    let options = kore_wire::Options { timeout: PATIENCE, direct: false };
+    Call { number, options, request: Request::Get(kore.key_on(1, "large")) }.into()
+}
+
+/// Answers that nobody reads pile up while the leader serves a client that does read.
+#[tokio::test]
+async fn pipelined_large_gets_through_a_follower() {
+    const GETS: u64 = 1000;
+    let kore = start(3).await;
+    kore.client.put(kore.key_on(1, "large"), vec![7; limits::VALUE_BYTES]).await.unwrap();
+    let calls: Vec<_> = (0..GETS).map(|number| get_through_a_follower(&kore, number)).collect();
+    let open = async || {
+        let mut socket = TcpStream::connect(kore.nodes.address(0)).await.unwrap();
+        socket.write_all(&framed::MAGIC).await.unwrap();
+        let (answers, mut sink) = framed::split::<pb::Answer, pb::Call>(socket);
+        sink.send_all(&mut stream::iter(calls.clone()).map(Ok)).await.unwrap();
+        (answers, sink)
+    };
+    let _unread = open().await;
+    let _unread = kore.plain(0).await.pipeline(stream::iter(calls.clone())).await.unwrap();
+
+    let ((mut answers, _sink), mut answered, mut rows) = (open().await, 0, 0);
+    while answered < GETS {
+        // News of a leader is no answer.
+        let Ok(answer) = Answer::try_from(soon(answers.next()).await.unwrap().unwrap()) else {
+            continue;
+        };
+        answered += 1;
+        match answer.response {
+            Response::Row(Some(_)) => rows += 1,
+            Response::Refused(Refusal::Busy { .. }) => {}
+            other => panic!("{other:?}"),
+        }
+    }
+    assert!(rows > 0, "a client that reads is served");
+    assert_unharmed(&kore).await;
+}
+
+#[tokio::test]
+async fn kafka_groups_with_large_subscriptions() {
+    let kore = start(1).await;
+    let join = async |group: String, bytes| {
+        let protocol = JoinGroupRequestProtocol::default().with_name(text("range"));
+        let request = JoinGroupRequest::default()
+            .with_group_id(text(group))
+            .with_session_timeout_ms(Duration::from_secs(1800).as_millis() as i32)
+            .with_protocol_type(text("consumer"))
+            .with_protocols(vec![protocol.with_metadata(vec![7; bytes].into())]);
+        Wire::to(&kore, 0).await.call(3, &request).await.error_code
+    };
+    // Each is answered only once its group has waited half a second for more members.
+    let greedy = stream::iter(0..400).map(|n| join(format!("greedy-{n}"), 1_000_000));
+    greedy.buffer_unordered(16).count().await;
+    assert_unharmed(&kore).await;
+    assert_eq!(join("modest".into(), 1000).await, 0);
+}

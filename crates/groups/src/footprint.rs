@@ -1,0 +1,55 @@
+//! Estimates the memory that groups take, so that a coordinator can hold them all to one bound.
+//!
+//! Their rows are written even when a node is near its memory limit, since consumers must go on
+//! then. So nothing else would stop a client that joins thousands of groups with a megabyte each.
+
+use crate::group::{Group, Members};
+use crate::{Protocol, Request};
+
+/// What a member takes besides its opaque bytes.
+pub const MEMBER_BYTES: usize = 256;
+/// A member's right to one position, which has a row of its own.
+const CLAIM_BYTES: usize = 64;
+const SMALL_GROUP_BYTES: usize = 64 << 10;
+
+pub fn of_group(group: &Group) -> usize {
+    let members = match &group.members {
+        Members::Native(native) => native.len() * MEMBER_BYTES,
+        Members::Classic(classic) => classic.bytes(),
+    };
+    MEMBER_BYTES + members + group.claims().count() * CLAIM_BYTES
+}
+
+pub fn of_protocols(protocols: &[Protocol]) -> usize {
+    protocols.iter().map(|it| it.name.len() + it.metadata.len()).sum()
+}
+
+/// How much larger the request could make the group. A member that says nothing new adds nothing.
+pub fn growth(group: Option<&Group>, request: &Request) -> usize {
+    let classic = group.and_then(|group| match &group.members {
+        Members::Classic(classic) => Some(classic),
+        Members::Native(_) => None,
+    });
+    match request {
+        Request::Join(join) => {
+            let replaced = classic.map_or(0, |classic| classic.bytes_replaced_by(join));
+            (MEMBER_BYTES + of_protocols(&join.protocols)).saturating_sub(replaced)
+        }
+        Request::Sync(sync) => {
+            let assigned: usize = sync.shares.iter().map(|it| it.assignment.len()).sum();
+            assigned.saturating_sub(classic.map_or(0, |classic| classic.assigned_bytes()))
+        }
+        Request::Heartbeat(beat) if beat.heard == Default::default() => MEMBER_BYTES,
+        _ => 0,
+    }
+}
+
+/// How full the coordinator may be with this group grown. Large groups leave room for new ones, and
+/// new ones for the rebalances of those that are there.
+pub fn ceiling(group: Option<&Group>, growth: usize, bytes_max: usize) -> usize {
+    match group.map(of_group) {
+        bytes if bytes.unwrap_or(0) + growth > SMALL_GROUP_BYTES => bytes_max / 2,
+        None => bytes_max / 4 * 3,
+        Some(_) => bytes_max,
+    }
+}

@@ -1,0 +1,35 @@
+//! Counts each response against the node's memory budget until its client has taken it.
+
+use std::sync::Arc;
+
+use axum::body::{Body, HttpBody, to_bytes};
+use axum::extract::{Extension, Request, State};
+use axum::middleware::Next;
+use axum::response::Response;
+use futures::StreamExt;
+use kore_model::Doubt;
+
+use super::Shared;
+use super::failure::HttpError;
+use super::guard::HttpConnection;
+
+pub async fn meter(
+    State(gateway): Shared,
+    Extension(connection): Extension<Arc<HttpConnection>>,
+    request: Request,
+    next: Next,
+) -> Result<Response, HttpError> {
+    let response = next.run(request).await;
+    let Ok(api) = gateway.api() else { return Ok(response) };
+    let (claim, (head, body)) =
+        (api.memory.responses.claim(&connection.evictor), response.into_parts());
+    let body = if body.size_hint().exact().is_some() {
+        let bytes = to_bytes(body, usize::MAX).await.ok().and_then(|it| claim.count(it).ok());
+        // The outcome is unknown, and not refused: it may be a batch's receipt.
+        Body::from(bytes.ok_or(Doubt::Interrupted)?)
+    } else {
+        let count = move |chunk: Result<_, _>| claim.count(chunk?).map_err(axum::Error::new);
+        Body::from_stream(body.into_data_stream().map(count))
+    };
+    Ok(Response::from_parts(head, body))
+}
