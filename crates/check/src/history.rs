@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use rayon::prelude::*;
 
 use crate::Error;
-use crate::record::{Call, Delivery, Fault, Grant, Micros, Record, Spell, Terms};
+use crate::record::{Call, Delivery, Fault, Grant, Micros, Placed, Record, Replica, Spell, Terms};
 
 /// Where there are several recorders, every call has been stretched at both ends by its
 /// recorder's clock error. So if one call ends before another begins here, it truly did.
@@ -23,6 +23,8 @@ pub struct History {
     pub outages: Vec<Spell>,
     pub services: Vec<Spell>,
     pub times_in_doubt: Vec<Range<Micros>>,
+    pub replicas: Vec<Replica>,
+    pub after_trust: Vec<Placed>,
 }
 
 impl History {
@@ -51,6 +53,8 @@ impl History {
             outages: Vec::new(),
             services: Vec::new(),
             times_in_doubt: Vec::new(),
+            replicas: Vec::new(),
+            after_trust: Vec::new(),
         };
         for recording in recordings {
             let error = if one_clock { 0 } else { terms_of(&recording)?.clock_error };
@@ -78,6 +82,8 @@ impl History {
                 self.grants.push(Grant { learned: grant.learned + error, ..grant })
             }
             Record::TimeInDoubt { from, until } => self.times_in_doubt.push(from..until),
+            Record::Replica(replica) => self.replicas.push(replica),
+            Record::AfterTrust(placed) => self.after_trust.push(placed),
             Record::Fault(fault) => self.faults.push(fault),
             Record::Outage(spell) => self.outages.push(Spell {
                 from: spell.from + error,

@@ -21,6 +21,7 @@ mod lifetimes;
 mod operations;
 mod porcupine;
 pub mod record;
+mod replicas;
 mod report;
 mod requests;
 mod streams;
@@ -68,6 +69,7 @@ pub fn check(history: &History) -> Result<Report, Error> {
         scope.spawn(|_| lifetimes::check(history, chains, operations, findings));
         scope.spawn(|_| logs.check(chains, operations, findings));
         scope.spawn(|_| groups::check(history, logs, operations, findings));
+        scope.spawn(|_| replicas::check(history, findings));
         scope.spawn(|_| coverage::check(keys, logs, operations, findings));
         porcupine::check(chains, operations, findings)
     });

@@ -27,6 +27,32 @@ pub enum Record {
         from: Micros,
         until: Micros,
     },
+    Replica(Replica),
+    /// An event that was sent and acknowledged after an operator trusted a disk that had forgotten.
+    /// The calls around that are not in the history, since earlier writes may be lost.
+    AfterTrust(Placed),
+}
+
+/// What one node holds of one partition, read from its own disk while nothing is written.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Replica {
+    pub node: Text,
+    pub partition: u32,
+    /// The last entry of the partition's log that it has applied.
+    pub applied: u64,
+    pub keys: u64,
+    /// Of rows and request IDs.
+    pub bytes: u64,
+    /// All the events of some of the logs that the partition carries.
+    pub logs: Vec<(Log, Vec<Delivered>)>,
+}
+
+/// An event, and where its receipt put it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Placed {
+    pub log: Log,
+    pub offset: u64,
+    pub event: Event,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

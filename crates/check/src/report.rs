@@ -31,6 +31,8 @@ pub enum Anomaly {
     Gap,
     #[display("one offset held two different events")]
     Diverged,
+    #[display("the replicas of a partition differ")]
+    ReplicasDiffer,
     #[display("events were out of commit order")]
     EventOrder,
     #[display("a read was stale, or came from the future")]

@@ -15,7 +15,7 @@ use kore_local::{Options, network};
 use rand::seq::SliceRandom;
 
 use crate::lab::{Lab, say};
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, trust_disk};
 use crate::{audit, verdict};
 
 /// Short enough that late duplicates fall on both sides of it.
@@ -108,7 +108,11 @@ impl Args {
             lab.bury();
             lab.heal()?;
         }
-        let audited = conclude(&mut lab).await;
+        let mut audited = conclude(&mut lab).await;
+        let is_wanted = self.only.is_empty() || self.only.contains(&Scenario::TrustDisk);
+        if is_wanted && played.is_ok() && audited.is_ok() {
+            audited = trust_disk::play(&mut lab).await.context("in the scenario trust-disk");
+        }
         lab.load.clients.recorder.flush()?;
         if played.is_ok() {
             lab.save_status().await?;

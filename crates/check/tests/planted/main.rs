@@ -5,6 +5,7 @@ mod atomicity;
 mod clean;
 mod groups;
 mod log;
+mod replicas;
 mod requests;
 mod story;
 mod table;

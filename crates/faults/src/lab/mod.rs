@@ -211,6 +211,15 @@ impl Lab {
         disk::empty(&self.sh, &self.copy_dir())
     }
 
+    /// The same, but for the write-ahead log alone. The checkpoints and events are newer than it.
+    pub fn restore_log(&mut self, node: usize) -> Result<()> {
+        self.kill(node)?;
+        say!(self, "  put back the old log of node{}", node + 1);
+        let (copy, dir) = (self.copy_dir(), self.cluster.data_dir(node));
+        disk::copy(&self.sh, &copy.join("wal"), &dir.join("wal"))?;
+        disk::empty(&self.sh, &copy)
+    }
+
     pub fn empty_disk(&mut self, node: usize) -> Result<()> {
         self.kill(node)?;
         say!(self, "  empty the disk of node{}", node + 1);

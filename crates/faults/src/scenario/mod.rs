@@ -4,6 +4,7 @@
 //! goes.
 
 mod strain;
+pub mod trust_disk;
 
 use std::time::Duration;
 
@@ -64,6 +65,8 @@ pub enum Scenario {
     LaggingWitnessTrap,
     /// The same, with A's last writes undone and no trace left
     LostTailTrap,
+    /// After the audit: set the old-disk trap, trust A's disk, bring B back, and compare replicas
+    TrustDisk,
     /// Fill the disk of one node, or of all
     FullDisk,
     /// Start one node on a full disk, make that larger, and then kill another node
@@ -198,6 +201,8 @@ impl Scenario {
                 return lagging_witness(lab, [a, b, c], Amnesia::LastWrite).await;
             }
             Self::LostTailTrap => return lagging_witness(lab, [a, b, c], Amnesia::Tail).await,
+            // It loses writes, so it is played once, when the history is complete.
+            Self::TrustDisk => return Ok(()),
             Self::FullDisk => return fill_disks(lab, a).await,
             Self::GrownDisk => strain::grow_disk(lab, [a, b]).await?,
             Self::DiskLimit => return strain::limit_disk(lab, [a, b]).await,
