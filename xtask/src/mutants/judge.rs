@@ -13,7 +13,7 @@ pub enum Judge {
     Story(String),
     /// A scenario of the commit protocol's model.
     Model(String),
-    /// A test in `old_disk.rs`, `catch_up.rs`, `groups.rs` or `clocks.rs`, in `crates/sim/tests`.
+    /// A script in `crates/sim/tests`.
     Trap(String),
     /// A unit test of `crates/node`.
     Unit(String),
@@ -23,6 +23,8 @@ pub enum Judge {
     Storage(String),
     /// A test on real processes, in `crates/cli/tests/cluster`.
     Cluster(String),
+    /// A test of `crates/control`.
+    Control(String),
     /// The simulator, on this many seeds from the first.
     Seeds(u64),
 }
@@ -56,7 +58,8 @@ impl Judge {
             Self::Story(name) => protocol(format!("stories::{name}")),
             Self::Model(name) => protocol(format!("model::scenarios::{name}")),
             Self::Trap(name) => test(
-                "--release -p kore-sim --test old_disk --test catch_up --test groups --test clocks",
+                "--release -p kore-sim --test old_disk --test catch_up --test groups --test clocks \
+                 --test trust_disk",
                 name,
             ),
             Self::Unit(name) => test("-p kore-node --lib", name),
@@ -64,6 +67,7 @@ impl Judge {
             Self::Lib(package, name) => test(&format!("-p kore-cli -p {package} --lib"), name),
             Self::Storage(name) => test("-p kore-storage --test storage", name),
             Self::Cluster(name) => test("-p kore-cli --test cluster", name),
+            Self::Control(name) => test("-p kore-control --tests", name),
             Self::Seeds(seeds) => {
                 let target = "--release -p kore-sim";
                 (format!("build {target}"), format!("run {target} -- --seeds {seeds} --failures 1"))
@@ -78,7 +82,11 @@ impl fmt::Display for Judge {
             Self::Story(name) => write!(f, "story {name}"),
             Self::Model(name) => write!(f, "the model of {name}"),
             Self::Trap(name) => write!(f, "the simulator's {name}"),
-            Self::Unit(name) | Self::Lib(_, name) | Self::Storage(name) | Self::Cluster(name) => {
+            Self::Unit(name)
+            | Self::Control(name)
+            | Self::Lib(_, name)
+            | Self::Storage(name)
+            | Self::Cluster(name) => {
                 write!(f, "the test {name}")
             }
             Self::Seeds(seeds) => write!(f, "the simulator, within {seeds} seeds"),

@@ -1,0 +1,238 @@
+//! The rules of the map and of the planner, one at a time.
+
+use std::time::Duration;
+
+use kore_control::{
+    Amendment, ClusterId, ClusterMap, Condition, DiskId, GroupId, Member, Move, Planner, Proposal,
+    Settings, Standing, Survey,
+};
+use kore_model::{Instant, Invalid, NodeId, PartitionId, Refusal, Timestamp};
+
+const P0: GroupId = GroupId::Partition(PartitionId(0));
+const REPLACE_AFTER: u64 = 60;
+
+/// Partition 0 is on nodes 1, 2 and 3.
+fn cluster(nodes: u32) -> ClusterMap {
+    let member = |n: u32| Member::new(DiskId(n.into()), format!("{n}:1"), "");
+    let replace_after = Duration::from_secs(REPLACE_AFTER);
+    let settings = Settings { nodes, partitions: nodes, replace_after, ..Settings::default() };
+    ClusterMap::found(ClusterId(1), settings, (1..=nodes).map(member).collect())
+}
+
+fn amend(map: &mut ClusterMap, amendment: Amendment) -> Result<(), Refusal> {
+    map.amend(Proposal { token: map.version, amendment })
+}
+
+fn nodes(numbers: &[u32]) -> Vec<NodeId> {
+    numbers.iter().copied().map(NodeId).collect()
+}
+
+fn start_move(map: &mut ClusterMap, to: &[u32]) {
+    let after = map.partitions[0].moves;
+    amend(map, Amendment::StartMoves(vec![Move { group: P0, after, to: nodes(to) }])).unwrap();
+}
+
+fn set(map: &mut ClusterMap, node: u32, standing: Standing) -> Result<(), Refusal> {
+    amend(map, Amendment::SetStanding { node: NodeId(node), standing })
+}
+
+fn silence(map: &mut ClusterMap, node: u32) {
+    amend(map, Amendment::NoteSilence(vec![(NodeId(node), Some(Timestamp(0)))])).unwrap();
+}
+
+/// Every node answers, and every replica is as the map says.
+fn survey(map: &ClusterMap) -> Survey {
+    let mut survey: Survey = map.nodes().map(|(node, _)| (node, Default::default())).collect();
+    for (group, placement) in map.groups() {
+        for node in placement.holders() {
+            let condition = Condition {
+                leads: node == placement.replicas[0],
+                moves: placement.moves,
+                voters: placement.replicas.clone(),
+                has_learners: false,
+                is_whole: true,
+                requests: 0,
+            };
+            survey.entry(node).or_default().insert(group, condition);
+        }
+    }
+    survey
+}
+
+fn condition(survey: &mut Survey, node: u32, group: GroupId) -> &mut Condition {
+    survey.get_mut(&NodeId(node)).unwrap().get_mut(&group).unwrap()
+}
+
+/// What a new planner makes of it, at this second.
+fn plan(second: u64, map: &ClusterMap, survey: &Survey) -> Vec<Amendment> {
+    Planner::default().plan(Instant(0), Timestamp(second * 1000), map, survey)
+}
+
+fn moves(second: u64, map: &ClusterMap, survey: &Survey) -> Vec<GroupId> {
+    let started = plan(second, map, survey).into_iter().flat_map(|amendment| match amendment {
+        Amendment::StartMoves(moves) => moves,
+        _ => Vec::new(),
+    });
+    started.map(|it| it.group).collect()
+}
+
+/// Whether node 1 may drop partition 0, which has moved to nodes 2, 3 and 4.
+fn finishes_move(tamper: impl FnOnce(&mut Survey)) -> bool {
+    let mut map = cluster(5);
+    start_move(&mut map, &[2, 3, 4]);
+    let mut survey = survey(&map);
+    tamper(&mut survey);
+    plan(0, &map, &survey).contains(&Amendment::FinishMoves(vec![(P0, 1)]))
+}
+
+#[test]
+fn a_move_is_finished_only_when_every_replica_needs_nobody_else() {
+    assert!(finishes_move(|_| {}));
+    assert!(!finishes_move(|it| condition(it, 4, P0).is_whole = false));
+    assert!(!finishes_move(|it| condition(it, 4, P0).moves = 0));
+    assert!(!finishes_move(|it| condition(it, 4, P0).voters = nodes(&[1, 2, 3])));
+    assert!(!finishes_move(|it| condition(it, 4, P0).has_learners = true));
+    assert!(!finishes_move(|it| condition(it, 2, P0).leads = false));
+    assert!(!finishes_move(|it| _ = it.remove(&NodeId(4))));
+}
+
+#[test]
+fn a_group_with_no_leader_is_not_moved() {
+    let mut map = cluster(6);
+    set(&mut map, 2, Standing::Draining).unwrap();
+    for group in [P0, GroupId::Control] {
+        let mut survey = survey(&map);
+        assert!(moves(0, &map, &survey).contains(&group));
+        condition(&mut survey, 1, group).leads = false;
+        assert!(!moves(0, &map, &survey).contains(&group));
+    }
+}
+
+#[test]
+fn no_partition_is_moved_to_fewer_replicas() {
+    let mut map = cluster(3);
+    silence(&mut map, 3);
+    let mut survey = survey(&map);
+    survey.remove(&NodeId(3));
+    assert_eq!(moves(REPLACE_AFTER, &map, &survey), []);
+}
+
+#[test]
+fn a_new_planner_counts_a_silence_from_the_time_in_the_map() {
+    let mut map = cluster(6);
+    silence(&mut map, 3);
+    let mut survey = survey(&map);
+    survey.remove(&NodeId(3));
+    assert_eq!(moves(REPLACE_AFTER - 1, &map, &survey), []);
+    assert!(moves(REPLACE_AFTER, &map, &survey).contains(&P0));
+}
+
+#[test]
+fn nothing_is_rebalanced_while_a_holder_does_not_answer() {
+    let mut map = cluster(9);
+    start_move(&mut map, &[1, 3, 5]);
+    amend(&mut map, Amendment::FinishMoves(vec![(P0, 1)])).unwrap();
+    let mut survey = survey(&map);
+    assert_eq!(moves(0, &map, &survey), [P0]);
+    survey.remove(&NodeId(8));
+    assert_eq!(moves(0, &map, &survey), []);
+}
+
+/// No order of the ring keeps the large rack's nodes apart.
+#[test]
+fn a_partition_spans_racks_of_unequal_size() {
+    let racks = (1..).zip(["a", "a", "a", "a", "b", "c"]);
+    let members = racks.map(|(n, rack)| Member::new(DiskId(n), format!("{n}:1"), rack)).collect();
+    let map = ClusterMap::found(ClusterId(1), Settings::default(), members);
+    for placement in &map.partitions {
+        assert!(nodes(&[5, 6]).iter().all(|it| placement.replicas.contains(it)), "{placement:?}");
+    }
+}
+
+#[test]
+fn a_quick_restart_leaves_the_map_alone() {
+    let map = cluster(3);
+    let mut survey = survey(&map);
+    survey.remove(&NodeId(3));
+    assert_eq!(plan(0, &map, &survey), []);
+}
+
+#[test]
+fn voters_that_an_operator_chose_are_left_alone() {
+    let mut map = cluster(6);
+    amend(&mut map, Amendment::ChooseVoters(nodes(&[1, 2, 3]))).unwrap();
+    let arrived = Amendment::FinishMoves(vec![(GroupId::Control, map.control.moves)]);
+    amend(&mut map, arrived).unwrap();
+    assert_eq!(moves(0, &map, &survey(&map)), []);
+    amend(&mut map, Amendment::ChooseVoters(Vec::new())).unwrap();
+    assert_eq!(moves(0, &map, &survey(&map)), [GroupId::Control]);
+}
+
+#[test]
+fn the_voters_are_three_or_five_distinct_nodes_that_answer() {
+    let mut map = cluster(6);
+    silence(&mut map, 6);
+    for voters in [&[1, 2][..], &[1, 2, 2], &[1, 2, 6]] {
+        assert!(amend(&mut map, Amendment::ChooseVoters(nodes(voters))).is_err(), "{voters:?}");
+    }
+}
+
+#[test]
+fn no_replica_is_moved_to_a_silent_node() {
+    let mut map = cluster(5);
+    silence(&mut map, 4);
+    start_move(&mut map, &[2, 3, 4]);
+    assert_eq!(map.partitions[0].replicas, nodes(&[1, 2, 3]));
+}
+
+#[test]
+fn a_change_of_leader_is_not_counted_as_a_move() {
+    let mut map = cluster(5);
+    start_move(&mut map, &[3, 2, 1]);
+    assert_eq!((map.partitions[0].moves, &map.partitions[0].replicas), (0, &nodes(&[3, 2, 1])));
+}
+
+#[test]
+fn a_node_that_holds_a_replica_is_not_retired() {
+    let mut map = cluster(6);
+    set(&mut map, 1, Standing::Removing).unwrap();
+    assert!(set(&mut map, 1, Standing::Retired).is_err());
+    let is_retirement = |it: &Amendment| matches!(it, Amendment::SetStanding { .. });
+    assert!(!plan(0, &map, &survey(&map)).iter().any(is_retirement));
+}
+
+#[test]
+fn a_join_that_is_sent_again_admits_nobody() {
+    let mut map = cluster(3);
+    let join = Amendment::Join { disk: DiskId(9), address: "9:1".into(), rack: "".into() };
+    (0..2).for_each(|_| amend(&mut map, join.clone()).unwrap());
+    assert_eq!(map.members.len(), 4);
+}
+
+#[test]
+fn a_name_is_taken_once_and_its_number_never_again() {
+    let mut map = cluster(3);
+    let create = Amendment::CreateTable { name: "t".into() };
+    amend(&mut map, create.clone()).unwrap();
+    assert_eq!(amend(&mut map, create), Err(Invalid::AlreadyExists("t".into()).into()));
+    amend(&mut map, Amendment::DropTable { name: "t".into() }).unwrap();
+    amend(&mut map, Amendment::CreateTable { name: "u".into() }).unwrap();
+    assert_eq!(map.catalog.tables["u"].0, 2);
+}
+
+#[test]
+fn only_a_newer_map_is_restored() {
+    let (old, mut new) = (cluster(3), cluster(3));
+    amend(&mut new, Amendment::CreateTable { name: "t".into() }).unwrap();
+    for (mut map, other) in [(old.clone(), new.clone()), (new.clone(), old)] {
+        amend(&mut map, Amendment::Restore(other.into())).unwrap();
+        assert_eq!(map, new);
+    }
+}
+
+#[test]
+fn maps_reach_the_nodes_beside_one_on_the_ring() {
+    let mut map = cluster(9);
+    map.partitions.truncate(1);
+    assert!(map.neighbours(NodeId(8)).is_superset(&nodes(&[1, 7, 9]).into_iter().collect()));
+}
