@@ -66,3 +66,15 @@ transfers that its shard may run (`c63a821`). A story covers this
 (`a_transfer_that_nobody_serves_does_not_pin_the_log`). 2,000 random seeds never reached it.
 
 [healing-at-size.md](healing-at-size.md) has the measurements.
+
+## A replica that never finishes restoring
+
+A leader lets only a minority of the voters skip at a time. A replica that is restoring now counts
+against that only while it has answered within a second, and for 20 seconds at most.
+
+Before, it counted until it said that it was done. One that died while restoring kept the third
+replica from skipping for ever, so a sound majority could not commit. An independent review showed
+that in the simulator. Asking only whether the peer is alive would have left the same wedge for one
+that is at its disk limit or keeps crashing, so there is a deadline too. Dropping the rule would
+also be safe, since a replica saves all that it helped to commit before it skips. We kept it because
+two replicas that are restoring cannot elect a leader if the third then stops.

@@ -62,8 +62,9 @@ other 11 cores in three ways. In each the generator's threads reached 85% or mor
 milliseconds late. An update costs the generator a little under half of what it costs the shards, so
 18 and 9 it stays.
 
-## Not yet tested
+## A rule that random seeds do not reach
 
-The mutant `sim-cede-drops-need`, in which a shard that cedes a partition does not hold on to the log
-that it needs, survived 2,000 seeds at `2bf8c36`. The rule is in place, but the simulator does not
-guard it. The other 101 mutants were caught.
+The mutant `sim-cede-drops-need`, in which a shard adopts a partition and does not hold on to the log
+that it needs, survived 2,000 seeds at `2bf8c36`. We think that is because the shard works out its
+needs again within 50 ms, and a segment must be deleted inside that time. A unit test in
+`shard/ceding.rs` now checks the order of the effects, and catches it.

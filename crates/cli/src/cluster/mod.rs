@@ -17,7 +17,8 @@ use crate::output::Output;
 
 const TRUST_WARNING: &str = "\
 If the disk is an old copy, such as a restored backup or a rolled-back snapshot, trusting it can \
-lose acknowledged writes for good. Starting the nodes that it waits for is always safe.";
+lose acknowledged writes for good: a node that returns with them will discard them. Starting the \
+nodes that it waits for is always safe.";
 
 #[derive(clap::Subcommand)]
 pub enum Verb {
