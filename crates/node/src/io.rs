@@ -240,6 +240,13 @@ pub enum Effect {
         partition: PartitionId,
         next_offsets: BTreeMap<StreamId, Offset>,
     },
+    /// The partition's stored events are now all of this epoch's history. A replica in an earlier
+    /// epoch may hold others at the same offsets, so no hole may be filled from it. It is 0 at a
+    /// start, and after an [`Effect::Discard`].
+    EventsEpoch {
+        partition: PartitionId,
+        epoch: u64,
+    },
     /// Committed events, for consumers. They follow those last published, or the last
     /// [`Effect::Resume`], or else start at 0. So a restart may publish an event again: always
     /// the same, and in the same company.

@@ -8,6 +8,8 @@
 mod config;
 mod envelope;
 mod epochs;
+#[cfg(test)]
+mod fixture;
 mod io;
 mod job;
 mod notice;

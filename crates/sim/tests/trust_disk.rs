@@ -3,9 +3,8 @@
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use kore_control::{Amendment, GroupId};
-use kore_model::{Batch, Event, Key, PartitionId, Request, RequestId, Response};
+use kore_model::{Batch, Event, Key, PartitionId, Request, RequestId, Response, Row};
 use kore_sim::{DiskCopy, FOR_EVER, HostId, Judgement, PATIENCE, STREAM, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
@@ -46,7 +45,7 @@ fn b_returns(log_bytes: u64, lost: usize, kept: usize) -> Judgement {
     world.cluster.cut_power(B);
     world.converge()?;
     world.cluster.kill(A);
-    assert_eq!(value(&mut world)?, "kept");
+    assert_eq!(row(&mut world)?.value, "kept");
     Ok(())
 }
 
@@ -68,6 +67,19 @@ fn no_term_is_used_twice() -> Judgement {
     world.converge()
 }
 
+/// A client may still hold the version of a lost write, and compare-and-set with it.
+#[test]
+fn no_version_is_given_out_twice() -> Judgement {
+    let mut world = world(3, LARGE_LOG)?;
+    let copy = leave_c_behind(&mut world)?;
+    write(&mut world, "lost", 5)?;
+    let lost = row(&mut world)?.version;
+    go_on_without_b(&mut world, &copy)?;
+    write(&mut world, "kept", 1)?;
+    assert!(row(&mut world)?.version > lost);
+    Ok(())
+}
+
 #[test]
 fn a_checkpoint_that_is_newer_than_the_log_is_kept_and_takes_writes() -> Judgement {
     let mut world = world(1, SMALL_LOG)?;
@@ -77,10 +89,47 @@ fn a_checkpoint_that_is_newer_than_the_log_is_kept_and_takes_writes() -> Judgeme
     world.cluster.start(A);
     world.cluster.trust_disk(A);
 
-    assert_eq!(value(&mut world)?, "saved");
+    assert_eq!(row(&mut world)?.value, "saved");
     write(&mut world, "kept", 1)?;
-    assert_eq!(value(&mut world)?, "kept");
+    assert_eq!(row(&mut world)?.value, "kept");
     world.converge()
+}
+
+/// Early damage takes the log's anchors with it, and the names of the tables.
+#[test]
+fn a_lone_node_takes_writes_wherever_damage_cut_its_log() -> Judgement {
+    let mut cuts = 0;
+    for place in 0..32 {
+        let mut world = world(1, SMALL_LOG)?;
+        write(&mut world, "saved", MANY)?;
+        world.cluster.kill(A);
+        let disk = &world.cluster[A].disk;
+        let mut segments = disk.files();
+        segments.retain(|(path, _)| path.ends_with(".wal"));
+        let (path, size) = &segments[place * (segments.len() - 2) / 32];
+        (4096..*size).step_by(512).for_each(|byte| disk.flip_bit(path, 8 * byte));
+        // The oldest files have been trimmed, and wait to be used again.
+        if !world.cluster.copy_disk(A).shows_damage() {
+            continue;
+        }
+        cuts += 1;
+        world.cluster.start(A);
+        world.run_for(A_MOMENT)?;
+        world.cluster.trust_disk(A);
+
+        // A node that has lost its record of the time first waits ten seconds for a peer's.
+        let serves = |world: &mut World| world.cluster.status(A).iter().all(|it| it.serving);
+        assert!(world.run_until(2 * PATIENCE, serves)?, "at {place}, it does not serve");
+        create(&mut world, "new")?;
+        let (key, id) = (Key::new("new", "k"), RequestId::chosen("again".into(), FOR_EVER));
+        let put = Request::Batch(Batch::new().with_id(id).put(key.clone(), "v"));
+        let response = world.call(put, PATIENCE)?;
+        assert!(matches!(response, Response::Verdict(Ok(_))), "at {place}: {response:?}");
+        let response = world.call(Request::Get(key), PATIENCE)?;
+        assert!(matches!(response, Response::Row(Some(_))), "at {place}: {response:?}");
+    }
+    assert!(cuts >= 16, "only {cuts} logs were cut");
+    Ok(())
 }
 
 /// The lost events are more than the new ones, and A gets none of the new ones from its log.
@@ -91,8 +140,32 @@ fn events_that_are_newer_than_the_log_are_dropped() -> Judgement {
     write(&mut world, "lost", MANY)?;
     world.cluster.cut_power(B);
     world.cluster.put_back_log(A, &copy);
-    trust_a_and_c(&mut world)?;
+    trust(&mut world, [A, C])?;
     write(&mut world, "kept", 1)?;
+    world.converge()
+}
+
+/// C has a hole where B, which has heard no leader yet, still holds the events that were lost.
+#[test]
+fn no_hole_is_filled_from_a_replica_that_has_diverged() -> Judgement {
+    let mut world = world(3, SMALL_LOG)?;
+    // The simulator asks the hosts in order, so the one that diverges must be the first.
+    let (diverged, forgetful) = (A, B);
+    world.cluster.kill(C);
+    let copy = world.cluster.copy_disk(forgetful);
+    write(&mut world, "lost", MANY)?;
+    world.cluster.kill(diverged);
+    world.cluster.put_back(forgetful, &copy);
+    trust(&mut world, [forgetful, C])?;
+    write(&mut world, "kept", 2 * MANY)?;
+
+    world.cluster.isolate(diverged);
+    world.cluster.start(diverged);
+    world.cluster.kill(C);
+    let events = &world.cluster[C].events_disk;
+    events.files().iter().for_each(|(path, _)| events.delete(path));
+    world.cluster.start(C);
+    world.run_for(10 * A_MOMENT)?;
     world.converge()
 }
 
@@ -148,13 +221,13 @@ fn go_on_without_b(world: &mut World, copy: &DiskCopy) -> Judgement {
     world.run_for(3 * A_MOMENT)?;
     world.cluster.cut_power(B);
     world.cluster.put_back(A, copy);
-    trust_a_and_c(world)
+    trust(world, [A, C])
 }
 
-fn trust_a_and_c(world: &mut World) -> Judgement {
-    [A, C].into_iter().for_each(|host| world.cluster.start(host));
+fn trust(world: &mut World, hosts: [HostId; 2]) -> Judgement {
+    hosts.into_iter().for_each(|host| world.cluster.start(host));
     world.run_for(3 * A_MOMENT)?;
-    [A, C].into_iter().for_each(|host| world.cluster.trust_disk(host));
+    hosts.into_iter().for_each(|host| world.cluster.trust_disk(host));
     Ok(())
 }
 
@@ -174,9 +247,9 @@ fn write(world: &mut World, value: &'static str, times: usize) -> Judgement {
     Ok(())
 }
 
-fn value(world: &mut World) -> Judgement<Bytes> {
+fn row(world: &mut World) -> Judgement<Row> {
     match world.call(Request::Get(key()), PATIENCE)? {
-        Response::Row(Some(row)) => Ok(row.value),
+        Response::Row(Some(row)) => Ok(row),
         response => panic!("the key has no value: {response:?}"),
     }
 }

@@ -37,6 +37,8 @@ pub struct Fetch {
     pub wait: Duration,
     pub decoded: bool,
     pub direct: bool,
+    /// The least epoch of the replica's events. Only a node that fills a hole sets it.
+    pub epoch: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,6 +94,7 @@ impl Fetch {
             wait: Duration::ZERO,
             decoded: false,
             direct: false,
+            epoch: 0,
         }
     }
 }
@@ -130,6 +133,7 @@ impl From<Fetch> for pb::FetchRequest {
             wait_ms: short_millis(fetch.wait),
             decoded: fetch.decoded,
             direct: fetch.direct,
+            epoch: fetch.epoch,
         }
     }
 }
@@ -149,6 +153,7 @@ impl TryFrom<pb::FetchRequest> for Fetch {
             wait: Duration::from_millis(fetch.wait_ms.into()).min(limits::TIMEOUT),
             decoded: fetch.decoded,
             direct: fetch.direct,
+            epoch: fetch.epoch,
         })
     }
 }

@@ -16,6 +16,7 @@ use kore_partition::{epoch, first_term, rare};
 use raft::eraftpb::HardState;
 use raft::{INVALID_ID, StateRole};
 use serde::{Deserialize, Serialize};
+use tracing::warn;
 
 use super::{Log, Message, Replica, Summary, Tip};
 use crate::turn::Turn;
@@ -81,6 +82,11 @@ impl Replica {
     pub fn start_over(&mut self, saved: u64, turn: &mut Turn) {
         rare!("a replica that had diverged started over");
         let gap = self.diverged.expect("only a replica that has diverged starts over");
+        warn!(
+            "{} went on from a trusted disk after entry {}. This replica had committed later \
+             entries, which are lost. It discards its copy, and fetches the new one",
+            self.group, gap.after.index
+        );
         turn.node.wal.append(self.group, &Record::Diverged(gap));
         let mut log = Log::after_divergence(gap);
         log.ballot = HardState { commit: 0, ..self.raft.hard_state() };

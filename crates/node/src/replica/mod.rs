@@ -417,3 +417,41 @@ impl Replica {
         turn.send(to, self.group, message.into());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::WorkerId;
+    use crate::fixture::{NOW, worker_state};
+
+    /// Whether a voter of nodes 1 to 3, which has applied nothing, votes for the candidate.
+    fn votes_for(candidate: u64, commit: u64) -> bool {
+        let node = &mut worker_state(WorkerId::STEWARD);
+        let turn = &mut Turn { now: NOW, node, effects: &mut Vec::new() };
+        let mut voter = Replica::new(GroupId::Control, Log::default(), 0, turn);
+        assert!(voter.advance(turn).is_none() && voter.is_proven());
+        let request = eraftpb::Message {
+            msg_type: MessageType::MsgRequestVote,
+            from: candidate,
+            to: voter.raft.id,
+            term: 2,
+            log_term: 1,
+            index: 5,
+            commit,
+            ..Default::default()
+        };
+        voter.step(request, turn);
+        voter.raft.vote == candidate
+    }
+
+    #[test]
+    fn a_candidate_that_has_left_gets_no_vote() {
+        assert!(votes_for(1, 0));
+        assert!(!votes_for(4, 0));
+    }
+
+    #[test]
+    fn a_candidate_that_may_have_joined_since_gets_a_vote() {
+        assert!(votes_for(4, 5));
+    }
+}

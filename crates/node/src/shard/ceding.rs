@@ -83,3 +83,36 @@ impl fmt::Debug for Parcel {
         write!(f, "partition {} from {:?}", self.host.id(), self.from)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::{NOW, SHARDS, worker_state};
+
+    /// Once the first shard hears of the adoption, it lets go of the log that the partition needs.
+    #[test]
+    fn a_shard_keeps_the_log_for_a_partition_before_it_says_that_it_has_adopted_it() {
+        let (from, to) = (WorkerId(1), WorkerId(2));
+        let (node, mut effects) = (&mut worker_state(from), Vec::new());
+        let turn = &mut Turn { now: NOW, node, effects: &mut effects };
+        let mut shard = Shard::new(1, from, SHARDS);
+        shard.follow_map(turn);
+        shard.finish(turn);
+        let host = shard.hosts.remove(PartitionId(0), Place::Elsewhere(to)).expect("it is hosted");
+        let needed = host.replica.needs_from();
+        let parcel = Parcel { host, from, map_version: turn.node.map.version };
+
+        let (node, mut effects) = (&mut worker_state(to), Vec::new());
+        let turn = &mut Turn { now: NOW, node, effects: &mut effects };
+        let mut shard = Shard::new(1, to, SHARDS);
+        turn.node.wal.grew(4096, needed + 4096);
+        shard.review(turn);
+        shard.adopt(parcel, turn);
+
+        let until_told = effects.iter().take_while(|it| !matches!(it, Effect::Tell { .. }));
+        let trims: Vec<_> = until_told
+            .filter_map(|it| if let Effect::Trim { before } = it { Some(*before) } else { None })
+            .collect();
+        assert_eq!(trims, [needed + 4096, needed]);
+    }
+}

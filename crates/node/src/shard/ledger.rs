@@ -79,6 +79,7 @@ impl Ledger {
     pub fn enter_term(&self, term: u64, effects: &mut Vec<Effect>) {
         if epoch(term) > epoch(self.partition.term()) {
             self.truncate_events(effects);
+            self.announce_epoch(term, effects);
         }
     }
 
@@ -89,6 +90,7 @@ impl Ledger {
         if is_void {
             self.partition = empty;
             self.truncate_events(effects);
+            self.announce_epoch(0, effects);
         }
         is_void
     }
@@ -104,9 +106,14 @@ impl Ledger {
     pub fn replace(&mut self, partition: Partition, effects: &mut Vec<Effect>) {
         let next_offsets = partition.next_offsets().clone();
         effects.push(Effect::Resume { partition: partition.id(), next_offsets });
+        self.announce_epoch(partition.term(), effects);
         for entry in std::mem::replace(self, Self::new(partition)).backlog {
             self.feed(&entry, effects, |_, _| {}).expect("a leader wrote it");
         }
+    }
+
+    fn announce_epoch(&self, term: u64, effects: &mut Vec<Effect>) {
+        effects.push(Effect::EventsEpoch { partition: self.partition.id(), epoch: epoch(term) });
     }
 
     pub fn truncate_events(&self, effects: &mut Vec<Effect>) {

@@ -27,6 +27,7 @@ impl Api {
         let fetch = Fetch {
             stream_id: Some(cursor.stream),
             max_bytes: max_bytes as u32,
+            epoch: self.node.events.epoch(cursor.carrier),
             ..Fetch::new(cursor.name.clone(), cursor.partition, cursor.at)
         };
         // A replica that lags has nothing to say of what lies beyond its end.

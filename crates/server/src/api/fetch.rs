@@ -40,6 +40,9 @@ impl Api {
             }
             return self.forwarder().fetch(fetch).await.map_err(|error| refusal(error, partition));
         }
+        if node.events.epoch(cursor.carrier) < fetch.epoch {
+            return Err(Refusal::Unavailable { partition });
+        }
         let give_up = Instant::now() + fetch.wait;
         let bell = node.bells.hang(cursor.stream, vec![cursor.carrier]);
         loop {

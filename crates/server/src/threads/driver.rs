@@ -202,6 +202,7 @@ impl Driver {
                 self.disks.checkpointer.queue(partition, Task::Read { to, from, max_bytes });
             }
             Effect::Discard { partition } => {
+                node.events.set_epoch(partition, 0);
                 node.events.remove(|_, carrier| carrier == partition);
                 self.disks.checkpointer.queue(partition, Task::Remove);
             }
@@ -213,6 +214,7 @@ impl Driver {
             }
             Effect::Time { now, skipped } => node.view.set_time(now, skipped),
             Effect::Clocks(status) => node.view.set_clocks(status),
+            Effect::EventsEpoch { partition, epoch } => node.events.set_epoch(partition, epoch),
             Effect::Truncate { partition, next_offsets } => {
                 node.events.truncate(partition, &next_offsets).unwrap_or_else(|error| halt(error));
             }

@@ -39,7 +39,11 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
         Effect::Truncate { partition, ref next_offsets } => {
             store.truncate(partition, next_offsets).expect(SOUND);
         }
-        Effect::Discard { partition } => store.remove(|_, carrier| carrier == partition),
+        Effect::EventsEpoch { partition, epoch } => store.set_epoch(partition, epoch),
+        Effect::Discard { partition } => {
+            store.set_epoch(partition, 0);
+            store.remove(|_, carrier| carrier == partition);
+        }
         Effect::Unpublish { stream, partition } => {
             store.remove(|id, carrier| (id, carrier) == (stream, partition));
         }
@@ -61,7 +65,9 @@ impl Cluster {
         for mut hole in ours.holes() {
             while !hole.offsets.is_empty() {
                 let read = |store| page(store, (hole.stream, hole.partition), hole.offsets.start);
-                let mut stores = self.hosts().filter_map(|host| self.store(host));
+                let stores = self.hosts().filter_map(|host| self.store(host));
+                let epoch = ours.epoch(hole.partition);
+                let mut stores = stores.filter(|store| store.epoch(hole.partition) >= epoch);
                 let Some((bytes, _)) = stores.find_map(read) else { break };
                 let start = hole.offsets.start;
                 ours.fill(&mut hole, bytes.into()).expect(SOUND);

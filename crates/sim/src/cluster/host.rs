@@ -24,7 +24,7 @@ pub struct Host {
     /// No flush finishes meanwhile.
     pub is_disk_hung: bool,
     pub disk: MemoryDisk,
-    pub(super) events_disk: MemoryDisk,
+    pub events_disk: MemoryDisk,
     pub(super) life: Life,
     pub(super) disk_id: DiskId,
     /// The node's ID and first map, once the disk has joined.

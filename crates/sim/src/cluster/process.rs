@@ -374,6 +374,7 @@ impl Cluster {
                         self.sights.push_back(Sight::Elected(host));
                     }
                 }
+                Effect::EventsEpoch { .. } => {}
                 Effect::Repaired => self.forget_damage(host),
             }
         }

@@ -92,6 +92,7 @@ pub struct EventStore {
     /// Their files and memory have yet to be freed.
     removed: Mutex<Vec<Arc<Series>>>,
     sweeping: Mutex<()>,
+    epochs: Mutex<BTreeMap<PartitionId, u64>>,
     usage: Arc<Usage>,
 }
 
@@ -105,7 +106,14 @@ impl EventStore {
         names.into_iter().for_each(|it| files.entry(it.label().series).or_default().push(it));
         let open = |(id, names)| Ok((id, Series::open(id, names, &directory, &usage)?.into()));
         let series = RwLock::new(files.into_iter().map(open).collect::<Result<_>>()?);
-        Ok(Self { directory, series, removed: Mutex::default(), sweeping: Mutex::default(), usage })
+        Ok(Self {
+            directory,
+            series,
+            removed: Mutex::default(),
+            sweeping: Mutex::default(),
+            epochs: Mutex::default(),
+            usage,
+        })
     }
 
     /// Adds events that follow those added since the store was opened, unless it has them from
@@ -257,6 +265,16 @@ impl EventStore {
         let series = self.find(stream, partition)?;
         let offsets = series.holes().into_iter().next().filter(|it| it.start <= series.floor())?;
         Some(Hole { stream, partition, offsets })
+    }
+
+    /// Which history of the partition its events belong to, as last set. A hole must not be filled
+    /// from a store with a lower one, which may have yet to [truncate](Self::truncate) its events.
+    pub fn epoch(&self, partition: PartitionId) -> u64 {
+        self.epochs.lock().get(&partition).copied().unwrap_or(0)
+    }
+
+    pub fn set_epoch(&self, partition: PartitionId, epoch: u64) {
+        self.epochs.lock().insert(partition, epoch);
     }
 
     /// For each partition, the events that are in holes, or were and have yet to be synced.

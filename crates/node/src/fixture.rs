@@ -1,0 +1,32 @@
+//! What the unit tests start from.
+
+use std::sync::Arc;
+
+use kore_control::{ClusterId, ClusterMap, DiskId, Member, Settings};
+use kore_model::{Instant, NodeId, Timestamp};
+
+use crate::turn::Setting;
+use crate::{Config, DiskState, Incarnation, Now, WorkerId};
+
+pub const SHARDS: usize = 2;
+pub const NOW: Now = Now { instant: Instant(0), wall: Timestamp(0) };
+
+/// A worker of node 3, which has a new disk, in a cluster of three nodes and one partition.
+pub fn worker_state(worker: WorkerId) -> Setting {
+    let members = (1..=3).map(|disk| Member::new(DiskId(disk), "unused:1", "")).collect();
+    let settings = Settings { partitions: 1, nodes: 3, ..Settings::default() };
+    let config = Config {
+        boot: None,
+        id: NodeId(3),
+        incarnation: Incarnation(1),
+        disk: DiskState::New,
+        shards: SHARDS,
+        seed: 0,
+        log_cache_bytes: 0,
+        log_bytes: 1,
+        slice_bytes: 1,
+        jobs_per_turn: 1,
+        transfer_bytes_per_second: 1,
+    };
+    Setting::new(&config, worker, Arc::new(ClusterMap::found(ClusterId(1), settings, members)))
+}
