@@ -69,6 +69,28 @@ fn a_node_takes_no_lead_while_its_clocks_show_a_time_before_the_reboot() -> Judg
     keeps_time(&mut world)
 }
 
+/// "From the future" says that nothing was written, which of this batch would be false.
+#[test]
+fn an_id_that_was_dated_by_the_wrong_clocks_keeps_its_verdict() -> Judgement {
+    let mut world = with_a_key()?;
+    set_clocks(&mut world, 3, HOUR_MS);
+    world.run_for(SECOND)?;
+    let id = RequestId::Minted(MintedId::new(wall_clock(world.now() + HOUR), PartitionId(0), 0));
+    let batch = Batch::new().put(Key::new(TABLE, "paid"), "once").with_id(id);
+    let operation =
+        world.history.begin(Request::Batch(Batch { home: Some(PartitionId(0)), ..batch }));
+    let mut answers = Vec::new();
+    for _ in 0..2 {
+        let call = world.begin_call(0, operation, PATIENCE);
+        answers.push(world.finish(call)?);
+        set_clocks(&mut world, 3, 0);
+        world.run_for(SECOND)?;
+    }
+    assert!(matches!(answers[0], Response::Verdict(Ok(_))));
+    assert_eq!(answers[0], answers[1]);
+    Ok(())
+}
+
 #[test]
 fn a_long_stop_of_the_processes_counts_as_time() -> Judgement {
     let mut world = with_a_key()?;

@@ -59,7 +59,7 @@ impl Tenure {
     ) {
         match work {
             // Its record would have to be kept until then.
-            Work::Batch(plan) if is_from_future(&plan, turn) => {
+            Work::Batch(plan) if is_from_future(&plan, partition, turn) => {
                 turn.refuse(caller, Invalid::IdFromFuture.into());
             }
             Work::Batch(plan) => match turn.lack_of_room(&plan) {
@@ -230,11 +230,13 @@ fn stamp(turn: &Turn) -> Stamp {
     turn.stamp().expect("a tenure begins once the time is known")
 }
 
-fn is_from_future(plan: &Plan, turn: &Turn) -> bool {
+/// An ID that ran while the clocks were ahead is not, since a retry must get its verdict.
+fn is_from_future(plan: &Plan, partition: &Partition, turn: &Turn) -> bool {
     let now = turn.latest_client_time().expect("a tenure begins once the time is known");
     let horizon = now + turn.node.map.settings.id_window;
     let lifetime = plan.id().map(|id| id.lifetime);
     matches!(lifetime, Some(IdLifetime::Minted { created }) if created > horizon)
+        && plan.id().is_some_and(|id| partition.repeat(id).is_none())
 }
 
 /// A number above the map's last is not dropped but new: our map is behind.
