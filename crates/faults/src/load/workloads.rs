@@ -214,7 +214,7 @@ async fn watch_a_commit(actor: &mut Actor) -> Option<()> {
 
 /// Claims that expire, and are fought over as soon as they do.
 async fn take_lease(actor: &mut Actor) -> Option<()> {
-    if actor.chance(1) {
+    if actor.below(200) == 0 {
         return work_under_a_lease(actor).await;
     }
     let name = format!("lease/{}.{}", actor.era(30), actor.below(24));
@@ -226,18 +226,22 @@ async fn take_lease(actor: &mut Actor) -> Option<()> {
     actor.commit(claim.put_with_ttl(key, actor.value(), ttl)).await.map(drop)
 }
 
-/// One batch after another depends on a lease, so that its lock is hardly ever free.
+/// Overlapping batches depend on a lease, so that its lock is hardly ever free.
 async fn work_under_a_lease(actor: &mut Actor) -> Option<()> {
     const TTL: Duration = Duration::from_millis(500);
     let label = actor.clients.label();
-    let [lease, work] = ["lease", "work"].map(|kind| actor.key(format!("busy-{kind}/{label}")));
+    let lease = actor.key(format!("busy-lease/{label}"));
     actor.commit(Batch::new().put_with_ttl(lease.clone(), actor.value(), TTL)).await?;
     let began = Instant::now();
-    while began.elapsed() < 10 * TTL {
-        let batch = Batch::new().put(work.clone(), actor.value());
-        actor.commit(batch.expect(lease.clone(), Expect::Present)).await?;
-    }
-    Some(())
+    let work = async |mut worker: Actor| {
+        let own = worker.key(format!("busy-work/{}", worker.clients.label()));
+        while began.elapsed() < 10 * TTL {
+            let batch = Batch::new().put(own.clone(), worker.value());
+            worker.commit(batch.expect(lease.clone(), Expect::Present)).await?;
+        }
+        Some(())
+    };
+    tokio::join!(work(actor.fork()), work(actor.fork()), work(actor.fork())).0
 }
 
 async fn append_at_end(actor: &mut Actor) -> Option<()> {
