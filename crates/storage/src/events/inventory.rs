@@ -85,6 +85,10 @@ impl Inventory {
         }
     }
 
+    pub fn put_remnant(&mut self, segment: Segment) {
+        self.remnants.push(segment.into());
+    }
+
     /// Returns, as they were, the segments that must now be synced to make that true.
     pub fn mark_synced(&mut self) -> Vec<Arc<Segment>> {
         let mark = |segment: &mut Arc<Segment>| {
@@ -126,10 +130,11 @@ impl Inventory {
         sound.chain(self.remnants.extract_if(.., |it| it.summary.end <= floor)).collect()
     }
 
-    /// Hands over the sound segments that reach past `end`, and the remnants that lie past it.
-    pub fn drop_after(&mut self, end: Offset) -> Vec<Arc<Segment>> {
-        let sound = self.sound.drain(self.place(end)..);
-        sound.chain(self.remnants.extract_if(.., |it| it.label.first >= end)).collect()
+    /// Hands over the segments that reach past `end`, and says of each whether it was sound.
+    pub fn drop_after(&mut self, end: Offset) -> Vec<(Arc<Segment>, bool)> {
+        let sound = self.sound.drain(self.place(end)..).map(|it| (it, true));
+        let remnants = self.remnants.extract_if(.., |it| it.summary.end > end);
+        sound.chain(remnants.map(|it| (it, false))).collect()
     }
 
     /// Hands over the remnants that sound segments have made up for.

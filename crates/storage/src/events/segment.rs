@@ -152,9 +152,10 @@ impl Segment {
 
     /// Closes it at an earlier `end`. The rest stays in the file, and is never served.
     pub fn cut(&self, disk: &dyn Disk, end: Offset) -> Result<Self> {
-        let (whole, cut) =
-            (self.close(disk)?, Self::closed(self.label, Summary { end, ..self.summary }));
-        disk.rename(&whole.name().path(), &cut.name().path())?;
+        // If its index cannot be written, the first read finds the same damage and rebuilds it.
+        let whole = unless_damaged(self.close(disk))?.map_or(self.name(), |closed| closed.name());
+        let cut = Self::closed(self.label, Summary { end, ..self.summary });
+        unless_damaged(disk.rename(&whole.path(), &cut.name().path()))?;
         Ok(cut)
     }
 

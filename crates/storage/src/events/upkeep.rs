@@ -113,10 +113,11 @@ impl Series {
         let (_keeper, _writer) = (self.keeper.lock(), self.writer.lock());
         self.tail.lock().end = end;
         let undone = self.inventory.lock().drop_after(end);
-        for segment in undone {
+        for (segment, is_sound) in undone {
             if segment.label.first < end {
                 let cut = segment.cut(&*self.directory.disk, end)?;
-                self.inventory.lock().put(cut);
+                let mut inventory = self.inventory.lock();
+                if is_sound { inventory.put(cut) } else { inventory.put_remnant(cut) }
             } else {
                 self.directory.remove([segment.name()])?;
             }

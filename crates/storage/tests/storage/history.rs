@@ -358,6 +358,27 @@ fn replicas_that_are_all_damaged_within_one_page_mend_each_other() {
 }
 
 #[test]
+fn a_truncation_cuts_a_damaged_segment_too() {
+    for (whole, is_found_first) in one_segment().iter().flat_map(|it| [(it, false), (it, true)]) {
+        let path = whole.disk.files().remove(0).0;
+        for byte in [4096, BATCHES_AT] {
+            let replica = Replica::on(whole.disk.copy());
+            replica.disk.break_sector(&path, byte + 100, BadSector::Permanent);
+            if is_found_first {
+                replica.scrub();
+            }
+            replica.store.truncate(FIRST, &[(STREAM, Offset(40))].into()).unwrap();
+            for replica in [&replica, &Replica::on(replica.disk.copy())] {
+                // Other events have taken those offsets, and this replica has yet to get them.
+                replica.store.resume(STREAM, FIRST, Offset(60));
+                assert!(replica.has(30..40));
+                assert!((40..60).all(|at| replica.find(at) == Some(Absent::Missing)));
+            }
+        }
+    }
+}
+
+#[test]
 fn a_file_of_another_partition_is_not_served() {
     let replica = Replica::with(60);
     for (path, _) in replica.disk.files() {
