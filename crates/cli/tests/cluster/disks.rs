@@ -161,7 +161,8 @@ async fn a_node_starts_with_a_bad_sector_in_every_kind_of_file_and_is_repaired_b
 #[tokio::test]
 async fn a_lone_node_that_cannot_read_its_log_gives_no_answer_rather_than_an_old_one() {
     let mut bad_sectors = BadSectors::new().unwrap();
-    let mut kore = start(Kore::options(1), bad_sectors.env()).await;
+    // Its log is of the usual size, and so is not trimmed.
+    let mut kore = Kore::start_with(Options { env: bad_sectors.env(), ..Kore::options(1) }).await;
     for number in 0..10 {
         write(&kore, number).await;
     }
@@ -185,7 +186,7 @@ async fn a_lone_node_that_cannot_read_its_log_gives_no_answer_rather_than_an_old
 
 #[tokio::test]
 async fn a_log_whose_identity_is_lost_does_not_become_a_new_nodes() {
-    let mut kore = start(Kore::options(1), Env::new()).await;
+    let mut kore = Kore::start_with(Options { patience: PATIENCE, ..Kore::options(1) }).await;
     kore.nodes.kill(0);
     for name in ["identity", "identity.copy"] {
         fs::remove_file(kore.nodes.data_dir(0).join(name)).unwrap();
