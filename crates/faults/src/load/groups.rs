@@ -101,13 +101,15 @@ impl Groups {
 
     async fn catch_up(&mut self) -> Result<()> {
         finish(&mut self.producers, "the Kafka producers have all their answers").await?;
-        let (clients, mut ends) = (&self.clients, Vec::new());
-        for partition in clients.partitions(&clients.names.payments) {
-            ends.push(audit::end(clients, &clients.names.payments, partition).await?);
-        }
+        let clients = &self.clients;
         for group in &self.names {
             patience::until(&format!("{group} has no lag"), || async {
                 let positions = positions(clients, group).await?;
+                // Read anew each time: a batch whose outcome was unknown may yet commit.
+                let mut ends = Vec::new();
+                for partition in clients.partitions(&clients.names.payments) {
+                    ends.push(audit::end(clients, &clients.names.payments, partition).await?);
+                }
                 ensure!(positions == ends, "it is at {positions:?} of {ends:?}");
                 Ok(())
             })
