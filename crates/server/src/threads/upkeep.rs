@@ -84,3 +84,18 @@ fn is_in_reserve(dir: &Path) -> bool {
         bytes(disk.f_bavail) < RESERVE_BYTES.min(bytes(disk.f_blocks) / 20)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_log_is_kept_for_the_worker_that_needs_most_of_it() {
+        let needs = Needs::new(3);
+        needs.set(WorkerId(0), 90);
+        needs.set(WorkerId(2), 70);
+        assert_eq!(needs.least(), 0, "a worker that has yet to say needs it all");
+        needs.set(WorkerId(1), 80);
+        assert_eq!(needs.least(), 70);
+    }
+}
