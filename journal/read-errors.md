@@ -64,4 +64,8 @@ served again. It now cuts them too.
 After a kill, the test rebuilds the data directory from the copies alone. That is the worst that a power
 cut may do, and it is the same every time, so a missing sync always shows. It tears no sector: the
 simulated disk does that. The mutants `disk-*` remove the sync of the log, of checkpoints, of event
-segments and of each directory in turn.
+segments and of each directory in turn, and all seven were caught.
+
+Of twelve mutants of the server, two survived at first. No test ended a connection that had carried a
+flush's note and no heartbeat. And trimming the log past one worker's need loses data only until that
+worker's next checkpoint, which the power cuts did not happen to meet. Each now has a direct test.

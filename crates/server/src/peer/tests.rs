@@ -160,6 +160,7 @@ async fn only_an_orderly_end_between_frames_makes_a_witness() {
     let (witness, address) = witness().await;
     let mut whole = Vec::new();
     frame::put(&mut whole, |out| Envelope::of_flush(9).encode(out));
+    let only_a_note = whole.clone();
     frame::put(&mut whole, |out| heartbeat().encode(out));
     let mut garbage = Vec::new();
     frame::put(&mut garbage, |out| out.extend([0xff; 9]));
@@ -167,6 +168,7 @@ async fn only_an_orderly_end_between_frames_makes_a_witness() {
     for (bytes, reset, told) in [
         (&whole[..], false, (1, Link::Ended { run: INCARNATION, flushed: 9 })),
         (&whole[..whole.len() - 1], false, (0, Link::Broken(INCARNATION))),
+        (&only_a_note[..], false, (0, Link::Broken(INCARNATION))),
         (&garbage[..], false, (0, Link::Broken(INCARNATION))),
         (&[], true, (0, Link::Broken(INCARNATION))),
         (&[], false, (0, Link::Broken(INCARNATION))),
