@@ -7,6 +7,7 @@ use anyhow::{Context, Result};
 use kore_model::{Doubt, Event, Request, Response};
 use kore_wire::pb::kore_client::KoreClient;
 use kore_wire::{Answer, Call, MESSAGE_BYTES_MAX, NodeStatus, Options, pb};
+use parking_lot::Mutex;
 use tokio::time::timeout;
 use tonic::transport::{Channel, Endpoint};
 
@@ -19,24 +20,26 @@ pub type Stamped = (u64, u64, Event);
 
 pub struct Node {
     pub address: String,
-    grpc: KoreClient<Channel>,
+    grpc: Mutex<KoreClient<Channel>>,
 }
 
 impl Node {
     pub fn new(address: &str) -> Result<Self> {
-        let endpoint = Endpoint::from_shared(format!("http://{address}"))?
-            .connect_timeout(Duration::from_secs(1))
-            .http2_keep_alive_interval(Duration::from_secs(1))
-            .keep_alive_timeout(2 * PATIENCE);
-        let grpc = KoreClient::new(endpoint.connect_lazy());
-        Ok(Self {
-            address: address.into(),
-            grpc: grpc.max_decoding_message_size(MESSAGE_BYTES_MAX),
-        })
+        Ok(Self { address: address.into(), grpc: Mutex::new(connect(address)?) })
+    }
+
+    /// Later calls go on a new connection.
+    pub fn reconnect(&self) -> Result<()> {
+        *self.grpc.lock() = connect(&self.address)?;
+        Ok(())
+    }
+
+    fn grpc(&self) -> KoreClient<Channel> {
+        self.grpc.lock().clone()
     }
 
     pub async fn call(&self, request: Request, options: Options) -> Response {
-        let mut grpc = self.grpc.clone();
+        let mut grpc = self.grpc();
         let call = pb::Call::from(Call { number: 0, options, request });
         let exchange = async {
             let options = call.options;
@@ -59,18 +62,26 @@ impl Node {
     }
 
     pub async fn fetch(&self, request: pb::FetchRequest) -> Result<pb::fetch_response::Result> {
-        let response = timeout(PATIENCE, self.grpc.clone().fetch(request)).await??;
+        let response = timeout(PATIENCE, self.grpc().fetch(request)).await??;
         response.into_inner().result.context("an empty answer")
     }
 
     pub async fn tail(&self, request: pb::TailRequest) -> Result<tonic::Streaming<pb::Push>> {
-        Ok(timeout(PATIENCE, self.grpc.clone().tail(request)).await??.into_inner())
+        Ok(timeout(PATIENCE, self.grpc().tail(request)).await??.into_inner())
     }
 
     pub async fn status(&self) -> Result<NodeStatus> {
-        let status = timeout(PATIENCE, self.grpc.clone().node_status(pb::Unit {})).await??;
+        let status = timeout(PATIENCE, self.grpc().node_status(pb::Unit {})).await??;
         Ok(status.into_inner().into())
     }
+}
+
+fn connect(address: &str) -> Result<KoreClient<Channel>> {
+    let endpoint = Endpoint::from_shared(format!("http://{address}"))?
+        .connect_timeout(Duration::from_secs(1))
+        .http2_keep_alive_interval(Duration::from_secs(1))
+        .keep_alive_timeout(2 * PATIENCE);
+    Ok(KoreClient::new(endpoint.connect_lazy()).max_decoding_message_size(MESSAGE_BYTES_MAX))
 }
 
 /// Those of a decoded page, just as the node gave them.

@@ -85,6 +85,27 @@ pub fn lose(node: usize, percent: u32) -> Result<(), Error> {
     nft(node, &format!("add rule cuts in numgen random mod 100 < {percent} drop"))
 }
 
+/// From now on, new connections to the address of `meant` lead to `host`, as they would by a name
+/// whose DNS record is wrong. Those that are open stay as they are. `from` is a node, or else the
+/// clients.
+pub fn misdirect(from: Option<usize>, meant: usize, host: usize) -> Result<(), Error> {
+    let (meant, host) = (ip(meant), ip(host));
+    let rule = format!("ip daddr {meant} tcp dport {PORT} tcp flags syn dnat to {host}");
+    routes(from, &format!("add rule routes out {rule}"))
+}
+
+/// Whether the kernel can translate addresses, which [`misdirect`] needs.
+pub fn can_misdirect() -> bool {
+    is_enclosed() && correct_routes(None).is_ok()
+}
+
+/// New connections go to the right place again. Those that went astray stay open.
+pub fn correct_routes(from: Option<usize>) -> Result<(), Error> {
+    // The kernel translates open connections only for as long as some rule asks for translation.
+    let unused = format!("ip daddr 192.0.2.1 dnat to {}", ip(0));
+    routes(from, &format!("flush chain routes out; add rule routes out {unused}"))
+}
+
 pub fn mend(node: usize) -> Result<(), Error> {
     nft(node, "flush table cuts")
 }
@@ -99,6 +120,16 @@ fn ip(node: usize) -> String {
 
 fn nft(node: usize, command: &str) -> Result<(), Error> {
     run(&format!("nsenter --net=/run/netns/{} nft '{command}'", namespace(node)))
+}
+
+fn routes(from: Option<usize>, command: &str) -> Result<(), Error> {
+    let command = format!(
+        "add table routes; add chain routes out {{ type nat hook output priority -100; }}; {command}"
+    );
+    match from {
+        Some(node) => nft(node, &command),
+        None => run(&format!("nft '{command}'")),
+    }
 }
 
 fn run(script: &str) -> Result<(), Error> {

@@ -6,6 +6,7 @@
 mod clock;
 pub mod disk;
 mod health;
+mod identity;
 mod stalled;
 
 use std::collections::BTreeSet;
@@ -16,7 +17,7 @@ use anyhow::{Result, ensure};
 use kore_check::record::{Record, Spell};
 use kore_disk_faults::BadSectors;
 use kore_drivers::Drivers;
-use kore_local::{Cluster, Options, network};
+use kore_local::{Cluster, Host, Options, network};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::time::sleep;
@@ -50,6 +51,8 @@ pub struct Lab {
     /// Since a new member came, replicas may have moved, so no outage is certain.
     may_have_moved: bool,
     cluster: Cluster,
+    /// A namespace for a clone.
+    spare_host: Option<Host>,
     clocks: Option<Clocks>,
     bad_sectors: BadSectors,
     sh: Shell,
@@ -68,8 +71,10 @@ impl Lab {
         let (sh, dir, is_enclosed) = (Shell::new()?, out.join("cluster"), network::is_enclosed());
         sh.create_dir(&dir)?;
         let clocks = Clocks::find(&dir).filter(|_| is_enclosed);
+        let mut spare_host = None;
         if is_enclosed {
-            options.hosts = network::build(options.nodes)?;
+            options.hosts = network::build(options.nodes + 1)?;
+            spare_host = options.hosts.pop();
             cmd!(sh, "mount -t tmpfs none /dev/shm").quiet().run()?;
             disk::mount(&sh, &dir.join("copy"))?;
         }
@@ -95,6 +100,7 @@ impl Lab {
             replicas,
             may_have_moved: false,
             cluster,
+            spare_host,
             clocks,
             bad_sectors,
             sh,
@@ -174,6 +180,18 @@ impl Lab {
             self.cut(node, other)?;
             self.cut(other, node)?;
         }
+        Ok(())
+    }
+
+    /// From now on these two reach each other and nobody else, a clone included. The first must be
+    /// isolated, and nothing else cut.
+    pub fn split_off(&mut self, [isolated, other]: [usize; 2]) -> Result<()> {
+        let rest = (0..=self.clone_host()).filter(|host| ![isolated, other].contains(host));
+        for node in [other, isolated] {
+            network::mend(node)?;
+            rest.clone().try_for_each(|host| self.cut(host, node))?;
+        }
+        self.cuts.retain(|&cut| cut != (isolated, other) && cut != (other, isolated));
         Ok(())
     }
 

@@ -3,6 +3,7 @@
 //! They stay inside the promise: one node at most has forgotten anything. Inside that, anything
 //! goes.
 
+mod identity;
 mod strain;
 pub mod trust_disk;
 
@@ -11,6 +12,7 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::ValueEnum;
 use kore_check::record::Record;
+use kore_local::network;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
@@ -67,6 +69,12 @@ pub enum Scenario {
     LostTailTrap,
     /// After the audit: set the old-disk trap, trust A's disk, bring B back, and compare replicas
     TrustDisk,
+    /// Boot two nodes before their volumes are mounted, and then one
+    NoVolume,
+    /// Run two copies of one node, each with another replica beside it
+    ClonedNode,
+    /// Swap two nodes' IP addresses, with DNS three seconds late
+    SwappedAddresses,
     /// Fill the disk of one node, or of all
     FullDisk,
     /// Start one node on a full disk, make that larger, and then kill another node
@@ -118,6 +126,7 @@ impl Scenario {
             | Self::GrownDisk
             | Self::FullDisk => lab.is_enclosed,
             Self::WrongClock | Self::TwoClocks | Self::ClockJump => lab.has_clocks(),
+            Self::ClonedNode | Self::SwappedAddresses => network::can_misdirect(),
             _ => true,
         }
     }
@@ -203,6 +212,9 @@ impl Scenario {
             Self::LostTailTrap => return lagging_witness(lab, [a, b, c], Amnesia::Tail).await,
             // It loses writes, so it is played once, when the history is complete.
             Self::TrustDisk => return Ok(()),
+            Self::NoVolume => return identity::boot_without_volumes(lab, [a, b]).await,
+            Self::ClonedNode => return identity::clone_node(lab, [a, b]).await,
+            Self::SwappedAddresses => return identity::swap_addresses(lab, [a, b]).await,
             Self::FullDisk => return fill_disks(lab, a).await,
             Self::GrownDisk => strain::grow_disk(lab, [a, b]).await?,
             Self::DiskLimit => return strain::limit_disk(lab, [a, b]).await,
