@@ -38,7 +38,8 @@ impl Identity {
 
 #[cfg(test)]
 mod tests {
-    use kore_storage::MemoryDisk;
+    use kore_control::{ClusterId, Member, Settings};
+    use kore_storage::{FORMAT, MemoryDisk};
 
     use super::*;
 
@@ -48,5 +49,16 @@ mod tests {
         identity::write(&disk, &[1, 1, 1]).unwrap();
         let message = Identity::load(&disk).unwrap_err().to_string();
         assert!(message.contains("Do not delete") && !message.contains("empty"), "{message}");
+    }
+
+    /// The map is in the identity, in the log and in what peers say, and once changed unnoticed.
+    #[test]
+    fn the_maps_layout_changes_only_with_the_format() {
+        let founders = vec![Member::new(DiskId(1), "a:1", "rack")];
+        let settings = Settings { partitions: 1, ..Settings::default() };
+        let map = ClusterMap::found(ClusterId(1), settings, founders);
+        let bytes = postcard::to_stdvec(&map).unwrap().len();
+        let advice = "raise the format and the peer protocol's version, unless neither is released";
+        assert_eq!((FORMAT, bytes), (2, 0), "{advice}");
     }
 }

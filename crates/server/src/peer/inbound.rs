@@ -50,7 +50,7 @@ impl Incoming {
     }
 
     /// Returns whether there may be more.
-    fn read(&mut self, node: &Node, sorted: &mut [Vec<u8>]) -> io::Result<bool> {
+    pub(super) fn read(&mut self, node: &Node, sorted: &mut [Vec<u8>]) -> io::Result<bool> {
         // It is sent no more maps, so it must dial again to be told.
         if node.view.glance().is_retired(self.from) {
             return Err(io::Error::other("the peer has been retired"));

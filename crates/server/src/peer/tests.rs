@@ -17,7 +17,7 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::task::block_in_place;
 
 use super::handshake::{self, Answer, Hello, Sender};
-use super::{Fence, Outbox, frame, reset_on_close};
+use super::{Fence, Incoming, Outbox, frame, reset_on_close};
 use crate::api::Api;
 use crate::clock;
 use crate::door::Door;
@@ -347,4 +347,22 @@ async fn an_empty_node_that_was_reached_by_another_nodes_name_says_nothing_of_th
         handshake::answer(&mut socket, &answer).await.unwrap();
     }
     assert_eq!(next_link(&sender), (0, Link::Reached(INCARNATION)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_reads_no_more_from_a_process_that_has_been_fenced() {
+    let (node, _) = witness().await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut original = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let socket = Stream::plain(listener.accept().await.unwrap().0);
+    let mut incoming = Incoming::new(NodeId(1), EPOCH, socket.into_mio().unwrap());
+    node.fence.accept(NodeId(1), LATER).await.unwrap();
+    let mut bytes = Vec::new();
+    frame::put(&mut bytes, |out| heartbeat().encode(out));
+    original.write_all(&bytes).await.unwrap();
+
+    let mut read = vec![Vec::new(); node.inboxes.len()];
+    while incoming.read(&node, &mut read).is_ok() {
+        assert!(read.iter().all(Vec::is_empty));
+    }
 }
