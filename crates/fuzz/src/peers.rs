@@ -19,7 +19,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let amendment =
         Amendment::Join { disk: DiskId(4), address: "newcomer:1".into(), rack: "".into() };
     let hello = Hello::Admit(histories[0].map.cluster, Proposal { token: 1, amendment });
-    let welcome = Answer::Welcome(Epoch { number: 1, incarnation: Incarnation(1) });
+    let epoch = Epoch { number: 1, incarnation: Incarnation(1) };
+    let welcome = Answer::Welcome { epoch, accepted_before: Some(epoch) };
     let greetings = [postcard::to_stdvec(&hello), postcard::to_stdvec(&welcome)];
     let mut bodies: Vec<_> = greetings.into_iter().flatten().collect();
     bodies.extend(histories.iter().flat_map(|rig| &rig.envelopes).map(encode));

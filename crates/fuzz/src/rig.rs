@@ -59,6 +59,7 @@ pub fn workers(id: NodeId, nodes: u32, incarnation: Incarnation, disk: DiskState
     let config = Config {
         id,
         incarnation,
+        previous: None,
         disk,
         boot: None,
         shards: SHARDS,

@@ -14,6 +14,8 @@ pub const TICK: Duration = Duration::from_millis(10);
 pub struct Config {
     pub id: NodeId,
     pub incarnation: Incarnation,
+    /// Of the last process that the data directory knows of: see [`crate::Epochs::previous`].
+    pub previous: Option<crate::Epoch>,
     pub disk: DiskState,
     /// `None` if the machine does not say, and every start is then taken for a reboot.
     pub boot: Option<Boot>,

@@ -8,6 +8,10 @@
 //! has answered it, and each of those has by then fenced the original, for good. The original can
 //! come back only by restarting, which puts it on probation in its turn.
 //!
+//! A witness can excuse a restart from hearing every replica, but may have heard only the original
+//! while a clone did the work. So a node also keeps the epoch that it accepted before the latest, and
+//! tells it to the latest: see [`crate::Input::AcceptedBefore`].
+//!
 //! See `journal/identity.md`.
 
 use std::collections::BTreeMap;
@@ -35,9 +39,12 @@ pub enum EpochOrder {
     Newer,
 }
 
-/// The latest epoch of each node, this one included. Each only ever rises.
+/// The latest two epochs of each node, this one included. They only ever rise.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Epochs(BTreeMap<NodeId, Epoch>);
+pub struct Epochs {
+    latest: BTreeMap<NodeId, Epoch>,
+    previous: BTreeMap<NodeId, Epoch>,
+}
 
 impl Epochs {
     /// Takes the epoch of a process that is starting.
@@ -52,7 +59,12 @@ impl Epochs {
     }
 
     pub fn of(&self, node: NodeId) -> Option<Epoch> {
-        self.0.get(&node).copied()
+        self.latest.get(&node).copied()
+    }
+
+    /// The one before the latest.
+    pub fn previous(&self, node: NodeId) -> Option<Epoch> {
+        self.previous.get(&node).copied()
     }
 
     pub fn compare(&self, node: NodeId, epoch: Epoch) -> EpochOrder {
@@ -64,12 +76,17 @@ impl Epochs {
     }
 
     pub fn raise(&mut self, node: NodeId, epoch: Epoch) {
-        let latest = self.0.entry(node).or_insert(epoch);
-        *latest = epoch.max(*latest);
+        let latest = self.latest.entry(node).or_insert(epoch);
+        if *latest != epoch {
+            let earlier = epoch.min(*latest);
+            *latest = epoch.max(*latest);
+            let previous = self.previous.entry(node).or_insert(earlier);
+            *previous = earlier.max(*previous);
+        }
     }
 
     pub fn merge(mut self, other: Self) -> Self {
-        for (node, epoch) in other.0 {
+        for (node, epoch) in other.latest.into_iter().chain(other.previous) {
             self.raise(node, epoch);
         }
         self
@@ -102,5 +119,6 @@ mod tests {
         peer.raise(NODE, loser);
         assert_eq!(peer.compare(NODE, loser), EpochOrder::Fenced(winner));
         assert_eq!(peer.compare(NODE, winner), EpochOrder::Current);
+        assert_eq!(Epochs::default().merge(peer).previous(NODE), Some(loser));
     }
 }

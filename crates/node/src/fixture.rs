@@ -17,6 +17,7 @@ pub fn worker_state(worker: WorkerId) -> Setting {
     let settings = Settings { partitions: 1, nodes: 3, ..Settings::default() };
     let config = Config {
         boot: None,
+        previous: None,
         id: NodeId(3),
         incarnation: Incarnation(1),
         disk: DiskState::New,

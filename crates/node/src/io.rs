@@ -97,6 +97,9 @@ pub enum Input {
     DiskFull(bool),
     /// For every worker, whenever the data directory comes to its limit or is back below it.
     AtDiskLimit(bool),
+    /// For every worker, ahead of any answer to what it sends a peer: the last process of this node
+    /// that the peer accepted before this one. If the disk does not know of it, it was a clone.
+    AcceptedBefore(crate::Epoch),
     /// For the steward, whenever it changes: the limit that the node is near, if any.
     ShortOf(Option<Resource>),
     /// For every worker: the process is soon to end. Its groups hand over their lead, where they

@@ -30,6 +30,8 @@ pub(crate) struct Setting {
     pub trust: Trust,
     /// The witnesses that could yet miss this run. Its replicas wait for them.
     pub unaware: Vec<NodeId>,
+    /// A process of this node has run since the last one on this disk, so no witness can excuse it.
+    pub missed_a_process: bool,
     pub disk_full: bool,
     pub at_disk_limit: bool,
     /// The nodes that are near a limit, this one included.
@@ -69,6 +71,7 @@ impl Setting {
             clock: None,
             trust: if config.disk == DiskState::New { Trust::Whole } else { Trust::None },
             unaware: Vec::new(),
+            missed_a_process: false,
             disk_full: false,
             at_disk_limit: false,
             cramped: BTreeMap::new(),

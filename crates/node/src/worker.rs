@@ -75,6 +75,9 @@ impl Worker {
             Input::Peer { from, .. } if self.node.map.is_retired(*from) => return,
             Input::DiskFull(full) => self.node.disk_full = *full,
             Input::AtDiskLimit(is_at) => self.node.at_disk_limit = *is_at,
+            Input::AcceptedBefore(epoch) => {
+                self.node.missed_a_process |= Some(*epoch) > self.node.config.previous;
+            }
             Input::Stopping => self.node.stopping = true,
             Input::LogGrew { bytes, end } => self.node.wal.grew(*bytes, *end),
             Input::Notice(notice) => self.node.learn(&notice.0),

@@ -126,9 +126,11 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     };
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
+    let fence = Fence::open(disk.clone(), id, door.incarnation, clock::wall())?;
     let config = Config {
         id,
         incarnation: door.incarnation,
+        previous: fence.previous(id),
         disk: disk_state(&wal, is_new),
         boot: crate::clock::boot(),
         shards: options.shards,
@@ -140,8 +142,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
         transfer_bytes_per_second: options.catch_up_bytes_per_second,
     };
     let checkpoints = Checkpoints::open(disk.clone())?;
-    let events = EventStore::open(disk.clone(), EventStoreConfig::default())?;
-    let fence = Fence::open(disk, id, door.incarnation, clock::wall())?;
+    let events = EventStore::open(disk, EventStoreConfig::default())?;
     let node = Node::new(&config, map.clone(), fence, events, checkpoints, security);
     let node = Arc::new(node.map_err(Error::Thread)?);
     let api =

@@ -114,3 +114,31 @@ fn service_returns_once_dns_has_caught_up_with_swapped_addresses() -> Judgement 
     assert_eq!(members(&world), [1, 2, 3]);
     Ok(())
 }
+
+/// D and E hear only the original, and see it end. They cannot know what its clone did with C.
+#[test]
+fn a_witness_of_the_original_does_not_excuse_what_a_clone_has_done() -> Judgement {
+    let mut world = World::new(Shape::plain(5, 1), 0)?;
+    commit(&mut world, "before")?;
+    let clone = world.cluster.start_clone(A);
+    for (one, other) in [(A, B), (A, C), (clone, HostId(3)), (clone, HostId(4))] {
+        world.cluster.network.cut(one, other);
+    }
+    for peer in [B, C] {
+        world.cluster.network.misdirect(peer, A, clone);
+    }
+    world.run_for(A_WHILE)?;
+    world.cluster.isolate(B);
+    world.run_for(A_WHILE)?;
+    let leader = world.cluster.leaders(P0)[0];
+    assert!(wins(world.ask(leader, claim(&world, "claim"), A_WHILE)?));
+
+    world.cluster.destroy_clone();
+    world.cluster.kill(C);
+    world.cluster.kill(A);
+    world.run_for(Duration::from_millis(300))?;
+    world.cluster.network.heal();
+    world.cluster.start(A);
+    assert!(!wins(Some(world.call(claim(&world, "claim"), PATIENCE)?)));
+    world.settle()
+}

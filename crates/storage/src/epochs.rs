@@ -9,7 +9,7 @@ use crate::{Disk, Error, Result};
 
 const PATHS: [&str; 2] = ["epochs", "epochs.copy"];
 /// Room for well over a thousand peers.
-const RESERVED_BYTES: usize = 32 << 10;
+const RESERVED_BYTES: usize = 48 << 10;
 
 /// The copies that are sound. One that is missing, damaged or unreadable is left out.
 pub fn read(disk: &dyn Disk) -> Vec<Vec<u8>> {

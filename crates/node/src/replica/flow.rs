@@ -166,6 +166,7 @@ mod tests {
         let map = Arc::new(ClusterMap::found(ClusterId(1), Settings::default(), members));
         let config = Config {
             boot: None,
+            previous: None,
             id: NodeId(3),
             incarnation: Incarnation(1),
             disk: DiskState::New,

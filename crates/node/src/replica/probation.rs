@@ -177,6 +177,7 @@ impl Replica {
         let inquiry = &probation.inquiry;
         let votes = |(node, report): &(&NodeId, &Report)| report.roster.1.has_voter(**node);
         let is_excused = turn.node.trust == Trust::Witnessed
+            && !turn.node.missed_a_process
             && !probation.is_newcomer
             && probation.floor.is_none()
             && inquiry.reports.iter().filter(votes).count() >= turn.replicas(self.group).len() / 2;

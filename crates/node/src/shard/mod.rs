@@ -173,6 +173,7 @@ impl Shard {
             | Input::LogGrew { .. }
             | Input::DiskFull(_)
             | Input::AtDiskLimit(_)
+            | Input::AcceptedBefore(_)
             | Input::ShortOf(_)
             | Input::Stopping
             | Input::AcceptClocks

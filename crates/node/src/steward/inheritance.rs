@@ -42,6 +42,8 @@ impl Inheritance {
         let config = &turn.node.config;
         config.disk == DiskState::Intact
             && self.witnesses.contains(&witness)
+            // Otherwise the epochs that peers accepted could not be compared with that run's.
+            && config.previous.map(|it| it.incarnation) == self.mark.map(|it| it.incarnation)
             && testimony.to == config.incarnation
             && self.mark.is_some_and(|mark| testimony.fits(mark, self.end))
     }

@@ -156,6 +156,7 @@ impl Steward {
             },
             Input::DiskFull(_)
             | Input::AtDiskLimit(_)
+            | Input::AcceptedBefore(_)
             | Input::Stopping
             | Input::LogGrew { .. } => {}
             Input::Saved { .. }

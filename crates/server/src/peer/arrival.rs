@@ -96,7 +96,8 @@ async fn listen(mut socket: Stream, sender: Sender, node: &Node) -> io::Result<(
     let shard = sender.worker.0.checked_sub(1);
     watch(&socket, shard.is_none())?;
     reset_on_close(&socket, true)?;
-    handshake::answer(&mut socket, &Answer::Welcome(node.fence.epoch)).await?;
+    let (epoch, accepted_before) = (node.fence.epoch, node.fence.previous(sender.node));
+    handshake::answer(&mut socket, &Answer::Welcome { epoch, accepted_before }).await?;
     if let Some(shard) = shard {
         let incoming = Incoming::new(sender.node, sender.epoch, socket.into_mio()?);
         node.shards()[shard % node.shards().len()].post_mail(Mail::Peer(incoming));

@@ -48,6 +48,10 @@ impl Fence {
         self.saved.load().of(peer)
     }
 
+    pub fn previous(&self, node: NodeId) -> Option<Epoch> {
+        self.saved.load().previous(node)
+    }
+
     pub fn compare(&self, peer: NodeId, epoch: Epoch) -> EpochOrder {
         self.saved.load().compare(peer, epoch)
     }

@@ -57,7 +57,11 @@ pub struct Sender {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Answer {
     Presence(Box<Presence>),
-    Welcome(Epoch),
+    Welcome {
+        epoch: Epoch,
+        /// The last process of the sender's node that was accepted before the sender.
+        accepted_before: Option<Epoch>,
+    },
     /// The right node, but its workers do not run yet.
     Starting(Incarnation),
     /// Another disk, which is waiting to be admitted at this address.

@@ -178,7 +178,11 @@ impl Connection {
                 }
             })?;
         match answer {
-            Answer::Welcome(epoch) => {
+            Answer::Welcome { epoch, accepted_before } => {
+                if let Some(earlier) = accepted_before {
+                    let inboxes = self.node.inboxes.iter();
+                    inboxes.for_each(|inbox| inbox.post([Input::AcceptedBefore(earlier)]));
+                }
                 self.report(Link::Reached(epoch.incarnation));
                 self.node.fence.accept(self.peer, epoch).await?;
                 self.state.lock().epoch = Some(epoch);

@@ -27,6 +27,7 @@ use crate::threads::{Bag, Mail};
 
 const INCARNATION: Incarnation = Incarnation(7);
 const EPOCH: Epoch = Epoch { number: 1, incarnation: INCARNATION };
+const WELCOME: Answer = Answer::Welcome { epoch: EPOCH, accepted_before: None };
 const LATER: Epoch = Epoch { number: 2, incarnation: Incarnation(3) };
 
 /// Node 1 sends, and node 2 is at `address`.
@@ -41,6 +42,7 @@ fn config(id: u32) -> Config {
     Config {
         id,
         incarnation,
+        previous: None,
         disk,
         boot: None,
         shards: 1,
@@ -151,7 +153,7 @@ async fn dial_as(epoch: Epoch, address: &str) -> (Stream, Answer) {
 
 async fn dial_as_steward(address: &str) -> Stream {
     let (socket, answer) = dial_as(EPOCH, address).await;
-    assert!(matches!(answer, Answer::Welcome(_)));
+    assert!(matches!(answer, Answer::Welcome { .. }));
     socket
 }
 
@@ -207,7 +209,7 @@ async fn a_steward_resets_its_connection_rather_than_drop_an_envelope() {
     let mut outbox = send_heartbeat(&node(1, &listener.local_addr().unwrap().to_string()));
     let mut stalled = Stream::plain(listener.accept().await.unwrap().0);
     handshake::hear(&mut stalled).await.unwrap();
-    handshake::answer(&mut stalled, &Answer::Welcome(EPOCH)).await.unwrap();
+    handshake::answer(&mut stalled, &WELCOME).await.unwrap();
 
     let heartbeat = heartbeat();
     let error = loop {
@@ -268,7 +270,7 @@ async fn a_clone_fences_the_original_on_open_connections_and_across_a_restart() 
     node.fence.accept(NodeId(1), EPOCH).await.unwrap();
     let mut original = dial_as_steward(&address).await;
     let (_clone, answer) = dial_as(LATER, &address).await;
-    assert!(matches!(answer, Answer::Welcome(_)));
+    assert!(matches!(answer, Answer::Welcome { .. }));
 
     assert_eq!(next_link(&node), (0, Link::Reached(LATER.incarnation)));
 
@@ -302,7 +304,7 @@ async fn nothing_more_is_sent_to_a_process_that_has_been_fenced() {
     send();
     let mut original = Stream::plain(listener.accept().await.unwrap().0);
     handshake::hear(&mut original).await.unwrap();
-    handshake::answer(&mut original, &Answer::Welcome(EPOCH)).await.unwrap();
+    handshake::answer(&mut original, &WELCOME).await.unwrap();
     let mut frames = frame::Frames::new(Envelope::BYTES_MAX);
     while frames.take().unwrap().is_none() {
         assert!(frames.fill(&mut original).await.unwrap());
@@ -364,5 +366,23 @@ async fn a_shard_reads_no_more_from_a_process_that_has_been_fenced() {
     let mut read = vec![Vec::new(); node.inboxes.len()];
     while incoming.read(&node, &mut read).is_ok() {
         assert!(read.iter().all(Vec::is_empty));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workers_are_told_which_process_a_peer_accepted_before_this_one() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let sender = node(1, &listener.local_addr().unwrap().to_string());
+    let _outbox = send_heartbeat(&sender);
+    let mut peer = Stream::plain(listener.accept().await.unwrap().0);
+    handshake::hear(&mut peer).await.unwrap();
+    let welcome = Answer::Welcome { epoch: EPOCH, accepted_before: Some(LATER) };
+    handshake::answer(&mut peer, &welcome).await.unwrap();
+
+    assert!(peer.read(&mut [0]).await.unwrap() > 0);
+    for inbox in sender.inboxes {
+        let mut bag = Bag::default();
+        inbox.take(&mut bag);
+        assert!(bag.mail.iter().any(|it| matches!(it, Mail::Input(Input::AcceptedBefore(LATER)))));
     }
 }

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use kore_node::EpochOrder;
+use kore_node::{Epoch, EpochOrder, Input};
 use tracing::info;
 
 use super::{Cluster, Due, HostId};
@@ -49,6 +49,11 @@ impl Cluster {
             EpochOrder::Current => return true,
             EpochOrder::Newer if self.reached(host, node) == other => {
                 self[host].epochs.raise(node, epoch);
+                if let Some(earlier) = self[host].epochs.previous(node) {
+                    for worker in self.running(other).workers() {
+                        self.post(other, worker, Input::AcceptedBefore(earlier));
+                    }
+                }
                 return true;
             }
             // It would be told to stop, but a clone that stays is the harder test.
@@ -61,7 +66,7 @@ impl Cluster {
         false
     }
 
-    pub(super) fn stop_fenced(&mut self, host: HostId, later: kore_node::Epoch) {
+    pub(super) fn stop_fenced(&mut self, host: HostId, later: Epoch) {
         info!("{host} is fenced");
         let node = self.running(host).node;
         self[host].epochs.raise(node, later);

@@ -172,9 +172,12 @@ impl Cluster {
         let Some((checkpointer, files)) = self.open_checkpoints(host) else { return };
         let (node, map) = self[host].identity.clone().expect("only a member boots");
         let incarnation = Incarnation(self.chance.bits());
+        let wall = self.clocks(host).wall;
+        let epoch = self[host].epochs.begin(node, incarnation, wall);
         let config = Config {
             id: node,
             incarnation,
+            previous: self[host].epochs.previous(node),
             boot: Some(self[host].boot(incarnation)),
             disk: log.state().unwrap_or(if_intact),
             shards: self.chance.pick(&[1, 1, 2, 3]),
@@ -208,8 +211,6 @@ impl Cluster {
                 stalled_until: Time::ZERO,
             }
         });
-        let wall = self.clocks(host).wall;
-        let epoch = self[host].epochs.begin(node, config.incarnation, wall);
         let process = Process {
             epoch,
             node,
