@@ -1,6 +1,7 @@
 //! `kore cluster status` is the gate for a rolling restart, and a node logs its outages.
 
 use std::fs::read_to_string;
+use std::time::Duration;
 
 use kore_local::Options;
 
@@ -34,4 +35,21 @@ async fn a_lone_node_is_healthy_and_says_that_it_cannot_be_stopped() {
     let status = kore.run("cluster status --wait 60s --json").status();
     assert_eq!((&status["healthy"], &status["can_stop_any_node"]), (&true.into(), &false.into()));
     assert_eq!(status["problems"][0]["kind"], "no_redundancy");
+}
+
+#[tokio::test]
+async fn a_node_that_answers_from_a_hung_disk_is_not_healthy() {
+    let mut kore = Kore::start(3).await;
+    kore.settle().await;
+    kore.nodes.kill(2);
+    kore.nodes.options_mut().fsync_delay = Some(Duration::from_secs(3600));
+    kore.nodes.restart(2).unwrap();
+    let log = kore.nodes.log_file(2);
+    until("it is named, in the status and in its log", async || {
+        let status = kore.run("cluster status --json").status();
+        assert_eq!(status["healthy"], false);
+        status["problems"].as_array().unwrap().iter().any(|it| it["kind"] == "disk_hung")
+            && read_to_string(&log).unwrap().contains("problem began: Node 3's disk has not")
+    })
+    .await;
 }

@@ -96,7 +96,7 @@ fn record(node: &Node, resource: Resource, used: u64, excused: u64, limit: u64) 
         Resource::Disk => &mut readings.disk,
     };
     let was_near = gauge.is_near;
-    let is_near = used.saturating_sub(excused) > limit / 100 * if was_near { CLEAR } else { NEAR };
+    let is_near = is_near(used, excused, limit, was_near);
     *gauge = Gauge { used, limit, is_near };
     match (was_near, is_near) {
         (false, true) => warn!(used, limit, "near the {resource} limit"),
@@ -104,4 +104,19 @@ fn record(node: &Node, resource: Resource, used: u64, excused: u64, limit: u64) 
         _ => return,
     }
     node.inbox(WorkerId::STEWARD).post([Input::ShortOf(readings.short_of())]);
+}
+
+fn is_near(used: u64, excused: u64, limit: u64, was_near: bool) -> bool {
+    used.saturating_sub(excused) > limit / 100 * if was_near { CLEAR } else { NEAR }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_clients_hold_does_not_bring_a_node_near_its_limit() {
+        assert!(is_near(880, 0, 1000, false));
+        assert!(!is_near(880, 60, 1000, false));
+    }
 }
