@@ -132,7 +132,7 @@ fn a_lone_node_takes_writes_wherever_damage_cut_its_log() -> Judgement {
     Ok(())
 }
 
-/// The lost events are more than the new ones, and A gets none of the new ones from its log.
+/// They must go before any new event takes their offsets, or a consumer would read them meanwhile.
 #[test]
 fn events_that_are_newer_than_the_log_are_dropped() -> Judgement {
     let mut world = world(3, LARGE_LOG)?;
@@ -141,6 +141,11 @@ fn events_that_are_newer_than_the_log_are_dropped() -> Judgement {
     world.cluster.cut_power(B);
     world.cluster.put_back_log(A, &copy);
     trust(&mut world, [A, C])?;
+    assert_eq!(row(&mut world)?.value, "first");
+    world.run_for(A_MOMENT)?;
+    let lane = (world.cluster.map().catalog.streams[STREAM].id, PartitionId(0));
+    assert_eq!(world.cluster.stored(A, lane).1.0, 3);
+
     write(&mut world, "kept", 1)?;
     world.converge()
 }

@@ -83,7 +83,7 @@ impl Cluster {
     }
 
     /// The record batches that the host has from offset 0 up to its first hole, and their end.
-    pub(crate) fn stored(&self, host: HostId, lane: (StreamId, PartitionId)) -> (Vec<u8>, Offset) {
+    pub fn stored(&self, host: HostId, lane: (StreamId, PartitionId)) -> (Vec<u8>, Offset) {
         let (mut all, mut end) = (Vec::new(), Offset(0));
         while let Some((bytes, next)) = self.store(host).and_then(|store| page(store, lane, end)) {
             all.extend(bytes);
