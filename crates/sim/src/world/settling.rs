@@ -62,7 +62,12 @@ impl World {
                 let id = self.history.begin(Request::EndOffset { stream: name.clone(), partition });
                 let end = self.insist(id, |response| matches!(response, Response::Offset(_)))?;
                 let carrier = map.catalog.locate(stream, partition).expect("the stream has it");
-                let holder = self.cluster.map().partitions[carrier.0 as usize].replicas[0];
+                // The planner may have begun a move since the cluster was at rest, and a newcomer
+                // has nothing yet.
+                let [at_rest, now] =
+                    [&map, self.cluster.map()].map(|it| &it.partitions[carrier.0 as usize]);
+                let holder = at_rest.replicas.iter().copied().find(|&node| now.is_held_by(node));
+                let holder = holder.unwrap_or(now.replicas[0]);
                 let (_, stored) =
                     self.cluster.stored(self.cluster.host_of(holder), (stream.id, carrier));
                 require!(end == Response::Offset(stored), "{carrier} stores {stored} of {end:?}");
