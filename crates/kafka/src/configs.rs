@@ -37,7 +37,11 @@ impl<H: Host> Broker<H> {
             resources.unique_by(|it| (it.resource_type, &it.resource_name)).collect_vec();
         let map = self.map_that(|map| resources.iter().all(|it| describe(map, it).is_ok())).await;
         let result = |resource: &DescribeConfigsResource| {
-            let configs = describe(&map, resource);
+            let allowed = match resource.resource_type {
+                TOPIC => self.authorize_describe(&resource.resource_name),
+                _ => Ok(()),
+            };
+            let configs = allowed.and_then(|()| describe(&map, resource));
             DescribeConfigsResult::default()
                 .with_resource_type(resource.resource_type)
                 .with_resource_name(resource.resource_name.clone())

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use kafka_protocol::ResponseError as Code;
-use kafka_protocol::messages::ProduceRequest;
+use kafka_protocol::messages::{ProduceRequest, SaslAuthenticateResponse, SaslHandshakeResponse};
 use kore_budget::{Claim, Evictor};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{JoinError, JoinHandle};
@@ -92,6 +92,7 @@ impl<H: Host, W: AsyncWrite + Unpin> Connection<H, W> {
                 Some(produced) = self.producing.next() => self.acknowledge(produced).await?,
                 frame = frames.next(), if has_room => {
                     let Some((frame, mut claim)) = frame? else { return self.drain().await };
+                    self.broker.host.throttle(frame.len()).await;
                     let request = Request::decode(frame)?;
                     let bytes = request.bytes.max(claim.bytes());
                     if bytes > SMALL_BYTES || self.producing.len() >= UNCOUNTED_MAX {
@@ -138,6 +139,15 @@ impl<H: Host, W: AsyncWrite + Unpin> Connection<H, W> {
                 Response::new(head, &broker.describe_groups(head, it).await)
             }
             Body::DeleteGroups(it) => Response::new(head, &broker.delete_groups(it).await),
+            // The connection has logged in already, or needs no login.
+            Body::SaslHandshake(_) => {
+                let code = Code::IllegalSaslState.code();
+                Response::new(head, &SaslHandshakeResponse::default().with_error_code(code))
+            }
+            Body::SaslAuthenticate(_) => {
+                let code = Code::IllegalSaslState.code();
+                Response::new(head, &SaslAuthenticateResponse::default().with_error_code(code))
+            }
         };
         response?.send(&mut self.outgoing, &mut self.unsent).await
     }
@@ -182,7 +192,7 @@ impl<H: Host, W: AsyncWrite + Unpin> Connection<H, W> {
 }
 
 /// A version that is too new is answered in the oldest, which every client can read.
-fn api_versions(head: &Head) -> Result<Response, Hangup> {
+pub fn api_versions(head: &Head) -> Result<Response, Hangup> {
     let answer = request::api_versions();
     if request::is_served(head.key, head.version) {
         return Response::new(head, &answer);

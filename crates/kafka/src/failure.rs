@@ -87,6 +87,9 @@ impl From<Refusal> for Failure {
                 Invalid::TooLarge { .. } => Code::MessageTooLarge,
                 Invalid::AlreadyExists(_) => Code::TopicAlreadyExists,
                 Invalid::OffsetDropped { .. } => Code::OffsetOutOfRange,
+                Invalid::PermissionDenied { .. } | Invalid::Unauthenticated => {
+                    Code::TopicAuthorizationFailed
+                }
                 _ => Code::InvalidRequest,
             },
         };

@@ -4,19 +4,36 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterMap};
+use kore_control::{Amendment, ClusterMap, Permission};
 use kore_groups::{Reply, Summary};
 use kore_model::{
-    Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId, Timestamp,
+    Invalid, Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId, Timestamp,
 };
 use kore_wire::{Leadership, Page, Start};
 
 use crate::Place;
 
+/// It acts for one user. [`Self::call`], [`Self::amend`], [`Self::ask`] and [`Self::groups`] check
+/// that user's rights themselves. Before reading events, the protocol must call [`Self::authorize`].
 pub trait Host: Send + Sync + 'static {
     type Bell: Bell;
 
     fn id(&self) -> NodeId;
+
+    /// `None` where there is no security.
+    fn user(&self) -> Option<&str>;
+
+    /// A refusal goes to the audit log.
+    fn authorize(&self, needed: Permission<'_>) -> Result<(), Invalid>;
+
+    /// For leaving things out of a list, which is no refusal.
+    fn allows(&self, needed: Permission<'_>) -> bool;
+
+    /// Waits until the user's quotas have room for a request of this size.
+    fn throttle(&self, request_bytes: usize) -> impl Future<Output = ()> + Send;
+
+    /// Counts events that have been read against the user's quota.
+    fn count_read(&self, bytes: usize);
 
     /// Cluster time, which unlike a wall clock does not jump.
     fn now(&self) -> Timestamp;

@@ -26,8 +26,10 @@ mod place;
 mod produce;
 mod request;
 mod response;
+mod sasl;
 mod topics;
 
+use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
 
 use kore_budget::ClientMemory;
@@ -39,6 +41,7 @@ use self::leaders::Hearsay;
 pub use self::place::Place;
 pub use self::produce::Parcel;
 use self::produce::{Issuer, RoutingKeys};
+pub use self::sasl::log_in;
 
 /// What connections remember of their fetches: some three million partitions.
 const SESSION_BYTES_MAX: usize = 1 << 30;
@@ -48,9 +51,14 @@ const UNPACKED_BYTES_MAX: usize = 128 << 20;
 /// Room for the heaviest record batch, which would otherwise wait for ever.
 const UNPACKED_BYTES_MIN: usize = 48 << 20;
 
-/// What all of a node's Kafka connections share.
+/// A node as one user sees it. Its host checks that user's rights.
 pub struct Broker<H> {
     host: H,
+    shared: Arc<Shared>,
+}
+
+/// What all of a node's Kafka connections share.
+pub struct Shared {
     memory: ClientMemory,
     sessions: Budget,
     unpacked: Semaphore,
@@ -61,14 +69,27 @@ pub struct Broker<H> {
 
 impl<H: Host> Broker<H> {
     pub fn new(host: H, memory: ClientMemory) -> Arc<Self> {
-        Arc::new(Self {
-            host,
+        let shared = Arc::new(Shared {
             sessions: Budget::new(memory.share(SESSION_BYTES_MIN, SESSION_BYTES_MAX)),
             unpacked: Semaphore::new(memory.share(UNPACKED_BYTES_MIN, UNPACKED_BYTES_MAX)),
             memory,
             hearsay: Hearsay::default(),
             issuer: Issuer::new(),
             routing_keys: OnceLock::new(),
-        })
+        });
+        Arc::new(Self { host, shared })
+    }
+
+    /// The same broker, for the user of another host.
+    pub fn with_host(&self, host: H) -> Arc<Self> {
+        Arc::new(Self { host, shared: self.shared.clone() })
+    }
+}
+
+impl<H> Deref for Broker<H> {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.shared
     }
 }

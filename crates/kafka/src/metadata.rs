@@ -30,9 +30,12 @@ impl<H: Host> Broker<H> {
         }
         let (mut known, mut topics) = (Vec::new(), Vec::new());
         match &asked {
-            None => known.extend(Topic::all(&map)),
+            None => known.extend(Topic::all(&map).filter(|it| self.may_describe(it.name))),
             Some(asked) => asked.iter().for_each(|it| match find(&map, it) {
-                Ok(topic) => known.push(topic),
+                Ok(topic) => match self.authorize_describe(topic.name) {
+                    Ok(()) => known.push(topic),
+                    Err(code) => topics.push(unknown(it, code)),
+                },
                 Err(code) => {
                     topics.push(unknown(it, if is_sure { code } else { Code::LeaderNotAvailable }));
                 }

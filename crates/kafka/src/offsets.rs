@@ -10,7 +10,7 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::ListOffsetsRequest;
 use kafka_protocol::messages::list_offsets_request::ListOffsetsPartition;
 use kafka_protocol::messages::list_offsets_response::*;
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, Right};
 use kore_model::{Offset, Request, Response, Timestamp};
 use kore_wire::Start;
 
@@ -33,7 +33,8 @@ impl<H: Host> Broker<H> {
         let map = self.map_with(request.topics.iter().map(|topic| &topic.name)).await;
         let mut topics = Vec::new();
         for topic in request.topics {
-            let answers = topic.partitions.into_iter().map(|it| self.list(&map, &topic.name, it));
+            let name = self.authorize(Right::Read, &topic.name).map(|()| topic.name.as_str());
+            let answers = topic.partitions.into_iter().map(|it| self.list(&map, name, it));
             let answers = stream::iter(answers).buffered(AT_ONCE).collect().await;
             let answered = ListOffsetsTopicResponse::default().with_name(topic.name);
             topics.push(answered.with_partitions(answers));
@@ -54,12 +55,12 @@ impl<H: Host> Broker<H> {
     async fn list(
         &self,
         map: &ClusterMap,
-        topic: &str,
+        topic: Result<&str, Code>,
         asked: ListOffsetsPartition,
     ) -> ListOffsetsPartitionResponse {
         let ListOffsetsPartition { partition_index, timestamp, .. } = asked;
         let answer = ListOffsetsPartitionResponse::default().with_partition_index(partition_index);
-        match self.find(map, topic, partition_index, timestamp).await {
+        match async { self.find(map, topic?, partition_index, timestamp).await }.await {
             Ok(Some((offset, time))) => answer
                 .with_offset(offset.0 as i64)
                 .with_timestamp(time.map_or(-1, |it| it.0 as i64)),

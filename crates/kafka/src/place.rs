@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::TopicName;
 use kafka_protocol::protocol::StrBytes;
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, Permission, Right};
 use kore_model::{Name, NodeId, PartitionId, Stream, StreamId, StreamPartition};
 use uuid::Uuid;
 
@@ -82,6 +82,22 @@ impl<H: Host> Broker<H> {
     ) -> Arc<ClusterMap> {
         let map = self.host.map();
         if suffices(&map) { map } else { self.host.latest_map().await.unwrap_or(map) }
+    }
+
+    pub(crate) fn authorize(&self, right: Right, topic: &str) -> Result<(), Code> {
+        let allowed = self.host.authorize(Permission::stream(right, topic));
+        allowed.map_err(|_| Code::TopicAuthorizationFailed)
+    }
+
+    /// Whether the user has any right on the topic, and so is shown it.
+    pub(crate) fn may_describe(&self, topic: &str) -> bool {
+        [Right::Read, Right::Write]
+            .iter()
+            .any(|&it| self.host.allows(Permission::stream(it, topic)))
+    }
+
+    pub(crate) fn authorize_describe(&self, topic: &str) -> Result<(), Code> {
+        if self.may_describe(topic) { Ok(()) } else { self.authorize(Right::Read, topic) }
     }
 
     pub(crate) async fn map_with(

@@ -81,6 +81,8 @@ served! {
     ListGroups(ListGroupsRequest) 0..=5,
     DescribeGroups(DescribeGroupsRequest) 0..=6,
     DeleteGroups(DeleteGroupsRequest) 0..=2,
+    SaslHandshake(SaslHandshakeRequest) 0..=1,
+    SaslAuthenticate(SaslAuthenticateRequest) 0..=2,
 }
 
 impl Request {

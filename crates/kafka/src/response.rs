@@ -45,6 +45,13 @@ impl Response {
         }
     }
 
+    /// All of it after its length, for a response that is known to be small.
+    pub fn into_frame(mut self) -> Vec<u8> {
+        self.pieces.push(self.open.freeze());
+        let body = self.pieces.concat();
+        [&(body.len() as u32).to_be_bytes()[..], &body].concat()
+    }
+
     pub async fn send(
         mut self,
         socket: &mut (impl AsyncWrite + Unpin),

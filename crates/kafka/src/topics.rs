@@ -9,7 +9,7 @@ use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
 use kafka_protocol::messages::{
     CreateTopicsRequest, CreateTopicsResponse, DeleteTopicsRequest, DeleteTopicsResponse,
 };
-use kore_control::{Amendment, ClusterMap};
+use kore_control::{Amendment, ClusterMap, Right};
 use kore_model::{Invalid, Refusal, Response, limits};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
@@ -26,7 +26,8 @@ impl<H: Host> Broker<H> {
     pub(crate) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
         let (deadline, mut results) = (deadline(request.timeout_ms), Vec::new());
         for topic in request.topics {
-            let created = match creation(&self.host.map(), &topic) {
+            let allowed = self.authorize(Right::Admin, &topic.name).map_err(Failure::from);
+            let created = match allowed.and_then(|()| creation(&self.host.map(), &topic)) {
                 Ok(_) if request.validate_only => self.check_free(&topic.name),
                 Ok(amendment) => self.amend(amendment, deadline).await,
                 Err(failure) => Err(failure),

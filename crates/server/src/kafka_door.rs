@@ -1,17 +1,21 @@
 //! The node's second port, for Kafka's clients. They are served on threads of their own.
 
-use std::io::ErrorKind::AddrInUse;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
+use kore_control::Token;
 use kore_kafka::Broker;
-use tokio::net::TcpListener;
+use kore_tls::Stream;
+use tokio::net::{TcpListener, TcpStream};
 use tracing::warn;
 
 use crate::Error;
-use crate::api::KafkaHost;
+use crate::api::{Api, KafkaHost};
 use crate::args::Options;
 use crate::door::{self, Door};
+use crate::node::Node;
+use crate::security::{Principal, Protocol};
 
 const USUAL_PORT: u16 = 9092;
 
@@ -30,14 +34,16 @@ impl KafkaDoor {
         bound: SocketAddr,
         address: &str,
     ) -> Result<Option<Self>, Error> {
-        if options.kafka_listen.as_deref() == Some("off") || door.security.is_on() {
+        if options.kafka_listen.as_deref() == Some("off") {
             return Ok(None);
         }
         let beside = |port| SocketAddr::new(bound.ip(), port).to_string();
         let wanted = options.kafka_listen.clone().unwrap_or_else(|| beside(USUAL_PORT));
         let listening = match door::listen(&wanted).await {
             // So that several nodes can share a machine with no word about Kafka.
-            Err(error) if error.kind() == AddrInUse && options.kafka_listen.is_none() => {
+            Err(error)
+                if error.kind() == ErrorKind::AddrInUse && options.kafka_listen.is_none() =>
+            {
                 warn!("{wanted} is taken, so Kafka's clients are served on a free port");
                 door::listen(&beside(0)).await
             }
@@ -57,15 +63,60 @@ impl KafkaDoor {
         Ok(Some(Self { listener, address }))
     }
 
-    pub async fn accept(self, door: Arc<Door>, host: KafkaHost) {
-        let memory = host.0.memory.clone();
-        let broker = Broker::new(host, memory);
+    pub async fn accept(self, door: Arc<Door>, node: Arc<Node>, api: Arc<Api>) {
+        let broker = Broker::new(KafkaHost(api.clone(), Principal::UNCHECKED), api.memory.clone());
         loop {
             let (socket, caller) = door::next_caller(&self.listener).await;
             if socket.set_nodelay(true).and_then(|()| door.takes_client(&socket)).unwrap_or(false) {
-                let (incoming, outgoing) = socket.into_split();
-                tokio::spawn(broker.clone().serve(incoming, outgoing, caller));
+                if node.security.is_on() {
+                    let (broker, node, api) = (broker.clone(), node.clone(), api.clone());
+                    tokio::spawn(serve_secured(broker, node, api, socket, caller));
+                } else {
+                    let (incoming, outgoing) = socket.into_split();
+                    tokio::spawn(broker.clone().serve(incoming, outgoing, caller));
+                }
             }
         }
     }
+}
+
+/// Ends when the connection does, or when its token is revoked.
+async fn serve_secured(
+    broker: Arc<Broker<KafkaHost>>,
+    node: Arc<Node>,
+    api: Arc<Api>,
+    socket: TcpStream,
+    from: SocketAddr,
+) {
+    let logged_in = node.security.begin_login(from).run(log_in(&node, socket, from)).await;
+    let (socket, principal) = match logged_in {
+        Some(Ok(logged_in)) => logged_in,
+        Some(Err(error)) if error.kind() == ErrorKind::InvalidData => {
+            return node.security.audit_refusal(from, Protocol::Kafka, error);
+        }
+        _ => return,
+    };
+    let (broker, (incoming, outgoing)) =
+        (broker.with_host(KafkaHost(api, principal.clone())), socket.into_split());
+    tokio::select! {
+        biased;
+        () = node.revocation(&principal) => {}
+        () = broker.serve(incoming, outgoing, from) => {}
+    }
+}
+
+async fn log_in(
+    node: &Node,
+    socket: TcpStream,
+    from: SocketAddr,
+) -> io::Result<(Stream, Principal)> {
+    let mut socket = node.security.accept(socket).await?;
+    let check = async |user: String, password: String| {
+        let is_own = Token::from(&*password).user() == Some(&user);
+        let principal =
+            node.authenticate(is_own.then_some(&password), from, Protocol::Kafka).await?;
+        node.count_connection(&principal).and(Ok(principal))
+    };
+    let principal = kore_kafka::log_in(&mut socket, check).await?;
+    Ok((socket, principal))
 }

@@ -15,7 +15,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
-use crate::api::{self, Api, HttpGateway, KafkaHost};
+use crate::api::{self, Api, HttpGateway};
 use crate::args::Options;
 use crate::door::{self, Door};
 use crate::error::halt_on_panic;
@@ -154,7 +154,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let kafka = runtimes.kafka.block_on(KafkaDoor::bind(options, &door, bound, &address))?;
     let kafka_address = kafka.as_ref().map(|it| it.address.clone()).unwrap_or_default();
     if let Some(kafka) = kafka {
-        runtimes.kafka.spawn(kafka.accept(door.clone(), KafkaHost(api.clone())));
+        runtimes.kafka.spawn(kafka.accept(door.clone(), node.clone(), api.clone()));
     }
     runtimes.clients.spawn(node.clone().follow_users(api.clone().catch_up_with_map()));
     if let Some(http) = http {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterMap, Proposal};
+use kore_control::{Amendment, ClusterMap, Permission, Proposal};
 use kore_groups::{Caller, Coordinator, Denial, Effect, Input, Outlook, Reply, Summary};
 use kore_kafka::{Bell, Host, Place};
 use kore_model::{
@@ -44,6 +44,22 @@ impl Host for RigHost {
     fn id(&self) -> NodeId {
         NODE
     }
+
+    fn user(&self) -> Option<&str> {
+        None
+    }
+
+    fn authorize(&self, _: Permission<'_>) -> Result<(), kore_model::Invalid> {
+        Ok(())
+    }
+
+    fn allows(&self, _: Permission<'_>) -> bool {
+        true
+    }
+
+    async fn throttle(&self, _: usize) {}
+
+    fn count_read(&self, _: usize) {}
 
     fn now(&self) -> Timestamp {
         self.rig.lock().wall()

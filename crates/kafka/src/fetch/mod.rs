@@ -90,19 +90,25 @@ impl<H: Host> Session<H> {
         };
         let terms = Terms::of(request);
         drop(claim);
-        self.gather(broker, &map, terms, has_strays).await;
+        let bytes = self.gather(broker, &map, terms, has_strays).await;
+        // A right may have been revoked during the wait.
+        if !self.watch.is_readable(&broker.host) {
+            *self = Self::default();
+            return lost();
+        }
+        broker.host.count_read(bytes);
         portions.extend(self.watch.hand_over(is_full));
         Answer { error: None, session: self.ticket.map_or(0, |(id, _)| id), portions }.encode(head)
     }
 
-    /// Reads until there is enough, or no more room, or no more time.
+    /// Reads until there is enough, or no more room, or no more time. Returns how many bytes it found.
     async fn gather(
         &mut self,
         broker: &Broker<H>,
         map: &ClusterMap,
         terms: Terms,
         has_errors: bool,
-    ) {
+    ) -> usize {
         let responses = &broker.memory.responses;
         let fair = (responses.limit() / 2).saturating_sub(responses.held()) / SHARES_OF_SPARE;
         let room = terms.max_bytes.min(fair.clamp(SMALL_BYTES / 2, RESPONSE_BYTES_MAX));
@@ -111,13 +117,13 @@ impl<H: Host> Session<H> {
         loop {
             let before = reading.taken;
             if !self.watch.fill(&mut reading).await || reading.taken >= terms.min_bytes {
-                return;
+                return reading.taken;
             }
             let deadline =
                 if reading.has_errors { terms.deadline.min(soon) } else { terms.deadline };
             let may_have_more = reading.taken > before && Instant::now() < deadline;
             if !may_have_more && timeout_at(deadline, self.watch.rung()).await.is_err() {
-                return;
+                return reading.taken;
             }
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::anyhow;
 use futures::future::{pending, select_all};
 use kafka_protocol::messages::FetchRequest;
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, Permission, Right};
 use kore_model::limits;
 use tokio::time::Instant;
 
@@ -45,20 +45,26 @@ impl<H: Host> Default for Watch<H> {
 
 impl<H: Host> Watch<H> {
     /// After a change, any partition may have left this node or lost its leader. If a stream has been
-    /// dropped, it starts afresh and says false.
+    /// dropped or may no longer be read, it starts afresh and says false.
     pub fn review(&mut self, host: &H, map: &ClusterMap, changes: u64) -> bool {
         if self.reviewed.1 == changes && self.reviewed.0.elapsed() < REVIEW_EVERY {
             return true;
         }
         let is_whole = self.slots.iter().all(|Slot { place, .. }| {
             Topic::named(map, &place.name).is_ok_and(|topic| topic.stream.id == place.stream)
-        });
+        }) && self.is_readable(host);
         if !is_whole {
             *self = Self::default();
         }
         self.slots.iter_mut().for_each(|slot| slot.review(host));
         self.reviewed = (Instant::now(), changes);
         is_whole
+    }
+
+    /// Whether the user still has the right to read all these partitions.
+    pub fn is_readable(&self, host: &H) -> bool {
+        let mut streams = self.slots.chunk_by(|a, b| a.place.stream == b.place.stream);
+        streams.all(|slots| host.allows(Permission::stream(Right::Read, &slots[0].place.name)))
     }
 
     /// Takes the request's orders, and returns the errors for those that name nothing.
@@ -84,6 +90,7 @@ impl<H: Host> Watch<H> {
             let topic = Topic::find(map, Some(&asked.topic), asked.topic_id);
             let unknown = |_| Title { name: asked.topic.as_str().into(), id: asked.topic_id };
             let title = topic.map_or_else(unknown, Title::of);
+            let topic = topic.and_then(|it| broker.authorize(Right::Read, it.name).and(Ok(it)));
             for it in &asked.partitions {
                 let order = Order::new(it.fetch_offset, it.partition_max_bytes);
                 match topic.and_then(|topic| topic.place(it.partition)) {

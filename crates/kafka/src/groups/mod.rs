@@ -89,6 +89,12 @@ fn code(denial: &Denial) -> Code {
                 Code::UnknownTopicOrPartition
             }
             Invalid::TooLarge { .. } => Code::GroupMaxSizeReached,
+            Invalid::PermissionDenied { needs, .. } if needs.starts_with("read:stream:") => {
+                Code::TopicAuthorizationFailed
+            }
+            Invalid::PermissionDenied { .. } | Invalid::Unauthenticated => {
+                Code::GroupAuthorizationFailed
+            }
             _ => Code::InvalidRequest,
         },
         Denial::Refused(Refusal::Busy { .. }) => Code::CoordinatorLoadInProgress,

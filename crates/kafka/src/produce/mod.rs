@@ -22,7 +22,7 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::ProduceRequest;
 use kafka_protocol::messages::produce_request::PartitionProduceData;
 use kafka_protocol::messages::produce_response::*;
-use kore_control::ClusterMap;
+use kore_control::{ClusterMap, Right};
 use kore_model::{Append, Batch, Event, Offset, Request, Response, StreamId, StreamPartition};
 use tokio::sync::{Mutex, SemaphorePermit, oneshot};
 use tokio::task::yield_now;
@@ -79,16 +79,17 @@ impl<H: Host> Broker<H> {
     ) -> impl Future<Output = ProduceResponse> + use<H> {
         let ProduceRequest { transactional_id, acks, timeout_ms, topic_data, .. } = request;
         let timeout = millis(timeout_ms).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
-        let mut enter = |topic: &str, partition| match acks {
+        let mut enter = |topic: Result<&str, Code>, partition| match acks {
             _ if transactional_id.is_some() => Err(Failure::no_transactions()),
-            -1..=1 => Ok(relays.enter(Place::find(map, topic, partition)?)),
+            -1..=1 => Ok(relays.enter(Place::find(map, topic?, partition)?)),
             _ => Err(Code::InvalidRequiredAcks.into()),
         };
         let topics = topic_data.into_iter().map(|topic| {
+            let name = self.authorize(Right::Write, &topic.name).map(|()| topic.name.as_str());
             let answers = topic
                 .partition_data
                 .into_iter()
-                .map(|data| self.clone().answer(enter(&topic.name, data.index), data, timeout));
+                .map(|data| self.clone().answer(enter(name, data.index), data, timeout));
             let answers = join_all(answers);
             let answered = TopicProduceResponse::default().with_name(topic.name);
             answers.map(|answers| answered.with_partition_responses(answers))

@@ -91,9 +91,11 @@ impl RoutingKeys {
         Self(keys)
     }
 
-    fn key(&self, place: &Place, producer: i64) -> Key {
+    /// Each user has rows of its own, and so request IDs too, whatever producer it claims to be.
+    fn key(&self, place: &Place, producer: i64, user: Option<&str>) -> Key {
         let routing_key = self.0[place.carrier.0 as usize].clone();
-        Key::new(PRODUCERS, format!("{}/{producer:x}", place.stream)).routed_by(routing_key)
+        let owner = user.map(|user| format!("/{user}")).unwrap_or_default();
+        Key::new(PRODUCERS, format!("{}/{producer:x}{owner}", place.stream)).routed_by(routing_key)
     }
 }
 
@@ -191,7 +193,7 @@ impl<H: Host> Broker<H> {
     ) -> Result<(Baton, Option<Offset>), Failure> {
         let map = self.host.map();
         let routing_keys = self.routing_keys.get_or_init(|| RoutingKeys::new(&map.catalog));
-        let key = routing_keys.key(place, stamp.producer);
+        let key = routing_keys.key(place, stamp.producer, self.host.user());
         let mut state = match baton.state_before(stamp) {
             Some(state) => Some(state),
             None => self.get(key.clone(), timeout).await?.and_then(ProducerState::decode),

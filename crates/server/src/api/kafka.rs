@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterMap, Proposal};
+use kore_control::{Amendment, ClusterMap, Permission, Proposal, Right};
 use kore_groups::{Reply, Summary};
 use kore_kafka::{Host, Place};
 use kore_model::{
     Invalid, Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId, Timestamp,
 };
 use kore_wire::{Amend, Leadership, Options, Page, Start};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Api;
 use super::pages::Cursor;
@@ -23,13 +23,36 @@ use crate::threads::Charge;
 /// For a question to another node. Kafka's clients would rather have an old answer than a late one.
 const PATIENCE: Duration = Duration::from_millis(500);
 
-pub struct KafkaHost(pub Arc<Api>);
+/// The node, and the user for whom one connection asks things of it.
+pub struct KafkaHost(pub Arc<Api>, pub Principal);
 
 impl Host for KafkaHost {
     type Bell = Bell;
 
     fn id(&self) -> NodeId {
         self.0.node.id
+    }
+
+    fn user(&self) -> Option<&str> {
+        self.1.user()
+    }
+
+    fn authorize(&self, needed: Permission<'_>) -> Result<(), Invalid> {
+        self.0.node.authorize(&self.1, needed)
+    }
+
+    fn allows(&self, needed: Permission<'_>) -> bool {
+        self.0.node.allows(&self.1, needed)
+    }
+
+    async fn throttle(&self, request_bytes: usize) {
+        while let Err(Refusal::Busy { retry_after }) = self.0.node.charge(&self.1, request_bytes) {
+            sleep(retry_after).await;
+        }
+    }
+
+    fn count_read(&self, bytes: usize) {
+        self.0.node.charge_read(&self.1, bytes);
     }
 
     fn now(&self) -> Timestamp {
@@ -61,6 +84,14 @@ impl Host for KafkaHost {
     }
 
     async fn call(&self, mut request: Request, timeout: Duration) -> Response {
+        // The protocol itself adds the rows of producers, and keeps each user's apart.
+        let allowed = self.0.node.authorize_each(&self.1, |check| {
+            let check = |it| if Permission::is_internal(&it) { Ok(()) } else { check(it) };
+            Permission::check_request(&request, check)
+        });
+        if let Err(why) = allowed {
+            return Response::Refused(why.into());
+        }
         let size = match &request {
             Request::Batch(batch) => batch.events.iter().map(|it| it.event.size()).sum(),
             _ => 0,
@@ -76,18 +107,27 @@ impl Host for KafkaHost {
     async fn amend(&self, amendment: Amendment, timeout: Duration) -> Response {
         let (proposal, options) =
             (Proposal { token: 0, amendment }, Options { timeout, direct: false });
-        self.0.amend(&Principal::UNCHECKED, Amend { proposal, options }, Charge::of(0)).await
+        self.0.amend(&self.1, Amend { proposal, options }, Charge::of(0)).await
     }
 
     async fn ask(&self, group: Name, request: kore_groups::Request) -> Reply {
-        self.0.groups.ask(group, request).await
+        let Self(api, principal) = self;
+        if request == kore_groups::Request::Delete {
+            return api
+                .delete_group(principal, &group, api.groups.ask(group.clone(), request))
+                .await;
+        }
+        api.node.authorize_group(principal, &group, &request).map_err(Refusal::from)?;
+        api.groups.ask(group, request).await
     }
 
     async fn groups(&self) -> Option<Vec<Summary>> {
         let listed: BTreeMap<_, _> = self.0.groups.list_by_partition().await.into_iter().collect();
         let partitions = (0..self.map().settings.partitions).map(PartitionId);
         let mut led = partitions.filter(|&partition| self.0.node.term_led(partition).is_ok());
-        led.all(|it| listed.contains_key(&it)).then(|| listed.into_values().flatten().collect())
+        let is_shown = |it: &Summary| self.allows(Permission::group(Right::Read, &it.group));
+        let is_whole = led.all(|it| listed.contains_key(&it));
+        is_whole.then(|| listed.into_values().flatten().filter(is_shown).collect())
     }
 
     fn kept(&self, place: &Place) -> Range<Offset> {
