@@ -5,6 +5,7 @@
 
 mod compare;
 mod conformance;
+mod deny;
 mod drivers;
 mod faults;
 mod figures;
@@ -32,6 +33,7 @@ enum Chore {
     Compare(compare::Args),
     Conformance(conformance::Args),
     Console(monitoring::Console),
+    Deny(deny::Args),
     Faults(faults::Args),
     Fuzz(fuzz::Args),
     Ledger(ledger::Args),
@@ -57,6 +59,7 @@ fn run() -> Result<()> {
         Chore::Compare(args) => args.run(&sh),
         Chore::Conformance(args) => args.run(&sh),
         Chore::Console(args) => args.run(&sh),
+        Chore::Deny(args) => args.run(&sh),
         Chore::Faults(args) => args.run(&sh),
         Chore::Fuzz(args) => args.run(&sh),
         Chore::Ledger(args) => args.run(&sh),

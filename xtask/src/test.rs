@@ -3,9 +3,9 @@
 use anyhow::{Context, Result};
 use xshell::{Shell, cmd};
 
-use crate::{compare, conformance, drivers, faults, ledger, monitoring, tidy, tools};
+use crate::{compare, conformance, deny, drivers, faults, ledger, monitoring, tidy, tools};
 
-/// Check format, tidiness, lints, docs, tests, Kafka clients and faults, as CI does
+/// Check format, tidiness, dependencies, lints, docs, tests, Kafka clients and faults, as CI does
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -17,6 +17,7 @@ impl Args {
 
         cmd!(sh, "cargo fmt --all --check").run()?;
         tidy::Args {}.run(sh)?;
+        deny::Args {}.run(sh)?;
         cmd!(sh, "cargo clippy --locked --workspace --all-targets -- -D warnings").run()?;
         cmd!(sh, "cargo doc --locked --workspace --no-deps --document-private-items")
             .env("RUSTDOCFLAGS", "-D warnings")
