@@ -106,8 +106,8 @@ impl Footprint {
 impl Subject {
     async fn start(flags: NodeFlags) -> Result<Self, Error> {
         let testbed = Testbed::start(&flags.local(1), 0)?;
-        let seeds = testbed.cluster.lock().addresses();
-        let client = Client::connect(&seeds).await.map_err(Error::cannot("reach the node"))?;
+        let seeds = testbed.seeds().await?;
+        let client = seeds.connect().await.map_err(Error::cannot("reach the node"))?;
         setup::create_table(&client).await?;
         Ok(Self { testbed, client, progress: Progress::new() })
     }

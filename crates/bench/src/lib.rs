@@ -22,6 +22,7 @@ mod round_trip;
 mod run;
 mod search;
 mod seating;
+mod seeds;
 mod team;
 mod transfers;
 mod verify;

@@ -23,6 +23,9 @@ pub struct NodeFlags {
     /// The size of each node's write-ahead log [default: 2GiB]
     #[arg(long, value_name = "SIZE")]
     log_size: Option<ByteSize>,
+    /// Turn security on: TLS everywhere, and clients that log in as a user with rights by prefix
+    #[arg(long)]
+    secure: bool,
     /// Any other flag of `kore serve`, as in --node-flag=--catch-up-rate=1GiB
     #[arg(long, value_name = "FLAG", allow_hyphen_values = true)]
     node_flag: Vec<String>,
@@ -38,6 +41,7 @@ impl NodeFlags {
             fsync_delay: self.fsync_delay,
             shards: self.shards,
             log_size: self.log_size.unwrap_or(usual.log_size),
+            secure: self.secure,
             flags: self.node_flag,
             parent: self.dir.unwrap_or(usual.parent),
             ..usual

@@ -68,6 +68,7 @@ pub struct Local {
     pub fsync_delay: Option<Duration>,
     pub shards: Option<usize>,
     pub log_size: ByteSize,
+    pub secure: bool,
     /// Further flags for every node.
     pub flags: Vec<String>,
     /// Its directory is made inside this one.
@@ -92,6 +93,7 @@ impl Local {
             fsync_delay: None,
             shards: None,
             log_size: LOG_SIZE,
+            secure: false,
             flags: Vec::new(),
             parent: std::env::temp_dir(),
         }

@@ -10,9 +10,10 @@ use kore_model::Invalid;
 use kore_tls::Connector;
 use kore_wire::{DEFAULT_TIMEOUT, Description};
 use rand::seq::SliceRandom;
+use tonic::transport::Endpoint;
 
 use crate::driver::Driver;
-use crate::transport::{Connection, Credentials, Target};
+use crate::transport::{Connection, Credentials, Grpc, Target};
 use crate::{Client, Error};
 
 /// How long a seed has to itself before the next is tried as well.
@@ -67,6 +68,14 @@ impl Builder {
         Client { driver: Driver::start(map, Arc::new(self.credentials)), timeout: self.timeout }
     }
 
+    /// Plain gRPC to one node, with no routing and no retries. It connects when it is first used.
+    /// The endpoint's scheme is `http` even with TLS.
+    pub fn grpc(&self, endpoint: &Endpoint) -> Grpc {
+        let address = endpoint.uri().authority().map_or("", |authority| authority.as_str());
+        let target = Target::any(address, Arc::new(self.credentials.clone()));
+        target.grpc(endpoint.connect_with_connector_lazy(target.clone()))
+    }
+
     async fn describe(&self, mut seeds: Vec<String>) -> Result<Description, Error> {
         let credentials = Arc::new(self.credentials.clone());
         seeds.shuffle(&mut rand::rng());
@@ -88,5 +97,12 @@ impl Builder {
                 Err(_still_waiting) => {}
             }
         }
+    }
+}
+
+impl Client {
+    /// For another client with the same settings, and connections of its own.
+    pub fn to_builder(&self) -> Builder {
+        Builder { timeout: self.timeout, credentials: Credentials::clone(&self.driver.credentials) }
     }
 }

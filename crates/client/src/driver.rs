@@ -32,7 +32,7 @@ thread_local! {
 pub struct Driver {
     state: Mutex<State>,
     origin: tokio::time::Instant,
-    credentials: Arc<Credentials>,
+    pub credentials: Arc<Credentials>,
     myself: Weak<Self>,
 }
 

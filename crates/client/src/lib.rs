@@ -50,4 +50,5 @@ pub use kore_tls::Connector;
 pub use kore_wire::{Fetch, Gauge, NodeStatus, Page, Position, ReplicaStatus, Start};
 pub use policy::Counts;
 pub use tail::{Delivery, Pages, Tail};
+pub use transport::Grpc;
 pub use users::UserAltered;

@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use humantime::parse_duration;
-use kore_client::Client;
 use kore_model::{Instant, Retention};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -30,6 +29,7 @@ use crate::node_flags::{NodeFlags, between};
 use crate::plan::cores;
 use crate::progress::Progress;
 use crate::run::{Meter, Testbed, own_cpu};
+use crate::seeds::Seeds;
 
 const APPENDS_PER_LANE: u64 = 40_000;
 const WRITERS_PERIOD: Duration = Duration::from_micros(500);
@@ -75,7 +75,7 @@ struct Side<T> {
 /// What every writer and reader is given.
 #[derive(Clone, Debug)]
 struct Brief {
-    seeds: Vec<String>,
+    seeds: Seeds,
     clock: Clock,
     is_over: watch::Receiver<bool>,
 }
@@ -92,8 +92,8 @@ impl Crowd {
 
     async fn measure(self) -> Result<Turnout, Error> {
         let testbed = Testbed::start(&self.nodes.clone().local(self.local), 0)?;
-        let seeds = testbed.cluster.lock().addresses();
-        let client = Client::connect(&seeds).await.map_err(Error::cannot("reach the cluster"))?;
+        let seeds = testbed.seeds().await?;
+        let client = seeds.connect().await.map_err(Error::cannot("reach the cluster"))?;
         let retention = Retention { bytes: Some(KEPT_BYTES), ..Retention::default() };
         let created = client.create_stream(STREAM, Some(1), retention).await;
         created.map_err(Error::cannot("create the stream"))?;

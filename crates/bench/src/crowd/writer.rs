@@ -24,7 +24,7 @@ pub async fn write(
     rate: f64,
     event_bytes: usize,
 ) -> Result<Vec<Appended>, Error> {
-    let (client, key) = (Client::connect(&seeds).await?, Merchant::HOT.to_string());
+    let (client, key) = (seeds.connect().await?, Merchant::HOT.to_string());
     let (began, mut rng) = (clock.now(), SmallRng::from_rng(&mut rand::rng()));
     let (mut flying, mut appended) = (FuturesUnordered::new(), Vec::new());
     let mut ticks = tokio::time::interval(TICK);

@@ -16,6 +16,7 @@ use tokio::sync::watch;
 use super::{Shared, audit};
 use crate::job::{Audience, Label, STREAM, fingerprint};
 use crate::measure::Tally;
+use crate::seeds::Seeds;
 use crate::verify::{Delivery, Violation};
 
 /// Five times as often as Kafka's consumers do by default.
@@ -42,13 +43,12 @@ struct Examiner {
 impl Group {
     /// Returns once its member has been given all its partitions.
     pub async fn join(
-        seeds: Vec<String>,
+        seeds: Seeds,
         audience: Audience,
         number: usize,
         starts: Vec<Offset>,
     ) -> Result<Self, Error> {
-        let (client, name) =
-            (audit::patiently(|| Client::connect(&seeds)).await?, new_name(number));
+        let (client, name) = (audit::patiently(|| seeds.connect()).await?, new_name(number));
         let starts: BTreeMap<_, _> =
             audience.partitions_of(number).map(|it| (it, starts[it.0 as usize])).collect();
         audit::patiently(|| client.set_positions(name.clone(), STREAM.into(), &starts)).await?;

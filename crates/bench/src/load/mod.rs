@@ -41,6 +41,7 @@ use crate::job::{Audience, STREAM};
 use crate::measure::{Bystanders, Latencies, Tally};
 use crate::plan::Plan;
 use crate::seating::Seating;
+use crate::seeds::Seeds;
 use crate::team::Team;
 
 /// These keep a lane about two-thirds busy. An idler one loses its core between rounds, and with it
@@ -118,11 +119,13 @@ impl Load {
         team: &mut Team,
     ) -> Result<(Self, Offering), Error> {
         let map = client.map();
-        let seeds: Vec<String> = map.nodes().map(|(_, member)| member.address.clone()).collect();
+        let addresses = map.nodes().map(|(_, member)| member.address.clone()).collect();
+        let seeds = Seeds { addresses, settings: client.to_builder() };
         let share = team.share;
         let (own_clients, own_groups) = (share.hand(plan.clients).len(), share.hand(plan.groups));
         let own_rate = plan.rate * own_clients as u64 / plan.clients as u64;
-        let needed = ((own_clients + 3 * own_groups.len()) * seeds.len()) as u64 + OTHER_FILES;
+        let needed =
+            ((own_clients + 3 * own_groups.len()) * seeds.addresses.len()) as u64 + OTHER_FILES;
         let limit = kore_local::raise_open_files_limit();
         if needed > limit {
             return Err(Error::TooFewFiles { needed, limit });
@@ -269,14 +272,14 @@ impl Load {
     }
 }
 
-async fn connect(seeds: Vec<String>, count: usize) -> Result<Vec<Client>, kore_client::Error> {
+async fn connect(seeds: Seeds, count: usize) -> Result<Vec<Client>, kore_client::Error> {
     let clients = stream::iter(0..count).map(|_| audit::patiently(|| connect_everywhere(&seeds)));
     clients.buffer_unordered(CONNECTING_AT_ONCE).try_collect().await
 }
 
 /// A client connects to a node when it first needs to, so ask each for something.
-async fn connect_everywhere(seeds: &[String]) -> Result<Client, kore_client::Error> {
-    let client = Client::connect(seeds).await?;
+async fn connect_everywhere(seeds: &Seeds) -> Result<Client, kore_client::Error> {
+    let client = seeds.connect().await?;
     let map = client.map();
     let leaders = map.partitions.iter().map(|placement| placement.replicas.first());
     let led: BTreeMap<_, _> = leaders.zip((0..).map(StreamPartition)).collect();

@@ -6,14 +6,15 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use hashbrown::HashMap;
-use kore_client::{Client, Consumer, Error};
+use kore_client::{Consumer, Error};
 use kore_model::{Offset, StreamPartition};
 
 use super::consumer::{examine, is_overtaken, joining, new_name};
 use super::{Shared, audit};
+use crate::seeds::Seeds;
 use crate::verify::Violation;
 
-pub async fn replay(shared: Arc<Shared>, seeds: Vec<String>, group: usize) {
+pub async fn replay(shared: Arc<Shared>, seeds: Seeds, group: usize) {
     let Shared { clock, measured, verifier, stopped, .. } = &*shared;
     clock.sleep_until(measured.start).await;
     while clock.now() < measured.end && !stopped.load(Relaxed) {
@@ -27,8 +28,8 @@ pub async fn replay(shared: Arc<Shared>, seeds: Vec<String>, group: usize) {
     }
 }
 
-async fn pass(shared: &Shared, seeds: &[String], group: usize) -> Result<(), Error> {
-    let (client, name) = (Client::connect(seeds).await?, new_name(group));
+async fn pass(shared: &Shared, seeds: &Seeds, group: usize) -> Result<(), Error> {
+    let (client, name) = (seeds.connect().await?, new_name(group));
     let ends = audit::end_offsets(&client).await?;
     let mut consumer = joining(&client, &name).join().await?;
     let read = tokio::select! {

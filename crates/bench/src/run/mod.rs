@@ -31,6 +31,7 @@ use crate::measure::Tally;
 use crate::plan::{GiveUp, Place, Plan};
 use crate::progress::Progress;
 use crate::report::{Limit, Report};
+use crate::seeds::Seeds;
 use crate::team::Team;
 
 struct Run<'a> {
@@ -57,15 +58,19 @@ async fn run_to_end(plan: &Plan, team: &mut Team) -> Result<Report, Error> {
     }
     let progress = &Progress::new();
     match &plan.place {
-        Place::Servers(seeds) => run_on(seeds, None, plan, team, progress).await,
+        Place::Servers(addresses) => {
+            let settings = Client::builder().with_env().map_err(std::io::Error::other)?;
+            let seeds = Seeds { addresses: addresses.clone(), settings };
+            run_on(&seeds, None, plan, team, progress).await
+        }
         Place::Local(local) => {
             let keep_for = testbed::fit(local, plan, progress)?;
             let testbed = Testbed::start(local, Load::gateways(plan))?;
             let plan = &Plan { keep_for, ..plan.clone() };
-            let seeds = testbed.cluster.lock().addresses();
             if plan.give_up == GiveUp::Never {
                 testbed.point_to_console(progress);
             }
+            let seeds = testbed.seeds().await?;
             let report = run_on(&seeds, Some(&testbed), plan, team, progress).await;
             // A node's death explains more than whatever followed from it.
             testbed.cluster.lock().check()?;
@@ -75,13 +80,13 @@ async fn run_to_end(plan: &Plan, team: &mut Team) -> Result<Report, Error> {
 }
 
 async fn run_on(
-    seeds: &[String],
+    seeds: &Seeds,
     testbed: Option<&Testbed>,
     plan: &Plan,
     team: &mut Team,
     progress: &Progress,
 ) -> Result<Report, Error> {
-    let client = &Client::connect(seeds).await.map_err(Error::cannot("reach the cluster"))?;
+    let client = &seeds.connect().await.map_err(Error::cannot("reach the cluster"))?;
     setup::create_names(client, plan).await?;
     if !plan.is_preloaded {
         setup::preload(client, team.share.slice(plan.preload), progress).await?;

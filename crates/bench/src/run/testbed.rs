@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use kore_client::{Client, Grant, Quotas};
 use kore_local::{Cluster, Options, network};
 use parking_lot::Mutex;
 use tempfile::TempDir;
@@ -12,10 +13,13 @@ use crate::Error;
 use crate::plan::{GiveUp, Local, Plan};
 use crate::progress::Progress;
 use crate::seating::Seating;
+use crate::seeds::Seeds;
 
 /// Checkpoints have settled when the nodes' files change by less than this in a second.
 const SETTLED_BYTES: u64 = 1 << 20;
 const SETTLING_SECONDS_MAX: u32 = 120;
+const GRANTS: [&str; 4] =
+    ["read:cluster", "admin:table:*", "admin:stream:payments*", "admin:group:bench-*"];
 
 /// Dropping it kills the nodes, and then deletes their data.
 #[derive(Debug)]
@@ -71,6 +75,7 @@ impl Testbed {
             flags,
             hosts,
             dir: data,
+            secure: local.secure,
             ..options
         };
         Ok(Self { cluster: Mutex::new(Cluster::start(options)?), seating, sync_time, dir })
@@ -80,10 +85,30 @@ impl Testbed {
     pub fn point_to_console(&self, progress: &Progress) {
         let cluster = self.cluster.lock();
         let addresses = (0..cluster.nodes().min(3)).filter_map(|node| cluster.http_address(node));
-        let urls: Vec<_> = addresses.map(|address| format!("http://{address}")).collect();
+        let scheme = if cluster.ca_file().exists() { "https" } else { "http" };
+        let urls: Vec<_> = addresses.map(|address| format!("{scheme}://{address}")).collect();
         if !urls.is_empty() {
             progress.say(format_args!("Watch it in any node's console: {}", urls.join(" ")));
         }
+    }
+
+    /// On a secured cluster this creates the benchmark's user, so call it once. Root would be spared
+    /// the look-up of its rights.
+    pub async fn seeds(&self) -> Result<Seeds, Error> {
+        let (addresses, ca, root) = {
+            let cluster = self.cluster.lock();
+            (cluster.addresses(), cluster.ca_file(), cluster.root_token_file())
+        };
+        if !ca.exists() {
+            return Ok(Seeds { addresses, settings: Client::builder() });
+        }
+        let settings = Client::builder().with_files(Some(ca), Some(root));
+        let root = Seeds { addresses, settings: settings.map_err(std::io::Error::other)? };
+        let client = root.connect().await.map_err(Error::cannot("reach the cluster"))?;
+        let grants = GRANTS.iter().flat_map(|it| Grant::parse(it).expect("they are well formed"));
+        let created = client.create_user("bench", grants, Quotas::default()).await;
+        let (token, _) = created.map_err(Error::cannot("create the benchmark's user"))?;
+        Ok(Seeds { settings: root.settings.token(token), ..root })
     }
 
     /// Waits until the checkpoints that a burst of writes has made due are written.

@@ -29,6 +29,7 @@ use crate::load::{Clock, Lane, audit, setup};
 use crate::node_flags::{NodeFlags, between};
 use crate::plan::cores;
 use crate::run::{Meter, Testbed};
+use crate::seeds::Seeds;
 
 /// Accounts that are being opened, or read back.
 const AT_ONCE: usize = 256;
@@ -96,8 +97,8 @@ impl Transfers {
     async fn measure(self) -> Result<Summary, Error> {
         let mix = Mix { legs: self.mix.legs.min(self.mix.accounts), ..self.mix };
         let testbed = Testbed::start(&self.nodes.local(self.local), 0)?;
-        let seeds = testbed.cluster.lock().addresses();
-        let client = &Client::connect(&seeds).await.map_err(Error::cannot("reach the cluster"))?;
+        let seeds = testbed.seeds().await?;
+        let client = &seeds.connect().await.map_err(Error::cannot("reach the cluster"))?;
         let books = Arc::new(Books::new(mix.accounts, mix.value_bytes));
         setup::create_table(client).await?;
         open(client, &books).await.map_err(Error::cannot("open the accounts"))?;
@@ -130,9 +131,9 @@ impl Transfers {
 
 async fn share_a_client(
     tellers: Vec<Teller>,
-    seeds: Vec<String>,
+    seeds: Seeds,
 ) -> Result<Vec<Score>, kore_client::Error> {
-    let client = audit::patiently(|| Client::connect(&seeds)).await?;
+    let client = audit::patiently(|| seeds.connect()).await?;
     let work = tellers.into_iter().map(|teller| teller.work(&client));
     Ok(work.collect::<FuturesUnordered<_>>().collect().await)
 }

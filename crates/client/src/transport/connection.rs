@@ -1,13 +1,17 @@
 //! One gRPC connection to one node, in the model's words. It never retries.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use hyper_util::rt::TokioIo;
 use kore_control::User;
 use kore_groups::Reply;
 use kore_model::{Invalid, Name, Refusal, Response};
+use kore_tls::Stream;
 use kore_wire::pb::kore_client::KoreClient;
 use kore_wire::{
     Amend, Answer, Description, Fetch, GroupCall, GroupList, MESSAGE_BYTES_MAX, NodeStatus,
@@ -17,7 +21,7 @@ use tonic::Status;
 use tonic::metadata::AsciiMetadataValue;
 use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::{Channel, Endpoint, Uri};
 
 use super::{Target, connect, maps};
 use crate::Error;
@@ -25,12 +29,15 @@ use crate::Error;
 #[derive(Clone, Debug)]
 pub struct Connection {
     address: Arc<str>,
-    grpc: KoreClient<InterceptedService<Channel, Bearer>>,
+    grpc: Grpc,
 }
+
+/// The generated gRPC client, with a client's TLS and token.
+pub type Grpc = KoreClient<InterceptedService<Channel, Bearer>>;
 
 /// Adds the token, if there is one, to each request.
 #[derive(Clone, Debug)]
-struct Bearer(Option<AsciiMetadataValue>);
+pub struct Bearer(Option<AsciiMetadataValue>);
 
 impl Interceptor for Bearer {
     fn call(&mut self, mut request: tonic::Request<()>) -> Result<tonic::Request<()>, Status> {
@@ -41,27 +48,43 @@ impl Interceptor for Bearer {
     }
 }
 
-impl Connection {
-    pub async fn open(target: &Target) -> Result<Self, Error> {
-        let token = target.credentials.token();
+impl Target {
+    pub fn grpc(&self, channel: Channel) -> Grpc {
+        let token = self.credentials.token();
         let value = token.and_then(|token| format!("Bearer {}", token.expose()).parse().ok());
         let bearer = Bearer(value.map(|mut value: AsciiMetadataValue| {
             value.set_sensitive(true);
             value
         }));
-        let (address, target) = (&*target.address, target.clone());
-        let connector = tower::service_fn(move |_| {
-            let target = target.clone();
-            async move { connect(&target, &[]).await.map(TokioIo::new) }
-        });
+        KoreClient::with_interceptor(channel, bearer).max_decoding_message_size(MESSAGE_BYTES_MAX)
+    }
+}
+
+/// By which gRPC gets its sockets.
+impl tower::Service<Uri> for Target {
+    type Response = TokioIo<Stream>;
+    type Error = io::Error;
+    type Future = BoxFuture<'static, io::Result<Self::Response>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, _: Uri) -> Self::Future {
+        let target = self.clone();
+        Box::pin(async move { connect(&target, &[]).await.map(TokioIo::new) })
+    }
+}
+
+impl Connection {
+    pub async fn open(target: &Target) -> Result<Self, Error> {
+        let (address, socket) = (&*target.address, target.clone());
         let connect = async {
             let endpoint = Endpoint::from_shared(format!("http://{address}"))?;
-            endpoint.connect_with_connector(connector).await
+            endpoint.connect_with_connector(socket).await
         };
         let channel = connect.await.map_err(|error| unreachable(address, &error))?;
-        let grpc = KoreClient::with_interceptor(channel, bearer)
-            .max_decoding_message_size(MESSAGE_BYTES_MAX);
-        Ok(Self { address: address.into(), grpc })
+        Ok(Self { address: address.into(), grpc: target.grpc(channel) })
     }
 
     pub async fn fetch(mut self, fetch: Fetch) -> Result<Result<Page, Refusal>, Error> {

@@ -7,7 +7,7 @@ mod maps;
 mod outbox;
 mod pushes;
 
-pub use connection::Connection;
+pub use connection::{Connection, Grpc};
 pub use link::{Link, Report};
 pub use pushes::Pushes;
 
