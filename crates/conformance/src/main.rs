@@ -5,11 +5,12 @@
 
 mod member;
 mod patience;
+mod secured;
 mod story;
 mod tools;
 mod topic;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Instant;
 use std::{env, fs};
 
@@ -27,6 +28,9 @@ struct Args {
     /// Try only these clients
     #[arg(long, value_delimiter = ',')]
     only: Vec<Client>,
+    /// Play only the part with security on
+    #[arg(long)]
+    only_secured: bool,
     /// Where the clients are installed
     #[arg(long, default_value = "target/drivers")]
     drivers: PathBuf,
@@ -46,19 +50,36 @@ struct Cast {
 #[tokio::main(worker_threads = 2)]
 async fn main() -> Result<()> {
     let args = Args::parse();
-    let (logs, dir) = (args.out.join("clients"), args.out.join("cluster"));
-    for old in [&logs, &dir] {
-        _ = fs::remove_dir_all(old);
+    let clients = if args.only.is_empty() { Client::value_variants() } else { &args.only };
+    let prepare = |suffix| -> Result<_> {
+        let [logs, dir] = ["clients", "cluster"].map(|it| args.out.join(format!("{it}{suffix}")));
+        for old in [&logs, &dir] {
+            _ = fs::remove_dir_all(old);
+        }
+        fs::create_dir_all(&logs)?;
+        let options = Options::new(env::current_exe()?.with_file_name("kore"));
+        Ok((Options { partitions: 12, shards: Some(1), dir: Some(dir), ..options }, logs))
+    };
+    let (mut passed, mut failed) = (0, 0);
+    if !args.only_secured {
+        let (options, logs) = prepare("")?;
+        Cast { passed, failed, .. } = play(clients, options, &args.drivers, &logs).await?;
     }
-    fs::create_dir_all(&logs)?;
-    let options = Options::new(env::current_exe()?.with_file_name("kore"));
-    let mut cluster =
-        Cluster::start(Options { partitions: 12, shards: Some(1), dir: Some(dir), ..options })?;
+    let (options, logs) = prepare("-secured")?;
+    let secured = secured::play(clients, options, &args.drivers, &logs).await?;
+    (passed, failed) = (passed + secured.passed, failed + secured.failed);
+    println!("conformance: {passed} passed, {failed} failed");
+    ensure!(failed == 0, "the logs are in {}", args.out.display());
+    Ok(())
+}
+
+async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path) -> Result<Cast> {
+    let mut cluster = Cluster::start(options)?;
     let kore = kore_client::Client::connect(cluster.addresses()).await?;
-    let drivers = Drivers::new(&args.drivers, &cluster.kafka_addresses(), &logs);
+    let drivers = Drivers::new(home, &cluster.kafka_addresses(), logs);
 
     let mut cast = Cast { stories: Vec::new(), passed: 0, failed: 0, began: Instant::now() };
-    for &client in if args.only.is_empty() { Client::value_variants() } else { &args.only } {
+    for &client in clients {
         cast.stories.push(Story::begin(client, &drivers, &kore).await?);
     }
     let tools = patience::within(tools::administer(&drivers, &kore));
@@ -66,11 +87,8 @@ async fn main() -> Result<()> {
     cast.judge("the tools", "administer topics and groups", tools);
     cast.play_with_kills(&mut cluster).await?;
     cluster.check()?;
-
-    let Cast { passed, failed, .. } = cast;
-    println!("conformance: {passed} passed, {failed} failed");
-    ensure!(failed == 0, "the logs are in {}", args.out.display());
-    Ok(())
+    cast.stories.clear();
+    Ok(cast)
 }
 
 impl Cast {
@@ -84,16 +102,20 @@ impl Cast {
     /// Each node in its turn, so that every client loses its coordinator and all its leaders.
     async fn play_with_kills(&mut self, cluster: &mut Cluster) -> Result<()> {
         for node in 0..cluster.nodes() {
-            self.act("is producing", Story::start_producing).await;
-            cluster.check()?;
-            cluster.kill(node);
-            self.act(&format!("goes on without node {}", node + 1), Story::resume).await;
-            cluster.restart(node)?;
-            cluster.wait_ready().context("restart a node")?;
+            self.lose_node(cluster, node).await?;
         }
         self.act("takes over from a member that left", Story::take_over).await;
         self.act("has a lag of zero, and resumes just there", Story::catch_up).await;
         Ok(())
+    }
+
+    async fn lose_node(&mut self, cluster: &mut Cluster, node: usize) -> Result<()> {
+        self.act("is producing", Story::start_producing).await;
+        cluster.check()?;
+        cluster.kill(node);
+        self.act(&format!("goes on without node {}", node + 1), Story::resume).await;
+        cluster.restart(node)?;
+        cluster.wait_ready().context("restart a node")
     }
 
     async fn act(&mut self, what: &str, act: impl AsyncFn(&mut Story) -> Result<()>) {

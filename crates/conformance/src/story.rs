@@ -11,7 +11,7 @@ use kore_drivers::{Child, Client, Codec, Drivers, Isolation, Role};
 use kore_model::{Event, Timestamp};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::member::Member;
 use crate::topic::{self, PARTITIONS, Topic};
@@ -76,6 +76,28 @@ impl Story {
             complaints.contains("transactional id authorization failed"),
             "it was not told why"
         );
+        ensure!(self.topic.read().await? == before, "its record is in the stream");
+        Ok(())
+    }
+
+    /// Produces as somebody who may not. The client must give one of the `reasons`, in lower case.
+    pub async fn intrude(&mut self, name: &str, drivers: &Drivers, reasons: &[&str]) -> Result<()> {
+        let before = self.topic.read().await?;
+        let role = Role::Produce { codec: Codec::None, headers: &[], is_like_java: false };
+        let mut child = drivers.start(name, self.client, &self.topic.name, role)?;
+        _ = child.tell(&lines::send(self.client, 0, Timestamp(1), &Event::new("k", "v"))).await;
+        // kcat sends nothing until its input ends. Some clients then try again for minutes.
+        child.close();
+        let mut said = String::new();
+        patience::until(async || {
+            while let Ok(Ok(line)) = timeout(FLOW_PERIOD, child.hear()).await {
+                said += &line;
+            }
+            let all = format!("{said}{}", child.complaints()).to_lowercase();
+            ensure!(reasons.iter().any(|it| all.contains(it)), "it was not told why: {all}");
+            Ok(())
+        })
+        .await?;
         ensure!(self.topic.read().await? == before, "its record is in the stream");
         Ok(())
     }

@@ -4,6 +4,8 @@ package main
 import (
 	"bufio"
 	"context"
+	"crypto/tls"
+	"crypto/x509"
 	"fmt"
 	"log"
 	"net/url"
@@ -13,6 +15,7 @@ import (
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
 )
 
 var (
@@ -100,6 +103,12 @@ func transact(brokers, topic string) {
 func connect(brokers string, options ...kgo.Opt) *kgo.Client {
 	now := func() string { return time.Now().Format(time.TimeOnly + ".000 ") }
 	logger := kgo.WithLogger(kgo.BasicLogger(os.Stderr, kgo.LogLevelInfo, now))
+	if ca := os.Getenv("DRIVER_CA"); ca != "" {
+		roots := x509.NewCertPool()
+		roots.AppendCertsFromPEM(must(os.ReadFile(ca)))
+		login := plain.Auth{User: os.Getenv("DRIVER_USER"), Pass: os.Getenv("DRIVER_TOKEN")}
+		options = append(options, kgo.DialTLSConfig(&tls.Config{RootCAs: roots}), kgo.SASL(login.AsMechanism()))
+	}
 	return must(kgo.NewClient(append(options, logger, kgo.SeedBrokers(strings.Split(brokers, ",")...))...))
 }
 

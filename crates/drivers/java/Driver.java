@@ -6,6 +6,7 @@ import java.io.InputStreamReader;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -59,7 +60,7 @@ public class Driver {
                 "auto.offset.reset", "earliest");
         var end = CompletableFuture.supplyAsync(() -> INPUT.lines().count());
         var bytes = new ByteArrayDeserializer();
-        try (var consumer = new KafkaConsumer<>(settings, bytes, bytes)) {
+        try (var consumer = new KafkaConsumer<>(withLogin(settings), bytes, bytes)) {
             consumer.subscribe(List.of(topic));
             while (!end.isDone()) {
                 for (var record : consumer.poll(Duration.ofMillis(100))) {
@@ -82,7 +83,22 @@ public class Driver {
     }
 
     private static KafkaProducer<byte[], byte[]> producer(Map<String, Object> settings) {
-        return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+        return new KafkaProducer<>(withLogin(settings), new ByteArraySerializer(), new ByteArraySerializer());
+    }
+
+    private static Map<String, Object> withLogin(Map<String, Object> settings) {
+        var all = new HashMap<>(settings);
+        if (System.getenv("DRIVER_CA") != null) {
+            all.put("security.protocol", "SASL_SSL");
+            all.put("ssl.truststore.type", "PEM");
+            all.put("ssl.truststore.location", System.getenv("DRIVER_CA"));
+            all.put("sasl.mechanism", "PLAIN");
+            all.put("sasl.jaas.config", String.format(
+                    "org.apache.kafka.common.security.plain.PlainLoginModule required"
+                            + " username=\"%s\" password=\"%s\";",
+                    System.getenv("DRIVER_USER"), System.getenv("DRIVER_TOKEN")));
+        }
+        return all;
     }
 
     private static void say(Object... fields) {

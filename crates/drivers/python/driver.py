@@ -1,5 +1,6 @@
 """The confluent-kafka client, behind the lines that ../src/lines.rs describes."""
 
+import os
 import sys
 from threading import Thread
 from urllib.parse import quote_plus, unquote_to_bytes
@@ -11,7 +12,7 @@ def produce(brokers, topic, codec, is_like_java):
     settings = {"bootstrap.servers": brokers, "compression.type": codec}
     if is_like_java == "true":
         settings.update({"enable.idempotence": True, "partitioner": "murmur2_random"})
-    producer = Producer(settings)
+    producer = Producer({**settings, **login()})
 
     def send(number, time, headers, key, value):
         def report(error, placed):
@@ -44,6 +45,7 @@ def consume(brokers, topic, group, isolation):
             "group.id": group,
             "isolation.level": isolation,
             "auto.offset.reset": "earliest",
+            **login(),
         }
     )
     consumer.subscribe([topic])
@@ -62,11 +64,23 @@ def consume(brokers, topic, group, isolation):
 
 
 def transact(brokers, topic):
-    producer = Producer({"bootstrap.servers": brokers, "transactional.id": topic})
+    producer = Producer({"bootstrap.servers": brokers, "transactional.id": topic, **login()})
     producer.init_transactions()
     producer.begin_transaction()
     producer.produce(topic, b"transaction")
     producer.commit_transaction()
+
+
+def login():
+    if "DRIVER_CA" not in os.environ:
+        return {}
+    return {
+        "security.protocol": "SASL_SSL",
+        "ssl.ca.location": os.environ["DRIVER_CA"],
+        "sasl.mechanisms": "PLAIN",
+        "sasl.username": os.environ["DRIVER_USER"],
+        "sasl.password": os.environ["DRIVER_TOKEN"],
+    }
 
 
 def read_lines(take):

@@ -1,5 +1,6 @@
 //! The clients, and the command line for each thing that they are asked to do.
 
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -64,12 +65,26 @@ pub struct Drivers {
     home: PathBuf,
     brokers: String,
     logs: PathBuf,
+    login: Option<Login>,
+}
+
+/// What a client needs for SASL/PLAIN over TLS.
+#[derive(Clone, Debug)]
+pub struct Login {
+    pub ca: PathBuf,
+    pub user: String,
+    pub token: String,
 }
 
 impl Client {
     /// A tool, unlike a driver, cannot choose a timestamp or carry just any bytes.
     pub fn is_tool(self) -> bool {
         matches!(self, Self::Console | Self::Kcat)
+    }
+
+    /// The console tools could too, but they are the Java client.
+    pub fn can_log_in(self) -> bool {
+        self != Self::Console
     }
 
     /// Whether, by default, it numbers its records so that a retry is known for one.
@@ -85,7 +100,12 @@ impl Codec {
 impl Drivers {
     /// `home` is where they are installed, and `logs` where each child's complaints go.
     pub fn new(home: &Path, brokers: &[String], logs: &Path) -> Self {
-        Self { home: home.into(), brokers: brokers.join(","), logs: logs.into() }
+        Self { home: home.into(), brokers: brokers.join(","), logs: logs.into(), login: None }
+    }
+
+    /// For the clients that [`Client::can_log_in`].
+    pub fn with_login(self, login: Login) -> Self {
+        Self { login: Some(login), ..self }
     }
 
     /// `name` is for its log.
@@ -162,6 +182,11 @@ impl Drivers {
     fn kcat(&self, topic: &str, role: Role) -> Command {
         let mut command = Command::new("kcat");
         command.args(["-b", &self.brokers, "-Z"]);
+        if let Some(Login { ca, user, token }) = &self.login {
+            command.args(["-Xsecurity.protocol=SASL_SSL", "-Xsasl.mechanisms=PLAIN"]);
+            command.arg(format!("-Xssl.ca.location={}", ca.display()));
+            command.args([format!("-Xsasl.username={user}"), format!("-Xsasl.password={token}")]);
+        }
         match role {
             Role::Produce { codec, headers, .. } => {
                 for Header { name, value } in headers {
@@ -184,8 +209,17 @@ impl Drivers {
         command
     }
 
+    /// The drivers look for these variables.
+    fn command(&self, program: impl AsRef<OsStr>) -> Command {
+        let mut command = Command::new(program);
+        if let Some(Login { ca, user, token }) = &self.login {
+            command.env("DRIVER_CA", ca).env("DRIVER_USER", user).env("DRIVER_TOKEN", token);
+        }
+        command
+    }
+
     fn java(&self, class: &str) -> Command {
-        let mut command = Command::new("java");
+        let mut command = self.command("java");
         // Dozens of these start at once, and none lives long enough to repay a clever compiler.
         command.args(["-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmx256m"]);
         command.arg("-cp").arg(format!("{0}/java:{0}/java/*", self.home.display())).arg(class);
@@ -193,11 +227,11 @@ impl Drivers {
     }
 
     fn franz_go(&self) -> Command {
-        Command::new(self.home.join("franz-go"))
+        self.command(self.home.join("franz-go"))
     }
 
     fn python(&self) -> Command {
-        let mut command = Command::new("python3");
+        let mut command = self.command("python3");
         command.arg(self.home.join("python/driver.py"));
         command
     }

@@ -9,4 +9,4 @@ mod client;
 pub mod lines;
 
 pub use child::Child;
-pub use client::{Client, Codec, Drivers, Isolation, Role};
+pub use client::{Client, Codec, Drivers, Isolation, Login, Role};

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kore_check::record::{self, Answer, Call, Delivered, Delivery, Micros, Record, Terms};
-use kore_client::{Client, Error};
+use kore_client::{Builder, Client, Error};
 use kore_control::ClusterMap;
 use kore_model::{
     Doubt, Invalid, Key, Name, Refusal, Request, Response, Retention, StreamPartition,
@@ -112,10 +112,15 @@ impl Names {
 }
 
 impl Clients {
-    pub async fn connect(servers: &[String], naming: &Naming, out: &Path) -> Result<Arc<Self>> {
+    pub async fn connect(
+        servers: &[String],
+        settings: &Builder,
+        naming: &Naming,
+        out: &Path,
+    ) -> Result<Arc<Self>> {
         let names = Names::new(&naming.run);
         let map = patience::until("the run's tables and streams exist", || async {
-            let map = names.create(&Client::connect(servers).await?).await?;
+            let map = names.create(&settings.clone().connect(servers).await?).await?;
             map.catalog.stream(&names.ledger).context("the map is behind")?;
             Ok(map)
         });
@@ -128,8 +133,11 @@ impl Clients {
         Ok(Arc::new(Self {
             recorder: Recorder::create(&out.join(format!("{}.jsonl", naming.recorder)), terms)?,
             names,
-            libraries: (0..LIBRARIES).map(|_| Client::builder().with_map(map.clone())).collect(),
-            nodes: servers.iter().map(|address| Node::new(address)).collect::<Result<_>>()?,
+            libraries: (0..LIBRARIES).map(|_| settings.clone().with_map(map.clone())).collect(),
+            nodes: servers
+                .iter()
+                .map(|address| Node::new(address, settings))
+                .collect::<Result<_>>()?,
             map,
             written: Mutex::default(),
             name: naming.recorder.clone(),

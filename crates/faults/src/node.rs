@@ -4,12 +4,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use kore_client::{Builder, Grpc};
 use kore_model::{Doubt, Event, Request, Response};
-use kore_wire::pb::kore_client::KoreClient;
-use kore_wire::{Answer, Call, MESSAGE_BYTES_MAX, NodeStatus, Options, pb};
+use kore_wire::{Answer, Call, NodeStatus, Options, pb};
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Endpoint;
 
 /// How long past its own deadline a node's answer is waited for.
 const GRACE: Duration = Duration::from_millis(500);
@@ -20,21 +20,26 @@ pub type Stamped = (u64, u64, Event);
 
 pub struct Node {
     pub address: String,
-    grpc: Mutex<KoreClient<Channel>>,
+    settings: Builder,
+    grpc: Mutex<Grpc>,
 }
 
 impl Node {
-    pub fn new(address: &str) -> Result<Self> {
-        Ok(Self { address: address.into(), grpc: Mutex::new(connect(address)?) })
+    pub fn new(address: &str, settings: &Builder) -> Result<Self> {
+        Ok(Self {
+            address: address.into(),
+            settings: settings.clone(),
+            grpc: Mutex::new(connect(address, settings)?),
+        })
     }
 
     /// Later calls go on a new connection.
     pub fn reconnect(&self) -> Result<()> {
-        *self.grpc.lock() = connect(&self.address)?;
+        *self.grpc.lock() = connect(&self.address, &self.settings)?;
         Ok(())
     }
 
-    fn grpc(&self) -> KoreClient<Channel> {
+    fn grpc(&self) -> Grpc {
         self.grpc.lock().clone()
     }
 
@@ -76,12 +81,12 @@ impl Node {
     }
 }
 
-fn connect(address: &str) -> Result<KoreClient<Channel>> {
+fn connect(address: &str, settings: &Builder) -> Result<Grpc> {
     let endpoint = Endpoint::from_shared(format!("http://{address}"))?
         .connect_timeout(Duration::from_secs(1))
         .http2_keep_alive_interval(Duration::from_secs(1))
         .keep_alive_timeout(2 * PATIENCE);
-    Ok(KoreClient::new(endpoint.connect_lazy()).max_decoding_message_size(MESSAGE_BYTES_MAX))
+    Ok(settings.grpc(&endpoint))
 }
 
 /// Those of a decoded page, just as the node gave them.

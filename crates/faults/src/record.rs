@@ -37,7 +37,8 @@ pub struct Args {
 impl Args {
     pub async fn run(self) -> Result<()> {
         fs::create_dir_all(&self.out)?;
-        let clients = Clients::connect(&self.servers, &self.naming, &self.out).await?;
+        let settings = kore_client::Client::builder().with_env()?;
+        let clients = Clients::connect(&self.servers, &settings, &self.naming, &self.out).await?;
         let brokers: Vec<_> = clients.map.nodes().filter_map(|(_, it)| it.kafka.clone()).collect();
         let drivers = self.drivers.map(|home| Drivers::new(&home, &brokers, &self.out));
         let mut load = Load::start(clients.clone(), drivers, self.rate, rand::random());

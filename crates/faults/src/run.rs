@@ -51,6 +51,9 @@ pub struct Args {
     /// The nodes' `--log-size`. A small one keeps them checkpointing, trimming and restoring
     #[arg(long, default_value = "16MiB")]
     log_size: String,
+    /// Turn security on: TLS everywhere, and clients that log in as a user
+    #[arg(long)]
+    secure: bool,
     /// For the history, the timeline and the nodes' logs [default: target/faults/SEED]
     #[arg(long)]
     out: Option<PathBuf>,
@@ -94,6 +97,7 @@ impl Args {
             fsync_delay: Some(Duration::from_millis(seed % 3)),
             id_window: Some(ID_WINDOW),
             shards: Some(2),
+            secure: self.secure,
             flags: vec![format!("--log-size={}", self.log_size)],
             ..Options::new(kore)
         };

@@ -15,8 +15,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use kore_check::record::{Record, Spell};
+use kore_client::{Client, Connector, Grant, Quotas};
 use kore_disk_faults::BadSectors;
-use kore_drivers::Drivers;
+use kore_drivers::{Drivers, Login};
 use kore_local::{Cluster, Host, Options, network};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -88,10 +89,16 @@ impl Lab {
         let bad_sectors = BadSectors::new()?;
         options.env = bad_sectors.env();
         let cluster = Cluster::start(Options { dir: Some(dir), ..options })?;
-        let clients = Clients::connect(&cluster.addresses(), &Naming::default(), out).await?;
-
-        let drivers =
+        let mut drivers =
             drivers.map(|home| Drivers::new(home, &cluster.kafka_addresses(), cluster.dir()));
+        let mut settings = Client::builder();
+        if cluster.ca_file().exists() {
+            let login = create_user(&cluster).await?;
+            settings = settings.tls(Connector::trusting(&login.ca)?).token(&*login.token);
+            drivers = drivers.map(|drivers| drivers.with_login(login));
+        }
+        let clients =
+            Clients::connect(&cluster.addresses(), &settings, &Naming::default(), out).await?;
         let replicas = health::placement(&clients.map, &cluster);
         Ok(Self {
             load: Load::start(clients, drivers, rate, seed),
@@ -378,4 +385,14 @@ impl Lab {
     fn copy_dir(&self) -> PathBuf {
         self.cluster.dir().join("copy")
     }
+}
+
+/// Unlike root, it is kept in the cluster's map, and so must survive every fault.
+async fn create_user(cluster: &Cluster) -> Result<Login> {
+    let (user, ca) = ("faults".to_owned(), cluster.ca_file());
+    let root = Client::builder().with_files(Some(ca.clone()), Some(cluster.root_token_file()))?;
+    let root = root.connect(cluster.addresses()).await?;
+    let (token, _) =
+        root.create_user(&user, Grant::parse("admin:cluster")?, Quotas::default()).await?;
+    Ok(Login { ca, user, token: token.expose().into() })
 }

@@ -1,0 +1,54 @@
+//! The clients that can log in, on a secured cluster of their own: SASL/PLAIN over TLS.
+
+use std::path::Path;
+use std::time::Instant;
+
+use anyhow::{Result, ensure};
+use kore_client::{Grant, Quotas, Token};
+use kore_drivers::{Client, Drivers, Login};
+use kore_local::{Cluster, Options};
+
+use crate::Cast;
+use crate::story::Story;
+
+/// Each client is a user with rights on its own topic and groups, and nothing else.
+pub async fn play(clients: &[Client], options: Options, home: &Path, logs: &Path) -> Result<Cast> {
+    let mut cluster = Cluster::start(Options { secure: true, ..options })?;
+    let (ca, root) = (cluster.ca_file(), Some(cluster.root_token_file()));
+    let kore = kore_client::Client::builder().with_files(Some(ca.clone()), root)?;
+    let kore = kore.connect(cluster.addresses()).await?;
+    let drivers = Drivers::new(home, &cluster.kafka_addresses(), logs);
+    let as_user = |user: &str, token: &Token| {
+        let (user, token) = (user.into(), token.expose().into());
+        drivers.clone().with_login(Login { ca: ca.clone(), user, token })
+    };
+
+    let mut cast = Cast { stories: Vec::new(), passed: 0, failed: 0, began: Instant::now() };
+    for &client in clients.iter().filter(|client| client.can_log_in()) {
+        let user = client.to_string();
+        let grants = [format!("read,write:stream:{user}"), format!("read,write:group:{user}*")];
+        let grants = grants.iter().map(|it| Grant::parse(it)).collect::<Result<Vec<_>, _>>()?;
+        let (token, _) = kore.create_user(&user, grants.concat(), Quotas::default()).await?;
+        cast.stories.push(Story::begin(client, &as_user(&user, &token), &kore).await?);
+    }
+    let (token, _) = kore.create_user("idler", [], Quotas::default()).await?;
+    let (idler, impostor) =
+        (as_user("idler", &token), as_user("idler", &Token::new("idler", [0; 32])));
+
+    cast.act("produces with SASL over TLS", Story::produce).await;
+    cast.act("consumes in a group with SASL over TLS", Story::consume).await;
+    cast.act("is refused for a wrong token", async |story| {
+        story.intrude("impostor", &impostor, &["missing, wrong or revoked"]).await
+    })
+    .await;
+    cast.act("is refused without the right", async |story| {
+        story.intrude("idler", &idler, &["authorization", "not authorized"]).await
+    })
+    .await;
+    cast.lose_node(&mut cluster, 0).await?;
+    cluster.check()?;
+    let audit = std::fs::read_to_string(cluster.data_dir(0).join("audit/refusals.log"));
+    let has_leak = audit.is_ok_and(|log| log.contains(token.expose()));
+    ensure!(!has_leak, "a token is in the audit log");
+    Ok(cast)
+}
