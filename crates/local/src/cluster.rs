@@ -285,7 +285,8 @@ impl Cluster {
         let mut command = Command::new(&words[0]);
         command.args(&words[1..]).arg("serve").envs(self.options.env.iter().cloned());
         command.args(["--listen", address, "--seeds", &self.addresses().join(",")]);
-        command.args(["--kafka-listen", &self.kafka_address(node)]);
+        let kafka = if self.options.has_kafka { self.kafka_address(node) } else { "off".into() };
+        command.args(["--kafka-listen", &kafka]);
         command.args(self.http_address(node).map(|it| format!("--http-listen={it}")));
         command.arg("--data-dir").arg(self.data_dir(node));
         if self.options.secure {

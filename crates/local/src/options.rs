@@ -28,6 +28,8 @@ pub struct Options {
     pub env: Vec<(String, String)>,
     /// One for each node, overriding `nodes`. If empty, nodes get free loopback ports.
     pub hosts: Vec<Host>,
+    /// Whether the nodes open their Kafka ports.
+    pub has_kafka: bool,
     /// For the first node. Otherwise a node serves Kafka on the port after its own.
     pub kafka_port: Option<u16>,
     /// Gives each node a loopback port for HTTP that it keeps when it restarts. Otherwise it
@@ -66,6 +68,7 @@ impl Options {
             own_flags: Vec::new(),
             env: Vec::new(),
             hosts: Vec::new(),
+            has_kafka: true,
             kafka_port: None,
             reserves_http: false,
             http_port: None,

@@ -48,5 +48,5 @@ pub use start::run;
 pub mod formats {
     pub use crate::identity::Identity;
     pub use crate::peer::frame::{Frames, put as put_frame};
-    pub use crate::peer::handshake::{Answer, Hello};
+    pub use crate::peer::handshake::{Answer, Hello, MAGIC as PEER_MAGIC};
 }

@@ -29,6 +29,7 @@ mod outages;
 mod random;
 mod referrals;
 mod request_ids;
+mod security;
 mod streams;
 mod tables;
 mod undecided;

@@ -6,6 +6,7 @@ pub mod http;
 mod kore;
 pub mod load;
 pub mod tool;
+pub mod users;
 
 use std::time::{Duration, Instant};
 

@@ -1,0 +1,233 @@
+//! A secured node's Kafka port: SASL over TLS, and then each request within its user's rights.
+
+use bytes::Bytes;
+use kafka_protocol::ResponseError as Code;
+use kafka_protocol::messages::create_topics_request::CreatableTopic;
+use kafka_protocol::messages::describe_configs_request::DescribeConfigsResource;
+use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListOffsetsTopic};
+use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
+use kafka_protocol::messages::offset_commit_request::*;
+use kafka_protocol::messages::offset_delete_request::*;
+use kafka_protocol::messages::*;
+use kafka_protocol::protocol::{Decodable, HeaderVersion, Request};
+use kore_client::{Start, Token, UserChange};
+use kore_model::Offset;
+use kore_tls::Stream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::wire::*;
+use crate::support::users::grants;
+use crate::support::{Kore, STREAM, soon, until};
+
+const TOPIC: i16 = 29;
+const GROUP: i16 = 30;
+
+struct SecureWire(Stream);
+
+impl SecureWire {
+    async fn to(kore: &Kore) -> Self {
+        Self(kore.tls(&kore.nodes.kafka_address(0)).await)
+    }
+
+    async fn log_in(kore: &Kore, token: &Token) -> Self {
+        let mut wire = Self::to(kore).await;
+        let message = format!("\0{}\0{}", token.user().unwrap(), token.expose());
+        assert_eq!(wire.authenticate(message).await, Ok(()));
+        wire
+    }
+
+    async fn authenticate(&mut self, message: String) -> Result<(), Code> {
+        let handshake = SaslHandshakeRequest::default().with_mechanism(text("PLAIN"));
+        assert_eq!(self.call(1, &handshake).await.error_code, 0);
+        let request = SaslAuthenticateRequest::default().with_auth_bytes(message.into());
+        result(self.call(2, &request).await.error_code)
+    }
+
+    async fn call<R: Request>(&mut self, version: i16, request: &R) -> R::Response {
+        self.send(version, request).await;
+        self.receive::<R>(version).await.expect("the connection is closed")
+    }
+
+    async fn send<R: Request>(&mut self, version: i16, request: &R) {
+        _ = self.0.write_all(&frame(version, request)).await;
+    }
+
+    /// `None` if the node closes the connection instead.
+    async fn receive<R: Request>(&mut self, version: i16) -> Option<R::Response> {
+        let mut bytes = vec![0; soon(self.0.read_u32()).await.ok()? as usize];
+        self.0.read_exact(&mut bytes).await.unwrap();
+        let mut bytes = Bytes::from(bytes);
+        ResponseHeader::decode(&mut bytes, R::Response::header_version(version)).unwrap();
+        Some(R::Response::decode(&mut bytes, version).unwrap())
+    }
+
+    async fn is_refused_a_produce(&mut self) -> bool {
+        self.send(PRODUCE, &produce(0, batch(&events(["stolen"])))).await;
+        self.receive::<ProduceRequest>(PRODUCE).await.is_none()
+    }
+}
+
+#[tokio::test]
+async fn nothing_is_served_before_a_login_with_the_users_own_valid_token() {
+    let kore = Kore::secured(1).await;
+    let (app, revoked) =
+        (kore.create_user("app", "admin:cluster").await, kore.create_user("former", "").await);
+    kore.revoke(&revoked).await;
+
+    let mut plain = TcpStream::connect(kore.nodes.kafka_address(0)).await.unwrap();
+    plain.write_all(&frame(PRODUCE, &produce(0, batch(&events([1]))))).await.unwrap();
+    assert!(soon(plain.read_u32()).await.is_err());
+    assert!(SecureWire::to(&kore).await.is_refused_a_produce().await);
+    let mut wire = SecureWire::to(&kore).await;
+    let handshake = SaslHandshakeRequest::default().with_mechanism(text("GSSAPI"));
+    let code = wire.call(1, &handshake).await.error_code;
+    assert_eq!(result(code), Err(Code::UnsupportedSaslMechanism));
+    assert!(wire.is_refused_a_produce().await);
+    for message in [
+        String::new(),
+        "\0app\0".into(),
+        format!("\0app\0{}", Token::new("app", [7; 32]).expose()),
+        format!("\0root\0{}", app.expose()),
+        format!("root\0app\0{}", app.expose()),
+        format!("\0former\0{}", revoked.expose()),
+    ] {
+        let mut wire = SecureWire::to(&kore).await;
+        assert_eq!(wire.authenticate(message).await, Err(Code::SaslAuthenticationFailed));
+        assert!(wire.is_refused_a_produce().await);
+    }
+    assert_eq!(kore.end(0).await, Offset(0));
+
+    // The oldest clients send their credentials bare.
+    let mut wire = SecureWire::to(&kore).await;
+    wire.call(0, &SaslHandshakeRequest::default().with_mechanism(text("PLAIN"))).await;
+    let message = format!("\0app\0{}", app.expose());
+    wire.0.write_u32(message.len() as u32).await.unwrap();
+    wire.0.write_all(message.as_bytes()).await.unwrap();
+    assert_eq!(wire.0.read_u32().await.unwrap(), 0);
+    assert!(!wire.is_refused_a_produce().await);
+
+    // A fetch that is waiting goes with its connection.
+    wire.send(FETCH, &fetch(&[(0, 1)])).await;
+    kore.revoke(&app).await;
+    kore.client.append(STREAM, kore.event_on(0, "after")).await.unwrap();
+    let answer = wire.receive::<FetchRequest>(FETCH).await;
+    assert!(
+        answer.is_none_or(|it| it.responses.iter().all(|it| records(&it.partitions[0]).is_empty()))
+    );
+    assert!(wire.is_refused_a_produce().await);
+}
+
+#[tokio::test]
+async fn every_request_needs_its_right() {
+    let kore = Kore::secured(1).await;
+    kore.client.append(STREAM, kore.event_on(0, "secret")).await.unwrap();
+    kore.client.reset_group("ledger", STREAM, Start::End).await.unwrap();
+    let positions = kore.client.positions("ledger").await.unwrap();
+    let rights = "admin:table:* admin:stream:pay read,write:group:own";
+    let mut wire = SecureWire::log_in(&kore, &kore.create_user("other", rights).await).await;
+    let (topic, ledger) = (|| text::<TopicName>(STREAM), || text::<GroupId>("ledger"));
+
+    let produced = wire.call(PRODUCE, &produce(0, batch(&events([1])))).await;
+    assert_eq!(appended(produced), Err(Code::TopicAuthorizationFailed));
+    let mut by_id = fetch(&[(0, 0)]);
+    let root = Token::from(&*std::fs::read_to_string(kore.nodes.root_token_file()).unwrap());
+    let all = MetadataRequest::default().with_topics(None);
+    by_id.topics[0].topic_id =
+        SecureWire::log_in(&kore, &root).await.call(12, &all).await.topics[0].topic_id;
+    for version in [4, 12, 13] {
+        let data = &wire.call(version, &by_id).await.responses[0].partitions[0];
+        assert_eq!((data.error_code, data.high_watermark, records(data).len()), (TOPIC, -1, 0));
+    }
+    for time in [-2, -1, 0] {
+        let partition = ListOffsetsPartition::default().with_timestamp(time);
+        let asked = ListOffsetsTopic::default().with_name(topic()).with_partitions(vec![partition]);
+        let listed = wire.call(6, &ListOffsetsRequest::default().with_topics(vec![asked])).await;
+        assert_eq!(listed.topics[0].partitions[0].error_code, TOPIC);
+    }
+    assert_eq!(wire.call(12, &all).await.topics, []);
+    let named = MetadataRequestTopic::default().with_name(Some(topic()));
+    assert_eq!(
+        wire.call(12, &all.with_topics(Some(vec![named]))).await.topics[0].error_code,
+        TOPIC
+    );
+    let resource = DescribeConfigsResource::default().with_resource_type(2);
+    let resources = vec![resource.with_resource_name(text(STREAM))];
+    let configs = DescribeConfigsRequest::default().with_resources(resources);
+    assert_eq!(wire.call(4, &configs).await.results[0].error_code, TOPIC);
+    let new = CreatableTopic::default().with_name(text("new")).with_num_partitions(1);
+    let create = CreateTopicsRequest::default().with_topics(vec![new.with_replication_factor(1)]);
+    assert_eq!(wire.call(7, &create).await.topics[0].error_code, TOPIC);
+    let delete = DeleteTopicsRequest::default().with_topic_names(vec![topic()]);
+    assert_eq!(wire.call(5, &delete).await.responses[0].error_code, TOPIC);
+
+    let join = JoinGroupRequest::default().with_group_id(ledger()).with_session_timeout_ms(9000);
+    assert_eq!(wire.call(5, &join).await.error_code, GROUP);
+    let sync = SyncGroupRequest::default().with_group_id(ledger());
+    assert_eq!(wire.call(3, &sync).await.error_code, GROUP);
+    let beat = HeartbeatRequest::default().with_group_id(ledger());
+    assert_eq!(wire.call(3, &beat).await.error_code, GROUP);
+    let leave = LeaveGroupRequest::default().with_group_id(ledger()).with_member_id(text("m"));
+    assert_eq!(wire.call(2, &leave).await.error_code, GROUP);
+    for (group, code) in [("ledger", GROUP), ("own", TOPIC)] {
+        let partitions = vec![OffsetCommitRequestPartition::default()];
+        let asked = OffsetCommitRequestTopic::default().with_name(topic());
+        let commit = OffsetCommitRequest::default().with_group_id(text(group));
+        let commit = commit.with_topics(vec![asked.with_partitions(partitions)]);
+        assert_eq!(wire.call(8, &commit).await.topics[0].partitions[0].error_code, code);
+
+        let partitions = vec![OffsetDeleteRequestPartition::default()];
+        let asked = OffsetDeleteRequestTopic::default().with_name(topic());
+        let delete = OffsetDeleteRequest::default().with_group_id(text(group));
+        let delete = delete.with_topics(vec![asked.with_partitions(partitions)]);
+        assert_eq!(wire.call(0, &delete).await.error_code, code);
+    }
+    let offsets = OffsetFetchRequest::default().with_group_id(ledger()).with_topics(None);
+    let offsets = wire.call(7, &offsets).await;
+    assert_eq!((offsets.error_code, offsets.topics.len()), (GROUP, 0));
+    let describe = DescribeGroupsRequest::default().with_groups(vec![ledger()]);
+    assert_eq!(wire.call(5, &describe).await.groups[0].error_code, GROUP);
+    let delete = DeleteGroupsRequest::default().with_groups_names(vec![ledger()]);
+    assert_eq!(wire.call(2, &delete).await.results[0].error_code, GROUP);
+    assert_eq!(wire.call(4, &ListGroupsRequest::default()).await.groups, []);
+
+    assert_eq!((kore.end(0).await, kore.client.streams().await.unwrap().len()), (Offset(1), 1));
+    assert_eq!(kore.client.positions("ledger").await.unwrap(), positions);
+}
+
+#[tokio::test]
+async fn a_fetch_session_ends_with_the_right_to_read() {
+    let kore = Kore::secured(1).await;
+    let mut wire = SecureWire::log_in(&kore, &kore.create_user("app", "read:stream:*").await).await;
+    let opened =
+        wire.call(FETCH, &fetch(&[(0, 0)]).with_session_epoch(0).with_max_wait_ms(0)).await;
+    // It names nothing, and so asks again for all that the session has.
+    let again = fetch(&[]).with_topics(Vec::new()).with_session_id(opened.session_id);
+    wire.send(FETCH, &again.with_session_epoch(1)).await;
+    kore.alter_user("app", UserChange::Revoke(grants("read:stream:*"))).await;
+    kore.client.append(STREAM, kore.event_on(0, "after")).await.unwrap();
+    let answer = wire.receive::<FetchRequest>(FETCH).await.unwrap();
+    assert_eq!(result(answer.error_code), Err(Code::FetchSessionIdNotFound));
+    assert_eq!(answer.responses, []);
+}
+
+#[tokio::test]
+async fn a_user_cannot_disturb_another_by_taking_its_producer_id() {
+    let kore = Kore::secured(1).await;
+    let mut producer = None;
+    for (user, offset) in [("ann", 0), ("bob", 1)] {
+        let token = kore.create_user(user, "write:stream:payments").await;
+        let mut wire = SecureWire::log_in(&kore, &token).await;
+        let issued =
+            wire.call(4, &InitProducerIdRequest::default().with_transactional_id(None)).await;
+        let id = *producer.get_or_insert(issued.producer_id.0);
+        let request = produce(0, stamped(id, 0, 0, &events([user])));
+        for _original_and_retry in 0..2 {
+            until("it has its own offset", async || {
+                appended(wire.call(PRODUCE, &request).await) == Ok(offset)
+            })
+            .await;
+        }
+    }
+    assert_eq!(kore.values(0).await, ["ann", "bob"]);
+}

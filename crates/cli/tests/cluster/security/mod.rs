@@ -1,0 +1,34 @@
+//! Nobody gets more than their rights. Kafka's port has its own tests, in `kafka/security.rs`.
+
+mod nodes;
+mod quotas;
+mod requests;
+mod revocation;
+
+use kore_client::Error;
+use kore_model::{Invalid, Refusal};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use crate::support::soon;
+
+const UNAUTHENTICATED: Refusal = Refusal::Invalid(Invalid::Unauthenticated);
+
+fn denied(user: &str, needs: &str) -> Refusal {
+    Invalid::PermissionDenied { user: user.into(), needs: needs.into() }.into()
+}
+
+#[track_caller]
+fn refusal<T>(result: Result<T, Error>) -> Refusal {
+    match result {
+        Err(Error::Refused(refusal)) => refusal,
+        Err(other) => panic!("it was not refused: {other:?}"),
+        Ok(_) => panic!("it was allowed"),
+    }
+}
+
+/// All that comes before the node closes the connection.
+async fn until_closed(mut socket: impl AsyncRead + Unpin) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    _ = soon(socket.read_to_end(&mut bytes)).await;
+    bytes
+}

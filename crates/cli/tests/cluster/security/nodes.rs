@@ -1,0 +1,151 @@
+//! Only a node is taken for one, and its certificates can change while it runs.
+
+use std::fs;
+use std::path::Path;
+use std::process::Stdio;
+
+use kore_client::{Client, Connector};
+use kore_local::{Cluster, Options};
+use kore_server::formats::{Hello, PEER_MAGIC, put_frame};
+use kore_tls::{NodeCertificates, Stream};
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use super::{UNAUTHENTICATED, until_closed};
+use crate::support::command::{command, finish};
+use crate::support::load::Load;
+use crate::support::{Kore, key, until};
+
+fn certs(line: &str, dir: &Path) {
+    finish(command(&format!("certs {line}")).current_dir(dir)).text();
+}
+
+/// What a node says to the first message of the peers' protocol, which all the others need.
+async fn ask_who(address: &str, connector: Connector) -> Vec<u8> {
+    let socket = TcpStream::connect(address).await.unwrap();
+    let Ok(mut socket): Result<Stream, _> = connector.handshake(socket, address).await else {
+        return Vec::new();
+    };
+    let mut hello = PEER_MAGIC.to_vec();
+    put_frame(&mut hello, |out| out.extend(postcard::to_stdvec(&Hello::WhoAreYou).unwrap()));
+    _ = socket.write_all(&hello).await;
+    until_closed(socket).await
+}
+
+#[tokio::test]
+async fn a_stranger_can_neither_speak_to_a_node_as_a_peer_nor_join() {
+    let (kore, dir) = (Kore::secured(1).await, tempfile::tempdir().unwrap());
+    let address = kore.nodes.address(0);
+    // It trusts the cluster, so that only the cluster can be the one to refuse.
+    certs("create . 127.0.0.1", dir.path());
+    let own = dir.path().join("127.0.0.1");
+    let both = [own.join("ca.crt"), kore.nodes.ca_file()].map(|it| fs::read(it).unwrap());
+    fs::write(own.join("ca.crt"), both.concat()).unwrap();
+
+    let as_node = |dir: &Path| NodeCertificates::load(dir).unwrap().connector();
+    assert!(ask_who(address, as_node(&kore.nodes.node_certs_dir(0))).await.starts_with(b"KORE"));
+    for connector in [Connector::default(), kore.connector(), as_node(&own)] {
+        assert_eq!(ask_who(address, connector).await, b"");
+    }
+
+    for flags in ["", "--certs 127.0.0.1"] {
+        let log = dir.path().join("log");
+        let mut serve = command(&format!(
+            "serve --listen 127.0.0.1:0 --kafka-listen off --http-listen off --seeds {address} {flags}"
+        ));
+        serve.current_dir(&dir).stdout(Stdio::null()).stderr(fs::File::create(&log).unwrap());
+        let mut stranger = tokio::process::Command::from(serve).kill_on_drop(true).spawn().unwrap();
+        until("the stranger has tried for a while", async || {
+            fs::read_to_string(&log).unwrap().contains("waiting to join")
+        })
+        .await;
+        stranger.kill().await.unwrap();
+    }
+    assert_eq!(kore.client.describe().await.unwrap().members.len(), 1);
+    assert!(kore.audit("refusals.log").iter().any(|entry| entry["protocol"] == "peer"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_authority_and_roots_token_are_replaced_under_load_and_nodes_fail_meanwhile() {
+    let (mut kore, new) = (Kore::secured(3).await, tempfile::tempdir().unwrap());
+    certs("create . 127.0.0.1", new.path());
+    let (old_ca, new_ca) = (new.path().join("old.crt"), new.path().join("ca.crt"));
+    fs::copy(kore.nodes.ca_file(), &old_ca).unwrap();
+    let both = [&old_ca, &new_ca].map(|it| fs::read(it).unwrap()).concat();
+    fs::write(kore.nodes.ca_file(), &both).unwrap();
+    kore.client = kore.stranger().await;
+    let load = Load::start(&kore).await;
+    let (addresses, root) = (kore.nodes.addresses(), kore.client.to_builder());
+    let dirs = [0, 1, 2].map(|node| kore.nodes.node_certs_dir(node));
+
+    // First every node trusts both, and then each gets a certificate of the new one.
+    for dir in &dirs {
+        fs::write(dir.join("ca.crt"), &both).unwrap();
+    }
+    let old_node = NodeCertificates::load(&dirs[0]).unwrap().connector();
+    for dir in &dirs {
+        for file in ["node.key", "node.crt"] {
+            fs::copy(new.path().join("127.0.0.1").join(file), dir.join(file)).unwrap();
+        }
+    }
+    let trusting_new = root.clone().tls(Connector::trusting(&new_ca).unwrap());
+    for address in &addresses {
+        let connect = async || trusting_new.clone().connect([address]).await.is_ok();
+        until("the node shows its new certificate", connect).await;
+    }
+    for (dir, address) in dirs.iter().zip(&addresses) {
+        assert!(ask_who(address, old_node.clone()).await.starts_with(b"KORE"));
+        fs::copy(&new_ca, dir.join("ca.crt")).unwrap();
+        until("the old authority is no longer trusted", async || {
+            ask_who(address, old_node.clone()).await.is_empty()
+        })
+        .await;
+    }
+    for node in 0..3 {
+        kore.nodes.kill(node);
+        load.advance().await;
+        kore.nodes.restart(node).unwrap();
+        kore.settle().await;
+    }
+    load.audit(&kore).await;
+
+    let old_root = kore.client.clone();
+    certs("rotate-root .", &kore.nodes.certs_dir());
+    for address in &addresses {
+        until("the old token is refused", async || root.clone().connect([address]).await.is_err())
+            .await;
+    }
+    // A call that meets the closing of its connection is not told why.
+    until("it is told why", async || {
+        old_root.get(key("k")).await.unwrap_err() == UNAUTHENTICATED.into()
+    })
+    .await;
+    kore.stranger().await.get(key("k")).await.unwrap();
+}
+
+#[test]
+fn a_node_without_security_listens_only_on_loopback_unless_told_otherwise() {
+    let dir = tempfile::tempdir().unwrap();
+    let loopback = "--listen 127.0.0.1:0 --partitions 1";
+    for flags in [
+        "--listen 0.0.0.0:0 --advertise localhost:1".to_owned(),
+        format!("{loopback} --kafka-listen 0.0.0.0:0"),
+        format!("{loopback} --http-listen 0.0.0.0:0"),
+    ] {
+        let dir = tempfile::tempdir().unwrap();
+        finish(command(&format!("serve {flags}")).current_dir(&dir)).failed(1, &["--insecure"]);
+    }
+    finish(command("serve --certs absent").current_dir(&dir)).failed(1, &["absent/ca.crt"]);
+    finish(command("serve --certs a --insecure").current_dir(&dir)).failed(1, &["only one"]);
+}
+
+#[tokio::test]
+async fn the_kafka_port_can_be_turned_off_and_is_then_no_longer_advertised() {
+    let mut nodes = Cluster::start(Kore::options(1)).unwrap();
+    *nodes.options_mut() = Options { has_kafka: false, ..Kore::options(1) };
+    nodes.restart(0).unwrap();
+    nodes.wait_ready().unwrap();
+    assert!(TcpStream::connect(nodes.kafka_address(0)).await.is_err());
+    let client = Client::connect(nodes.addresses()).await.unwrap();
+    assert!(client.map().nodes().all(|(_, member)| member.kafka.is_none()));
+}

@@ -1,0 +1,70 @@
+//! A user gets no more than its quotas, and uses up nobody else's.
+
+use std::num::NonZero;
+use std::time::Instant;
+
+use futures::StreamExt;
+use kore_client::{Quotas, Start, UserChange};
+use kore_model::{Offset, Refusal, Request, Response};
+use kore_wire::{Answer, Call, Options, framed, login, pb};
+use tokio::io::AsyncWriteExt;
+
+use crate::support::{Kore, PATIENCE, STREAM, key, soon, until};
+
+#[tokio::test]
+async fn connections_beyond_the_quota_are_refused_until_one_closes() {
+    let kore = Kore::secured(1).await;
+    let (token, other) = (kore.create_user("app", "").await, kore.create_user("other", "").await);
+    let quotas = Quotas { connections: NonZero::new(2), ..Quotas::default() };
+    kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
+    let connect = async |token| {
+        let mut socket = kore.tls(kore.nodes.address(0)).await;
+        login::log_in(&mut socket, Some(token)).await.unwrap()?;
+        socket.write_all(&framed::MAGIC).await.unwrap();
+        Ok::<_, Refusal>(socket)
+    };
+    let (framed, mut grpc) = (connect(&token).await.unwrap(), kore.grpc(0, &kore.settings(&token)));
+    for _ in 0..3 {
+        grpc.describe(pb::DescribeRequest::default()).await.unwrap();
+    }
+    assert!(matches!(connect(&token).await, Err(Refusal::Busy { .. })));
+    let third = kore.grpc(0, &kore.settings(&token)).describe(pb::DescribeRequest::default()).await;
+    assert_eq!(third.unwrap_err().code(), tonic::Code::ResourceExhausted);
+    connect(&other).await.unwrap();
+    drop(framed);
+    until("there is room again", async || connect(&token).await.is_ok()).await;
+}
+
+#[tokio::test]
+async fn requests_and_bytes_are_held_to_their_rates() {
+    let kore = Kore::secured(1).await;
+    let rights = "read:table:* read:stream:*";
+    let (token, other) =
+        (kore.create_user("app", rights).await, kore.create_user("b", rights).await);
+    let quotas = Quotas { requests_per_second: NonZero::new(20), ..Quotas::default() };
+    kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
+    let served = async |token, direct| {
+        let options = Options { timeout: PATIENCE, direct };
+        let get = move |number| Call { number, options, request: Request::Get(key("k")) }.into();
+        let mut grpc = kore.grpc(0, &kore.settings(token));
+        let answers = grpc.pipeline(futures::stream::iter((0..500).map(get))).await.unwrap();
+        let answers =
+            answers.into_inner().map(|it| Answer::try_from(it.unwrap()).unwrap().response);
+        answers.filter(|it| std::future::ready(*it == Response::Row(None))).count().await as f64
+    };
+    let began = Instant::now();
+    let count = served(&token, true).await + served(&token, false).await;
+    assert!((20.0..=21.0 + 20.0 * began.elapsed().as_secs_f64()).contains(&count), "{count}");
+    assert_eq!(served(&other, true).await, 500.0);
+
+    // A burst and one push can come at once, and the rest takes its time.
+    let quotas = Quotas { bytes_per_second: NonZero::new(1_000_000), ..Quotas::default() };
+    kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
+    for _ in 0..8 {
+        kore.client.append(STREAM, kore.event_on(0, "x".repeat(400_000))).await.unwrap();
+    }
+    let (client, began) = (kore.log_in(&token).await, Instant::now());
+    let tail = client.tail(STREAM, Start::Offset(Offset(0))).await.unwrap();
+    assert_eq!(soon(tail.take(8).map(Result::unwrap).count()).await, 8);
+    assert!(began.elapsed().as_secs_f64() > 1.0);
+}

@@ -1,0 +1,352 @@
+//! Each kind of request on the native port, from each kind of caller who may not make it.
+
+use std::time::Duration;
+
+use futures::stream;
+use kore_client::{Client, Denial, Fetch, Grpc, Lane, Position, Start, Token, User, UserChange};
+use kore_control::{Amendment, Proposal, Standing};
+use kore_model::{
+    Add, Advance, Batch, Condition, Event, Expect, Generation, Invalid, Key, NodeId, Offset,
+    Outcome, PRODUCERS, Progress, Refusal, Request, RequestId, Response, Retention, Saved,
+    StreamPartition,
+};
+use kore_wire::{
+    Amend, Answer, Call, GroupCall, GroupRequest, Options, Page, Push, Role, Subscription, framed,
+    login, pb, pushes,
+};
+use serde_json::json;
+use tokio::io::AsyncWriteExt;
+use tokio::net::TcpStream;
+
+use super::{UNAUTHENTICATED, denied, refusal, until_closed};
+use crate::support::command::{command, finish};
+use crate::support::users::grants;
+use crate::support::{Kore, PATIENCE, STREAM, TABLE, committed, key, until};
+
+const FIRST: StreamPartition = StreamPartition(0);
+const OPTIONS: Options = Options { timeout: PATIENCE, direct: false };
+
+enum Rpc {
+    Call(Request),
+    Pipeline(Request),
+    Fetch,
+    Tail,
+    Group(GroupRequest),
+    Amend(Amendment),
+    ListGroups,
+    Describe,
+    ListUsers,
+    NodeStatus,
+    NodeActivity,
+    TrustDisk,
+    AcceptClocks,
+}
+
+fn subscription() -> Subscription {
+    let from = vec![Position { partition: FIRST, start: Start::Offset(Offset(0)) }];
+    Subscription { stream: STREAM.into(), stream_id: None, from, decoded: false, role: Role::Any }
+}
+
+fn call(request: Request) -> pb::Call {
+    Call { number: 1, options: OPTIONS, request }.into()
+}
+
+/// Each with the first right that it needs, unless any user may make it.
+fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
+    let put = || Request::Batch(Batch::new().put(key("k"), "stolen"));
+    let end = Request::EndOffset { stream: STREAM.into(), partition: FIRST };
+    let position = (Lane { stream: STREAM.into(), partition: FIRST }, Saved::at(Offset(9)));
+    let (retention, standing) = (Retention::default(), Standing::Draining);
+    let create_stream = Amendment::CreateStream { name: "new".into(), partitions: None, retention };
+    let alter = |name: &str, change| Rpc::Amend(Amendment::AlterUser { name: name.into(), change });
+    let admin = Some("admin:cluster");
+    vec![
+        (Rpc::Call(put()), Some("write:table:orders")),
+        (Rpc::Pipeline(put()), Some("write:table:orders")),
+        (Rpc::Call(Request::Get(key("k"))), Some("read:table:orders")),
+        (Rpc::Call(end), Some("read:stream:payments")),
+        (Rpc::Fetch, Some("read:stream:payments")),
+        (Rpc::Tail, Some("read:stream:payments")),
+        (Rpc::Group(GroupRequest::Describe), Some("read:group:ledger")),
+        (Rpc::Group(GroupRequest::Positions(Vec::new())), Some("read:group:ledger")),
+        (Rpc::Group(GroupRequest::Leave("member".into())), Some("write:group:ledger")),
+        (Rpc::Group(GroupRequest::Reset(vec![position])), Some("write:group:ledger")),
+        (Rpc::Group(GroupRequest::Delete), Some("admin:group:ledger")),
+        (Rpc::Amend(Amendment::CreateTable { name: "new".into() }), Some("admin:table:new")),
+        (Rpc::Amend(Amendment::DropTable { name: TABLE.into() }), Some("admin:table:orders")),
+        (Rpc::Amend(create_stream), Some("admin:stream:new")),
+        (Rpc::Amend(Amendment::DropStream { name: STREAM.into() }), Some("admin:stream:payments")),
+        (Rpc::Amend(Amendment::SetStanding { node: NodeId(1), standing }), admin),
+        (Rpc::Amend(Amendment::ChooseVoters(Vec::new())), admin),
+        (alter("mole", UserChange::Create(User::default())), admin),
+        (alter("other", UserChange::Grant(grants("admin:cluster"))), admin),
+        (Rpc::Amend(Amendment::Nothing), None),
+        (Rpc::ListGroups, None),
+        (Rpc::Describe, None),
+        (Rpc::ListUsers, admin),
+        (Rpc::NodeStatus, Some("read:cluster")),
+        (Rpc::NodeActivity, admin),
+        (Rpc::TrustDisk, admin),
+        (Rpc::AcceptClocks, admin),
+    ]
+}
+
+/// The refusal, whether it comes as a status or inside an answer.
+async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<Refusal> {
+    let of_answer = |answer: pb::Answer| match Answer::try_from(answer).unwrap().response {
+        Response::Refused(refusal) => Some(refusal),
+        _ => None,
+    };
+    let unit = pb::Unit {};
+    let tried: Result<_, tonic::Status> = async {
+        Ok(match rpc {
+            Rpc::Call(request) => of_answer(unary(&mut grpc, request).await?),
+            Rpc::Pipeline(request) => {
+                let mut answers = grpc.pipeline(stream::iter([call(request)])).await?.into_inner();
+                of_answer(answers.message().await?.unwrap())
+            }
+            Rpc::Fetch => {
+                let fetch = Fetch::new(STREAM, FIRST, Start::Offset(Offset(0)));
+                let page = grpc.fetch(pb::FetchRequest::from(fetch)).await?.into_inner();
+                Result::<Page, Refusal>::try_from(page).unwrap().err()
+            }
+            Rpc::Tail => {
+                let mut tail = grpc.tail(pb::TailRequest::from(subscription())).await?.into_inner();
+                let push = Push::try_from(tail.message().await?.unwrap()).unwrap();
+                push.stops.first().filter(|_| push.pages.is_empty()).map(|stop| stop.why.clone())
+            }
+            Rpc::Group(request) => {
+                let call = GroupCall { group: "ledger".into(), options: OPTIONS, request };
+                let answer = grpc.group(pb::GroupRequest::from(call)).await?.into_inner();
+                match Result::<_, Denial>::try_from(answer).unwrap() {
+                    Err(Denial::Refused(why)) => Some(why),
+                    _ => None,
+                }
+            }
+            Rpc::Amend(amendment) => {
+                let amend = Amend { proposal: Proposal { token: 0, amendment }, options: OPTIONS };
+                of_answer(grpc.amend(pb::AmendRequest::from(amend)).await?.into_inner())
+            }
+            Rpc::ListGroups => {
+                let list = grpc.list_groups(pb::ListGroupsRequest::default()).await?.into_inner();
+                assert_eq!(list.groups, []);
+                None
+            }
+            Rpc::Describe => grpc.describe(pb::DescribeRequest::default()).await.map(|_| None)?,
+            Rpc::ListUsers => grpc.list_users(unit).await.map(|_| None)?,
+            Rpc::NodeStatus => grpc.node_status(unit).await.map(|_| None)?,
+            Rpc::NodeActivity => grpc.node_activity(unit).await.map(|_| None)?,
+            Rpc::TrustDisk => grpc.trust_disk(unit).await.map(|_| None)?,
+            Rpc::AcceptClocks => grpc.accept_clocks(unit).await.map(|_| None)?,
+        })
+    }
+    .await;
+    tried.unwrap_or_else(|status| Some(login::refusal(&status).expect("a refusal")))
+}
+
+async fn unary(grpc: &mut Grpc, request: Request) -> Result<pb::Answer, tonic::Status> {
+    use pb::call::Request::{Batch, EndOffset, Get};
+    let pb::Call { options, request, .. } = call(request);
+    let answer = match request.unwrap() {
+        Batch(batch) => grpc.batch(pb::BatchRequest { batch: Some(batch), options }).await,
+        Get(key) => grpc.get(pb::GetRequest { key: Some(key), options }).await,
+        EndOffset(of) => grpc.end_offset(pb::EndOffsetRequest { of: Some(of), options }).await,
+        other => panic!("{other:?}"),
+    };
+    Ok(answer?.into_inner())
+}
+
+/// All that the requests above could change.
+async fn state(kore: &Kore) -> String {
+    let (root, map) = (&kore.client, kore.client.describe().await.unwrap());
+    let standings: Vec<_> = map.nodes().map(|(_, member)| member.standing).collect();
+    let (users, positions) = (root.users().await.unwrap(), root.positions("ledger").await.unwrap());
+    let (value, end) = (kore.value(&key("k")).await, kore.end(0).await);
+    format!("{:?}", (&map.catalog, standings, users, positions, value, end))
+}
+
+#[tokio::test]
+async fn every_rpc_refuses_a_missing_wrong_or_revoked_token_and_a_missing_right() {
+    let kore = Kore::secured(3).await;
+    kore.client.put(key("k"), "own").await.unwrap();
+    kore.client.append(STREAM, kore.event_on(0, "secret")).await.unwrap();
+    kore.client.reset_group("ledger", STREAM, Start::End).await.unwrap();
+    let revoked = kore.create_user("former", "admin:cluster").await;
+    kore.revoke(&revoked).await;
+    // Each is a near miss.
+    let near = "admin:table:order admin:table:payments admin:stream:orders admin:group:ledger2*";
+    let other = kore.create_user("other", near).await;
+    kore.alter_user("other", UserChange::Grant(Vec::new())).await;
+    let before = state(&kore).await;
+
+    let wrong = [Token::new("root", [7; 32]), Token::new("other", [7; 32]), "junk".into(), revoked];
+    let callers = wrong.iter().map(|token| kore.settings(token)).chain([kore.anonymous()]);
+    let tries = callers.flat_map(|settings| {
+        let kore = &kore;
+        (0..).zip(every_rpc()).map(move |(n, (rpc, _))| try_rpc(kore.grpc(n % 3, &settings), rpc))
+    });
+    for refusal in futures::future::join_all(tries).await {
+        assert_eq!(refusal, Some(UNAUTHENTICATED));
+    }
+    for (n, (rpc, needs)) in every_rpc().into_iter().enumerate() {
+        let refusal = try_rpc(kore.grpc(n % 3, &kore.settings(&other)), rpc).await;
+        assert_eq!(refusal, needs.map(|needs| denied("other", needs)), "request {n}");
+    }
+    let client = kore.log_in(&other).await;
+    assert_eq!(refusal(client.consumer("ledger", STREAM).join().await), {
+        denied("other", "write:group:ledger")
+    });
+    assert_eq!(refusal(client.consumer("ledger2", STREAM).join().await), {
+        denied("other", "read:stream:payments")
+    });
+    assert_eq!(state(&kore).await, before);
+}
+
+#[tokio::test]
+async fn a_framed_connection_is_closed_unanswered_unless_it_logs_in() {
+    let kore = Kore::secured(1).await;
+    kore.client.append(STREAM, kore.event_on(0, "secret")).await.unwrap();
+    let mut pipeline = framed::MAGIC.to_vec();
+    framed::put_message(&call(Request::Batch(Batch::new().put(key("k"), "v"))), &mut pipeline);
+    let (address, wrong) = (kore.nodes.address(0), Token::new("root", [7; 32]));
+    for opening in [pipeline, pushes::opening(subscription())] {
+        let mut plain = TcpStream::connect(address).await.unwrap();
+        plain.write_all(&opening).await.unwrap();
+        assert_eq!(until_closed(plain).await, b"");
+
+        let mut silent = kore.tls(address).await;
+        silent.write_all(&opening).await.unwrap();
+        assert_eq!(until_closed(silent).await, b"");
+
+        for token in [None, Some(&wrong)] {
+            let mut socket = kore.tls(address).await;
+            assert_eq!(login::log_in(&mut socket, token).await.unwrap(), Err(UNAUTHENTICATED));
+            _ = socket.write_all(&opening).await;
+            assert_eq!(until_closed(socket).await, b"");
+        }
+    }
+    assert!(Client::connect([address]).await.is_err());
+    assert_eq!(kore.value(&key("k")).await, None);
+}
+
+#[tokio::test]
+async fn a_batch_with_one_forbidden_part_applies_none() {
+    let kore = Kore::secured(3).await;
+    kore.client.create_table("vault").await.unwrap();
+    kore.client.create_table("inbox").await.unwrap();
+    kore.client.create_stream("payouts", None, Retention::default()).await.unwrap();
+    let rights = "read,write:table:ord* write:table:inbox write:stream:payments write:group:own";
+    let token = kore.create_user("app", rights).await;
+    let client = kore.log_in(&token).await;
+
+    let allowed = || Batch::new().put(key("k"), "v").append(STREAM, kore.event_on(0, "paid"));
+    let (vault, inbox) = (|| Key::new("vault", "k"), || Key::new("inbox", "k"));
+    let save = |group: &str| {
+        let advance =
+            Advance { partition: FIRST, generation: Generation(1), from: None, to: Offset(1) };
+        let (group, member, stream) = (group.into(), "m".into(), STREAM.into());
+        allowed().save(Progress { group, member, stream, advances: vec![advance] })
+    };
+    let mut at_offset = allowed();
+    let (stream, offset) = (STREAM.into(), Offset(0));
+    at_offset.conditions.push(Condition::NextOffset { stream, partition: FIRST, offset });
+    for (batch, needs) in [
+        (allowed().put(vault(), "v"), "write:table:vault"),
+        (allowed().delete(vault()), "write:table:vault"),
+        (allowed().read(inbox()), "read:table:inbox"),
+        (allowed().expect(inbox(), Expect::Absent), "read:table:inbox"),
+        (allowed().add(inbox(), Add::unbounded(i64::MAX)), "read:table:inbox"),
+        (allowed().append("payouts", Event::new("k", "v")), "write:stream:payouts"),
+        (allowed().put(Key::new(PRODUCERS, "k"), "v"), "write:table:$producers"),
+        (allowed().put(Key::new("absent", "k"), "v"), "write:table:absent"),
+        (at_offset, "read:stream:payments"),
+        (save("ledger"), "write:group:ledger"),
+        (save("own"), "read:stream:payments"),
+    ] {
+        assert_eq!(client.commit(batch.clone()).await, Outcome::Refused(denied("app", needs)));
+        // Two of the nodes would forward it with their own rights.
+        for node in 0..3 {
+            let (grpc, request) =
+                (kore.grpc(node, &kore.settings(&token)), Request::Batch(batch.clone()));
+            assert_eq!(try_rpc(grpc, Rpc::Call(request)).await, Some(denied("app", needs)));
+        }
+    }
+    assert_eq!((kore.value(&key("k")).await, kore.end(0).await), (None, Offset(0)));
+    committed(client.commit(allowed().put(inbox(), "v")).await);
+}
+
+#[tokio::test]
+async fn a_request_id_is_private_to_its_user_by_every_route_and_token() {
+    let kore = Kore::secured(3).await;
+    let rights = "read,write:stream:payments";
+    let (ann, bob) = (kore.create_user("ann", rights).await, kore.create_user("bob", rights).await);
+    let (ann_again, _) = kore.client.create_token("ann").await.unwrap();
+    let batch = |value: &str| Batch::new().append(STREAM, kore.event_on(0, value));
+    let send = async |token: &Token, node, batch: Batch| {
+        let answer =
+            unary(&mut kore.grpc(node, &kore.settings(token)), Request::Batch(batch)).await;
+        Answer::try_from(answer.unwrap()).unwrap()
+    };
+    // The node mints this one.
+    let Answer { minted, response, .. } = send(&ann, 1, batch("ann")).await;
+    let by_node = minted.unwrap();
+    assert_eq!(send(&ann, 2, batch("ann").with_id(by_node.clone())).await.response, response);
+
+    let chosen = RequestId::chosen("pay/7".into(), Duration::from_secs(600));
+    for id in [by_node, kore.client.mint_id(&batch("")), chosen] {
+        let with_id = |value| batch(value).with_id(id.clone());
+        let first = committed(kore.log_in(&ann).await.commit(with_id("ann")).await);
+        let bobs = committed(kore.log_in(&bob).await.commit(with_id("ann")).await);
+        assert_ne!(bobs, first);
+        committed(kore.client.commit(with_id("root")).await);
+        for node in 0..3 {
+            let retry = send(&ann_again, node, with_id("ann")).await.response;
+            assert_eq!(retry, Response::Verdict(Ok(first.clone())));
+        }
+        let reused = send(&ann, 0, with_id("other")).await.response;
+        assert_eq!(reused, Response::Refused(Invalid::IdReused.into()));
+    }
+    assert_eq!(kore.end(0).await, Offset(9));
+}
+
+#[tokio::test]
+async fn the_commands_make_users_and_the_audit_log_tells_of_it_with_no_secret() {
+    let kore = Kore::secured(1).await;
+    let token =
+        kore.run("user create app --grant read:table:ord* --connections 9").text().to_owned();
+    let as_app = |line| finish(kore.command(line).env("KORE_TOKEN", &token));
+    as_app("table put orders k v").failed(4, &["`app` lacks the right `write:table:orders`"]);
+    kore.run("user grant app write:table:orders").text();
+    as_app("table put orders k v").text();
+    kore.run("user revoke app write:table:other").failed(4, &["has no grant"]);
+    kore.run("user create root").failed(4, &["certificates directory"]);
+
+    let listed = kore.run("user list --json").json()["users"][0].clone();
+    assert_eq!(listed["grants"], json!(["read:table:ord*", "write:table:orders"]));
+    assert_eq!(listed["quotas"]["connections"], 9);
+    let id = listed["tokens"][0]["id"].as_str().unwrap();
+    kore.run(&format!("user revoke-token app {id}")).text();
+    as_app("table get orders k").failed(4, &["missing, wrong or revoked"]);
+    let mut plain = command("table list --timeout 60s");
+    finish(plain.env("KORE_SERVERS", kore.nodes.address(0))).failed(4, &["needs --ca"]);
+
+    let acts = kore.audit("admin.log").into_iter();
+    let revoked = acts.filter(|it| it["action"] == format!("revoke token {id} of app"));
+    let told: Vec<_> = revoked.map(|it| json!([it["user"], it["outcome"]])).collect();
+    assert_eq!(told, [json!(["root", "begun"]), json!(["root", "done"])]);
+    until("both refusals are in the log", async || {
+        let refusals = kore.audit("refusals.log");
+        let is_told = |why| {
+            let mut own = refusals.iter().filter(|it| it["user"] == "app" && it["token"] == id);
+            own.any(|it| it["outcome"].as_str().unwrap().contains(why))
+        };
+        is_told("lacks the right") && is_told("revoked")
+    })
+    .await;
+
+    let root = std::fs::read_to_string(kore.nodes.root_token_file()).unwrap();
+    let mut grep = std::process::Command::new("grep");
+    grep.arg("-rqF").args([&token, &root].map(|it| format!("-e{}", &it.trim()[it.len() - 40..])));
+    let places = [kore.nodes.data_dir(0), kore.nodes.log_file(0), kore.nodes.node_certs_dir(0)];
+    assert_eq!(grep.args(places).status().unwrap().code(), Some(1), "a node has stored a token");
+}

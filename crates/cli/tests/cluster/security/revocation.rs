@@ -1,0 +1,104 @@
+//! What is taken away is gone on open connections too, and no fault brings it back.
+
+use futures::StreamExt;
+use kore_client::{Consumer, Delivery, Error, Fetch, Start, UserChange};
+use kore_model::{Offset, StreamPartition};
+use kore_wire::{framed, login, pb};
+use tokio::io::AsyncWriteExt;
+
+use super::{UNAUTHENTICATED, denied, refusal, until_closed};
+use crate::support::users::grants;
+use crate::support::{Kore, PATIENCE, STREAM, key, soon, until};
+
+const OLDEST: Start = Start::Offset(Offset(0));
+
+async fn next_events(consumer: &mut Consumer) -> Result<Vec<Delivery>, Error> {
+    loop {
+        let events = soon(consumer.poll()).await?;
+        if !events.is_empty() {
+            return Ok(events);
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_revoked_token_loses_its_connections_tails_and_consumers_and_the_other_goes_on() {
+    let kore = Kore::secured(3).await;
+    let rights = "read,write:table:* read:stream:* read,write:group:*";
+    let (token, (spare, _)) =
+        (kore.create_user("app", rights).await, kore.client.create_token("app").await.unwrap());
+    let (client, survivor) = (kore.log_in(&token).await, kore.log_in(&spare).await);
+    client.put(key("k"), "before").await.unwrap();
+    let mut tail = client.tail(STREAM, OLDEST).await.unwrap();
+    let mut consumer = client.consumer("ledger", STREAM).start(OLDEST).join().await.unwrap();
+    kore.client.append(STREAM, kore.event_on(0, "before")).await.unwrap();
+    soon(tail.next()).await.unwrap().unwrap();
+    assert_eq!(next_events(&mut consumer).await.unwrap().len(), 1);
+    let mut idle = kore.tls(kore.nodes.address(1)).await;
+    login::log_in(&mut idle, Some(&token)).await.unwrap().unwrap();
+    idle.write_all(&framed::MAGIC).await.unwrap();
+    let mut grpc = kore.grpc(2, &kore.settings(&token));
+    let mut pipeline = grpc.pipeline(futures::stream::pending()).await.unwrap().into_inner();
+
+    kore.revoke(&token).await;
+    kore.client.append(STREAM, kore.event_on(0, "after")).await.unwrap();
+    assert_eq!(refusal(soon(tail.next()).await.unwrap()), UNAUTHENTICATED);
+    assert_eq!(refusal(next_events(&mut consumer).await), UNAUTHENTICATED);
+    assert_eq!(until_closed(idle).await, b"");
+    assert!(soon(pipeline.message()).await.is_err());
+    // A call that meets the closing of its connection cannot know that it was not run.
+    until("it is told why", async || {
+        client.put(key("k"), "after").await.unwrap_err() == Error::Refused(UNAUTHENTICATED)
+    })
+    .await;
+    assert_eq!(survivor.get(key("k")).await.unwrap().unwrap().value, "before");
+}
+
+#[tokio::test]
+async fn a_revoked_right_stops_a_tail_and_a_fetch_that_is_waiting() {
+    let kore = Kore::secured(3).await;
+    let token = kore.create_user("app", "read:stream:* read:table:*").await;
+    let client = kore.log_in(&token).await;
+    let mut tail = client.tail(STREAM, OLDEST).await.unwrap();
+    kore.client.append(STREAM, kore.event_on(1, "before")).await.unwrap();
+    soon(tail.next()).await.unwrap().unwrap();
+    let fetch = Fetch { wait: PATIENCE, ..Fetch::new(STREAM, StreamPartition(0), OLDEST) };
+    let fetching = client.clone();
+    let fetch = tokio::spawn(async move { fetching.fetch(fetch).await });
+    client.fetch(Fetch::new(STREAM, StreamPartition(0), OLDEST)).await.unwrap();
+
+    kore.alter_user("app", UserChange::Revoke(grants("read:stream:*"))).await;
+    kore.client.append(STREAM, kore.event_on(0, "after")).await.unwrap();
+    let denied = denied("app", "read:stream:payments");
+    assert_eq!(refusal(soon(tail.next()).await.unwrap()), denied);
+    assert_eq!(refusal(fetch.await.unwrap()), denied);
+    client.get(key("k")).await.unwrap();
+}
+
+#[tokio::test]
+async fn an_old_disk_does_not_bring_a_revoked_token_back() {
+    let mut kore = Kore::secured(3).await;
+    let (token, kept) = (kore.create_user("gone", "").await, kore.create_user("kept", "").await);
+    kore.alter_user("gone", UserChange::Grant(grants("read:stream:*"))).await;
+    // The node learns nothing while it is down, which is all that an old disk comes to.
+    kore.nodes.stop(2).unwrap();
+    kore.revoke(&token).await;
+    kore.nodes.kill_all();
+
+    // Alone, it cannot know, so it lets no user in. Root can come, to mend things.
+    kore.nodes.restart(2).unwrap();
+    let describe = async |kore: &Kore, settings| {
+        let described = kore.grpc(2, &settings).describe(pb::DescribeRequest::default()).await;
+        described.map(drop).map_err(|status| login::refusal(&status))
+    };
+    until("root is let in", async || describe(&kore, kore.client.to_builder()).await.is_ok()).await;
+    let alone = describe(&kore, kore.settings(&token)).await;
+    assert!(matches!(&alone, Err(Some(why)) if why.is_retryable()), "{alone:?}");
+
+    (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
+    until("it has caught up", async || {
+        describe(&kore, kore.settings(&token)).await.unwrap_err() == Some(UNAUTHENTICATED)
+    })
+    .await;
+    describe(&kore, kore.settings(&kept)).await.unwrap();
+}
