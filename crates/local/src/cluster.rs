@@ -220,7 +220,7 @@ impl Cluster {
         while self.options.reserves_http && self.http_ports.len() <= node {
             self.http_ports.push(ports::reserve()?);
         }
-        self.issue_certificate(node)?;
+        self.issue_certificate(&self.node_certs_dir(node), &self.hosts[node])?;
         let path = self.log_file(node);
         let log = File::options().create(true).append(true).open(&path);
         let mut command = self.command(node);
@@ -257,19 +257,15 @@ impl Cluster {
         Ok(())
     }
 
-    /// If the node needs one, and has none.
-    fn issue_certificate(&self, node: usize) -> Result<(), kore_tls::Error> {
-        let (all, own) = (self.certs_dir(), self.node_certs_dir(node));
-        if !self.options.secure || own.exists() {
+    /// Fills `dir` for a node on `host`, unless it exists or the cluster has no security.
+    pub fn issue_certificate(&self, dir: &Path, host: &Host) -> Result<(), Error> {
+        if !self.options.secure || dir.exists() {
             return Ok(());
         }
+        let all = self.certs_dir();
         let authority = if all.exists() { Authority::open(&all) } else { Authority::create(&all) };
-        let hosts = [self.host_name(node), "127.0.0.1", "localhost"].map(String::from);
-        authority?.issue_node(&own, &hosts, Duration::MAX)
-    }
-
-    fn host_name(&self, node: usize) -> &str {
-        self.address(node).rsplit_once(':').map_or("", |(host, _)| host.trim_matches(['[', ']']))
+        let names = [host.name(), "127.0.0.1", "localhost"].map(String::from);
+        Ok(authority?.issue_node(dir, &names, Duration::MAX)?)
     }
 
     fn signal(&mut self, node: usize, signal: Signal) {
@@ -291,7 +287,7 @@ impl Cluster {
         command.arg("--data-dir").arg(self.data_dir(node));
         if self.options.secure {
             command.arg("--certs").arg(self.node_certs_dir(node));
-        } else if !self.host_name(node).parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback()) {
+        } else if !self.hosts[node].name().parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback()) {
             command.arg("--insecure");
         }
         command.args(self.options.common_flags(self.nodes()));

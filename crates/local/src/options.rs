@@ -53,6 +53,13 @@ pub struct Host {
     pub prefix: Vec<String>,
 }
 
+impl Host {
+    /// Its address without the port.
+    pub(crate) fn name(&self) -> &str {
+        self.address.rsplit_once(':').map_or("", |(name, _)| name.trim_matches(['[', ']']))
+    }
+}
+
 impl Options {
     /// Three nodes and 512 partitions.
     pub fn new(binary: impl Into<PathBuf>) -> Self {

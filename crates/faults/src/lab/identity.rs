@@ -48,6 +48,7 @@ impl Lab {
         disk::copy(&self.sh, &self.cluster.data_dir(node), &dir.join("node1"))?;
         self.revive(node)?;
         let host = self.spare_host.clone().context("a clone needs a namespace")?;
+        self.cluster.issue_certificate(&dir.join("certs/node1"), &host)?;
         let mut options = Options { hosts: vec![host], dir: Some(dir), ..self.options().clone() };
         options.flags.extend([
             format!("--advertise={}", self.cluster.address(node)),
@@ -58,7 +59,7 @@ impl Lab {
 
     /// Waits until the clone knows a leader for each of its replicas.
     pub async fn expect_clone_at_work(&self, clone: &Cluster) -> Result<()> {
-        let clone = Node::new(clone.address(0))?;
+        let clone = Node::new(clone.address(0), &self.load.clients.libraries[0].to_builder())?;
         patience::until("the clone takes part", || async {
             let replicas = clone.status().await?.replicas;
             let idle = replicas.iter().find(|it| it.leader.is_none() || !it.waiting_for.is_empty());
