@@ -15,7 +15,7 @@ use crate::support::{Kore, PATIENCE, STREAM, committed, soon, until};
 
 const BRIEFLY: Duration = Duration::from_secs(2);
 
-struct Stuck {
+pub struct Stuck {
     batch: Batch,
     at_home: Key,
     away: Key,
@@ -31,7 +31,7 @@ impl Stuck {
     ///
     /// A lost round may have committed or not, as a follower takes a moment to freeze. So it is
     /// sent again, and must then show exactly once.
-    async fn new(kore: &mut Kore) -> Self {
+    pub async fn new(kore: &mut Kore) -> Self {
         for round in 0..20 {
             kore.settle().await;
             kore.drain().await;

@@ -12,6 +12,7 @@ use serde_json::json;
 use super::security::{secured, user};
 use crate::support::browser::Browser;
 use crate::support::{Kore, STREAM, TABLE, committed, key, until};
+use crate::undecided::Stuck;
 
 const HOSTILE: [&str; 4] = [
     "<img src=x onerror=\"window.hacked=1\">",
@@ -96,6 +97,39 @@ async fn it_shows_a_killed_node_a_lost_majority_and_the_recovery() {
         () = story => {}
         never = pay(client) => never,
     }
+}
+
+#[tokio::test]
+#[ignore = "it needs Chromium"]
+async fn it_shows_an_undecided_batch_until_it_is_settled() {
+    let mut kore = Kore::start_with_http(5).await;
+    Stuck::new(&mut kore).await;
+    let browser = open(&kore, 3).await;
+    // In partition 3, one batch, and for seconds.
+    browser.wait_for("#undecided tr:nth-child(2)", "3\t1\t").await;
+    browser.wait_for("#undecided tr:nth-child(2)", " s").await;
+    browser.screenshot("undecided").await;
+    kore.nodes.thaw(1);
+    kore.nodes.thaw(2);
+    browser.wait_for("#undecided", "None has waited").await;
+}
+
+#[tokio::test]
+#[ignore = "it needs Chromium"]
+async fn it_shows_an_empty_node_catching_up() {
+    // The log is too short to have the rows, and they take a minute to fetch.
+    let flags = ["--catch-up-rate=1MiB", "--log-size=8MiB"].map(String::from).into();
+    let mut kore =
+        Kore::start_with(Options { reserves_http: true, flags, ..Kore::options(3) }).await;
+    for n in 0..120 {
+        kore.client.put(key(n), vec![0; 500_000]).await.unwrap();
+    }
+    let browser = open(&kore, 0).await;
+    kore.nodes.wipe(2).unwrap();
+    kore.nodes.restart(2).unwrap();
+    browser.wait_for("#catching-up", "snapshots at").await;
+    browser.wait_for("#nodes", "catching up").await;
+    browser.screenshot("catching-up").await;
 }
 
 #[tokio::test]

@@ -47,7 +47,7 @@ struct NodeRow {
     node: NodeId,
     address: String,
     rack: String,
-    state: &'static str,
+    state: String,
     leads: Option<usize>,
     replicas: Option<usize>,
     memory: Option<Gauge>,
@@ -180,6 +180,7 @@ impl<'a> Findings<'a> {
         for (_, &leader) in self.health.leaders.iter().filter(|it| it.0.partition().is_some()) {
             *leads.entry(leader).or_default() += 1;
         }
+        let faults = self.worst_fault_by_node();
         let rows = self.sample.status.members.iter().map(|answer| {
             let (node, status) = (answer.node, answer.status.as_ref().ok());
             let (member, rates) = (&self.map.members[&node], self.rates.nodes.get(&node));
@@ -187,13 +188,13 @@ impl<'a> Findings<'a> {
                 node,
                 address: member.address.clone(),
                 rack: member.rack.clone(),
-                state: match member.standing {
+                state: String::from(match member.standing {
                     _ if status.is_none() => "unreachable",
                     Standing::Draining => "draining",
                     Standing::Removing => "removing",
                     _ if self.behind.contains_key(&node) => "catching up",
-                    _ => "up",
-                },
+                    _ => faults.get(&node).map_or("up", String::as_str),
+                }),
                 leads: status.map(|_| leads.get(&node).copied().unwrap_or(0)),
                 replicas: status.map(|status| partitions_of(status).count()),
                 memory: status.map(|status| status.memory),
@@ -207,10 +208,27 @@ impl<'a> Findings<'a> {
         rows.collect()
     }
 
+    /// By the names that `kore cluster status --json` has, so that a new kind of fault shows too.
+    fn worst_fault_by_node(&self) -> BTreeMap<NodeId, String> {
+        let faults = self.health.problems.iter().rev().filter(|problem| problem.is_fault());
+        let named = faults.filter_map(|problem| {
+            let cause = serde_json::json!(problem.cause);
+            Some((
+                NodeId(cause["node"].as_u64()? as u32),
+                cause["kind"].as_str()?.replace('_', " "),
+            ))
+        });
+        named.collect()
+    }
+
     fn partitions(&self) -> Vec<PartitionTile> {
-        let problems = self.health.problems.iter();
-        let stopped = problems.filter(|it| matches!(it.cause, Cause::NoMajority { .. }));
-        let stopped: BTreeSet<_> = stopped.flat_map(|it| &it.groups.partitions).collect();
+        let affected = |by: fn(&Cause) -> bool| -> BTreeSet<_> {
+            let problems = self.health.problems.iter().filter(|it| by(&it.cause));
+            problems.flat_map(|it| &it.groups.partitions).collect()
+        };
+        let stopped = affected(|it| matches!(it, Cause::NoMajority { .. } | Cause::NoLeader));
+        let short =
+            affected(|it| matches!(it, Cause::NotFollowing { .. } | Cause::UnderReplicated));
         let tiles = (0..).map(PartitionId).zip(&self.map.partitions).map(|(id, placement)| {
             // A leader that has lost its majority takes a moment to notice.
             let leader = self.health.leaders.get(&id.into()).filter(|_| !stopped.contains(&id));
@@ -221,6 +239,7 @@ impl<'a> Findings<'a> {
             PartitionTile {
                 state: match leader {
                     None => "down",
+                    Some(_) if short.contains(&id) => "degraded",
                     Some(_) if placement.replicas.iter().any(is_short) => "degraded",
                     Some(_) => "good",
                 },

@@ -128,7 +128,9 @@ function heatMap({ partitions }) {
 
 function hotKeys({ hot_keys }) {
   const link = ({ name, is_event, key, routing_key, partition }) => {
-    const node = element('a', element('span.tag', name), data(key));
+    const routing = routing_key === null ? '' : element('span.muted', ' via ', data(routing_key));
+    const node = element('a', element('span.tag', name), data(key), routing);
+    node.title = node.textContent.slice(name.length);
     const text = (it) => it.base64 ?? it;
     const place = is_event
       ? { stream: name, partition }
@@ -166,7 +168,7 @@ function undecided({ undecided }) {
 function catchingUp({ catching_up }) {
   const left = ({ snapshots, bytes_per_second, entries, events }) => [
     snapshots > 0 && `${count(snapshots, 'snapshot')} at ${bytes(bytes_per_second)}/s`,
-    entries > 0 && `${whole(entries)} log entries`,
+    entries > 0 && `${whole(entries)} log ${entries === 1 ? 'entry' : 'entries'}`,
     events > 0 && count(events, 'old event'),
   ].filter(Boolean).join(', ') || 'Waiting for its peers';
   table('catching-up', [
