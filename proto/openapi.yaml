@@ -226,7 +226,7 @@ components:
     Refused:
       description: |
         Refused. This attempt changed nothing, which says nothing of earlier attempts with the same ID.
-        400, 404, 408, 410, 413, 415 and 422 are the caller's mistakes. 401 and 403 are about its token.
+        400, 404, 410, 413, 415 and 422 are the caller's mistakes. 401 and 403 are about its token.
         429 (busy), 503 (unavailable) and 507 (near a limit) may succeed later.
       content:
         application/json:

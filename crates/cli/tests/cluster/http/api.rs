@@ -6,10 +6,13 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use kore_local::Options;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 use crate::support::http::{Http, Lines};
-use crate::support::{Kore, PATIENCE, STREAM, TABLE, key, until};
+use crate::support::{Kore, PATIENCE, STREAM, TABLE, key, soon, until};
 
 fn claim(order: &str) -> Value {
     json!({ "parts": [
@@ -125,6 +128,30 @@ async fn mistakes_and_other_web_pages_are_refused_and_change_nothing() {
         page.headers["content-security-policy"].to_str().unwrap().contains("default-src 'none'")
     );
     assert!(!page.headers.contains_key("access-control-allow-origin"));
+}
+
+#[tokio::test]
+async fn senders_that_stall_are_cut_off_and_keep_nobody_out() {
+    let flags = vec!["--memory-limit=1GiB".into()];
+    let kore = Kore::start_with(Options { reserves_http: true, flags, ..Kore::options(1) }).await;
+    let head = "POST /v1/batch HTTP/1.1\r\nContent-Type: application/json\r\n\
+        Content-Length: 16000000\r\n\r\n";
+    let mut stalled = Vec::new();
+    // Together, several times what the node lets clients hold. The last sends no body at all.
+    for size in [[8 << 20; 12].as_slice(), &[0]].concat() {
+        let mut socket = TcpStream::connect(kore.nodes.http_address(0).unwrap()).await.unwrap();
+        _ = soon(socket.write_all(&[head.as_bytes(), &vec![b' '; size]].concat())).await;
+        stalled.push(socket);
+    }
+    let http = kore.http(0).with("idempotency-key", "pay-1");
+    until("a batch commits", async || {
+        let answer = http.send("POST", "/v1/batch", Some(&claim("order/1"))).await;
+        answer.is_ok_and(|answer| answer.status == 200)
+    })
+    .await;
+    for mut socket in stalled {
+        _ = soon(socket.read_to_end(&mut Vec::new())).await;
+    }
 }
 
 #[tokio::test]

@@ -23,8 +23,10 @@ use crate::door::{self, Door};
 use crate::security::Security;
 
 const USUAL_PORT: u16 = 7480;
-/// Further connections are closed at once.
-const CONNECTIONS_MAX: usize = 4096;
+const CONNECTIONS_MIN: u64 = 64;
+const CONNECTIONS_MAX: u64 = 4096;
+/// Of the memory limit, for each connection. Full buffers then take a 32nd of that limit.
+const MEMORY_PER_CONNECTION: u64 = 32 * BUFFER_BYTES_MAX as u64;
 /// For a request's headers, and so also for a connection that is idle between requests.
 const HEADERS_TIMEOUT: Duration = Duration::from_secs(30);
 /// Room for the longest key with every byte escaped, or a position in each of 4,096 partitions.
@@ -54,13 +56,20 @@ pub async fn bind(
     Ok(Some((listener, bound)))
 }
 
+/// One for each connection, and further ones are closed at once. They are HTTP's own, so that a
+/// crowd on another port cannot fail a probe.
+pub fn slots(memory_limit: u64) -> Arc<Semaphore> {
+    let slots = (memory_limit / MEMORY_PER_CONNECTION).clamp(CONNECTIONS_MIN, CONNECTIONS_MAX);
+    Arc::new(Semaphore::new(slots as usize))
+}
+
 pub async fn accept(
     listener: TcpListener,
     door: Arc<Door>,
     security: Arc<Security>,
+    slots: Arc<Semaphore>,
     routes: Router,
 ) {
-    let slots = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     loop {
         let (socket, caller) = door::next_caller(&listener).await;
         if !socket.set_nodelay(true).and_then(|()| door.takes_client(&socket)).unwrap_or(false) {

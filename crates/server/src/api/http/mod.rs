@@ -28,7 +28,6 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use kore_model::{Refusal, Timestamp};
 use serde::Serialize;
-use tokio::sync::Semaphore;
 
 use self::console::ConsoleCache;
 use self::failure::HttpError;
@@ -47,8 +46,6 @@ pub struct HttpGateway {
     security: Arc<Security>,
     has_open_probes: bool,
     is_on_loopback: bool,
-    /// In bytes.
-    bodies: Semaphore,
     console: ConsoleCache,
 }
 
@@ -74,10 +71,10 @@ impl HttpGateway {
             security: security.clone(),
             has_open_probes: options.open_probes,
             is_on_loopback: bound.ip().to_canonical().is_loopback(),
-            bodies: Semaphore::new(tables::BODIES_BYTES_MAX),
             console: ConsoleCache::default(),
         });
-        tokio::spawn(listener::accept(listener, door, security, routes(gateway.clone())));
+        let (slots, routes) = (listener::slots(options.memory_limit), routes(gateway.clone()));
+        tokio::spawn(listener::accept(listener, door, security, slots, routes));
         Ok(Some(gateway))
     }
 

@@ -1,5 +1,6 @@
 //! Batches and gets. A batch is spelt as for `kore batch --file`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Extension;
@@ -11,6 +12,7 @@ use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::Response as HttpResponse;
 use bytes::Bytes;
 use futures::StreamExt;
+use kore_budget::Claim;
 use kore_control::{Permission, Right};
 use kore_model::{Batch, Key, Receipt, Request, RequestId, Response, Row, Written, limits};
 use kore_wire::json::data::Data;
@@ -19,18 +21,14 @@ use kore_wire::{Answer, Call, DEFAULT_TIMEOUT, MESSAGE_BYTES_MAX, Options};
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tokio::sync::Semaphore;
-use tokio::time::timeout;
 
 use super::failure::{HttpError, malformed};
+use super::guard::HttpConnection;
 use super::{Shared, json_response, rfc3339};
 use crate::api::Api;
 use crate::security::Principal;
 use crate::threads::{BUSY, Charge};
 
-/// For all the bodies that are being read. Only bytes that have come are counted.
-pub const BODIES_BYTES_MAX: usize = 4 * MESSAGE_BYTES_MAX;
-const BODY_TIMEOUT: Duration = Duration::from_secs(10);
 /// What payment APIs have taught their callers to expect.
 const KEEP_DEFAULT: Duration = Duration::from_secs(24 * 3600);
 
@@ -52,6 +50,7 @@ pub struct GetParameters {
 pub async fn batch(
     State(gateway): Shared,
     Extension(principal): Extension<Principal>,
+    Extension(connection): Extension<Arc<HttpConnection>>,
     parameters: Result<Query<BatchParameters>, QueryRejection>,
     headers: HeaderMap,
     body: Body,
@@ -59,10 +58,7 @@ pub async fn batch(
     let (api, time) = (gateway.api()?, parameters?.timeout);
     check_content_type(&headers)?;
     let id = request_id(&headers)?;
-    let too_slow =
-        |_| HttpError::refused(StatusCode::REQUEST_TIMEOUT, "slow_body", "the body is late");
-    let read = timeout(BODY_TIMEOUT, read_batch(body, &gateway.bodies)).await;
-    let (batch, size) = read.map_err(too_slow)??;
+    let (batch, size) = read_batch(body, api.memory.requests.claim(&connection.evictor)).await?;
     let request = Request::Batch(Batch { id: id.clone(), ..batch });
     let Answer { minted, response, .. } = call(api, &principal, request, size, time).await?;
     let id = id.or(minted).map(|id| id.to_string());
@@ -156,14 +152,15 @@ fn header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, Htt
     }
 }
 
-/// Returns the size of its JSON too.
-async fn read_batch(body: Body, budget: &Semaphore) -> Result<(Batch, usize), HttpError> {
+/// Returns the size of its JSON too. The budget closes the connection of a sender that stalls.
+async fn read_batch(body: Body, mut claim: Claim) -> Result<(Batch, usize), HttpError> {
     let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
-    let mut held = budget.try_acquire_many(0).map_err(|_| BUSY)?;
+    claim.receive(1, 0).map_err(|_| BUSY)?;
     while let Some(chunk) = chunks.next().await.transpose().map_err(malformed)? {
         limits::at_most("the body's size in bytes", bytes.len() + chunk.len(), MESSAGE_BYTES_MAX)?;
-        held.merge(budget.try_acquire_many(chunk.len() as u32).map_err(|_| BUSY)?);
         bytes.extend_from_slice(&chunk);
+        let buffer_bytes = bytes.capacity().min(MESSAGE_BYTES_MAX);
+        claim.receive(buffer_bytes, bytes.len()).map_err(|_| BUSY)?;
     }
     let document: Document = serde_json::from_slice(&bytes).map_err(malformed)?;
     let batch = Batch::from(document);
