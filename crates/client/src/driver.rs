@@ -201,6 +201,7 @@ impl State {
             Report::Answered { number, response } => Input::Answered { node, number, response },
             Report::Described(description) => Input::Described { node, description },
             Report::News(leaders) => Input::News { node, leaders },
+            Report::Hot(partitions) => Input::Hot(partitions),
             Report::Broken => Input::Broken(node),
             Report::Unreachable => Input::Unreachable(node),
             Report::LoginRefused(why) => Input::LoginRefused { node, why },

@@ -1,4 +1,5 @@
-//! The batches in flight at one home, during one term.
+//! The batches that one leader coordinates, during one term: those at home on its partition, and
+//! those of hot homes elsewhere.
 //!
 //! A caller is told "refused" only if its batch's Decide is certain never to commit.
 
@@ -7,9 +8,12 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::{Doubt, Instant, NodeId, PartitionId, Refusal, Response, Timestamp};
-use kore_partition::{Attempt, IdShare, Priority, Ruling, Unordered, Vote, rare};
+use kore_partition::{
+    Attempt, IdShare, Priority, Record, Ruling, SessionId, Unordered, Vote, rare,
+};
 
-use crate::run::{Next, Run, answer_to};
+use crate::run::{Next, Run, answer_to, send_home};
+use crate::session::Session;
 use crate::{Action, Context, Plan};
 
 /// About 100 ms of the hottest partition that we expect. Beyond either, batches are refused.
@@ -19,6 +23,7 @@ const BYTES_MAX: usize = 32 << 20;
 const CALLERS_MAX: usize = 16;
 pub(crate) const BUSY: Response =
     Response::Refused(Refusal::Busy { retry_after: Duration::from_millis(20) });
+pub(crate) const INTERRUPTED: Response = Response::Unknown(Doubt::Interrupted);
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Coordinator<C> {
@@ -32,6 +37,19 @@ pub(crate) struct Coordinator<C> {
     bytes: usize,
     /// The partitions whose votes were overdue at the last tick.
     silent: BTreeSet<PartitionId>,
+    /// By home. They last for the term, since home counts on their serial numbers.
+    sessions: BTreeMap<PartitionId, Session<C>>,
+    /// Batches that wait or run in those sessions. Their bytes are in `bytes`.
+    remote: usize,
+}
+
+/// A batch that has yet to begin.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Submission<C> {
+    pub caller: C,
+    pub plan: Plan,
+    pub arrived: Timestamp,
+    pub deadline: Instant,
 }
 
 /// A request ID's digest and fingerprint, which every true copy of a batch shares.
@@ -43,46 +61,144 @@ fn body(id: &IdShare) -> Body {
 
 impl<C> Coordinator<C> {
     pub fn new(term: u64) -> Self {
-        let (runs, sequences, resting, silent) = Default::default();
-        Self { term, last_sequence: 0, runs, sequences, resting, bytes: 0, silent }
+        Self {
+            term,
+            last_sequence: 0,
+            runs: BTreeMap::new(),
+            sequences: Unordered::default(),
+            resting: BTreeMap::new(),
+            bytes: 0,
+            silent: BTreeSet::new(),
+            sessions: BTreeMap::new(),
+            remote: 0,
+        }
     }
 
     pub fn is_running(&self, attempt: Attempt) -> bool {
         self.runs.get(&attempt.sequence).is_some_and(|run| !run.is_resting())
     }
 
-    pub fn submit(
-        &mut self,
-        caller: C,
-        plan: Plan,
-        arrived: Timestamp,
-        deadline: Instant,
-        cx: &mut Context<C>,
-    ) {
-        if let Some(repeat) = plan.id_at_home().and_then(|id| cx.partition.repeat(&id)) {
-            return cx.reply(caller, answer_to(repeat));
+    pub fn submit(&mut self, submission: Submission<C>, cx: &mut Context<C>) {
+        if submission.plan.home() != cx.partition.id() {
+            return self.submit_remote(submission, cx);
         }
-        let in_flight = plan.id.and_then(|id| self.sequences.get(&body(&id)));
-        if let Some(run) = in_flight.and_then(|sequence| self.runs.get_mut(sequence)) {
-            rare!("a copy joined its batch in flight");
-            if run.callers.len() == CALLERS_MAX {
-                return cx.reply(caller, BUSY);
-            }
-            return run.callers.push((caller, deadline));
+        if let Some(repeat) = submission.plan.id_at_home().and_then(|id| cx.partition.repeat(&id)) {
+            return cx.reply(submission.caller, answer_to(repeat));
         }
+        let Some(submission) = self.join(submission, cx) else { return };
+        let plan = &submission.plan;
         if self.runs.len() >= RUNS_MAX || self.bytes + plan.bytes > BYTES_MAX {
-            return cx.reply(caller, BUSY);
+            return cx.reply(submission.caller, BUSY);
         }
         // Half the room is kept for batches that can finish, or an outage would spread to here.
         if (self.runs.len() >= RUNS_MAX / 2 || self.bytes >= BYTES_MAX / 2)
             && let Some(silent) = plan.away.iter().find(|it| self.silent.contains(&it.partition))
         {
-            return cx.actions.push(Action::Refuse { caller, late: silent.partition });
+            let (caller, late) = (submission.caller, silent.partition);
+            return cx.actions.push(Action::Refuse { caller, late });
         }
         self.bytes += plan.bytes;
-        let first = self.next_attempt(cx);
+        self.start(submission, cx);
+    }
+
+    /// Other homes' batches may take a quarter of the room, so that ours go on whatever they meet.
+    fn submit_remote(&mut self, submission: Submission<C>, cx: &mut Context<C>) {
+        let Submission { plan, .. } = &submission;
+        let home = plan.home();
+        assert!(plan.suits_remote(cx.partition.id()), "the batch was routed by its plan");
+        if self.remote >= RUNS_MAX / 4 || self.bytes + plan.bytes > BYTES_MAX / 4 {
+            return cx.reply(submission.caller, BUSY);
+        }
+        (self.remote, self.bytes) = (self.remote + 1, self.bytes + plan.bytes);
+        let session = self.sessions.entry(home).or_insert_with(|| Session::new(home, cx.now));
+        session.enqueue(submission, self.term, cx);
+        self.admit(home, cx);
+    }
+
+    /// Starts as many of the session's batches as its window has room for.
+    fn admit(&mut self, home: PartitionId, cx: &mut Context<C>) {
+        while let Some(submission) = self.session(home).admit() {
+            let bytes = submission.plan.bytes;
+            match self.join(submission, cx) {
+                Some(submission) => {
+                    self.session(home).running += 1;
+                    self.start(submission, cx);
+                }
+                None => (self.remote, self.bytes) = (self.remote - 1, self.bytes - bytes),
+            }
+        }
+    }
+
+    /// Gives the submission back, unless it is a copy of a batch in flight.
+    fn join(&mut self, submission: Submission<C>, cx: &mut Context<C>) -> Option<Submission<C>> {
+        let in_flight = submission.plan.id.and_then(|id| self.sequences.get(&body(&id)));
+        let Some(run) = in_flight.and_then(|sequence| self.runs.get_mut(sequence)) else {
+            return Some(submission);
+        };
+        rare!("a copy joined its batch in flight");
+        if run.callers.len() == CALLERS_MAX {
+            cx.reply(submission.caller, BUSY);
+        } else {
+            run.callers.push((submission.caller, submission.deadline));
+        }
+        None
+    }
+
+    fn start(&mut self, submission: Submission<C>, cx: &mut Context<C>) {
+        let Submission { caller, plan, arrived, deadline } = submission;
+        let first = self.next_attempt(plan.home(), cx);
         let run = Run::new(plan, Priority { arrived, first }, caller, deadline);
         self.begin(Box::new(run), first, cx);
+    }
+
+    /// Takes a home's answer to our Open.
+    pub fn opened(
+        &mut self,
+        home: PartitionId,
+        term: u64,
+        id: Option<SessionId>,
+        window: u32,
+        cx: &mut Context<C>,
+    ) {
+        let Some(session) = self.sessions.get_mut(&home) else { return };
+        let Some(id) = id else {
+            let (count, bytes) = session.refuse_all(&send_home(home), cx);
+            (self.remote, self.bytes) = (self.remote - count, self.bytes - bytes);
+            return;
+        };
+        if session.open(term, id, window, cx.now) {
+            rare!("a remote coordinator followed its home to a new term");
+            let runs = self.runs.values_mut().filter(|run| run.attempt.home == home);
+            let ended: Vec<_> =
+                runs.map(|run| (run.attempt.sequence, run.end_session(cx))).collect();
+            ended.into_iter().for_each(|(sequence, next)| self.follow(sequence, next, cx));
+        }
+        self.admit(home, cx);
+    }
+
+    pub fn reopen(&mut self, attempt: Attempt, cx: &mut Context<C>) {
+        if attempt.is_remote() && self.run(attempt).is_some() {
+            self.sessions[&attempt.home].probe(self.term, false, cx);
+        }
+    }
+
+    /// Takes a home's answer to our Decide. Returns the record that home made, for us to deliver.
+    pub fn decided(
+        &mut self,
+        attempt: Attempt,
+        ruling: Ruling,
+        window: u32,
+        cx: &mut Context<C>,
+    ) -> Option<Record> {
+        let run = self.run(attempt).filter(|run| run.is_sent())?;
+        let record = match &ruling {
+            Ruling::Verdict(verdict) => Some(Record::settling(run.participants(), verdict)),
+            Ruling::Repeat(_) | Ruling::Conflict => None,
+            Ruling::Placing | Ruling::Queued | Ruling::Reserved => return None,
+        };
+        self.session(attempt.home).hear(window, cx.now);
+        self.ruled(attempt, ruling, cx);
+        record.filter(|record| !record.participants.is_empty())
     }
 
     pub fn count(&mut self, attempt: Attempt, from: PartitionId, vote: Vote, cx: &mut Context<C>) {
@@ -129,6 +245,10 @@ impl<C> Coordinator<C> {
         for (sequence, next) in moved {
             self.follow(sequence, next, cx);
         }
+        for session in self.sessions.values_mut() {
+            let (count, bytes) = session.tick(self.term, cx);
+            (self.remote, self.bytes) = (self.remote - count, self.bytes - bytes);
+        }
     }
 
     /// Batches that wait for locks may have a quarter of the room, or one key that an outage holds
@@ -155,16 +275,24 @@ impl<C> Coordinator<C> {
 
     pub fn follow_leaders(&self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
         self.runs.values().for_each(|run| run.ask_anew(moved, cx));
+        for session in moved.iter().filter_map(|home| self.sessions.get(home)) {
+            session.probe(self.term, false, cx);
+        }
     }
 
     pub fn resign(self, leader: Option<NodeId>, cx: &mut Context<C>) {
+        let partition = Some(cx.partition.id());
+        let not_leader = Response::Refused(Refusal::NotLeader { partition, leader });
+        for mut session in self.sessions.into_values() {
+            session.refuse_all(&not_leader, cx);
+        }
         for run in self.runs.into_values() {
             let response = if run.is_irrevocable() {
                 rare!("a leader resigned with a batch in its log");
-                Response::Unknown(Doubt::Interrupted)
+                INTERRUPTED
             } else {
                 run.give_up(cx);
-                Response::Refused(Refusal::NotLeader { partition: Some(run.plan.home()), leader })
+                not_leader.clone()
             };
             reply_to_all(*run, response, cx);
         }
@@ -180,9 +308,18 @@ impl<C> Coordinator<C> {
         run
     }
 
-    fn next_attempt(&mut self, cx: &Context<C>) -> Attempt {
+    fn session(&mut self, home: PartitionId) -> &mut Session<C> {
+        self.sessions.get_mut(&home).expect("a session lasts for the term")
+    }
+
+    fn next_attempt(&mut self, home: PartitionId, cx: &Context<C>) -> Attempt {
         self.last_sequence += 1;
-        Attempt { home: cx.partition.id(), term: self.term, sequence: self.last_sequence }
+        let sequence = self.last_sequence;
+        if home == cx.partition.id() {
+            Attempt { home, term: self.term, session: SessionId::HOME, sequence }
+        } else {
+            self.session(home).attempt(sequence)
+        }
     }
 
     fn begin(&mut self, mut run: Box<Run<C>>, attempt: Attempt, cx: &mut Context<C>) {
@@ -198,8 +335,12 @@ impl<C> Coordinator<C> {
             Next::Retry => {
                 let mut run = self.take(sequence);
                 self.bytes -= std::mem::take(&mut run.read_bytes);
-                let attempt = self.next_attempt(cx);
+                let attempt = self.next_attempt(run.plan.home(), cx);
                 self.begin(run, attempt, cx);
+            }
+            Next::Send(decide) => {
+                let (&floor, _) = self.runs.first_key_value().expect("there is this run");
+                self.session(decide.attempt.home).send(decide, floor, cx);
             }
             Next::Answer(response) => {
                 let run = self.take(sequence);
@@ -207,13 +348,21 @@ impl<C> Coordinator<C> {
                 if let Some(id) = &run.plan.id {
                     self.sequences.remove(&body(id));
                 }
+                let attempt = run.attempt;
                 reply_to_all(*run, response, cx);
+                if attempt.is_remote() {
+                    self.remote -= 1;
+                    self.session(attempt.home).running -= 1;
+                    self.admit(attempt.home, cx);
+                }
             }
         }
     }
 }
 
 fn reply_to_all<C>(run: Run<C>, response: Response, cx: &mut Context<C>) {
+    let is_refusal = matches!(response, Response::Refused(_));
+    let response = if is_refusal && run.is_in_doubt { INTERRUPTED } else { response };
     let responses = std::iter::repeat_n(response, run.callers.len());
     for ((caller, _), response) in run.callers.into_iter().zip(responses) {
         cx.reply(caller, response);

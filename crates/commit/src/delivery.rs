@@ -2,12 +2,15 @@
 //!
 //! A record with events away from home takes two rounds: one to place them, and, once home has
 //! logged their offsets, one to open the batch's keys.
+//!
+//! A remote coordinator delivers from its own copy of the record, and then tells home to forget
+//! the original. Home delivers only those that it has not been told of in time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
 
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
 use kore_model::{Instant, PartitionId};
 use kore_partition::{Ack, Attempt, Command, Record, Results, Unordered, rare};
 use smallvec::SmallVec;
@@ -17,12 +20,17 @@ use crate::{Action, Context, Message};
 
 /// Finished records are forgotten together this often, rather than by a command each.
 const FORGET_PERIOD: Duration = Duration::from_millis(100);
+/// Home takes over a remote coordinator's record once it has seen it at two of these in a row.
+const TAKEOVER_PERIOD: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Deliveries {
     rounds: Unordered<HashMap<Attempt, Round>>,
     finished: Vec<Attempt>,
     next_forget: Instant,
+    /// Remote coordinators' records, as of the last look.
+    remote: Unordered<HashSet<Attempt>>,
+    next_takeover: Instant,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -31,21 +39,28 @@ struct Round {
     /// The offsets so far, in a round that places events.
     placed: Option<Box<Results>>,
     reminder: Reminder,
+    /// A remote coordinator's copy of the record.
+    copy: Option<Record>,
 }
 
 impl Deliveries {
     /// Starts the round that the attempt's record calls for, if it has a record.
     pub fn start<C>(&mut self, attempt: Attempt, cx: &mut Context<C>) {
         let Some(record) = cx.partition.record(attempt) else { return };
-        let placing = record.is_placing();
-        let concerned = record.participants.iter().filter(|p| p.has_events || !placing);
-        let round = Round {
-            unheard: concerned.map(|participant| participant.partition).collect(),
-            placed: placing.then(Box::default),
-            reminder: Reminder::new(cx.now),
-        };
+        let round = Round::new(record, cx.now);
         round.send(attempt, record, false, cx);
         self.rounds.insert(attempt, round);
+    }
+
+    pub fn start_remote<C>(&mut self, attempt: Attempt, record: Record, cx: &mut Context<C>) {
+        let round = Round::new(&record, cx.now);
+        round.send(attempt, &record, false, cx);
+        self.rounds.insert(attempt, Round { copy: Some(record), ..round });
+    }
+
+    /// At home: a remote coordinator has had every acknowledgement of these records.
+    pub fn delivered(&mut self, attempts: Vec<Attempt>) {
+        self.finished.extend(attempts.into_iter().filter(|attempt| attempt.is_remote()));
     }
 
     pub fn acknowledged<C>(
@@ -79,6 +94,9 @@ impl Deliveries {
         if now >= self.next_forget {
             self.forget(cx);
         }
+        if now >= self.next_takeover {
+            self.take_over(cx);
+        }
     }
 
     pub fn follow<C>(&mut self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
@@ -88,8 +106,31 @@ impl Deliveries {
     pub fn forget<C>(&mut self, cx: &mut Context<C>) {
         if !self.finished.is_empty() {
             self.next_forget = cx.now + FORGET_PERIOD;
-            cx.propose(Command::Forget(take(&mut self.finished)));
+            let mut by_home = BTreeMap::<_, Vec<_>>::new();
+            for attempt in take(&mut self.finished) {
+                by_home.entry(attempt.home).or_default().push(attempt);
+            }
+            for (home, attempts) in by_home {
+                if home == cx.partition.id() {
+                    cx.propose(Command::Forget(attempts));
+                } else {
+                    cx.send(home, Message::Delivered(attempts));
+                }
+            }
         }
+    }
+
+    fn take_over<C>(&mut self, cx: &mut Context<C>) {
+        let earlier = take(&mut self.remote);
+        self.remote.extend(cx.partition.recorded_in_any_order().filter(|it| it.is_remote()));
+        let is_left = |it: &Attempt| earlier.contains(it) && !self.rounds.contains_key(it);
+        let mut left: Vec<_> = self.remote.iter().copied().filter(is_left).collect();
+        left.sort_unstable();
+        for attempt in left {
+            rare!("home took over a remote coordinator's record");
+            self.start(attempt, cx);
+        }
+        self.next_takeover = cx.now + TAKEOVER_PERIOD;
     }
 
     fn repeat<C>(&mut self, is_due: impl Fn(&mut Round) -> bool, again: bool, cx: &mut Context<C>) {
@@ -98,13 +139,29 @@ impl Deliveries {
             rounds.filter_map(|(&by, round)| is_due(round).then_some(by)).collect();
         due.sort_unstable();
         for attempt in due {
-            let record = cx.partition.record(attempt).expect("a record outlasts its rounds");
-            self.rounds[&attempt].send(attempt, record, again, cx);
+            let round = &self.rounds[&attempt];
+            if let Some(record) = round.copy.as_ref().or(cx.partition.record(attempt)) {
+                round.send(attempt, record, again, cx);
+            } else {
+                assert!(attempt.is_remote(), "only a second deliverer can end a record early");
+                self.rounds.remove(&attempt);
+            }
         }
     }
 }
 
 impl Round {
+    fn new(record: &Record, now: Instant) -> Self {
+        let placing = record.is_placing();
+        let concerned = record.participants.iter().filter(|p| p.has_events || !placing);
+        Self {
+            unheard: concerned.map(|participant| participant.partition).collect(),
+            placed: placing.then(Box::default),
+            reminder: Reminder::new(now),
+            copy: None,
+        }
+    }
+
     fn send<C>(&self, attempt: Attempt, record: &Record, again: bool, cx: &mut Context<C>) {
         for participant in &record.participants {
             let (to, position) = (participant.partition, participant.position);

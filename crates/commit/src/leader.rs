@@ -1,13 +1,14 @@
-//! A partition's leader, in its three parts: it coordinates batches at home here, delivers their
-//! verdicts, and votes on batches at home elsewhere.
+//! A partition's leader, in its four parts: it coordinates batches, delivers their verdicts, votes
+//! on batches at home elsewhere, and logs the Decides of remote coordinators.
 
 use std::collections::BTreeSet;
 
 use kore_model::{Instant, NodeId, PartitionId, Timestamp};
 use kore_partition::{Attempt, Decision, Output, Position, Ruling, rare};
 
-use crate::coordinator::Coordinator;
+use crate::coordinator::{Coordinator, Submission};
 use crate::delivery::Deliveries;
+use crate::gate::DecideGate;
 use crate::voter::Voter;
 use crate::{Context, Message, Plan};
 
@@ -17,6 +18,7 @@ pub struct Leader<C> {
     coordinator: Coordinator<C>,
     deliveries: Deliveries,
     voter: Voter,
+    gate: DecideGate,
 }
 
 impl<C> Leader<C> {
@@ -28,10 +30,17 @@ impl<C> Leader<C> {
             rare!("a new leader took over a record");
             deliveries.start(attempt, cx);
         }
-        Self { term, coordinator: Coordinator::new(term), deliveries, voter: Voter::new(cx) }
+        Self {
+            term,
+            coordinator: Coordinator::new(term),
+            deliveries,
+            voter: Voter::new(cx),
+            gate: DecideGate::new(term),
+        }
     }
 
-    /// Takes a batch whose home this is. The caller gets exactly one reply.
+    /// Takes a batch whose home this is, or that [suits](Plan::suits_remote) this partition as its
+    /// remote coordinator. The caller gets exactly one reply.
     pub fn submit(
         &mut self,
         caller: C,
@@ -40,7 +49,7 @@ impl<C> Leader<C> {
         deadline: Instant,
         cx: &mut Context<C>,
     ) {
-        self.coordinator.submit(caller, plan, arrived, deadline, cx);
+        self.coordinator.submit(Submission { caller, plan, arrived, deadline }, cx);
     }
 
     pub fn receive(&mut self, from: PartitionId, message: Message, cx: &mut Context<C>) {
@@ -50,7 +59,7 @@ impl<C> Leader<C> {
             }
             Message::Vote { attempt, vote } => self.coordinator.count(attempt, from, vote, cx),
             Message::Resolve { attempt, position, decision } => {
-                self.voter.resolve(attempt, position, decision, cx);
+                self.voter.resolve(from, attempt, position, decision, cx);
             }
             Message::Ack { attempt, ack } => self.deliveries.acknowledged(attempt, from, ack, cx),
             Message::Inquire { attempt, position } => {
@@ -59,6 +68,22 @@ impl<C> Leader<C> {
                     cx.send(from, Message::Resolve { attempt, position: Some(position), decision });
                 }
             }
+            Message::Open { term } => self.gate.open(from, term, cx),
+            // An earlier leader's session would name our attempts as it named its own.
+            Message::Opened { coordinator_term, .. } if coordinator_term != self.term => {}
+            Message::Opened { term, session, window, .. } => {
+                self.coordinator.opened(from, term, session, window, cx);
+            }
+            Message::Decide { decide, serial, floor } => {
+                self.gate.propose(*decide, serial, floor, cx);
+            }
+            Message::Decided { attempt, ruling, window } => {
+                if let Some(record) = self.coordinator.decided(attempt, ruling, window, cx) {
+                    self.deliveries.start_remote(attempt, record, cx);
+                }
+            }
+            Message::Reopen { attempt } => self.coordinator.reopen(attempt, cx),
+            Message::Delivered(attempts) => self.deliveries.delivered(attempts),
         }
     }
 
@@ -67,6 +92,9 @@ impl<C> Leader<C> {
         match output {
             Output::Prepared { attempt, vote } => self.voter.prepared(attempt, vote, cx),
             Output::Resolved { attempt, ack } => self.voter.resolved(attempt, ack, cx),
+            Output::Ruled { attempt, ruling } if attempt.is_remote() => {
+                self.gate.ruled(attempt, ruling, cx);
+            }
             Output::Ruled { attempt, ruling } => {
                 if matches!(ruling, Ruling::Verdict(_) | Ruling::Placing) {
                     self.deliveries.start(attempt, cx);
@@ -104,7 +132,7 @@ impl<C> Leader<C> {
     /// What became of an intent. With no record we presume an abort, but only once we know that
     /// no record can still appear. How long the intent has waited proves nothing.
     fn decision(
-        &self,
+        &mut self,
         attempt: Attempt,
         partition: PartitionId,
         position: Position,
@@ -114,6 +142,9 @@ impl<C> Leader<C> {
             return record.decision(partition, position);
         }
         let term_is_over = cx.partition.term() > attempt.term;
+        if attempt.is_remote() && attempt.term == self.term {
+            return self.gate.abort(attempt).then_some(Decision::Abort);
+        }
         let given_up = attempt.term == self.term && !self.coordinator.is_running(attempt);
         (term_is_over || given_up).then_some(Decision::Abort)
     }

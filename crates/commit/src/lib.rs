@@ -8,16 +8,21 @@
 //!   |<--verdict----|--Resolve------------------------->|  apply, unlock
 //! ```
 //!
+//! If a home is hot, a participant's leader does the coordinating instead, and sends home only the
+//! Decide: see `session` and `gate`.
+//!
 //! This crate is what a partition's leader does about that during one term. It keeps nothing
 //! that matters: the next leader starts again from the partition's state. It knows nothing of
 //! nodes or of Raft, only that commands which it proposes may come out of the log.
 
 mod coordinator;
 mod delivery;
+mod gate;
 mod leader;
 mod message;
 mod plan;
 mod run;
+mod session;
 mod voter;
 
 pub use leader::Leader;

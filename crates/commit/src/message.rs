@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use kore_model::{Instant, PartitionId, Response};
-use kore_partition::{Ack, Attempt, Command, Decision, Partition, Position, Priority, Share, Vote};
+use kore_partition::{
+    Ack, Attempt, Command, Decide, Decision, Partition, Position, Priority, Ruling, SessionId,
+    Share, Vote,
+};
 use serde::{Deserialize, Serialize};
 
 /// Any of these may be lost, late or repeated.
@@ -32,6 +35,36 @@ pub enum Message {
         attempt: Attempt,
         position: Position,
     },
+    /// From a remote coordinator, which leads its own partition in `term`, to a home.
+    Open {
+        term: u64,
+    },
+    /// The answer. With no session, the coordinator's batches must be sent to their home.
+    Opened {
+        coordinator_term: u64,
+        term: u64,
+        session: Option<SessionId>,
+        window: u32,
+    },
+    /// Asks home to log this. `serial` counts the session's Decides, and the coordinator has finished
+    /// with every attempt before `floor`.
+    Decide {
+        decide: Box<Decide>,
+        serial: u64,
+        floor: u64,
+    },
+    /// What came of that, and how many batches the coordinator may now run at once.
+    Decided {
+        attempt: Attempt,
+        ruling: Ruling,
+        window: u32,
+    },
+    /// Instead of that: the attempt is of an earlier term, so its coordinator needs a new session.
+    Reopen {
+        attempt: Attempt,
+    },
+    /// From a remote coordinator: every participant has applied these records.
+    Delivered(Vec<Attempt>),
 }
 
 /// `C` is the node's name for a caller.

@@ -21,6 +21,8 @@ const PART_BYTES: usize = 256;
 const HEADER_BYTES: usize = 64;
 /// Enough to encode a common part or head, less its keys and values.
 const FRAMING_BYTES: usize = 32;
+/// Home bounds remote coordinators' batches by their number alone, so each must be small.
+const REMOTE_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Clone, Debug, Hash)]
 pub struct Plan {
@@ -29,6 +31,7 @@ pub struct Plan {
     /// In order of their partitions.
     pub(crate) away: SmallVec<[Portion; 2]>,
     pub(crate) id: Option<IdShare>,
+    has_reads: bool,
     pub(crate) read_bytes_max: usize,
     /// What it counts for against the bound on batches in flight.
     pub(crate) bytes: usize,
@@ -94,7 +97,15 @@ impl Plan {
         let (mut own, mut away) = (None, SmallVec::new());
         portions.for_each(|it| if it.partition == home { own = Some(it) } else { away.push(it) });
         let (own, read_bytes_max) = (own.expect("home has a share"), head.read_bytes_max());
-        Ok(Self { shares: shares.into(), own, away, id, read_bytes_max, bytes })
+        Ok(Self {
+            shares: shares.into(),
+            own,
+            away,
+            id,
+            has_reads: !batch.reads.is_empty(),
+            read_bytes_max,
+            bytes,
+        })
     }
 
     /// A get that has to lock its key.
@@ -102,7 +113,15 @@ impl Plan {
         let (head, mut shares) = (Head::default(), Vec::new());
         let own = Portion::encode(home, head, [&(0, Part::Read((&key).into()))], &mut shares);
         let (read_bytes_max, bytes) = (head.read_bytes_max(), key.bytes.len());
-        Self { shares: shares.into(), own, away: SmallVec::new(), id: None, read_bytes_max, bytes }
+        Self {
+            shares: shares.into(),
+            own,
+            away: SmallVec::new(),
+            id: None,
+            has_reads: true,
+            read_bytes_max,
+            bytes,
+        }
     }
 
     /// A group coordinator's own batch, on the [`GroupTable`]s of one partition. It is never sent
@@ -117,7 +136,15 @@ impl Plan {
         let own = Portion::encode(home, head, parts.iter().map(|(_, part)| part), &mut shares);
         let own = Portion { adds: false, ..own };
         let (read_bytes_max, bytes) = (head.read_bytes_max(), shares.len());
-        Self { shares: shares.into(), own, away: SmallVec::new(), id: None, read_bytes_max, bytes }
+        Self {
+            shares: shares.into(),
+            own,
+            away: SmallVec::new(),
+            id: None,
+            has_reads: true,
+            read_bytes_max,
+            bytes,
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -126,6 +153,14 @@ impl Plan {
 
     pub fn home(&self) -> PartitionId {
         self.own.partition
+    }
+
+    /// Whether the leader of `partition`, which is not its home, may coordinate it.
+    pub fn suits_remote(&self, partition: PartitionId) -> bool {
+        self.bytes <= REMOTE_BYTES_MAX
+            && !self.has_reads
+            && self.away.iter().any(|away| away.partition == partition)
+            && self.away.iter().all(|away| !away.has_events)
     }
 
     /// The partitions to which the batch would add a row or an event.

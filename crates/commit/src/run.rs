@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use kore_model::{Doubt, Instant, Invalid, PartitionId, Refusal, Rejection, Response};
 use kore_partition::{
-    Attempt, Command, Decide, Decision, Participant, Participants, Priority, Repeat, Results,
-    Ruling, Share, Vote, rare,
+    Attempt, Command, Decide, Decision, IdLifetime, Participant, Participants, Priority, Repeat,
+    Results, Ruling, Share, Vote, rare,
 };
 use smallvec::SmallVec;
 
-use crate::coordinator::BUSY;
+use crate::coordinator::{BUSY, INTERRUPTED};
 use crate::message::Reminder;
 use crate::plan::Portion;
 use crate::{Action, Context, Message, Plan};
@@ -23,6 +23,10 @@ use crate::{Action, Context, Message, Plan};
 const PATIENCE: Duration = Duration::from_millis(500);
 /// Most conflicts are with a batch that is a moment from done, so the first retries do not rest.
 const EAGER_RETRIES: u32 = 2;
+/// A remote coordinator sends a batch home after this many conflicts, for only there can it queue.
+const REMOTE_CONFLICTS_MAX: u32 = 5;
+/// How long a remote coordinator waits for the result of a Decide, either of which may be lost.
+const DECIDE_TIMEOUT: Duration = Duration::from_secs(1);
 const REST_MAX: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug, Hash)]
@@ -37,6 +41,8 @@ pub(crate) struct Run<C> {
     stage: Stage,
     /// Of this attempt: one for each share away from home.
     votes: SmallVec<[Option<Vote>; 2]>,
+    /// An earlier attempt may have committed, so the batch can no longer be refused.
+    pub is_in_doubt: bool,
     conflicts: u32,
     timeouts: u32,
     /// It failed to vote last time. It is asked alone, so that an outage there locks nothing
@@ -55,6 +61,10 @@ enum Stage {
     },
     /// The Decide is in the log.
     Deciding,
+    /// The Decide has been sent to home.
+    Sent {
+        until: Instant,
+    },
     /// The Decide did nothing but queue for home's locks.
     Queued {
         until: Instant,
@@ -71,6 +81,8 @@ pub(crate) enum Next {
     Retry,
     /// It has met conflict after conflict, and will want a new attempt in a while.
     Rest,
+    /// Its Decide is for its session to send to home.
+    Send(Box<Decide>),
     Answer(Response),
 }
 
@@ -84,6 +96,7 @@ impl<C> Run<C> {
             priority,
             stage: Stage::Resting { until: Instant::default() },
             votes: SmallVec::new(),
+            is_in_doubt: false,
             conflicts: 0,
             timeouts: 0,
             suspect: None,
@@ -92,12 +105,17 @@ impl<C> Run<C> {
 
     /// Whether its Decide has committed, or may.
     pub fn is_irrevocable(&self) -> bool {
-        matches!(self.stage, Stage::Deciding | Stage::Placing)
+        matches!(self.stage, Stage::Deciding | Stage::Sent { .. } | Stage::Placing)
     }
 
     /// Whether it has met another batch's lock, and can still be given up.
     pub fn waits_for_lock(&self) -> bool {
         matches!(self.stage, Stage::Queued { .. }) || (self.conflicts > 0 && !self.is_irrevocable())
+    }
+
+    /// Whether it waits for home's answer to its Decide.
+    pub fn is_sent(&self) -> bool {
+        matches!(self.stage, Stage::Sent { .. })
     }
 
     pub fn is_resting(&self) -> bool {
@@ -107,7 +125,7 @@ impl<C> Run<C> {
     pub fn begin(&mut self, attempt: Attempt, cx: &mut Context<C>) {
         self.attempt = attempt;
         if self.plan.away.is_empty() {
-            return self.decide(cx);
+            return self.propose(cx);
         }
         self.votes.clear();
         self.votes.resize_with(self.plan.away.len(), || None);
@@ -151,7 +169,11 @@ impl<C> Run<C> {
         // Even a No waits for the rest: the request ID's vote may yet outrank it.
         if self.votes.iter().all(Option::is_some) {
             self.suspect = None;
-            self.decide(cx);
+            if self.attempt.is_remote() {
+                self.stage = Stage::Sent { until: cx.now + DECIDE_TIMEOUT };
+                return Next::Send(self.decide().into());
+            }
+            self.propose(cx);
         } else if self.suspect.take().is_some() {
             *until = cx.now + patience;
             self.ask(false, cx);
@@ -173,7 +195,7 @@ impl<C> Run<C> {
             (Stage::Deciding, Ruling::Queued) => {
                 self.stage = Stage::Queued { until: cx.now + self.patience() };
             }
-            (Stage::Queued { .. }, Ruling::Reserved) => self.decide(cx),
+            (Stage::Queued { .. }, Ruling::Reserved) => self.propose(cx),
             (stage, Ruling::Queued | Ruling::Reserved) => self.stage = stage,
         }
         Next::Continue
@@ -183,6 +205,15 @@ impl<C> Run<C> {
         let holds_keys_elsewhere = self.suspect.is_none() && self.plan.away.len() > 1;
         match &self.stage {
             Stage::Resting { until } if cx.now >= *until => return Next::Retry,
+            Stage::Sent { until } if cx.now >= *until => {
+                rare!("a remote Decide got no answer");
+                return Next::Answer(INTERRUPTED);
+            }
+            // It may wait long, and must not keep a place in its session's window meanwhile.
+            Stage::Voting { until, .. } if cx.now >= *until && self.attempt.is_remote() => {
+                self.give_up(cx);
+                return Next::Answer(send_home(self.plan.home()));
+            }
             Stage::Voting { until, .. } if cx.now >= *until && holds_keys_elsewhere => {
                 rare!("a vote did not come in time");
                 (self.suspect, self.timeouts) = (self.unheard(), self.timeouts + 1);
@@ -203,6 +234,21 @@ impl<C> Run<C> {
             self.ask(true, cx);
         }
         Next::Continue
+    }
+
+    /// Its home has a new leader, who will decide no attempt of an earlier term. If the last one may
+    /// have committed, the next is a retry like a caller's, which the request ID makes safe.
+    pub fn end_session(&mut self, cx: &mut Context<C>) -> Next {
+        if !self.is_irrevocable() {
+            self.give_up(cx);
+            return Next::Retry;
+        }
+        self.is_in_doubt = true;
+        match self.plan.id.map(|id| id.lifetime) {
+            Some(IdLifetime::Minted { .. }) => Next::Retry,
+            // A chosen ID may have been kept for less time than this took.
+            Some(IdLifetime::Chosen { .. }) | None => Next::Answer(INTERRUPTED),
+        }
     }
 
     /// Asks again for those of its missing votes that are to come from `moved`.
@@ -251,26 +297,33 @@ impl<C> Run<C> {
         }
     }
 
-    /// Proposes what the votes come to.
-    fn decide(&mut self, cx: &mut Context<C>) {
-        let (mut participants, mut results) = (Participants::new(), Results::default());
-        let mut refusal = None;
-        for (&Portion { partition, has_id, has_events, .. }, vote) in
-            self.plan.away.iter().zip(self.votes.iter().flatten())
-        {
-            let position = match vote {
-                Vote::Yes { position, results: theirs } => {
-                    results.merge(theirs);
-                    Some(*position)
-                }
-                Vote::No { position, rejection } => {
-                    refusal.get_or_insert(rejection);
-                    *position
-                }
+    fn propose(&mut self, cx: &mut Context<C>) {
+        cx.propose(Command::Decide(self.decide()));
+        self.stage = Stage::Deciding;
+    }
+
+    /// Those that hold an intent, by their votes.
+    pub fn participants(&self) -> Participants {
+        let voters = self.plan.away.iter().zip(self.votes.iter().flatten());
+        let participant = |(&Portion { partition, has_id, has_events, .. }, vote): (_, &Vote)| {
+            let position = match *vote {
+                Vote::Yes { position, .. } => position,
+                Vote::No { position, .. } => position?,
                 Vote::Repeat(_) | Vote::Conflict => unreachable!("these end the voting"),
             };
-            if let Some(position) = position {
-                participants.push(Participant { partition, position, has_id, has_events });
+            Some(Participant { partition, position, has_id, has_events })
+        };
+        voters.filter_map(participant).collect()
+    }
+
+    /// What the votes come to.
+    fn decide(&self) -> Decide {
+        let (mut results, mut refusal) = (Results::default(), None);
+        for vote in self.votes.iter().flatten() {
+            match vote {
+                Vote::Yes { results: theirs, .. } => results.merge(theirs),
+                Vote::No { rejection, .. } => _ = refusal.get_or_insert(rejection),
+                Vote::Repeat(_) | Vote::Conflict => unreachable!("these end the voting"),
             }
         }
         let (tally, share) = match refusal {
@@ -278,14 +331,16 @@ impl<C> Run<C> {
             Some(rejection) => (Err(rejection.clone()), Share::id_alone(self.plan.id_at_home())),
         };
         let (attempt, priority) = (self.attempt, self.priority);
-        cx.propose(Command::Decide(Decide { attempt, priority, share, tally, participants }));
-        self.stage = Stage::Deciding;
+        Decide { attempt, priority, share, tally, participants: self.participants() }
     }
 
     /// Never reported to the caller as a failed condition, for the batch in the way may abort.
     fn conflict(&mut self, cx: &mut Context<C>) -> Next {
         self.abort_away(|_| true, cx);
         self.conflicts += 1;
+        if self.attempt.is_remote() && self.conflicts == REMOTE_CONFLICTS_MAX {
+            return Next::Answer(send_home(self.plan.home()));
+        }
         let Some(doublings) = self.conflicts.checked_sub(EAGER_RETRIES + 1) else {
             return Next::Retry;
         };
@@ -320,6 +375,12 @@ impl<C> Run<C> {
     fn patience(&self) -> Duration {
         PATIENCE * (1 << self.timeouts.min(4))
     }
+}
+
+/// Tells the caller of a remote coordinator to send the batch to its home instead.
+pub(crate) fn send_home(home: PartitionId) -> Response {
+    rare!("a remote coordinator sent a batch home");
+    Response::Refused(Refusal::NotLeader { partition: Some(home), leader: None })
 }
 
 pub(crate) fn answer_to(repeat: Repeat) -> Response {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use hashbrown::HashSet;
+use hashbrown::{HashMap, HashSet};
 use kore_model::{Instant, PartitionId};
 use kore_partition::{
     Ack, Attempt, Command, Decision, Position, Priority, Share, Unordered, Vote, rare,
@@ -17,21 +17,30 @@ use crate::{Action, Context, Message};
 /// An intent is asked about once it has seen two of these go by. Nearly all are settled within
 /// a few milliseconds, unasked.
 const INQUIRY_PERIOD: Duration = Duration::from_millis(100);
+/// Asking about a remote coordinator's attempt aborts it, if it is undecided. So such an intent must
+/// have seen this many go by, which is about as long as its coordinator waits for votes.
+const REMOTE_INQUIRY_PERIODS: usize = 5;
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Voter {
     /// In the log and not yet applied. A repeat of either is dropped, to spare a slow log.
     preparing: Unordered<HashSet<Attempt>>,
-    resolving: Unordered<HashSet<Attempt>>,
+    /// With the partition that sent the Resolve, and is owed the acknowledgement.
+    resolving: Unordered<HashMap<Attempt, PartitionId>>,
     next_inquiry: Instant,
-    /// The partition's position at the last round of inquiries.
-    old: Position,
+    /// The partition's positions at the last few rounds of inquiries, the latest first.
+    old: [Position; REMOTE_INQUIRY_PERIODS],
 }
 
 impl Voter {
     pub fn new<C>(cx: &Context<C>) -> Self {
         let (preparing, resolving) = Default::default();
-        Self { preparing, resolving, next_inquiry: cx.now, old: cx.partition.position() }
+        Self {
+            preparing,
+            resolving,
+            next_inquiry: cx.now,
+            old: [cx.partition.position(); REMOTE_INQUIRY_PERIODS],
+        }
     }
 
     pub fn prepare<C>(
@@ -43,7 +52,7 @@ impl Voter {
     ) {
         if let Some(vote) = cx.partition.standing_vote(attempt) {
             rare!("a vote was repeated");
-            cx.send(attempt.home, Message::Vote { attempt, vote: vote.clone() });
+            cx.send(attempt.coordinator(), Message::Vote { attempt, vote: vote.clone() });
         } else if !cx.partition.has_intent(attempt) && self.preparing.insert(attempt) {
             cx.propose(Command::Prepare { attempt, priority, share });
         }
@@ -51,56 +60,70 @@ impl Voter {
 
     pub fn prepared<C>(&mut self, attempt: Attempt, vote: Option<Vote>, cx: &mut Context<C>) {
         self.preparing.remove(&attempt);
-        // It may have met its own first try, which a former leader of its home left behind.
-        if matches!(vote, Some(Vote::Conflict)) {
-            self.inquire(|other| other.home == attempt.home && other.term < attempt.term, cx);
+        // It may have met its own first try, which a former leader of its home or of its coordinator's
+        // partition left behind.
+        if matches!(vote, Some(Vote::Conflict)) || (vote.is_none() && attempt.is_remote()) {
+            let is_superseded = |other: Attempt| {
+                let has_same_coordinator = other.coordinator() == attempt.coordinator();
+                other.term < attempt.term
+                    || (has_same_coordinator && other.session < attempt.session)
+            };
+            self.inquire(|other| other.home == attempt.home && is_superseded(other), cx);
         }
         if let Some(vote) = vote {
-            cx.send(attempt.home, Message::Vote { attempt, vote });
+            cx.send(attempt.coordinator(), Message::Vote { attempt, vote });
         }
     }
 
     pub fn resolve<C>(
         &mut self,
+        from: PartitionId,
         attempt: Attempt,
         position: Option<Position>,
         decision: Decision,
         cx: &mut Context<C>,
     ) {
         let is_here = cx.partition.has_intent(attempt) || self.preparing.contains(&attempt);
-        if (is_here || decision != Decision::Abort) && self.resolving.insert(attempt) {
+        if (is_here || decision != Decision::Abort)
+            && self.resolving.try_insert(attempt, from).is_ok()
+        {
             cx.propose(Command::Resolve { attempt, position, decision });
         }
     }
 
     pub fn resolved<C>(&mut self, attempt: Attempt, ack: Option<Ack>, cx: &mut Context<C>) {
-        self.resolving.remove(&attempt);
+        let sender = self.resolving.remove(&attempt);
         if let Some(ack) = ack {
-            cx.send(attempt.home, Message::Ack { attempt, ack });
+            cx.send(sender.unwrap_or(attempt.home), Message::Ack { attempt, ack });
         }
     }
 
     pub fn follow<C>(&self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
-        self.inquire(|attempt| moved.contains(&attempt.home), cx);
+        self.inquire(
+            |attempt| moved.contains(&attempt.home) || moved.contains(&attempt.coordinator()),
+            cx,
+        );
     }
 
     pub fn tick<C>(&mut self, cx: &mut Context<C>) {
         if cx.now < self.next_inquiry {
             return;
         }
-        for (attempt, position) in cx.partition.unsettled(self.old) {
-            if !self.resolving.contains(&attempt) {
+        for (attempt, position) in cx.partition.unsettled(self.old[0]) {
+            let is_due = !attempt.is_remote() || position <= self.old[REMOTE_INQUIRY_PERIODS - 1];
+            if is_due && !self.resolving.contains_key(&attempt) {
                 let message = Message::Inquire { attempt, position };
                 cx.actions.push(Action::Send { to: attempt.home, message, again: true });
             }
         }
-        (self.next_inquiry, self.old) = (cx.now + INQUIRY_PERIOD, cx.partition.position());
+        self.old.rotate_right(1);
+        (self.next_inquiry, self.old[0]) = (cx.now + INQUIRY_PERIOD, cx.partition.position());
     }
 
     /// Asks about some intents now, however young they are.
     fn inquire<C>(&self, chosen: impl Fn(Attempt) -> bool, cx: &mut Context<C>) {
         for (attempt, position) in cx.partition.unsettled(cx.partition.position()) {
-            if chosen(attempt) && !self.resolving.contains(&attempt) {
+            if chosen(attempt) && !self.resolving.contains_key(&attempt) {
                 cx.send(attempt.home, Message::Inquire { attempt, position });
             }
         }

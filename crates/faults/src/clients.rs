@@ -181,7 +181,9 @@ impl Clients {
                 (format_smolstr!("{}/library{n}", self.name), response)
             }
             Route::Node { node, direct } => {
-                let response = self.nodes[node].call(request, Options { timeout, direct }).await;
+                let response = self.nodes[node]
+                    .call(request, Options { timeout, direct, coordinator: None })
+                    .await;
                 (format_smolstr!("{}/node{}", self.name, node + 1), response)
             }
         };

@@ -33,6 +33,8 @@ pub struct Config {
     pub slice_bytes: usize,
     /// How many of clients' jobs a shard starts in one turn. The rest wait for the next.
     pub jobs_per_turn: usize,
+    /// A partition that decides this many batches with participants each second is announced as hot.
+    pub hot_batches_per_second: u32,
     /// The most that the node receives of peers' checkpoints.
     pub transfer_bytes_per_second: u64,
 }

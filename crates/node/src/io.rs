@@ -280,6 +280,9 @@ pub enum Effect {
         leader: Option<NodeId>,
         term: u64,
     },
+    /// About once a second while it lasts: this node leads a partition that is home to so many batches
+    /// that clients should send them to remote coordinators. See [`Job::coordinated_by`].
+    Hot(PartitionId),
     /// Peers have made up for all that a damaged log lost, so its remains may be deleted.
     Repaired,
 }

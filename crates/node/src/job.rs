@@ -74,6 +74,17 @@ impl Job {
         Ok(Self { group: partition.into(), work, is_coordinators: false })
     }
 
+    /// Has the leader of `partition` coordinate a batch in place of its home's, if the batch suits
+    /// that. Any other job stays as it is.
+    pub fn coordinated_by(mut self, partition: Option<PartitionId>) -> Self {
+        if let (Work::Batch(plan), Some(partition)) = (&self.work, partition)
+            && plan.suits_remote(partition)
+        {
+            self.group = partition.into();
+        }
+        self
+    }
+
     /// For a group coordinator, which alone may name the groups' tables.
     pub fn of_groups(partition: PartitionId, batch: &Batch) -> Self {
         let work = Work::Batch(Plan::of_groups(partition, batch));

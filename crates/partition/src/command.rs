@@ -1,5 +1,7 @@
 //! What a partition's log holds. Each entry is one [`Stamp`] and any number of commands.
 
+use std::fmt;
+
 use derive_more::Display;
 use kore_model::{PartitionId, Receipt, Rejection, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -14,15 +16,56 @@ pub struct Stamp {
     pub latest: Timestamp,
 }
 
-/// One try at committing a batch, by the leader that its home had in `term`.
+/// One try at committing a batch. Only the leader that its home had in `term` can decide it.
 #[derive(
     Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
-#[display("{home}.{term}.{sequence}")]
+#[display("{home}.{term}.{session}{sequence}")]
 pub struct Attempt {
     pub home: PartitionId,
     pub term: u64,
+    pub session: SessionId,
+    /// Counted by its coordinator.
     pub sequence: u64,
+}
+
+/// Names a coordinator within one term of a home: either home's own leader, or one leader of
+/// another partition. That partition is in the low half, and the high half counts its sessions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId(u32);
+
+impl Attempt {
+    /// Whether it is coordinated by the leader of some other partition than its home.
+    pub fn is_remote(self) -> bool {
+        self.session != SessionId::HOME
+    }
+
+    pub fn coordinator(self) -> PartitionId {
+        if self.is_remote() { PartitionId(self.session.0 % SessionId::STEP) } else { self.home }
+    }
+}
+
+impl SessionId {
+    pub const HOME: Self = Self(0);
+    const STEP: u32 = 1 << 16;
+
+    pub fn first(coordinator: PartitionId) -> Self {
+        Self(Self::STEP + coordinator.0 % Self::STEP)
+    }
+
+    /// For the same partition's next leader. `None` after 65,535 of them.
+    pub fn next(self) -> Option<Self> {
+        self.0.checked_add(Self::STEP).map(Self)
+    }
+}
+
+impl fmt::Display for SessionId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match (self.0 / Self::STEP, self.0 % Self::STEP) {
+            (0, _) => Ok(()),
+            (count, coordinator) => write!(f, "p{coordinator}#{count}."),
+        }
+    }
 }
 
 /// The lesser is the older, and wins conflicts. A batch keeps it through its attempts, so each

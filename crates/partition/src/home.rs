@@ -34,6 +34,8 @@ impl Partition {
         match self.turn(attempt, priority, share) {
             Turn::Go => {}
             Turn::Die => return Ruling::Conflict,
+            // Queueing takes a second Decide, and a remote coordinator sends only one.
+            Turn::Wait if attempt.is_remote() => return Ruling::Conflict,
             Turn::Wait => {
                 let intent = self.enqueue(attempt, priority, share);
                 self.intents.put(attempt, intent);

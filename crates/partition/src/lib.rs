@@ -26,7 +26,7 @@ mod table;
 mod unordered;
 
 pub use checkpoint::{Loader, Slice};
-pub use command::{Attempt, Command, Decide, Decision, Position, Priority, Stamp};
+pub use command::{Attempt, Command, Decide, Decision, Position, Priority, SessionId, Stamp};
 pub use entry::Draft;
 pub use epoch::{epoch, first_term};
 pub use kore_model::Collection;

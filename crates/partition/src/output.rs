@@ -49,7 +49,7 @@ pub enum Vote {
     Conflict,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ruling {
     /// Final. There is a record if any participant must be told.
     Verdict(Verdict),

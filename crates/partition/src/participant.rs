@@ -163,7 +163,8 @@ mod tests {
         let share = Share::new(head, &[(0, Part::Expect(key, ExpectRef::Present))]);
 
         let mut partition = Partition::new(PartitionId(1), Default::default());
-        let attempt = Attempt { home: PartitionId(0), term: 1, sequence: 1 };
+        let attempt =
+            Attempt { home: PartitionId(0), term: 1, session: crate::SessionId::HOME, sequence: 1 };
         let priority = Priority { arrived: Timestamp(0), first: attempt };
         let vote = partition.prepare(attempt, priority, &share.open());
         assert!(matches!(vote, Some(Vote::No { .. })));

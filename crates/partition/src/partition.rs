@@ -107,6 +107,11 @@ impl Partition {
         self.records.sorted().map(|(attempt, _)| attempt)
     }
 
+    /// The same, in no order.
+    pub fn recorded_in_any_order(&self) -> impl Iterator<Item = Attempt> {
+        self.records.keys().copied()
+    }
+
     pub fn next_offsets(&self) -> &BTreeMap<StreamId, Offset> {
         &self.next_offsets
     }

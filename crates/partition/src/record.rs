@@ -34,7 +34,8 @@ pub(crate) enum Phase {
 }
 
 impl Record {
-    pub(crate) fn settling(mut participants: Participants, verdict: &Verdict) -> Self {
+    /// It has no participants if nobody need be told.
+    pub fn settling(mut participants: Participants, verdict: &Verdict) -> Self {
         participants.retain(|participant| verdict.is_ok() || participant.has_id);
         let kept = participants.iter().any(|participant| participant.has_id);
         Self { participants, phase: Phase::Settling(kept.then(|| verdict.clone().into())) }

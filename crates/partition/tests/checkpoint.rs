@@ -41,7 +41,7 @@ fn row_key(key: u8) -> RowKey {
 }
 
 fn write(sequence: u64, key: u8, change: Change, id: IdShare) -> Command {
-    let attempt = Attempt { home: ID, term: 1, sequence };
+    let attempt = Attempt { home: ID, term: 1, session: kore_partition::SessionId::HOME, sequence };
     let (head, key) = (Head { id: Some(id), read_limit: None }, row_key(key));
     let share = Share::new(head, &[(0, Part::Write((&key).into(), (&change).into()))]);
     Command::Decide(Decide {

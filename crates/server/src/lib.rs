@@ -21,6 +21,7 @@ mod clock;
 mod door;
 mod error;
 mod founding;
+mod hot_homes;
 mod identity;
 mod joining;
 mod kafka_door;

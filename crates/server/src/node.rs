@@ -13,6 +13,7 @@ use tokio::sync::{oneshot, watch};
 use crate::api::ReplyTo;
 use crate::archive::Archive;
 use crate::bells::Bells;
+use crate::hot_homes::HotHomes;
 use crate::peer::{Fence, Witnesses};
 use crate::security::Security;
 use crate::threads::{Charge, Gauges, Inbox, Offer};
@@ -32,6 +33,7 @@ pub struct Node {
     /// By partition: its worker, or one that will pass on what is for it.
     workers: Box<[AtomicU16]>,
     pub view: View,
+    pub hot_homes: HotHomes,
     pub security: Arc<Security>,
     pub events: EventStore,
     pub archive: Archive,
@@ -67,6 +69,7 @@ impl Node {
             inboxes: inboxes.collect::<io::Result<Vec<_>>>()?.leak(),
             bells: Arc::new(Bells::new(map.settings.partitions)),
             view: View::new(map),
+            hot_homes: HotHomes::default(),
             security,
             events,
             archive: Archive::new(),

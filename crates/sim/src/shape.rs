@@ -23,6 +23,7 @@ pub struct Shape {
     pub slice_bytes: usize,
     pub scrubs_log: bool,
     pub jobs_per_turn: usize,
+    pub hot_batches_per_second: u32,
     /// Whether workers do the urgent part of a turn first, as the server's do.
     pub hurries: bool,
     /// Whether partitions keep going from shard to shard.
@@ -54,6 +55,7 @@ impl Shape {
             slice_bytes: 256 << 10,
             scrubs_log: false,
             jobs_per_turn: 128,
+            hot_batches_per_second: u32::MAX,
             hurries: false,
             is_restless: false,
             wrong_clock: false,
@@ -89,6 +91,7 @@ impl Shape {
             // It takes two sound clocks to outvote a wrong one.
             wrong_clock: nodes >= 3 && chance.percent(30),
             jobs_per_turn: chance.pick(&[1, 2, 128, 128]),
+            hot_batches_per_second: chance.pick(&[1, 1, 20, u32::MAX]),
             is_restless: chance.percent(40),
             hurries: chance.percent(75),
             ..Self::plain(nodes, settings.partitions)

@@ -147,11 +147,19 @@ impl Traffic {
     }
 
     /// Past any library's judgement, to every host that believes it leads: paused and cut-off
-    /// ones above all.
+    /// ones above all. A batch also goes to those that lead one of its participants.
     fn send_to_claimants(&mut self, id: OperationId, world: &mut World) {
         if let Ok(partition) = world.cluster.map().catalog.route(&world.history[id]) {
             for host in world.cluster.leaders(partition.into()) {
                 world.send_copy(host, id, self.chance.millis(20..3000));
+            }
+        }
+        let Request::Batch(batch) = &world.history[id] else { return };
+        let catalog = &world.cluster.map().catalog;
+        let participants: Vec<_> = batch.keys().map(|key| catalog.partition_of_row(key)).collect();
+        if let Some(coordinator) = self.chance.pick_if_any(&participants) {
+            for host in world.cluster.leaders(coordinator.into()) {
+                world.send_remote_copy(host, id, coordinator, self.chance.millis(20..3000));
             }
         }
     }

@@ -3,7 +3,9 @@
 
 use std::time::Duration;
 
-use kore_model::{Invalid, Offset, Request, RequestId, Response, StreamPartition, limits};
+use kore_model::{
+    Invalid, Offset, PartitionId, Request, RequestId, Response, StreamPartition, limits,
+};
 
 use crate::field::{required, short_millis};
 use crate::pb::{self, answer, call};
@@ -17,6 +19,8 @@ pub struct Options {
     pub timeout: Duration,
     /// Refuse rather than forward.
     pub direct: bool,
+    /// For a direct batch: the partition whose leader is to coordinate it, if not its home.
+    pub coordinator: Option<PartitionId>,
 }
 
 /// A client shares the request with its call, so as to keep it for a retry.
@@ -44,19 +48,23 @@ pub struct Answer {
 }
 
 impl From<Options> for pb::Options {
-    fn from(Options { timeout, direct }: Options) -> Self {
-        Self { timeout_ms: short_millis(timeout).max(1), direct }
+    fn from(Options { timeout, direct, coordinator }: Options) -> Self {
+        Self {
+            timeout_ms: short_millis(timeout).max(1),
+            direct,
+            coordinator: coordinator.map(|it| it.0),
+        }
     }
 }
 
 impl From<Option<pb::Options>> for Options {
     fn from(options: Option<pb::Options>) -> Self {
-        let pb::Options { timeout_ms, direct } = options.unwrap_or_default();
+        let pb::Options { timeout_ms, direct, coordinator } = options.unwrap_or_default();
         let timeout = match timeout_ms {
             0 => DEFAULT_TIMEOUT,
             _ => Duration::from_millis(timeout_ms.into()).min(limits::TIMEOUT),
         };
-        Self { timeout, direct }
+        Self { timeout, direct, coordinator: coordinator.map(PartitionId) }
     }
 }
 

@@ -9,7 +9,7 @@ use std::io;
 use std::marker::PhantomData;
 
 use bytes::{Buf, BufMut, BytesMut};
-use kore_model::Request;
+use kore_model::{PartitionId, Request};
 use prost::Message;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -47,7 +47,16 @@ pub fn put_answer(answer: Answer, out: &mut Vec<u8>) {
 }
 
 pub fn put_news(leaders: Vec<Leadership>, out: &mut Vec<u8>) {
-    let news = pb::News { leaders: leaders.into_iter().map(Into::into).collect() };
+    let leaders = leaders.into_iter().map(Into::into).collect();
+    put_any_news(pb::News { leaders, ..Default::default() }, out);
+}
+
+pub fn put_hot(partitions: Vec<PartitionId>, out: &mut Vec<u8>) {
+    let hot_partitions = partitions.into_iter().map(|partition| partition.0).collect();
+    put_any_news(pb::News { hot_partitions, ..Default::default() }, out);
+}
+
+fn put_any_news(news: pb::News, out: &mut Vec<u8>) {
     let response = Some(pb::answer::Response::News(news));
     put_message(&pb::Answer { response, ..Default::default() }, out);
 }

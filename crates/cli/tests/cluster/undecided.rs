@@ -36,7 +36,9 @@ impl Stuck {
             kore.settle().await;
             kore.drain().await;
             let (stuck, mut leader) = (Self::plan(kore, round), kore.plain(0).await);
-            let options = Some(kore_wire::Options { timeout: PATIENCE, direct: true }.into());
+            let options = Some(
+                kore_wire::Options { timeout: PATIENCE, direct: true, coordinator: None }.into(),
+            );
             let request = pb::BatchRequest { batch: Some(stuck.batch.clone().into()), options };
             set_followers(&mut kore.nodes, Cluster::freeze);
             let answer = tokio::time::timeout(BRIEFLY, leader.batch(request)).await;

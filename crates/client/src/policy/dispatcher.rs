@@ -18,6 +18,7 @@ use rand::{Rng, SeedableRng};
 
 use super::backoff::Budget;
 use super::errand::{Errand, Stage};
+use super::hot_homes::HotHomes;
 use super::router::Router;
 use super::shedding::Shedding;
 use super::surveys::Surveys;
@@ -43,6 +44,7 @@ pub struct Dispatcher<W> {
     calls: BTreeMap<u64, Box<Pending<W>>>,
     last_number: u64,
     router: Router,
+    hot_homes: HotHomes,
     surveys: Surveys,
     budget: Budget,
     shedding: Shedding,
@@ -67,6 +69,7 @@ impl<W> Dispatcher<W> {
             calls: BTreeMap::new(),
             last_number: 0,
             router: Router::new(map),
+            hot_homes: HotHomes::default(),
             surveys: Surveys::default(),
             budget: Budget::full(),
             shedding: Shedding::default(),
@@ -96,6 +99,7 @@ impl<W> Dispatcher<W> {
                 self.described(now, node, description, effects);
             }
             Input::News { node, leaders } => self.take_news(now, node, leaders),
+            Input::Hot(partitions) => self.hot_homes.learn(now, partitions),
             Input::Broken(node) => {
                 self.surveys.note_break(now, node);
                 self.lose(now, node, INTERRUPTED, effects);
@@ -225,10 +229,13 @@ impl<W> Dispatcher<W> {
         if self.router.hear(now, node) {
             self.review_by(now);
         }
-        if let Response::Refused(Refusal::NotLeader { partition, leader }) = response {
+        let mut call = self.calls.remove(&number);
+        if let Some(call) = call.as_mut().filter(|call| call.errand.is_sent_home(&response)) {
+            call.errand.must_go_home = true;
+        } else if let Response::Refused(Refusal::NotLeader { partition, leader }) = response {
             self.redirect(node, partition.map_or(GroupId::Control, Into::into), leader);
         }
-        if let Some(call) = self.calls.remove(&number) {
+        if let Some(call) = call {
             self.settle(now, call, response, effects);
         }
     }
@@ -371,8 +378,11 @@ impl<W> Dispatcher<W> {
         if call.errand.is_content_with(self.map()) {
             response = call.errand.refreshed(now, self.router.map(), &mut self.rng);
         }
+        // A remote coordinator refuses a batch for the sake of its home.
+        let home =
+            || call.errand.coordinator.and_then(|_| call.errand.group(&self.map().catalog).ok());
         if let Stage::Sent { node, group, .. } = sent
-            && let Some((kind, partition)) = call.errand.kind(node, group)
+            && let Some((kind, partition)) = call.errand.kind(node, home().unwrap_or(group))
         {
             match response {
                 Some(Response::Refused(Refusal::Busy { .. })) => {
@@ -415,6 +425,11 @@ impl<W> Dispatcher<W> {
             errand.stage = Stage::Refreshing(now);
             return self.seek_map(now);
         };
+        errand.coordinator =
+            errand.batch_for_remote().zip(group.partition()).and_then(|(batch, home)| {
+                self.hot_homes.coordinator(now, home, batch, &self.router.map().catalog)
+            });
+        let group = errand.coordinator.map_or(group, Into::into);
         let Some(node) = self.locate(group) else {
             errand.is_displaced = true;
             return self.surveys.next_round();

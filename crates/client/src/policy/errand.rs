@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kore_control::{Amendment, ClusterMap, GroupId, Proposal};
 use kore_model::{
-    Catalog, Doubt, Instant, Invalid, NodeId, PartitionId, Refusal, Request, Response,
+    Batch, Catalog, Doubt, Instant, Invalid, NodeId, PartitionId, Refusal, Request, Response,
 };
 use kore_wire::Options;
 use rand::Rng;
@@ -31,6 +31,10 @@ pub struct Errand {
     /// It has been without a leader. Such a backlog is finite, so it may wait out a new leader that
     /// is busy with the rest of it, and leave the budget to the calls that come after.
     pub is_displaced: bool,
+    /// The partition that its latest copy went to instead of its home, if any.
+    pub coordinator: Option<PartitionId>,
+    /// A remote coordinator has said that only its home can take it.
+    pub must_go_home: bool,
     made: Instant,
     /// Its place in a backlog: it is not sent again any sooner.
     staggered: Option<Instant>,
@@ -71,6 +75,8 @@ impl Errand {
             deadline: now + timeout,
             attempts: 0,
             is_displaced: false,
+            coordinator: None,
+            must_go_home: false,
             made: now,
             staggered: None,
             last_retry: now + (timeout - timeout / 8),
@@ -101,6 +107,21 @@ impl Errand {
     /// Whether it has learned that no newer map than this one is needed.
     pub fn is_content_with(&self, map: &ClusterMap) -> bool {
         matches!(self.latest, Latest::Version(latest) if map.version >= latest)
+    }
+
+    /// Its batch, if the next copy may go to a remote coordinator.
+    pub fn batch_for_remote(&self) -> Option<&Batch> {
+        let Task::Request(request) = &self.task else { return None };
+        let Request::Batch(batch) = &**request else { return None };
+        (!self.must_go_home && !self.is_asking()).then_some(batch)
+    }
+
+    /// Whether this is a remote coordinator's word that the batch must go to its home.
+    pub fn is_sent_home(&self, response: &Response) -> bool {
+        let Response::Refused(Refusal::NotLeader { partition, .. }) = *response else {
+            return false;
+        };
+        self.coordinator.is_some() && partition != self.coordinator
     }
 
     fn is_asking(&self) -> bool {
@@ -134,7 +155,7 @@ impl Errand {
         self.stage = Stage::Sent { node, group, at: now };
         self.attempts += 1;
         let left = self.deadline - now;
-        Options { timeout: left - left / 10, direct: true }
+        Options { timeout: left - left / 10, direct: true, coordinator: self.coordinator }
     }
 
     /// Takes the answer to the copy in flight. Returns the call's response if it is over.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::Proposal;
-use kore_model::{NodeId, Refusal, Request, Response, Timestamp};
+use kore_model::{NodeId, PartitionId, Refusal, Request, Response, Timestamp};
 use kore_wire::{Amend, Call, Description, Leadership};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +36,8 @@ pub enum Input<W> {
     Described { node: NodeId, description: Description },
     /// Elections that the node has lately heard of. Nobody asked.
     News { node: NodeId, leaders: Vec<Leadership> },
+    /// Partitions that a node says are hot.
+    Hot(Vec<PartitionId>),
     /// The connection failed. What was sent on it may have arrived.
     Broken(NodeId),
     /// The connection was never made, so nothing sent on it arrived.

@@ -13,6 +13,7 @@ mod backoff;
 mod dispatcher;
 mod errand;
 mod holdings;
+mod hot_homes;
 mod io;
 mod router;
 mod shedding;

@@ -72,6 +72,9 @@ fn translate(answer: pb::Answer) -> Result<Report, kore_model::Invalid> {
         Some(pb::answer::Response::Description(description)) => {
             Report::Described(maps::share((*description).try_into()?))
         }
+        Some(pb::answer::Response::News(news)) if news.leaders.is_empty() => {
+            Report::Hot(news.hot_partitions.into_iter().map(kore_model::PartitionId).collect())
+        }
         Some(pb::answer::Response::News(news)) => {
             Report::News(news.leaders.into_iter().map(Into::into).collect())
         }

@@ -27,6 +27,7 @@ pub enum Report {
     },
     Described(Description),
     News(Vec<Leadership>),
+    Hot(Vec<kore_model::PartitionId>),
     /// What was sent may have arrived.
     Broken,
     /// Nothing was sent.

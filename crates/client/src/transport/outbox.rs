@@ -143,7 +143,7 @@ mod tests {
     fn call(number: u64) -> Call<Arc<Request>> {
         let size = if number.is_multiple_of(7) { 1 << 20 } else { 100 };
         let batch = Batch::new().put(kore_model::Key::new("t", "k"), vec![number as u8; size]);
-        let options = Options { timeout: Duration::from_secs(1), direct: true };
+        let options = Options { timeout: Duration::from_secs(1), direct: true, coordinator: None };
         Call { number, options, request: Arc::new(Request::Batch(batch)) }
     }
 

@@ -102,7 +102,11 @@ impl Lab {
     /// Every node must get an answer from every partition, by forwarding if it does not lead.
     pub async fn expect_forwarding(&self) -> Result<()> {
         let clients = &self.load.clients;
-        let options = kore_wire::Options { timeout: Duration::from_secs(2), direct: false };
+        let options = kore_wire::Options {
+            timeout: Duration::from_secs(2),
+            direct: false,
+            coordinator: None,
+        };
         let ask = async |(node, partition): (&Node, u32)| {
             let what = format!("{} reaches partition {partition}", node.address);
             let (stream, partition) = (&clients.names.payments, StreamPartition(partition));

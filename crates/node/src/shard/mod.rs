@@ -2,6 +2,7 @@
 
 mod ceding;
 mod entry;
+mod heat;
 mod host;
 mod hosts;
 mod ledger;

@@ -10,12 +10,13 @@ use kore_model::{Instant, Invalid, NodeId, PartitionId, Refusal, Response};
 use kore_partition::{Collection, Command, IdLifetime, Output, Partition, Stamp};
 
 use super::entry::Drafts;
+use super::heat::HeatGauge;
 use super::reads::{Read, Reads};
 use super::routes::Routes;
-use crate::Caller;
 use crate::envelope::{Body, Letter};
 use crate::job::Work;
 use crate::turn::{Metronome, Turn};
+use crate::{Caller, Effect};
 
 /// How late an expiry may be. Each sweep that finds something to do costs a command.
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
@@ -31,6 +32,7 @@ pub(super) struct Tenure {
     actions: Vec<Action<Asker>>,
     sweeps: Metronome,
     reports: Metronome,
+    heat: HeatGauge,
 }
 
 /// Who waits for a batch, and what they asked for.
@@ -46,7 +48,7 @@ impl Tenure {
         let leader = Leader::new(term, &mut Context { now, partition, actions: &mut actions });
         let sweeps = Metronome::staggered(partition.id(), now, SWEEP_PERIOD);
         let (drafts, reads, reports) = Default::default();
-        Self { term, drafts, reads, leader, actions, sweeps, reports }
+        Self { term, drafts, reads, leader, actions, sweeps, reports, heat: HeatGauge::default() }
     }
 
     pub fn submit(
@@ -117,6 +119,9 @@ impl Tenure {
         let now = turn.now.instant;
         self.leader.tick(&mut Context { now, partition, actions: &mut self.actions });
         self.reads.refuse(now, &Refusal::Unavailable { partition: Some(partition.id()) }, turn);
+        if self.heat.is_due(now, turn.node.config.hot_batches_per_second) {
+            turn.effects.push(Effect::Hot(partition.id()));
+        }
         if self.sweeps.is_due(now, SWEEP_PERIOD) {
             let expire = partition.has_expired(stamp(turn).earliest).then_some(Command::Expire);
             let dropped = partition.collections().filter(|it| is_dropped(*it, &turn.node.map));
@@ -150,6 +155,10 @@ impl Tenure {
     /// Does what the leader has asked for since the last call.
     pub fn carry_out(&mut self, from: PartitionId, routes: &mut Routes, turn: &mut Turn) {
         for action in self.actions.drain(..) {
+            if matches!(&action, Action::Propose(Command::Decide(it)) if !it.participants.is_empty())
+            {
+                self.heat.count();
+            }
             carry_out(action, from, &mut self.drafts, routes, turn);
         }
     }

@@ -36,7 +36,7 @@ impl Api {
         &self,
         owner: &Principal,
         request: &mut Request,
-        Options { timeout, direct }: Options,
+        Options { timeout, direct, .. }: Options,
         minted: &mut Option<RequestId>,
         charge: Charge,
     ) -> Result<Response, Refusal> {
@@ -96,7 +96,7 @@ impl Api {
     }
 
     async fn ask_coordinator(&self, mut call: GroupCall, from: Option<SocketAddr>) -> Reply {
-        let Options { timeout, direct } = call.options;
+        let Options { timeout, direct, .. } = call.options;
         let mut streams = BTreeSet::new();
         match &mut call.request {
             GroupRequest::Heartbeat(beat) => {
@@ -131,7 +131,7 @@ impl Api {
         list
     }
 
-    async fn all_groups(&self, Options { timeout, direct }: Options) -> GroupList {
+    async fn all_groups(&self, Options { timeout, direct, .. }: Options) -> GroupList {
         if !direct {
             return self.forwarder().with_timeout(timeout).list_groups().await;
         }
@@ -168,7 +168,7 @@ impl Api {
     }
 
     async fn propose(&self, amend: Amend, charge: Charge) -> Response {
-        let Amend { mut proposal, options: Options { timeout, direct } } = amend;
+        let Amend { mut proposal, options: Options { timeout, direct, .. } } = amend;
         let deadline = clock::instant() + timeout;
         if proposal.token == 0 {
             proposal.token = rand::random_range(1..=u64::MAX);

@@ -104,7 +104,7 @@ impl Api {
     async fn end_of(&self, lane: Lane) -> Option<(Lane, Offset)> {
         let mut request =
             Request::EndOffset { stream: lane.stream.clone(), partition: lane.partition };
-        let options = Options { timeout: STEP_TIMEOUT, direct: false };
+        let options = Options { timeout: STEP_TIMEOUT, direct: false, coordinator: None };
         match self
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, Charge::of(0))
             .await

@@ -99,6 +99,7 @@ impl Api {
             match Job::new(&self.node.view.glance(), &call.request) {
                 Ok(job) => {
                     hot_keys::observe(&call.request);
+                    let job = job.coordinated_by(call.options.coordinator);
                     return Ok(Route::Worker { job, deadline: now + call.options.timeout });
                 }
                 Err(invalid) if may_be_new_name(&invalid) => {}

@@ -51,6 +51,7 @@ fn config(id: u32) -> Config {
         log_bytes: 1,
         slice_bytes: 1,
         jobs_per_turn: 1,
+        hot_batches_per_second: 1,
         transfer_bytes_per_second: 1,
     }
 }

@@ -233,6 +233,7 @@ impl Driver {
                 metrics::local(|it| it.elections_won.add((leader == Some(node.id)).into()));
                 node.view.set_leader(Leadership { group, leader, term });
             }
+            Effect::Hot(partition) => node.hot_homes.announce(partition),
             Effect::Repaired => self.disks.chunks.forget_damage(),
         }
     }

@@ -95,6 +95,7 @@ pub enum Sight {
         next_offsets: BTreeMap<StreamId, Offset>,
     },
     Mapped(Arc<ClusterMap>),
+    Hot(PartitionId),
     Flushing(HostId),
     ClockSetBack(Duration),
     Elected(HostId),

@@ -186,6 +186,7 @@ impl Cluster {
             log_bytes: self.shape.log_bytes,
             slice_bytes: self.shape.slice_bytes,
             jobs_per_turn: self.shape.jobs_per_turn,
+            hot_batches_per_second: self.shape.hot_batches_per_second,
             transfer_bytes_per_second: self.chance.pick(&[100 << 10, 100 << 20]),
         };
         // While most clocks are wrong, a stop that no uptime has measured does not count as time.
@@ -342,6 +343,7 @@ impl Cluster {
                 | Effect::Truncate { partition, next_offsets } => {
                     self.sights.push_back(Sight::Resumed { host, partition, next_offsets });
                 }
+                Effect::Hot(partition) => self.sights.push_back(Sight::Hot(partition)),
                 Effect::Clocks(status) => process.clocks = status,
                 Effect::Time { now: time, .. } => {
                     let (now, beats) = (self.now(), self[host].beats);

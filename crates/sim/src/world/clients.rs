@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use kore_client::policy::{Dispatcher, Effect, Input, Task};
 use kore_control::{ClusterMap, Proposal};
-use kore_model::{Instant, NodeId, Response};
+use kore_model::{Instant, NodeId, PartitionId, Response};
 use kore_node::{Incarnation, Job};
+use kore_wire::Options;
 use tracing::debug;
 
 use super::groups::GroupDue;
@@ -81,7 +82,7 @@ pub(super) enum Due {
 }
 
 pub(super) enum Question {
-    Call { number: u64, operation: OperationId, timeout: Duration },
+    Call { number: u64, operation: OperationId, options: Options },
     Amend { number: u64, proposal: Proposal, timeout: Duration },
     Survey { known_version: u64 },
 }
@@ -172,6 +173,18 @@ impl World {
         }
     }
 
+    /// Most clients hear of it, as if with their next answers.
+    pub(super) fn announce_hot(&mut self, partition: PartitionId) {
+        for client in 0..self.clients.all.len() {
+            if self.chance.percent(70) {
+                let delay = self.chance.millis(1..50);
+                self.clients
+                    .agenda
+                    .after(delay, Due::Submit(client, Input::Hot(vec![partition]).into()));
+            }
+        }
+    }
+
     /// The host's process has ended.
     pub(super) fn lose_connections(&mut self, host: HostId) {
         let mut routes = Vec::new();
@@ -207,8 +220,8 @@ impl World {
                 let mut sent = calls.filter_map(|open| open.operation);
                 let operation = sent.find(|&id| self.history[id] == *call.request);
                 let operation = operation.expect("a client sends only what it was given");
-                let (number, timeout) = (call.number, call.options.timeout);
-                self.send(client, node, Question::Call { number, operation, timeout });
+                let (number, options) = (call.number, call.options);
+                self.send(client, node, Question::Call { number, operation, options });
             }
             Effect::Amend { node, number, amend } => {
                 let (proposal, timeout) = (amend.proposal, amend.options.timeout);
@@ -298,8 +311,8 @@ impl World {
             return;
         };
         match question {
-            Question::Call { number, operation, timeout } => {
-                self.admit(host, operation, timeout, Some(ReturnPath(route, number)));
+            Question::Call { number, operation, options: Options { timeout, coordinator, .. } } => {
+                self.admit(host, operation, coordinator, timeout, Some(ReturnPath(route, number)));
             }
             Question::Amend { number, proposal, timeout } => {
                 let caller = self.cluster.submit(host, Job::amend(proposal), timeout);

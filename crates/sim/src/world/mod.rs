@@ -186,7 +186,19 @@ impl World {
     /// Like [`Self::ask`], but only the history hears the answer.
     pub fn send_copy(&mut self, host: HostId, operation: OperationId, timeout: Duration) {
         self.history.called(operation);
-        self.admit(host, operation, timeout, None);
+        self.admit(host, operation, None, timeout, None);
+    }
+
+    /// The same, for the host to coordinate as its leader of another partition than the batch's home.
+    pub fn send_remote_copy(
+        &mut self,
+        host: HostId,
+        operation: OperationId,
+        coordinator: PartitionId,
+        timeout: Duration,
+    ) {
+        self.history.called(operation);
+        self.admit(host, operation, Some(coordinator), timeout, None);
     }
 
     pub fn amend(&mut self, change: Amendment, timeout: Duration) -> Judgement<Response> {
@@ -236,6 +248,7 @@ impl World {
         &mut self,
         host: HostId,
         id: OperationId,
+        coordinator: Option<PartitionId>,
         timeout: Duration,
         path: Option<ReturnPath>,
     ) {
@@ -243,6 +256,7 @@ impl World {
         debug!("{id} reaches {host}");
         match Job::new(&process.map, &self.history[id]) {
             Ok(job) => {
+                let job = job.coordinated_by(coordinator);
                 let copy = Some(self.history.arrived(id, self.now()));
                 let caller = self.cluster.submit(host, job, timeout);
                 self.jobs.insert(caller, OpenJob { copy, reply_to: path, ..OpenJob::at(host) });
@@ -304,6 +318,7 @@ impl World {
             Sight::ClockSetBack(by) => {
                 self.history.slowest_clock = by.max(self.history.slowest_clock)
             }
+            Sight::Hot(partition) => self.announce_hot(partition),
             Sight::Flushing(host) => self.news.push(News::Flushing(host)),
             Sight::Elected(host) => self.news.push(News::Elected(host)),
             Sight::Stopped(host) => {

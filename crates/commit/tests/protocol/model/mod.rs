@@ -26,6 +26,8 @@ struct Scenario {
     batches: Vec<Batch>,
     /// The copies that are sent at the start: which batch, and to what home.
     sends: Vec<(usize, PartitionId)>,
+    /// For each batch, the leader that coordinates it in place of its home's, if any.
+    coordinators: Vec<Option<PartitionId>>,
     /// The batches keep to this many, from the first.
     partitions: usize,
     faults: u8,
@@ -50,7 +52,14 @@ impl Scenario {
 
         self.batches
             .push(Batch { home: Some(PartitionId(home)), ..batch.with_id(RequestId::Minted(id)) });
+        self.coordinators.push(None);
         self.copy_to(home)
+    }
+
+    /// Has the last batch, and its retries, coordinated by another partition's leader.
+    fn via(mut self, coordinator: u32) -> Self {
+        *self.coordinators.last_mut().expect("a batch is sent") = Some(PartitionId(coordinator));
+        self
     }
 
     /// Sends the last batch to one more home.

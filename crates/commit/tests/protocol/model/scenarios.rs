@@ -85,3 +85,35 @@ fn three_batches_in_a_ring() {
         .send(2, 2, "read c@2, put c@2 third, put a@0 third")
         .check();
 }
+
+#[test]
+fn one_batch_with_a_remote_coordinator() {
+    Scenario::new(2, 2).send(0, 0, "add balance@1 1, emit credited@0").via(1).check();
+}
+
+#[test]
+fn a_remote_coordinator_after_an_election_at_home() {
+    Scenario::new(2, 1)
+        .after_an_election()
+        .send(0, 0, "if order@1 absent, put order@1 paid, emit paid@0")
+        .via(1)
+        .check();
+}
+
+#[test]
+fn a_remote_coordinator_with_the_id_on_a_third_partition() {
+    Scenario::new(3, 1)
+        .send(0, 2, "if order@1 absent, put order@1 paid, emit paid@0")
+        .via(1)
+        .check();
+}
+
+#[test]
+fn a_remote_coordinator_and_a_rival_with_an_intent_at_its_home() {
+    Scenario::new(2, 0)
+        .send(0, 0, "if bob@1 absent, put ann@0 off")
+        .send(0, 0, "if ann@0 absent, put bob@1 off")
+        .via(1)
+        .send(1, 1, "if bob@1 absent, put ann@0 on")
+        .check();
+}

@@ -129,7 +129,8 @@ impl World {
         self.callers[batch].unanswered += 1;
         self.callers[batch].unrefused += 1;
         let plan = scenario.plan(batch, home);
-        self.cluster.submit(Seat::Leader(home), batch, plan, timeout.unwrap_or(TIMEOUT));
+        let coordinator = scenario.coordinators[batch].unwrap_or(home);
+        self.cluster.submit(Seat::Leader(coordinator), batch, plan, timeout.unwrap_or(TIMEOUT));
         self.listen();
     }
 

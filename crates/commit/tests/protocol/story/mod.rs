@@ -62,7 +62,7 @@ impl Story {
 
     fn step(&mut self, step: &Step) -> Result<()> {
         match step {
-            Step::Send { name, to, parts, id, chosen, keep, timeout } => {
+            Step::Send { name, to, parts, id, chosen, keep, timeout, via } => {
                 let id = match (chosen, self.batches.get(name)) {
                     (Some(name), _) => {
                         let keep = keep.ok_or("a chosen ID needs `keep`")?.into();
@@ -72,10 +72,10 @@ impl Story {
                     (None, None) => self.mint(id.unwrap_or(*to).partition()),
                 };
                 self.batches.insert(name.clone(), notation::batch(parts)?.with_id(id));
-                self.submit(name, *to, timeout.map_or(TIMEOUT, Into::into))?;
+                self.submit(name, *to, *via, timeout.map_or(TIMEOUT, Into::into))?;
             }
-            Step::Retry { name, to, timeout } => {
-                self.submit(name, *to, timeout.map_or(TIMEOUT, Into::into))?;
+            Step::Retry { name, to, timeout, via } => {
+                self.submit(name, *to, *via, timeout.map_or(TIMEOUT, Into::into))?;
             }
             Step::Get(words) => words.iter().try_for_each(|word| self.read(word))?,
             Step::Deliver { pattern, to } => {
@@ -123,13 +123,13 @@ impl Story {
         RequestId::Minted(MintedId::new(self.cluster.time(), partition, self.batches.len() as u64))
     }
 
-    fn submit(&mut self, name: &str, to: Who, timeout: Duration) -> Result<()> {
+    fn submit(&mut self, name: &str, to: Who, via: Option<Who>, timeout: Duration) -> Result<()> {
         let batch = self.batches.get(name).ok_or("no such batch")?;
         let batch = Batch { home: Some(to.partition()), ..batch.clone() };
         let plan = Plan::new(&notation::CATALOG, &batch)?;
         let copies = self.callers.iter().filter(|it| it.trim_end_matches('\'') == name).count();
         let caller = self.caller(format!("{name}{}", "'".repeat(copies)));
-        self.cluster.submit(to.0, caller, plan, timeout);
+        self.cluster.submit(via.unwrap_or(to).0, caller, plan, timeout);
         Ok(())
     }
 

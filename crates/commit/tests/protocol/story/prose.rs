@@ -4,7 +4,7 @@ use std::fmt;
 
 use kore_commit::Message;
 use kore_model::{Found, Receipt, Refusal, Rejection, Response, Row, Written};
-use kore_partition::{Ack, Command, Decision, Vote};
+use kore_partition::{Ack, Command, Decision, Ruling, Vote};
 
 use crate::cluster::{Cluster, Letter, partitions};
 
@@ -16,6 +16,7 @@ impl Letter {
 
 impl fmt::Display for Letter {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "p{} → p{} ", self.from, self.to)?;
         let (what, attempt) = match &self.message {
             Message::Prepare { attempt, .. } => ("prepare", attempt),
             Message::Vote { attempt, vote: Vote::Yes { .. } } => ("vote yes", attempt),
@@ -26,8 +27,17 @@ impl fmt::Display for Letter {
             Message::Ack { attempt, ack: Ack::Placed(_) } => ("ack placed", attempt),
             Message::Ack { attempt, ack: Ack::Settled } => ("ack settled", attempt),
             Message::Inquire { attempt, .. } => ("inquire", attempt),
+            Message::Decide { decide, .. } => ("decide", &decide.attempt),
+            Message::Decided { attempt, ruling: Ruling::Conflict, .. } => {
+                ("result conflict", attempt)
+            }
+            Message::Decided { attempt, .. } => ("result", attempt),
+            Message::Reopen { attempt } => ("reopen", attempt),
+            Message::Open { .. } => return f.write_str("open session"),
+            Message::Opened { .. } => return f.write_str("session opened"),
+            Message::Delivered(attempts) => return write!(f, "delivered {}", list(attempts)),
         };
-        write!(f, "p{} → p{} {what} {attempt}", self.from, self.to)
+        write!(f, "{what} {attempt}")
     }
 }
 

@@ -29,6 +29,9 @@ pub enum Step {
         keep: Option<Duration>,
         #[arg(key)]
         timeout: Option<Duration>,
+        /// The leader that is to coordinate it instead.
+        #[arg(key)]
+        via: Option<Who>,
     },
     /// Sends another copy. Its reply is printed with a prime: `r1'`.
     Retry {
@@ -36,6 +39,8 @@ pub enum Step {
         to: Who,
         #[arg(key)]
         timeout: Option<Duration>,
+        #[arg(key)]
+        via: Option<Who>,
     },
     /// Reads keys, or with `end@1` the stream's end offset. One that waits is answered later.
     Get(Vec<String>),

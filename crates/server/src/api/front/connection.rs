@@ -39,6 +39,8 @@ pub struct Connection {
     unanswered: usize,
     /// How many of the node's elections it need not be told of.
     told: u64,
+    /// The same for announcements of hot partitions.
+    told_hot: u64,
     /// The start of a message.
     partial: Vec<u8>,
     unsent: Bytes,
@@ -80,6 +82,7 @@ impl Connection {
             is_writable: true,
             unanswered: 0,
             told,
+            told_hot: 0,
             partial: Vec::new(),
             unsent: Bytes::new(),
             dues: AnswerQueue::new(memory.responses.claim(&evictor)),
@@ -187,6 +190,10 @@ impl Connection {
         {
             if let Some(leaders) = api.node.view.news(&mut self.told) {
                 framed::put_news(leaders, buffer);
+            }
+            let hot = api.node.hot_homes.news(&mut self.told_hot);
+            if !hot.is_empty() {
+                framed::put_hot(hot, buffer);
             }
             match due {
                 Due::Answer(answer) => framed::put_answer(answer, buffer),

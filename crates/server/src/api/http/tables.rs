@@ -114,7 +114,8 @@ async fn call(
 ) -> Result<Answer, HttpError> {
     let room = api.make_room(Charge::of(size)).inspect_err(crate::metrics::refused)?;
     let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT);
-    let call = Call { number: 0, options: Options { timeout, direct: false }, request };
+    let call =
+        Call { number: 0, options: Options { timeout, direct: false, coordinator: None }, request };
     Ok(api.call(principal, call, room).await)
 }
 

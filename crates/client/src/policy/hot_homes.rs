@@ -1,0 +1,63 @@
+//! The partitions that have said that they are hot, and whose batches therefore go to a remote
+//! coordinator. Either way a batch has the same outcome, so a wrong belief costs only time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kore_model::{Batch, Catalog, Instant, PartitionId};
+
+/// After this long, one batch goes straight home, and its answer says whether that is still hot.
+const RENEW_AFTER: Duration = Duration::from_secs(5);
+/// The others go on as they were for this long, which outlasts a failover of that home.
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Default)]
+pub struct HotHomes(BTreeMap<PartitionId, Hint>);
+
+#[derive(Clone, Copy, Debug)]
+struct Hint {
+    until: Instant,
+    is_renewing: bool,
+}
+
+impl HotHomes {
+    pub fn learn(&mut self, now: Instant, partitions: Vec<PartitionId>) {
+        let hint = Hint { until: now + RENEW_AFTER, is_renewing: false };
+        self.0.extend(partitions.into_iter().map(|partition| (partition, hint)));
+    }
+
+    /// The partition whose leader should coordinate the batch, if that is not its home.
+    pub fn coordinator(
+        &mut self,
+        now: Instant,
+        home: PartitionId,
+        batch: &Batch,
+        catalog: &Catalog,
+    ) -> Option<PartitionId> {
+        let hint = *self.0.get(&home)?;
+        // A remote coordinator would send these home.
+        if !batch.reads.is_empty() || has_events_away(batch, home, catalog) {
+            return None;
+        }
+        // A participant's leader saves the round trip to itself. The same batch always goes to the
+        // same one, so that a retry joins its first try.
+        let mut participants = batch.keys().map(|key| catalog.partition_of_row(key));
+        let coordinator = participants.find(|partition| !self.0.contains_key(partition))?;
+        if now < hint.until {
+            return Some(coordinator);
+        }
+        if hint.is_renewing {
+            self.0.remove(&home);
+        } else {
+            self.0.insert(home, Hint { until: now + RENEWAL_TIMEOUT, is_renewing: true });
+        }
+        None
+    }
+}
+
+fn has_events_away(batch: &Batch, home: PartitionId, catalog: &Catalog) -> bool {
+    batch.events.iter().any(|append| {
+        let stream = catalog.stream(&append.stream).ok();
+        stream.and_then(|it| catalog.locate(it, it.partition_of(append)).ok()) != Some(home)
+    })
+}

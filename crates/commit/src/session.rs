@@ -1,0 +1,157 @@
+//! A remote coordinator's session with one home.
+//!
+//! - A session belongs to one term of the home and one term of the coordinator's partition.
+//! - Each Decide is sent once. If its result does not come, the attempt is in doubt, and only home may
+//!   abort it.
+//! - Only as many batches run as home's window allows. The rest wait here, before any Prepare, so
+//!   a home that is overloaded costs its participants nothing.
+
+use std::collections::VecDeque;
+use std::mem::take;
+use std::time::Duration;
+
+use kore_model::{Instant, PartitionId, Refusal, Response};
+use kore_partition::{Attempt, Decide, SessionId, rare};
+
+use crate::coordinator::{BUSY, Submission};
+use crate::{Action, Context, Message};
+
+/// While batches wait for a home that says nothing, it is asked this often who leads it.
+const PROBE_PERIOD: Duration = Duration::from_millis(50);
+/// A queue that lasts longer than this is no backlog from a failover, but overload.
+const BACKLOG_LASTS: Duration = Duration::from_secs(3);
+/// Under overload, a batch that has waited this long is refused.
+const OVERLOAD_WAIT_MAX: Duration = Duration::from_millis(100);
+/// Overload is over when no batch has had to wait that long for this long.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Session<C> {
+    home: PartitionId,
+    /// Home's term, and its ID for this session. `None` until home has first answered.
+    opened: Option<(u64, SessionId)>,
+    /// How many batches may run at once, and how many do.
+    window: u32,
+    pub running: u32,
+    /// Of the last Decide sent.
+    serial: u64,
+    waiting: VecDeque<(Instant, Submission<C>)>,
+    next_probe: Instant,
+    /// When a batch that had waited long was first and last seen in the queue.
+    congested: Option<(Instant, Instant)>,
+}
+
+impl<C> Session<C> {
+    pub fn new(home: PartitionId, now: Instant) -> Self {
+        Self {
+            home,
+            opened: None,
+            window: 0,
+            running: 0,
+            serial: 0,
+            waiting: VecDeque::new(),
+            next_probe: now,
+            congested: None,
+        }
+    }
+
+    pub fn attempt(&self, sequence: u64) -> Attempt {
+        let (term, session) = self.opened.expect("no batch runs until its session is open");
+        Attempt { home: self.home, term, session, sequence }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.running == 0 && self.waiting.is_empty()
+    }
+
+    /// `term` is the coordinator's own.
+    pub fn enqueue(&mut self, submission: Submission<C>, term: u64, cx: &mut Context<C>) {
+        if self.is_idle() {
+            self.next_probe = cx.now + 2 * PROBE_PERIOD;
+            if self.opened.is_none() {
+                self.probe(term, false, cx);
+            }
+        }
+        self.waiting.push_back((cx.now, submission));
+    }
+
+    /// The next batch that may run.
+    pub fn admit(&mut self) -> Option<Submission<C>> {
+        (self.running < self.window).then(|| self.waiting.pop_front())?.map(|(_, it)| it)
+    }
+
+    /// Takes home's answer to a probe. Returns whether that ends an earlier session.
+    pub fn open(&mut self, term: u64, session: SessionId, window: u32, now: Instant) -> bool {
+        let (old, new) = (self.opened, Some((term, session)));
+        if new >= old {
+            self.opened = new;
+            self.hear(window, now);
+        }
+        if new > old {
+            self.serial = 0;
+        }
+        old.is_some() && new > old
+    }
+
+    pub fn hear(&mut self, window: u32, now: Instant) {
+        (self.window, self.next_probe) = (window, now + 2 * PROBE_PERIOD);
+    }
+
+    /// No attempt before `floor` will have a Decide that counts.
+    pub fn send(&mut self, decide: Box<Decide>, floor: u64, cx: &mut Context<C>) {
+        assert_eq!(decide.attempt, self.attempt(decide.attempt.sequence), "its session has ended");
+        self.serial += 1;
+        cx.send(self.home, Message::Decide { decide, serial: self.serial, floor });
+    }
+
+    /// Asks home to open the session. If it is open already, the answer only says so.
+    pub fn probe(&self, term: u64, again: bool, cx: &mut Context<C>) {
+        cx.actions.push(Action::Send { to: self.home, message: Message::Open { term }, again });
+    }
+
+    /// Refuses the batches that cannot wait any longer. Returns how many there were, and their bytes.
+    pub fn tick(&mut self, term: u64, cx: &mut Context<C>) -> (usize, usize) {
+        let now = cx.now;
+        if !self.is_idle() && now >= self.next_probe {
+            rare!("a remote coordinator probed a silent home");
+            self.next_probe = now + PROBE_PERIOD;
+            self.probe(term, true, cx);
+        }
+        let has_waited = |since: Instant| now - since > OVERLOAD_WAIT_MAX;
+        self.congested.take_if(|(_, last)| now - *last > OVERLOAD_MEMORY);
+        if self.waiting.front().is_some_and(|(since, _)| has_waited(*since)) {
+            self.congested.get_or_insert((now, now)).1 = now;
+        }
+        let is_overloaded =
+            self.congested.is_some_and(|(first, last)| last - first > BACKLOG_LASTS);
+        let must_go = |(since, it): &(Instant, Submission<C>)| {
+            it.deadline <= now || (is_overloaded && has_waited(*since))
+        };
+        if !self.waiting.iter().any(must_go) {
+            return (0, 0);
+        }
+        let refused;
+        (refused, self.waiting) = self.waiting.drain(..).partition(must_go);
+        let unavailable = Response::Refused(Refusal::Unavailable { partition: Some(self.home) });
+        refuse(refused, |it| if it.deadline <= now { unavailable.clone() } else { BUSY }, cx)
+    }
+
+    /// Returns how many batches were waiting, and their bytes.
+    pub fn refuse_all(&mut self, refusal: &Response, cx: &mut Context<C>) -> (usize, usize) {
+        refuse(take(&mut self.waiting), |_| refusal.clone(), cx)
+    }
+}
+
+fn refuse<C>(
+    refused: VecDeque<(Instant, Submission<C>)>,
+    refusal: impl Fn(&Submission<C>) -> Response,
+    cx: &mut Context<C>,
+) -> (usize, usize) {
+    let (count, mut bytes) = (refused.len(), 0);
+    for (_, submission) in refused {
+        bytes += submission.plan.bytes;
+        let response = refusal(&submission);
+        cx.reply(submission.caller, response);
+    }
+    (count, bytes)
+}
