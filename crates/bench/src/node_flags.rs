@@ -17,6 +17,9 @@ pub struct NodeFlags {
     /// Add this to every sync of the write-ahead log
     #[arg(long, value_parser = humantime::parse_duration)]
     fsync_delay: Option<Duration>,
+    /// Add this to every round trip, between nodes and from clients
+    #[arg(long, value_parser = humantime::parse_duration)]
+    network_delay: Option<Duration>,
     /// Shards for each node [default: by cores]
     #[arg(long)]
     shards: Option<usize>,
@@ -39,6 +42,7 @@ impl NodeFlags {
         let usual = Local::new(nodes, self.partitions);
         Local {
             fsync_delay: self.fsync_delay,
+            network_delay: self.network_delay,
             shards: self.shards,
             log_size: self.log_size.unwrap_or(usual.log_size),
             secure: self.secure,

@@ -92,6 +92,7 @@ pub struct Setting {
     pub cores: usize,
     pub fsync_ms: Option<Millis>,
     pub fsync_delay_ms: Option<Millis>,
+    pub network_delay_ms: Option<Millis>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

@@ -17,6 +17,8 @@ pub struct Options {
     pub dir: Option<PathBuf>,
     /// Added to every sync of the write-ahead log.
     pub fsync_delay: Option<Duration>,
+    /// Added to every round trip.
+    pub network_delay: Option<Duration>,
     pub id_window: Option<Duration>,
     /// For each node. By default the nodes share the machine's cores.
     pub shards: Option<usize>,
@@ -69,6 +71,7 @@ impl Options {
             partitions: 512,
             dir: None,
             fsync_delay: None,
+            network_delay: None,
             id_window: None,
             shards: None,
             flags: Vec::new(),
@@ -91,7 +94,11 @@ impl Options {
         let shards = self.shards.unwrap_or(((2 * cores + 1) / 3 / nodes).max(1));
         let mut flags =
             vec![format!("--partitions={}", self.partitions), format!("--shards={shards}")];
-        for (name, span) in [("fsync-delay", self.fsync_delay), ("id-window", self.id_window)] {
+        for (name, span) in [
+            ("fsync-delay", self.fsync_delay),
+            ("network-delay", self.network_delay),
+            ("id-window", self.id_window),
+        ] {
             flags.extend(span.map(|span| format!("--{name}={}", format_duration(span))));
         }
         flags.extend_from_slice(&self.flags);

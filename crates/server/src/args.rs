@@ -95,6 +95,10 @@ pub struct ServeArgs {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub fsync_delay: Option<Duration>,
+    /// Add this to every round trip, to try out a slower network. Give every node the same
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub network_delay: Option<Duration>,
     /// Turn security on, with this node's directory from `kore certs`. Every port then needs TLS
     /// and a login. Changes to the files are picked up within a second
     #[arg(long, value_name = "DIR", help_heading = SECURITY)]
@@ -162,6 +166,7 @@ pub struct Options {
     pub disk_limit_grows: bool,
     pub catch_up_bytes_per_second: u64,
     pub fsync_delay: Duration,
+    pub network_delay: Duration,
     pub settings: Settings,
 }
 
@@ -222,6 +227,7 @@ impl ServeArgs {
             disk_limit_grows: given_disk_limit.is_none(),
             catch_up_bytes_per_second: catch_up_rate.max(SIZE_MIN).as_u64(),
             fsync_delay: self.fsync_delay.or(file.fsync_delay).unwrap_or_default(),
+            network_delay: self.network_delay.or(file.network_delay).unwrap_or_default(),
             settings,
         })
     }

@@ -9,6 +9,10 @@ use kore_node::{Boot, Now, TICK};
 use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_64;
 
+/// Linux lets a sleep end this much late, and nearly always does. So a thread that has something
+/// due sleeps that much less, and treats what is due within this time as due now.
+pub const TIMER_SLACK: Duration = Duration::from_micros(50);
+
 static ORIGIN: LazyLock<time::Instant> = LazyLock::new(time::Instant::now);
 
 pub fn instant() -> Instant {

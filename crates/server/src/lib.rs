@@ -27,6 +27,7 @@ mod joining;
 mod kafka_door;
 mod machine;
 mod metrics;
+mod network_delay;
 mod node;
 mod outage_log;
 mod pace;

@@ -14,6 +14,7 @@ use crate::api::ReplyTo;
 use crate::archive::Archive;
 use crate::bells::Bells;
 use crate::hot_homes::HotHomes;
+use crate::network_delay::NetworkDelay;
 use crate::peer::{Fence, Witnesses};
 use crate::security::Security;
 use crate::threads::{Charge, Gauges, Inbox, Offer};
@@ -44,6 +45,7 @@ pub struct Node {
     pub is_stopping: AtomicBool,
     pub gauges: Gauges,
     pub witnesses: Witnesses,
+    pub network_delay: NetworkDelay,
 }
 
 impl Node {
@@ -78,6 +80,7 @@ impl Node {
             is_stopping: false.into(),
             gauges: Gauges::default(),
             witnesses: Witnesses::default(),
+            network_delay: NetworkDelay::default(),
         })
     }
 

@@ -21,6 +21,7 @@ use crate::door::{self, Door};
 use crate::error::halt_on_panic;
 use crate::identity::{Identity, Membership};
 use crate::kafka_door::KafkaDoor;
+use crate::network_delay::NetworkDelay;
 use crate::node::Node;
 use crate::pace::Servant;
 use crate::peer::Fence;
@@ -147,7 +148,9 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let checkpoints = Checkpoints::open(disk.clone())?;
     let events = EventStore::open(disk, EventStoreConfig::default())?;
     let node = Node::new(&config, map.clone(), fence, events, checkpoints, security);
-    let node = Arc::new(node.map_err(Error::Thread)?);
+    let mut node = node.map_err(Error::Thread)?;
+    node.network_delay = NetworkDelay::start(options.network_delay).map_err(Error::Thread)?;
+    let node = Arc::new(node);
     let api =
         Api::new(node.clone(), runtimes.clients.clone(), ClientMemory::new(options.memory_limit));
     let began = Instant::now();

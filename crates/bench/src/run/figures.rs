@@ -93,8 +93,8 @@ impl Run<'_> {
 
     fn setting(&self, team: &Team) -> Setting {
         let (plan, map) = (self.plan, self.client.map());
-        let fsync_delay = match &plan.place {
-            Place::Local(local) => Some(local.fsync_delay.unwrap_or_default()),
+        let local = match &plan.place {
+            Place::Local(local) => Some(local),
             Place::Servers(_) => None,
         };
         Setting {
@@ -119,7 +119,8 @@ impl Run<'_> {
             seed: plan.seed,
             cores: cores(),
             fsync_ms: self.testbed.map(|testbed| testbed.sync_time.into()),
-            fsync_delay_ms: fsync_delay.map(Millis::from),
+            fsync_delay_ms: local.map(|it| it.fsync_delay.unwrap_or_default().into()),
+            network_delay_ms: local.map(|it| it.network_delay.unwrap_or_default().into()),
         }
     }
 }

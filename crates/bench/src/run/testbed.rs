@@ -54,7 +54,7 @@ pub fn fit(local: &Local, plan: &Plan, progress: &Progress) -> Result<Option<Dur
 impl Testbed {
     /// It leaves cores free for so many of the generator's threads, if it can.
     pub fn start(local: &Local, gateways: usize) -> Result<Self, Error> {
-        let Local { nodes, partitions, fsync_delay, shards, .. } = *local;
+        let Local { nodes, partitions, fsync_delay, network_delay, shards, .. } = *local;
         let dir = TempDir::with_prefix_in("kore-bench-", &local.parent)?;
         let sync_time = disk::sync_time(dir.path())?;
         let options = Options::new(std::env::current_exe()?);
@@ -71,6 +71,7 @@ impl Testbed {
             nodes,
             partitions,
             fsync_delay,
+            network_delay,
             shards,
             flags,
             hosts,

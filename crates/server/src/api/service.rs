@@ -62,7 +62,9 @@ impl Service {
     async fn call(&self, request: Request<impl Into<pb::Call>>) -> Reply<pb::Answer> {
         let principal = self.principal(&request)?;
         match self.admit::<pb::Call, Call>(request.into_inner().into()) {
-            Ok((call, room)) => reply(self.0.call(&principal, call, room).await),
+            Ok((call, room)) => {
+                reply(self.0.node.network_delay.around(self.0.call(&principal, call, room)).await)
+            }
             Err(refusal) => answer(Response::Refused(refusal)),
         }
     }
@@ -70,7 +72,7 @@ impl Service {
 
 #[tonic::async_trait]
 impl Kore for Service {
-    type PipelineStream = PipelineStream;
+    type PipelineStream = BoxStream<'static, Result<pb::Answer, Status>>;
     type TailStream = BoxStream<'static, Result<pb::Push, Status>>;
 
     async fn batch(&self, request: Request<pb::BatchRequest>) -> Reply<pb::Answer> {
@@ -86,7 +88,8 @@ impl Kore for Service {
     }
 
     async fn pipeline(&self, calls: Request<Streaming<pb::Call>>) -> Reply<Self::PipelineStream> {
-        reply(PipelineStream::new(self.0.clone(), self.principal(&calls)?, calls))
+        let answers = PipelineStream::new(self.0.clone(), self.principal(&calls)?, calls);
+        reply(self.0.node.network_delay.answers(answers.boxed()))
     }
 
     async fn fetch(&self, request: Request<pb::FetchRequest>) -> Reply<pb::FetchResponse> {

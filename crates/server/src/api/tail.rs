@@ -62,7 +62,7 @@ impl Api {
         let local = stream::unfold(local, async |mut feed| Some((feed.next().await?, feed)));
         let refused = (!stops.is_empty()).then_some(Push { pages: Vec::new(), stops });
         let served = stream::select(local, stream::iter(relayed).flatten());
-        let pushes = stream::iter(refused).chain(served).boxed();
+        let pushes = self.node.network_delay.pushes(stream::iter(refused).chain(served).boxed());
         let Some((name, from)) = guard else { return keep_alive(pushes, permit) };
         let pushes = keep_alive(throttle(self.node.clone(), principal.clone(), pushes), permit);
         while_allowed(self.node.clone(), principal.clone(), name, from, pushes)

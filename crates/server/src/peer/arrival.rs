@@ -122,6 +122,7 @@ async fn hear_steward(
     let (mut had_heartbeat, mut flushed) = (false, None);
     let mut frames = Frames::new(Envelope::BYTES_MAX);
     while frames.fill(socket).await? {
+        node.network_delay.one_way().await;
         // It is sent no more maps, so it must dial again to be told.
         if node.view.glance().is_retired(from) {
             return Ok(None);

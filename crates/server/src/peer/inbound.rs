@@ -4,10 +4,12 @@
 //! thread that it is for, unless a partition has been ceded. Letters between leaders are mostly for another, and are passed on.
 
 use std::io::{self, ErrorKind};
+use std::mem::take;
 use std::sync::Arc;
+use std::time::Instant;
 
 use kore_model::NodeId;
-use kore_node::{Envelope, Epoch};
+use kore_node::{Envelope, Epoch, WorkerId};
 use kore_tls::Stream;
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -17,6 +19,7 @@ use tracing::debug;
 
 use super::frame::{Frames, malformed};
 use crate::metrics;
+use crate::network_delay::DelayQueue;
 use crate::node::Node;
 use crate::threads::Inbox;
 
@@ -41,6 +44,7 @@ pub struct Inbound {
     readable: Vec<usize>,
     /// Envelopes, by worker.
     sorted: Vec<Vec<u8>>,
+    delayed: DelayQueue<(NodeId, WorkerId, Vec<u8>)>,
 }
 
 impl Incoming {
@@ -81,7 +85,8 @@ impl Incoming {
 impl Inbound {
     pub fn new(node: Arc<Node>, inbox: &'static Inbox) -> Self {
         let sorted = vec![Vec::new(); node.inboxes.len()];
-        Self { node, inbox, connections: Slab::new(), readable: Vec::new(), sorted }
+        let delayed = DelayQueue::new(node.network_delay.round_trip / 2);
+        Self { node, inbox, connections: Slab::new(), readable: Vec::new(), sorted, delayed }
     }
 
     pub fn admit(&mut self, mut incoming: Incoming) {
@@ -108,16 +113,22 @@ impl Inbound {
         !self.readable.is_empty()
     }
 
+    /// When [`Self::read`] next has delayed envelopes to deliver.
+    pub fn next_due(&self) -> Option<Instant> {
+        self.delayed.next_due()
+    }
+
     pub fn read(&mut self) {
+        let mut delayed = Vec::new();
         self.readable.retain(|&key| {
             let incoming = &mut self.connections[key];
             let (from, read) = (incoming.from, incoming.read(&self.node, &mut self.sorted));
             let sorted = self.node.inboxes.iter().zip(&mut self.sorted);
             for (inbox, envelopes) in sorted.filter(|(_, envelopes)| !envelopes.is_empty()) {
-                if inbox.worker == self.inbox.worker {
-                    drop(inbox.post_envelopes(from, envelopes));
+                if self.node.network_delay.round_trip.is_zero() {
+                    deliver(self.inbox, inbox, from, envelopes);
                 } else {
-                    inbox.offer_envelopes(from, envelopes);
+                    delayed.push((from, inbox.worker, take(envelopes)));
                 }
             }
             read.unwrap_or_else(|error| {
@@ -126,5 +137,18 @@ impl Inbound {
                 false
             })
         });
+        self.delayed.exchange(&mut delayed);
+        for (from, worker, mut envelopes) in delayed {
+            deliver(self.inbox, self.node.inbox(worker), from, &mut envelopes);
+        }
+    }
+}
+
+/// The reader's own inbox needs no bound, as the reader empties it before it reads again.
+fn deliver(reader: &Inbox, to: &Inbox, from: NodeId, envelopes: &mut Vec<u8>) {
+    if to.worker == reader.worker {
+        drop(to.post_envelopes(from, envelopes));
+    } else {
+        to.offer_envelopes(from, envelopes);
     }
 }

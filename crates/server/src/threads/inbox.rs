@@ -12,6 +12,7 @@ use kore_model::{Instant, NodeId, Refusal, Response};
 use kore_node::{Caller, Input, Job, Status, WorkerId};
 use mio::{Events, Poll, Registry, Token, Waker};
 use parking_lot::Mutex;
+use rustix::event::{PollFd, PollFlags};
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, oneshot};
 
@@ -170,14 +171,35 @@ impl Inbox {
     }
 
     /// Gathers what the sockets have to tell. With nothing there or here, it waits until `until`.
+    #[cfg(test)]
     pub fn wait(&self, events: &mut Events, until: Option<time::Instant>) {
+        self.wait_or_due(events, until, None);
+    }
+
+    /// The same, but it ends within [`clock::TIMER_SLACK`] of `due` if that is sooner.
+    pub fn wait_or_due(
+        &self,
+        events: &mut Events,
+        until: Option<time::Instant>,
+        due: Option<time::Instant>,
+    ) {
+        let is_precise = due.is_some();
+        let until = until.map(|until| due.map_or(until, |due| due.min(until)));
         let until = until.filter(|_| {
             let Waiting { bag, dues, is_asleep, .. } = &mut *self.waiting.lock();
             *is_asleep = bag.mail.is_empty() && dues.is_empty();
             *is_asleep
         });
-        let timeout = until.map_or(Duration::ZERO, |until| until - time::Instant::now());
-        if let Err(error) = self.poll.lock().poll(events, Some(timeout)) {
+        let mut timeout = until.map_or(Duration::ZERO, |until| until - time::Instant::now());
+        let mut poll = self.poll.lock();
+        if is_precise && !timeout.is_zero() {
+            // `epoll_wait` rounds up to a millisecond, so wait for its descriptor instead.
+            let span = timeout.saturating_sub(clock::TIMER_SLACK).try_into().ok();
+            let epoll = &mut [PollFd::new(poll.registry(), PollFlags::IN)];
+            _ = rustix::event::poll(epoll, span.as_ref());
+            timeout = Duration::ZERO;
+        }
+        if let Err(error) = poll.poll(events, Some(timeout)) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
         }
         if until.is_some() {

@@ -31,7 +31,8 @@ pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc
     driver.step(clock::now(), Input::Start);
     let (mut dues, mut has_more) = (Vec::new(), true);
     loop {
-        inbox.wait(&mut events, (!has_more).then_some(next_tick));
+        let due = [front.next_due(), inbound.next_due()].into_iter().flatten().min();
+        inbox.wait_or_due(&mut events, (!has_more).then_some(next_tick), due);
         let began = Instant::now();
         events.iter().filter(|event| !inbound.note(event)).for_each(|event| front.note(event));
         let mut inputs = front.take_calls();

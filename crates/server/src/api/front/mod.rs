@@ -24,6 +24,7 @@ use self::connection::State;
 use super::Api;
 use super::replies::{Due, Outlet};
 use crate::clock;
+use crate::network_delay::DelayQueue;
 use crate::threads::{Inbox, Mail, Offer};
 
 /// A few hundred small calls, or a millisecond or two of work.
@@ -48,6 +49,7 @@ pub struct Front {
     offers: Vec<Vec<Offer>>,
     incoming: Box<[u8]>,
     outgoing: Vec<u8>,
+    delayed: DelayQueue<(ConnectionId, Due)>,
     /// The revision of the users against which the connections were last checked.
     checked: u64,
     /// The node's count of evictions when ours were last looked for, and the time.
@@ -58,6 +60,7 @@ impl Front {
     pub fn new(api: Arc<Api>, inbox: &'static Inbox) -> Self {
         Self {
             offers: api.node.inboxes.iter().map(|_| Vec::new()).collect(),
+            delayed: DelayQueue::new(api.node.network_delay.round_trip),
             api,
             inbox,
             shedding: None,
@@ -98,6 +101,11 @@ impl Front {
         !self.ready.is_empty()
     }
 
+    /// When [`Self::answer`] next has a delayed answer to send.
+    pub fn next_due(&self) -> Option<std::time::Instant> {
+        self.delayed.next_due()
+    }
+
     /// Returns how many connections it visited.
     pub fn take_calls(&mut self) -> usize {
         self.close_revoked();
@@ -131,6 +139,7 @@ impl Front {
 
     /// A connection's answers leave in one write.
     pub fn answer(&mut self, dues: &mut Vec<(ConnectionId, Due)>) {
+        self.delayed.exchange(dues);
         dues.sort_by_cached_key(|&(id, _)| id);
         let mut dues = dues.drain(..).peekable();
         while let Some(&(id, _)) = dues.peek() {
