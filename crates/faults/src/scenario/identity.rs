@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use tokio::time::sleep;
 
 use super::pause;
@@ -14,9 +14,14 @@ const SPLIT: Duration = Duration::from_secs(4);
 /// Two replicas of a partition boot with no volume, and must retire nobody. Then one does so alone,
 /// and is replaced, and its real disk must be taken back.
 pub async fn boot_without_volumes(lab: &mut Lab, [a, b]: [usize; 2]) -> Result<()> {
+    let library = lab.load.clients.libraries[0].clone();
+    let before = library.describe().await?.ring.clone();
     [a, b].into_iter().try_for_each(|node| lab.unmount(node))?;
     [a, b].into_iter().try_for_each(|node| lab.revive(node))?;
     pause(lab, 2000, 3000).await?;
+    // If the control group is down too, there may be no answer, but nor can the members change.
+    let now = library.describe().await.unwrap_or_else(|_| library.map()).ring.clone();
+    ensure!(now == before, "the members were {before:?}, and are now {now:?}");
     [a, b].into_iter().try_for_each(|node| lab.mount(node))?;
     [a, b].into_iter().try_for_each(|node| lab.revive(node))?;
     lab.expect_service().await?;
