@@ -5,7 +5,7 @@ use xshell::{Shell, cmd};
 
 use crate::{compare, conformance, deny, drivers, faults, ledger, monitoring, tidy, tools};
 
-/// Check format, tidiness, dependencies, lints, docs, tests, Kafka clients and faults, as CI does
+/// Check format, tidiness, dependencies, lints, docs, tests, the console, alerts, Kafka clients and faults, as CI does
 #[derive(clap::Args)]
 pub struct Args {}
 

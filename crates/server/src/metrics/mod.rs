@@ -16,7 +16,7 @@ use kore_model::{Instant, Refusal, Resource, Response};
 use kore_node::JobKind;
 
 pub use self::counter::{BUCKET_BOUNDS_MICROS, Counter, Distribution, Histogram};
-pub use self::threads::{ThreadMetrics, all_threads, local, total, total_distribution};
+pub use self::threads::{all_threads, local, total, total_distribution};
 
 pub const KINDS: [&str; 5] = ["batch", "get", "end_offset", "admin", "coordinator"];
 pub const OUTCOMES: [&str; 4] = ["ok", "rejected", "refused", "unknown"];

@@ -8,15 +8,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::http::StatusCode;
-use kore_model::Instant;
+use futures::future::join_all;
+use tokio::time::timeout;
 
 use super::Shared;
 use crate::api::Api;
 use crate::node::Node;
-use crate::{clock, metrics};
 
-/// Workers wake many times a second. Nothing but a hang keeps one away for this long.
-const WORKER_STALL_MAX: Duration = Duration::from_secs(30);
+/// A worker answers in milliseconds, even under overload.
+const WORKER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The Raft groups of which a node has a replica, by who it believes to lead them.
 #[derive(Default)]
@@ -41,14 +41,11 @@ impl HeldGroups {
 }
 
 /// A node that is still joining or replaying its log is live: a restart would only begin again.
-pub async fn livez() -> (StatusCode, String) {
-    let is_stuck = |thread: &&metrics::ThreadMetrics| match thread.last_loop.get() {
-        0 => false,
-        last => clock::instant() - Instant(last) > WORKER_STALL_MAX,
-    };
-    match metrics::all_threads().into_iter().find(is_stuck) {
-        Some(thread) => (StatusCode::SERVICE_UNAVAILABLE, format!("{} is stuck\n", thread.name)),
-        None => (StatusCode::OK, "live\n".into()),
+pub async fn livez(gateway: Shared) -> (StatusCode, &'static str) {
+    let inboxes = gateway.api().map_or(&[][..], |api| api.node.inboxes);
+    match timeout(WORKER_TIMEOUT, join_all(inboxes.iter().map(|inbox| inbox.status()))).await {
+        Ok(_) => (StatusCode::OK, "live\n"),
+        Err(_) => (StatusCode::SERVICE_UNAVAILABLE, "a worker does not answer\n"),
     }
 }
 
