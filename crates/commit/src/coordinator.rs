@@ -11,6 +11,7 @@ use kore_model::{Doubt, Instant, NodeId, PartitionId, Refusal, Response, Timesta
 use kore_partition::{
     Attempt, IdShare, Priority, Record, Ruling, SessionId, Unordered, Vote, rare,
 };
+use smallvec::SmallVec;
 
 use crate::run::{Next, Run, answer_to, send_home};
 use crate::session::Session;
@@ -229,6 +230,9 @@ impl<C> Coordinator<C> {
         self.silent.clear();
         for (&sequence, run) in &mut self.runs {
             self.silent.extend(run.overdue(now));
+            if run.leave_window(now) {
+                self.sessions.get_mut(&run.attempt.home).expect("it runs in one").running -= 1;
+            }
             if !run.is_irrevocable() && run.callers.iter().all(|(_, deadline)| *deadline <= now) {
                 run.give_up(cx);
                 moved.push((sequence, Next::Answer(Response::Refused(run.hindrance()))));
@@ -245,8 +249,10 @@ impl<C> Coordinator<C> {
         for (sequence, next) in moved {
             self.follow(sequence, next, cx);
         }
-        for session in self.sessions.values_mut() {
-            let (count, bytes) = session.tick(self.term, cx);
+        for home in self.sessions.keys().copied().collect::<SmallVec<[_; 8]>>() {
+            self.admit(home, cx);
+            let term = self.term;
+            let (count, bytes) = self.session(home).tick(term, cx);
             (self.remote, self.bytes) = (self.remote - count, self.bytes - bytes);
         }
     }
@@ -348,11 +354,11 @@ impl<C> Coordinator<C> {
                 if let Some(id) = &run.plan.id {
                     self.sequences.remove(&body(id));
                 }
-                let attempt = run.attempt;
+                let (attempt, was_in_window) = (run.attempt, run.is_in_window);
                 reply_to_all(*run, response, cx);
                 if attempt.is_remote() {
                     self.remote -= 1;
-                    self.session(attempt.home).running -= 1;
+                    self.session(attempt.home).running -= u32::from(was_in_window);
                     self.admit(attempt.home, cx);
                 }
             }

@@ -20,8 +20,9 @@ use crate::{Action, Context, Message};
 
 /// Finished records are forgotten together this often, rather than by a command each.
 const FORGET_PERIOD: Duration = Duration::from_millis(100);
-/// Home takes over a remote coordinator's record once it has seen it at two of these in a row.
-const TAKEOVER_PERIOD: Duration = Duration::from_millis(500);
+/// Home takes over a remote coordinator's record once it has seen it at two of these in a row. No
+/// intent waits for that, since it asks. Any sooner, a slow spell would double home's work.
+const TAKEOVER_PERIOD: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Deliveries {

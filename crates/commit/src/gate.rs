@@ -7,9 +7,9 @@
 //! All of this is in memory, and ends with the term. That is enough, as a Decide counts only in
 //! its attempt's own term.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeSet, VecDeque};
 
-use hashbrown::HashSet;
+use hashbrown::HashMap;
 use kore_model::PartitionId;
 use kore_partition::{Attempt, Command, Decide, Ruling, SessionId, Unordered, rare};
 
@@ -27,9 +27,9 @@ const DECIDING_MAX: usize = 4 * WINDOW_TOTAL;
 pub(crate) struct DecideGate {
     term: u64,
     /// The latest of each coordinator's partition. Its earlier sessions are closed.
-    sessions: BTreeMap<PartitionId, Remote>,
-    /// In the log, and not yet applied.
-    deciding: Unordered<HashSet<Attempt>>,
+    sessions: Unordered<HashMap<PartitionId, Remote>>,
+    /// How many Decides are in the log, of all sessions.
+    deciding: usize,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -41,6 +41,8 @@ struct Remote {
     /// Every attempt before this sequence is closed, and so is each of `aborted`.
     floor: u64,
     aborted: BTreeSet<u64>,
+    /// In the log and not yet applied, in order. Some may be of the partition's earlier sessions.
+    deciding: VecDeque<Attempt>,
 }
 
 /// Tells a new serial number from a repeated one, as IPsec's anti-replay window does.
@@ -53,7 +55,7 @@ struct ReplayWindow {
 
 impl DecideGate {
     pub fn new(term: u64) -> Self {
-        Self { term, sessions: BTreeMap::new(), deciding: Unordered::default() }
+        Self { term, sessions: Unordered::default(), deciding: 0 }
     }
 
     /// `coordinator_term` is that of the leader of `from`, who asks.
@@ -63,7 +65,11 @@ impl DecideGate {
             Some(known) if known.term == coordinator_term => Some(known.id),
             known => {
                 let id = known.map_or(Some(SessionId::first(from)), |known| known.id.next());
-                self.sessions.extend(id.map(|id| (from, Remote::new(id, coordinator_term))));
+                if let Some(id) = id {
+                    let deciding = self.sessions.remove(&from).map(|old| old.deciding);
+                    let remote = Remote::new(id, coordinator_term, deciding.unwrap_or_default());
+                    self.sessions.insert(from, remote);
+                }
                 id
             }
         };
@@ -79,7 +85,7 @@ impl DecideGate {
         }
         let is_ours = (attempt.home, attempt.term) == (cx.partition.id(), self.term)
             && !decide.participants.iter().any(|participant| participant.has_events);
-        let has_room = self.deciding.len() < DECIDING_MAX;
+        let has_room = self.deciding < DECIDING_MAX;
         let Some(remote) = self.remote(attempt).filter(|_| is_ours) else {
             return rare!("a remote Decide outlived its session");
         };
@@ -88,16 +94,24 @@ impl DecideGate {
         }
         remote.raise_floor(floor);
         if has_room && remote.is_open(attempt.sequence) {
-            self.deciding.insert(attempt);
+            remote.deciding.push_back(attempt);
+            self.deciding += 1;
             cx.propose(Command::Decide(decide));
         } else {
             rare!("a remote Decide came after its attempt was aborted");
-            self.ruled(attempt, Ruling::Conflict, cx);
+            self.answer(attempt, Ruling::Conflict, cx);
         }
     }
 
     pub fn ruled<C>(&mut self, attempt: Attempt, ruling: Ruling, cx: &mut Context<C>) {
-        self.deciding.remove(&attempt);
+        let remote = self.sessions.get_mut(&attempt.coordinator());
+        let proposed = remote.and_then(|remote| remote.deciding.pop_front());
+        assert_eq!(proposed, Some(attempt), "Decides are applied as they were proposed");
+        self.deciding -= 1;
+        self.answer(attempt, ruling, cx);
+    }
+
+    fn answer<C>(&self, attempt: Attempt, ruling: Ruling, cx: &mut Context<C>) {
         let window = self.window();
         cx.send(attempt.coordinator(), Message::Decided { attempt, ruling, window });
     }
@@ -105,7 +119,8 @@ impl DecideGate {
     /// For an attempt of this term that has no record. Makes sure that it never will have one,
     /// unless its Decide is in the log already. Returns whether that is so.
     pub fn abort(&mut self, attempt: Attempt) -> bool {
-        if self.deciding.contains(&attempt) {
+        let latest = self.sessions.get(&attempt.coordinator());
+        if latest.is_some_and(|remote| remote.deciding.contains(&attempt)) {
             return false;
         }
         if let Some(remote) = self.remote(attempt).filter(|it| it.is_open(attempt.sequence)) {
@@ -125,8 +140,15 @@ impl DecideGate {
 }
 
 impl Remote {
-    fn new(id: SessionId, term: u64) -> Self {
-        Self { id, term, serials: ReplayWindow::default(), floor: 0, aborted: BTreeSet::new() }
+    fn new(id: SessionId, term: u64, deciding: VecDeque<Attempt>) -> Self {
+        Self {
+            id,
+            term,
+            serials: ReplayWindow::default(),
+            floor: 0,
+            aborted: BTreeSet::new(),
+            deciding,
+        }
     }
 
     fn is_open(&self, sequence: u64) -> bool {

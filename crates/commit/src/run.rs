@@ -4,6 +4,7 @@
 //! committed. Until then nothing of the batch has shown, and nothing ever will.
 
 use std::collections::BTreeSet;
+use std::mem::take;
 use std::time::Duration;
 
 use kore_model::{Doubt, Instant, Invalid, PartitionId, Refusal, Rejection, Response};
@@ -43,6 +44,8 @@ pub(crate) struct Run<C> {
     votes: SmallVec<[Option<Vote>; 2]>,
     /// An earlier attempt may have committed, so the batch can no longer be refused.
     pub is_in_doubt: bool,
+    /// Whether it counts against the window of a session with a remote home.
+    pub is_in_window: bool,
     conflicts: u32,
     timeouts: u32,
     /// It failed to vote last time. It is asked alone, so that an outage there locks nothing
@@ -97,6 +100,7 @@ impl<C> Run<C> {
             stage: Stage::Resting { until: Instant::default() },
             votes: SmallVec::new(),
             is_in_doubt: false,
+            is_in_window: priority.first.is_remote(),
             conflicts: 0,
             timeouts: 0,
             suspect: None,
@@ -111,6 +115,12 @@ impl<C> Run<C> {
     /// Whether it has met another batch's lock, and can still be given up.
     pub fn waits_for_lock(&self) -> bool {
         matches!(self.stage, Stage::Queued { .. }) || (self.conflicts > 0 && !self.is_irrevocable())
+    }
+
+    /// Whether it has just stopped counting against its session's window. A batch that waits long for
+    /// a vote does, or one partition's outage would stop all the session's batches.
+    pub fn leave_window(&mut self, now: Instant) -> bool {
+        self.is_in_window && self.overdue(now).is_some() && take(&mut self.is_in_window)
     }
 
     /// Whether it waits for home's answer to its Decide.
@@ -208,11 +218,6 @@ impl<C> Run<C> {
             Stage::Sent { until } if cx.now >= *until => {
                 rare!("a remote Decide got no answer");
                 return Next::Answer(INTERRUPTED);
-            }
-            // It may wait long, and must not keep a place in its session's window meanwhile.
-            Stage::Voting { until, .. } if cx.now >= *until && self.attempt.is_remote() => {
-                self.give_up(cx);
-                return Next::Answer(send_home(self.plan.home()));
             }
             Stage::Voting { until, .. } if cx.now >= *until && holds_keys_elsewhere => {
                 rare!("a vote did not come in time");

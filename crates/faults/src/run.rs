@@ -99,6 +99,8 @@ impl Args {
             shards: Some(2),
             secure: self.secure,
             flags: vec![format!("--log-size={}", self.log_size)],
+            // So that what the first node leads has remote coordinators, and the rest does not.
+            own_flags: vec![vec!["--hot-partition-rate=1".into()]],
             ..Options::new(kore)
         };
         let (out, drivers) = (self.out(seed)?, self.drivers.as_deref());

@@ -16,6 +16,8 @@ const LISTEN: &str = "127.0.0.1:7420";
 const DATA_DIR: &str = "kore-data";
 const LOG_SIZE: ByteSize = ByteSize::gib(2);
 const CATCH_UP_RATE: ByteSize = ByteSize::mib(256);
+/// About what a whole node coordinates on a busy cluster.
+const HOT_PARTITION_RATE: u32 = 4000;
 const SIZE_MIN: ByteSize = ByteSize::mib(1);
 const SECURITY: &str = "Security";
 const FOUNDING: &str = "When a cluster is founded (ignored afterwards)";
@@ -91,6 +93,10 @@ pub struct ServeArgs {
     /// The most that this node takes each second while it catches up [default: 256MiB]
     #[arg(long, value_name = "SIZE")]
     pub catch_up_rate: Option<ByteSize>,
+    /// A partition that commits this many batches a second with keys on other partitions has other
+    /// nodes coordinate them [default: 4000]
+    #[arg(long, value_name = "N")]
+    pub hot_partition_rate: Option<NonZero<u32>>,
     /// Add this to every sync of the log, to try out a slower disk
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
@@ -165,6 +171,7 @@ pub struct Options {
     /// Whether that is just the size of the file system, and so rises if it is made larger.
     pub disk_limit_grows: bool,
     pub catch_up_bytes_per_second: u64,
+    pub hot_partition_rate: u32,
     pub fsync_delay: Duration,
     pub network_delay: Duration,
     pub settings: Settings,
@@ -226,6 +233,10 @@ impl ServeArgs {
             disk_limit,
             disk_limit_grows: given_disk_limit.is_none(),
             catch_up_bytes_per_second: catch_up_rate.max(SIZE_MIN).as_u64(),
+            hot_partition_rate: self
+                .hot_partition_rate
+                .or(file.hot_partition_rate)
+                .map_or(HOT_PARTITION_RATE, NonZero::get),
             fsync_delay: self.fsync_delay.or(file.fsync_delay).unwrap_or_default(),
             network_delay: self.network_delay.or(file.network_delay).unwrap_or_default(),
             settings,

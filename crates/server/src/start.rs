@@ -34,8 +34,6 @@ const LOG_CACHE_BYTES: usize = 256 << 20;
 const SLICE_BYTES: usize = 256 << 10;
 /// More than arrive in a turn below capacity. With what they ask of peers, a few milliseconds.
 const JOBS_PER_TURN: usize = 128;
-/// About what a whole node coordinates on a busy cluster.
-const HOT_BATCHES_PER_SECOND: u32 = 4000;
 /// For each runtime's reads of the disk. Further reads wait their turn.
 const READERS_MAX: usize = 16;
 /// For gRPC, which consumers use, and again for Kafka. Fewer threads have fuller rounds, and so cost less.
@@ -142,7 +140,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
         log_bytes: options.log_bytes,
         slice_bytes: SLICE_BYTES,
         jobs_per_turn: JOBS_PER_TURN,
-        hot_batches_per_second: HOT_BATCHES_PER_SECOND,
+        hot_batches_per_second: options.hot_partition_rate,
         transfer_bytes_per_second: options.catch_up_bytes_per_second,
     };
     let checkpoints = Checkpoints::open(disk.clone())?;

@@ -427,7 +427,7 @@ impl<W> Dispatcher<W> {
         };
         errand.coordinator =
             errand.batch_for_remote().zip(group.partition()).and_then(|(batch, home)| {
-                self.hot_homes.coordinator(now, home, batch, &self.router.map().catalog)
+                self.hot_homes.coordinator(now, home, batch, errand.coordinator, &self.router)
             });
         let group = errand.coordinator.map_or(group, Into::into);
         let Some(node) = self.locate(group) else {

@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use kore_model::{Batch, Catalog, Instant, PartitionId};
 
+use super::router::Router;
+
 /// After this long, one batch goes straight home, and its answer says whether that is still hot.
 const RENEW_AFTER: Duration = Duration::from_secs(5);
 /// The others go on as they were for this long, which outlasts a failover of that home.
@@ -26,23 +28,29 @@ impl HotHomes {
         self.0.extend(partitions.into_iter().map(|partition| (partition, hint)));
     }
 
-    /// The partition whose leader should coordinate the batch, if that is not its home.
+    /// The partition whose leader should coordinate the batch, if that is not its home. A retry goes
+    /// to the `earlier` one again, where it can join its first try.
     pub fn coordinator(
         &mut self,
         now: Instant,
         home: PartitionId,
         batch: &Batch,
-        catalog: &Catalog,
+        earlier: Option<PartitionId>,
+        router: &Router,
     ) -> Option<PartitionId> {
-        let hint = *self.0.get(&home)?;
+        let (hint, catalog) = (*self.0.get(&home)?, &router.map().catalog);
         // A remote coordinator would send these home.
         if !batch.reads.is_empty() || has_events_away(batch, home, catalog) {
             return None;
         }
-        // A participant's leader saves the round trip to itself. The same batch always goes to the
-        // same one, so that a retry joins its first try.
-        let mut participants = batch.keys().map(|key| catalog.partition_of_row(key));
-        let coordinator = participants.find(|partition| !self.0.contains_key(partition))?;
+        // A participant's leader saves the round trip to itself. A batch often follows a get of one
+        // of its keys, and sent to the same node it carries TCP's acknowledgement of that answer.
+        let participants = batch.keys().map(|key| catalog.partition_of_row(key));
+        let participants = participants.filter(|partition| !self.0.contains_key(partition));
+        let coordinator = participants.max_by_key(|&partition| {
+            let leader = router.leader(partition.into());
+            (Some(partition) == earlier, leader.map(|leader| router.last_heard(leader)))
+        })?;
         if now < hint.until {
             return Some(coordinator);
         }

@@ -3,6 +3,7 @@
 mod chaos;
 mod doubt;
 mod failover;
+mod hot_homes;
 mod load;
 mod names;
 mod tailing;

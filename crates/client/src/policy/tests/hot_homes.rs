@@ -1,0 +1,44 @@
+//! Batches of a hot home go to a remote coordinator for as long as that home says so.
+
+use super::*;
+
+impl Story {
+    /// The coordinator that the latest copy named.
+    fn coordinator(&self) -> Option<PartitionId> {
+        self.sent.last().expect("a copy was sent").1.options.coordinator
+    }
+
+    /// Commits a batch whose home is partition 0, and returns its coordinator.
+    fn commit_one(&mut self) -> Option<PartitionId> {
+        self.put();
+        self.answer(committed());
+        self.coordinator()
+    }
+}
+
+#[test]
+fn one_batch_renews_the_hint_and_without_an_answer_it_lapses() {
+    let mut story = Story::new();
+    let participant = Some(story.map.catalog.partition_of_key(b"7"));
+    assert_eq!(story.commit_one(), None);
+    story.step(Input::Hot(vec![P0]));
+    assert_eq!(story.commit_one(), participant);
+
+    story.wait_ms(5000);
+    assert_eq!([story.commit_one(), story.commit_one()], [None, participant]);
+    story.wait_ms(3000);
+    assert_eq!([story.commit_one(), story.commit_one()], [None, None]);
+}
+
+#[test]
+fn a_batch_that_is_sent_home_goes_there_at_once_and_alone() {
+    let mut story = Story::new();
+    story.step(Input::Hot(vec![P0]));
+    let call = story.put();
+    story.answer(not_leader(None));
+    assert_eq!((story.sent_to(), story.coordinator()), (vec![A, A], None));
+    story.answer(committed());
+    assert_eq!(story.response(call), Some(committed()));
+    assert_eq!(story.dispatcher.counts().surveys, 0);
+    assert!(story.commit_one().is_some());
+}
