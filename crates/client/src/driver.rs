@@ -103,8 +103,12 @@ impl Driver {
         result
     }
 
+    pub fn now(&self) -> Instant {
+        Instant(0) + self.origin.elapsed()
+    }
+
     fn step(&self, state: &mut State, input: Input<Waiter>) {
-        let now = Instant(0) + self.origin.elapsed();
+        let now = self.now();
         let mut effects = EFFECTS.take();
         let mut bounced = VecDeque::new();
         let mut next = Some(input);

@@ -41,7 +41,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let (partition, first, next) = (StreamPartition(0), Offset(0), Offset(1));
         let page = Page { partition, first, next, end: next, batches: batches.into() };
         seeds.push(pb::FetchResponse::from(Ok(page.clone().into())).encode_to_vec());
-        let stops = vec![Stop { partition, why: Refusal::Contended }];
+        let stops = vec![Stop::new(partition, Refusal::Contended)];
         seeds.push(pb::Push::from(Push { pages: vec![page], stops }).encode_to_vec());
     }
     seeds

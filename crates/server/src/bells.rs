@@ -17,13 +17,23 @@ use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use crate::board::Board;
+use crate::load::{LoadSampler, NodeLoad};
 
 /// The more reading a peal sets off, the longer the pause. An event after a lull does not wait.
 /// Each is some twenty times what a push or a page costs the node.
 const PAUSE_PER_BELL: Duration = Duration::from_micros(200);
 const PAUSE_PER_MARK: Duration = Duration::from_micros(20);
-/// With a commit's 20 ms, that leaves 14 of the 50 within which an event should arrive.
-const PAUSE_MAX: Duration = Duration::from_millis(16);
+/// The longest pause for the sake of CPU, which a longer one would hardly save.
+const CPU_PAUSE_MAX: Duration = Duration::from_millis(16);
+/// Each push is a packet. A node that handles more packets than this pauses for longer in
+/// proportion, up to `PACKET_FACTOR_MAX` times, which leaves it under 2,000 pushes a second.
+const PACKETS_USUAL: f64 = 8_000.0;
+const PACKET_FACTOR_MAX: f64 = 3.0;
+/// The bounds of the longest pause. The target from send to consumer is 50 ms: 20 to commit, 24 here,
+/// and 6 for the read and the network. Where commits are too slow for that, often because the
+/// network is short of packets, an event may wait for twice as long as its commit took.
+const PAUSE_LIMIT_MIN: Duration = Duration::from_millis(24);
+const PAUSE_LIMIT_MAX: Duration = Duration::from_millis(80);
 /// A reader can miss a few peals, and still find its pages on the board.
 const SWEEP_PERIOD: Duration = Duration::from_millis(100);
 
@@ -102,21 +112,22 @@ impl Bells {
     }
 
     /// Runs for ever.
-    pub async fn ring(self: Arc<Self>) {
+    pub async fn ring(self: Arc<Self>, load: Arc<NodeLoad>) {
         loop {
             self.was_pulled.notified().await;
             let (bells, marks) = self.peal();
             if bells > 0 {
-                sleep((PAUSE_PER_BELL * bells + PAUSE_PER_MARK * marks).min(PAUSE_MAX)).await;
+                sleep(pause(bells, marks, load.packets_per_second(), load.commit_time())).await;
             }
         }
     }
 
-    /// Likewise.
-    pub async fn sweep_boards(self: Arc<Self>) {
-        let mut boards = Vec::new();
+    /// Likewise. It samples the load too, so that an idle node has one timer fewer.
+    pub async fn sweep_boards(self: Arc<Self>, load: Arc<NodeLoad>) {
+        let (mut boards, mut sampler) = (Vec::new(), LoadSampler::start());
         loop {
             sleep(SWEEP_PERIOD).await;
+            sampler.sample(&load);
             for Ropes(ropes) in &self.ropes {
                 boards.extend(ropes.lock().iter().map(|rope| rope.board.clone()));
             }
@@ -162,6 +173,14 @@ impl Bells {
     ) -> Option<T> {
         self.ropes(partition).lock().iter_mut().find(|rope| rope.stream == stream).map(act)
     }
+}
+
+/// How long to wait after waking subscribers for so many `pushes` of so many `pages` in all.
+fn pause(pushes: u32, pages: u32, packets_per_second: u64, commit_time: Duration) -> Duration {
+    let for_cpu = (PAUSE_PER_BELL * pushes + PAUSE_PER_MARK * pages).min(CPU_PAUSE_MAX);
+    let factor = (packets_per_second as f64 / PACKETS_USUAL).min(PACKET_FACTOR_MAX);
+    let limit = (2 * commit_time).clamp(PAUSE_LIMIT_MIN, PAUSE_LIMIT_MAX);
+    (PAUSE_PER_BELL * pushes).mul_f64(factor).min(limit).max(for_cpu)
 }
 
 impl Clapper {
@@ -221,6 +240,15 @@ mod tests {
 
     fn marks(bell: &Bell) -> Vec<bool> {
         (0..bell.partitions.len()).map(|nth| bell.take_mark(nth)).collect()
+    }
+
+    #[test]
+    fn the_pause_is_long_only_for_many_pushes_on_a_node_with_many_packets() {
+        let millis = |pushes, packets, commit| {
+            pause(pushes, 2 * pushes, packets, Duration::from_millis(commit)).as_millis()
+        };
+        assert_eq!([millis(4, 50_000, 100), millis(150, 2_000, 100)], [2, 16]);
+        assert_eq!([5, 20, 500].map(|commit| millis(150, 50_000, commit)), [24, 40, 80]);
     }
 
     #[test]

@@ -30,6 +30,10 @@ impl HotHomes {
         self.announcements.fetch_add(1, Release);
     }
 
+    pub fn contains(&self, partition: PartitionId) -> bool {
+        self.until.read().get(&partition).is_some_and(|until| *until > clock::instant())
+    }
+
     /// Those that are hot, if there have been more announcements than `told`, which it updates.
     pub fn news(&self, told: &mut u64) -> Vec<PartitionId> {
         let announcements = self.announcements.load(Acquire);

@@ -25,6 +25,7 @@ mod hot_homes;
 mod identity;
 mod joining;
 mod kafka_door;
+mod load;
 mod machine;
 mod metrics;
 mod network_delay;

@@ -14,6 +14,7 @@ use crate::api::ReplyTo;
 use crate::archive::Archive;
 use crate::bells::Bells;
 use crate::hot_homes::HotHomes;
+use crate::load::NodeLoad;
 use crate::network_delay::NetworkDelay;
 use crate::peer::{Fence, Witnesses};
 use crate::security::Security;
@@ -35,6 +36,7 @@ pub struct Node {
     workers: Box<[AtomicU16]>,
     pub view: View,
     pub hot_homes: HotHomes,
+    pub load: Arc<NodeLoad>,
     pub security: Arc<Security>,
     pub events: EventStore,
     pub archive: Archive,
@@ -72,6 +74,7 @@ impl Node {
             bells: Arc::new(Bells::new(map.settings.partitions)),
             view: View::new(map),
             hot_homes: HotHomes::default(),
+            load: Arc::default(),
             security,
             events,
             archive: Archive::new(),

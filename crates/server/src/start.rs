@@ -167,8 +167,8 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     // History is the less urgent part of catching up.
     door.open(node.clone(), api.open(options.catch_up_bytes_per_second / 2));
 
-    runtimes.clients.spawn(node.bells.clone().ring());
-    runtimes.clients.spawn(node.bells.clone().sweep_boards());
+    runtimes.clients.spawn(node.bells.clone().ring(node.load.clone()));
+    runtimes.clients.spawn(node.bells.clone().sweep_boards(node.load.clone()));
     runtimes.clients.spawn(planning::run(node.clone()));
     runtimes.clients.spawn(outage_log::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kore_model::{Invalid, Name, Offset, Refusal, StreamId, StreamPartition, Timestamp, limits};
+use kore_model::{
+    Invalid, Name, NodeId, Offset, Refusal, StreamId, StreamPartition, Timestamp, limits,
+};
 
 use crate::Page;
 use crate::field::{each, required, short_millis, try_each};
@@ -74,6 +76,14 @@ pub struct Push {
 pub struct Stop {
     pub partition: StreamPartition,
     pub why: Refusal,
+    /// The follower that a leader refers the reader to.
+    pub follower: Option<NodeId>,
+}
+
+impl Stop {
+    pub fn new(partition: StreamPartition, why: Refusal) -> Self {
+        Self { partition, why, follower: None }
+    }
 }
 
 impl Start {
@@ -232,16 +242,16 @@ impl TryFrom<pb::Push> for Push {
 }
 
 impl From<Stop> for pb::Stop {
-    fn from(Stop { partition, why }: Stop) -> Self {
-        Self { partition: partition.0, why: Some(why.into()) }
+    fn from(Stop { partition, why, follower }: Stop) -> Self {
+        Self { partition: partition.0, why: Some(why.into()), follower: follower.map(|it| it.0) }
     }
 }
 
 impl TryFrom<pb::Stop> for Stop {
     type Error = Invalid;
 
-    fn try_from(pb::Stop { partition, why }: pb::Stop) -> Result<Self, Invalid> {
+    fn try_from(pb::Stop { partition, why, follower }: pb::Stop) -> Result<Self, Invalid> {
         let why = required(why, "the reason for a stop")?.try_into()?;
-        Ok(Self { partition: StreamPartition(partition), why })
+        Ok(Self { partition: StreamPartition(partition), why, follower: follower.map(NodeId) })
     }
 }

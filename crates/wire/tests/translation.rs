@@ -176,7 +176,9 @@ fn page(first: u64, next: u64) -> Page {
 }
 
 fn push() -> Push {
-    let stops = refusals().map(|why| Stop { partition: StreamPartition(2), why }).collect();
+    let stops = refusals()
+        .map(|why| Stop { partition: StreamPartition(2), why, follower: Some(NodeId(3)) })
+        .collect();
     Push { pages: vec![page(11, 15)], stops }
 }
 

@@ -12,6 +12,7 @@
 mod backoff;
 mod dispatcher;
 mod errand;
+mod follower_choice;
 mod holdings;
 mod hot_homes;
 mod io;
@@ -23,6 +24,7 @@ mod surveys;
 mod tests;
 
 pub use dispatcher::Dispatcher;
+pub use follower_choice::FollowerChoice;
 pub use holdings::Holdings;
 pub use io::{Counts, Effect, Input, Task};
 pub use subscriptions::{Opening, SubscriptionId, Subscriptions};

@@ -11,11 +11,11 @@ use std::time::Duration;
 use futures::{StreamExt, TryFutureExt, stream};
 use kore_control::GroupId;
 use kore_model::{Invalid, Name, NodeId, Refusal, Stream};
-use kore_wire::{KEEP_ALIVE, Page, Position, Push, Stop, Subscription};
+use kore_wire::{KEEP_ALIVE, Page, Position, Push, Role, Stop, Subscription};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::policy::{Opening, SubscriptionId, Subscriptions};
+use crate::policy::{FollowerChoice, Opening, SubscriptionId, Subscriptions};
 use crate::transport::{Child, Pushes, Target};
 use crate::{Client, Error};
 
@@ -29,6 +29,8 @@ const ASSIGN_GAP: Duration = Duration::from_millis(10);
 enum News {
     Push(Push),
     Silence,
+    /// A follower has given all that it had, and then nothing for longer than a busy partition takes.
+    FollowerStalled,
     End,
 }
 
@@ -43,15 +45,14 @@ pub struct Follower {
     listeners: BTreeMap<SubscriptionId, Child>,
     /// When to look for leaders, if some partition lacks a subscription.
     next_assign: Option<Instant>,
-    /// Picks among a partition's followers, so that a crowd is spread over them.
-    ticket: usize,
+    choice: FollowerChoice,
 }
 
 impl Follower {
     pub fn new(client: Client, name: Name, stream: Stream, from: Vec<Position>) -> Self {
         let (subscriptions, next_assign) = (Subscriptions::new(from), Some(Instant::now()));
-        let (listeners, ticket) = (BTreeMap::new(), rand::random::<u16>().into());
-        Self { client, name, stream, subscriptions, listeners, next_assign, ticket }
+        let (listeners, choice) = Default::default();
+        Self { client, name, stream, subscriptions, listeners, next_assign, choice }
     }
 
     /// The reader ends this task when it goes, so failures to send to it need no handling.
@@ -83,8 +84,10 @@ impl Follower {
             let (stream, stream_id) = (self.name.clone(), Some(self.stream.id));
             let request = Subscription { stream, stream_id, from, decoded: false, role };
             let (target, news) = (self.client.driver.member(&map, node), news.clone());
+            let stall =
+                (role == Role::Follower).then(|| self.choice.timeout(self.client.driver.now()));
             let listener = Child::spawn(async move {
-                listen(&target, request, id, &news).await;
+                listen(&target, request, stall, id, &news).await;
                 news.send((id, News::End)).await.ok();
             });
             self.listeners.insert(id, listener);
@@ -104,6 +107,13 @@ impl Follower {
         match news {
             News::Push(push) => return self.deliver(id, node, push, reader).await,
             News::Silence => self.subscriptions.fall_silent(id),
+            // That is too little to suspect the node of anything, and so hold up calls to it.
+            News::FollowerStalled => {
+                self.choice.note_silence(self.client.driver.now(), node);
+                self.subscriptions.close(id);
+                self.next_assign = Some(Instant::now());
+                return Ok(());
+            }
             News::End => self.subscriptions.close(id),
         }
         self.client.driver.with(|dispatcher| dispatcher.suspect(node));
@@ -139,14 +149,16 @@ impl Follower {
         stops: Vec<Stop>,
     ) -> Result<(), Error> {
         let mut is_disowned = false;
-        for Stop { partition, why } in stops {
+        for Stop { partition, why, follower } in stops {
             let group =
                 GroupId::Partition(self.client.map().catalog.locate(&self.stream, partition)?);
             match why {
                 Refusal::Busy { .. } => {
                     let followers = self.client.driver.with(|it| it.followers(group));
-                    if let Some(nth) = self.ticket.checked_rem(followers.len()) {
-                        self.subscriptions.refer(id, partition, followers[nth]);
+                    let now = self.client.driver.now();
+                    if let Some(follower) = self.choice.choose(now, follower, &followers) {
+                        self.subscriptions.refer(id, partition, follower);
+                        self.next_assign = Some(Instant::now());
                     }
                 }
                 Refusal::NotLeader { leader, .. } => {
@@ -177,22 +189,31 @@ impl Follower {
 }
 
 /// Passes on pushes until the subscription fails or stays silent. Time spent waiting for the
-/// reader does not count as silence.
+/// reader does not count as silence. `stall` is the timeout of a follower, unless it serves a replay.
 async fn listen(
     target: &Target,
     request: Subscription,
+    stall: Option<Duration>,
     id: SubscriptionId,
     news: &Newsline,
 ) -> Option<Infallible> {
     let next = async |mut pushes: Pushes| Some((pushes.next().await, pushes));
     let subscribe = Pushes::open(target, request).map_ok(|pushes| stream::unfold(pushes, next));
     let (mut pushes, mut silence) = (pin!(subscribe.try_flatten_stream()), Duration::ZERO);
+    let mut is_replaying = false;
     while silence < SILENCE_MAX {
+        let stall = stall.filter(|&stall| !is_replaying && stall < SILENCE);
         let latest;
-        (latest, silence) = match timeout(SILENCE, pushes.next()).await {
+        (latest, silence) = match timeout(stall.unwrap_or(SILENCE), pushes.next()).await {
             Ok(push) => (News::Push(push?.ok()?), Duration::ZERO),
+            Err(_) if stall.is_some() => (News::FollowerStalled, Duration::ZERO),
             Err(_) => (News::Silence, silence + SILENCE),
         };
+        if let News::Push(Push { pages, .. }) = &latest
+            && let Some(last) = pages.last()
+        {
+            is_replaying = last.next < last.end;
+        }
         news.send((id, latest)).await.ok()?;
     }
     None

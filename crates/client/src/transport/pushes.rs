@@ -11,6 +11,9 @@ use tokio::io::AsyncReadExt;
 use super::{Target, log_in};
 
 const BUFFER_BYTES_MIN: usize = 4 << 10;
+/// Larger pushes are many segments, or nearly fill one, and are acknowledged at once anyway.
+#[cfg(target_os = "linux")]
+const DELAYED_ACK_BYTES_MAX: usize = 32 << 10;
 
 #[derive(Debug)]
 pub struct Pushes {
@@ -42,6 +45,12 @@ impl Pushes {
                 (&self.buffer[..]).try_get_u32().map_or(self.usual_bytes * 3 / 2, |it| it as usize);
             if self.buffer.capacity() < whole + framed::LENGTH_BYTES || self.buffer.is_empty() {
                 self.buffer.reserve(whole + BUFFER_BYTES_MIN - self.buffer.len());
+            }
+            // Linux would acknowledge each push as it is read, which doubles the packets. This has it
+            // wait up to 40 ms for another. It lasts only until that timer has fired.
+            #[cfg(target_os = "linux")]
+            if self.buffer.is_empty() && self.usual_bytes <= DELAYED_ACK_BYTES_MAX {
+                self.socket.tcp().set_quickack(false)?;
             }
             if self.socket.read_buf(&mut self.buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kore_control::ClusterMap;
-use kore_model::{Invalid, Name, Refusal, StreamId};
+use kore_model::{Invalid, Name, NodeId, PartitionId, Refusal, StreamId};
 use kore_wire::{KEEP_ALIVE, Page, Push, Role, Start, Stop};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
@@ -130,29 +130,31 @@ impl Feed {
                 }
                 None => continue,
             };
-            stops.push(Stop { partition: cursor.partition, why });
+            stops.push(Stop::new(cursor.partition, why));
             *slot = None;
         }
     }
 
     /// Stops what another replica would serve better.
     fn refer(&mut self, stops: &mut Vec<Stop>) {
-        let (view, now) = (&self.api.node.view, self.api.node.view.now());
+        let (node, now) = (&self.api.node, self.api.node.view.now());
         for (nth, slot) in self.followed.iter_mut().enumerate() {
             let Some(Followed { cursor, gait, .. }) = slot else { continue };
-            let group = cursor.carrier.into();
+            let (partition, carrier) = (cursor.partition, cursor.carrier);
             let crowd = || if self.is_kept { 0 } else { self.bell.crowd(nth) };
-            let has_followers =
-                || view.map().placement(group).is_some_and(|it| it.replicas.len() > 1);
-            let why = match self.role {
-                Role::Leader if gait.should_refer(crowd) && has_followers() => BUSY,
-                Role::Follower if gait.should_return(now) => Refusal::NotLeader {
-                    partition: Some(cursor.carrier),
-                    leader: view.leader(group),
-                },
+            let leader = || node.view.leader(carrier.into());
+            stops.push(match self.role {
+                Role::Leader if gait.should_refer(crowd, || node.hot_homes.contains(carrier)) => {
+                    let Some(follower) = self.api.next_follower(carrier) else { continue };
+                    Stop { partition, why: BUSY, follower: Some(follower) }
+                }
+                // A follower that has been elected has its guests come back as a leader's readers.
+                Role::Follower if gait.should_return(now) || leader() == Some(node.id) => {
+                    let why = Refusal::NotLeader { partition: Some(carrier), leader: leader() };
+                    Stop::new(partition, why)
+                }
                 _ => continue,
-            };
-            stops.push(Stop { partition: cursor.partition, why });
+            });
             *slot = None;
         }
     }
@@ -211,10 +213,19 @@ impl Feed {
                 }
             }
             Err(why) => {
-                push.stops.push(Stop { partition: followed.cursor.partition, why });
+                push.stops.push(Stop::new(followed.cursor.partition, why));
                 self.followed[nth] = None;
             }
         }
+    }
+}
+
+impl Api {
+    /// The follower that the partition's next reader is referred to.
+    fn next_follower(&self, partition: PartitionId) -> Option<NodeId> {
+        let mut followers = self.node.view.map().placement(partition.into())?.replicas.clone();
+        followers.retain(|&it| it != self.node.id);
+        self.follower_rotation.lock().next(partition, &followers)
     }
 }
 

@@ -87,6 +87,7 @@ pub struct Api {
     forwarder: Mutex<Option<(u64, Client)>>,
     silences: Silences,
     lags: LagCache,
+    follower_rotation: Mutex<referral::FollowerRotation>,
 }
 
 /// A request's part of [`TASK_BYTES_MAX`], for as long as it is kept.
@@ -121,6 +122,7 @@ impl Api {
             forwarder,
             silences,
             lags,
+            follower_rotation: Mutex::default(),
         })
     }
 

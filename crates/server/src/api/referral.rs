@@ -1,17 +1,18 @@
 //! Whether a reader of one partition is better served by its leader or by a follower. Pure.
 //!
 //! A follower hears of a commit with later entries, so it is timely only while a partition is busy.
-//! That is also when the leader most needs the help. So a leader *refers* two kinds of reader to its
-//! followers: those of a crowd on a busy partition, and those who are replaying. A follower sends a
-//! *guest* back as soon as the reason is gone, or it falls behind itself.
+//! That is also when the leader most needs the help. So a leader *refers* three kinds of reader to
+//! its followers: all those of a hot partition, most of a crowd on a busy one, and those who are
+//! replaying. A follower sends a *guest* back as soon as the reason is gone, or it falls behind itself.
 //!
 //! Any replica has the same events, so a wrong choice costs only time. A reader is given a page
 //! before it is sent on, so it gets ahead however often that happens.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use kore_model::{Offset, Timestamp};
+use kore_model::{NodeId, Offset, PartitionId, Timestamp};
 use kore_records::RecordBatch;
 use kore_wire::Page;
 
@@ -21,6 +22,11 @@ const CROWD: usize = 16;
 /// second. It is quiet again at a quarter of that.
 const BUSY_EVENTS: u64 = 100;
 const QUIET_EVENTS: u64 = BUSY_EVENTS / 4;
+/// A hot partition's readers are referred while it has this many events between reviews. At half of
+/// that a follower applies them too seldom, and sends back a reader that came at the higher rate.
+const HOT_EVENTS: u64 = 400;
+/// But only after so many reviews, as one stall says nothing.
+const COOL_REVIEWS: usize = 10;
 /// A leader waits so many reviews to see that it is no burst, but fewer the larger the crowd, which
 /// it may not be able to serve for long.
 const PATIENCE: RangeInclusive<usize> = 2..=10;
@@ -35,11 +41,25 @@ pub struct Gait {
     /// Since the last review.
     given: u64,
     busy_reviews: usize,
+    /// A guest's reviews in a row with few events. `None` until it has had one with very many.
+    cool_reviews: Option<usize>,
     /// After its last page. `None` before the first.
     left: Option<u64>,
     has_replayed: bool,
     /// When the events of a guest's last page began.
     latest: Option<Timestamp>,
+}
+
+/// Hands each partition's readers to its followers in turn, so that they get equal shares.
+#[derive(Debug, Default)]
+pub struct FollowerRotation(BTreeMap<PartitionId, usize>);
+
+impl FollowerRotation {
+    pub fn next(&mut self, partition: PartitionId, followers: &[NodeId]) -> Option<NodeId> {
+        let referred = self.0.entry(partition).or_default();
+        *referred += 1;
+        Some(followers[referred.checked_rem(followers.len())?])
+    }
 }
 
 impl Gait {
@@ -59,17 +79,28 @@ impl Gait {
 
     /// A leader's review. `crowd` counts those whom it serves the partition to, unless this reader is
     /// one of its own share of them.
-    pub fn should_refer(&mut self, crowd: impl FnOnce() -> usize) -> bool {
-        let is_busy = std::mem::take(&mut self.given) >= BUSY_EVENTS;
+    pub fn should_refer(
+        &mut self,
+        crowd: impl FnOnce() -> usize,
+        is_hot: impl FnOnce() -> bool,
+    ) -> bool {
+        let given = std::mem::take(&mut self.given);
+        let is_busy = given >= BUSY_EVENTS;
         self.busy_reviews = if is_busy { self.busy_reviews.saturating_add(1) } else { 0 };
         let waited = self.busy_reviews.min(*PATIENCE.end());
         self.is_replaying()
+            || (PATIENCE.contains(&waited) && given >= HOT_EVENTS && is_hot())
             || (PATIENCE.contains(&waited) && crowd() * waited > CROWD * PATIENCE.end())
     }
 
     /// A follower's review of a guest.
     pub fn should_return(&mut self, now: Timestamp) -> bool {
-        let is_quiet = std::mem::take(&mut self.given) < QUIET_EVENTS;
+        let given = std::mem::take(&mut self.given);
+        self.cool_reviews = match given {
+            HOT_EVENTS.. => Some(0),
+            _ => self.cool_reviews.map(|it| if given < HOT_EVENTS / 2 { it + 1 } else { 0 }),
+        };
+        let is_quiet = given < QUIET_EVENTS || self.cool_reviews >= Some(COOL_REVIEWS);
         let is_late = self.latest.is_some_and(|latest| latest + LATE < now);
         self.left == Some(0) && (self.has_replayed || is_quiet || is_late)
     }
@@ -99,7 +130,7 @@ mod tests {
         let mut gait = Gait::default();
         events.iter().cycle().take(100).position(|&events| {
             give(&mut gait, events, 0);
-            gait.should_refer(|| crowd)
+            gait.should_refer(|| crowd, || false)
         })
     }
 
@@ -113,11 +144,35 @@ mod tests {
     }
 
     #[test]
+    fn even_one_reader_of_a_hot_partition_goes_to_a_follower_until_that_has_cooled() {
+        let (mut at_leader, mut guest) = (Gait::default(), Gait::default());
+        let is_referred = [5000, 5000, 300].map(|events| {
+            give(&mut at_leader, events, 0);
+            at_leader.should_refer(|| 0, || true)
+        });
+        assert_eq!(is_referred, [false, true, false]);
+        let stall = [5000, 100, 5000];
+        let returned_at = stall.into_iter().chain([100; 99]).position(|events| {
+            give(&mut guest, events, 0);
+            guest.should_return(NOW)
+        });
+        assert_eq!(returned_at, Some(stall.len() + COOL_REVIEWS - 1));
+    }
+
+    #[test]
+    fn each_partition_shares_its_readers_evenly() {
+        let (mut rotation, followers) = (FollowerRotation::default(), [NodeId(1), NodeId(2)]);
+        let mut next = |partition| rotation.next(PartitionId(partition), &followers).unwrap().0;
+        assert_eq!([7, 8, 7, 8, 7, 7].map(&mut next), [2, 2, 1, 1, 2, 1]);
+        assert_eq!(rotation.next(PartitionId(7), &[]), None);
+    }
+
+    #[test]
     fn a_replay_goes_to_a_follower_until_it_has_caught_up() {
         let (mut at_leader, mut guest) = (Gait::default(), Gait::default());
-        assert!(!at_leader.should_refer(|| 1) && !guest.should_return(NOW));
+        assert!(!at_leader.should_refer(|| 1, || false) && !guest.should_return(NOW));
         give(&mut at_leader, 1000, REPLAY_EVENTS);
-        assert!(at_leader.should_refer(|| 1));
+        assert!(at_leader.should_refer(|| 1, || false));
         give(&mut guest, 1000, REPLAY_EVENTS);
         assert!(!guest.should_return(NOW) && !guest.should_return(NOW + 9 * LATE));
         give(&mut guest, REPLAY_EVENTS, 0);

@@ -53,7 +53,7 @@ impl Api {
                     cursors.push(cursor);
                 }
                 Ok(_) => elsewhere.push(position),
-                Err(why) => stops.push(Stop { partition: position.partition, why: why.into() }),
+                Err(why) => stops.push(Stop::new(position.partition, why.into())),
             }
         }
         let relayed =
@@ -117,7 +117,7 @@ fn relay(client: Client, name: Name, from: Vec<Position>) -> Pushes {
 }
 
 fn stop_all(from: &[Position], why: Refusal) -> Push {
-    let stop = |position: &Position| Stop { partition: position.partition, why: why.clone() };
+    let stop = |position: &Position| Stop::new(position.partition, why.clone());
     Push { pages: Vec::new(), stops: from.iter().map(stop).collect() }
 }
 

@@ -1,0 +1,81 @@
+//! Which follower a tail goes to when a leader refers it, and how long it waits for one.
+//!
+//! A follower serves only busy partitions, so it pushes often, and a short silence is enough to go
+//! back to the leader. The partition is committing all the while, and its readers should not wait
+//! for a node that it does not need. Where such silences are usual, the timeout grows to fit them.
+
+use std::time::Duration;
+
+use kore_model::{Instant, NodeId};
+
+/// More than twice the longest pause between pushes on a node whose commits are fast.
+const TIMEOUT_MIN: Duration = Duration::from_millis(60);
+const DOUBLINGS_MAX: u32 = 3;
+/// Each such period without a silence undoes one doubling. A silent follower is avoided for one.
+const MEMORY: Duration = Duration::from_secs(30);
+
+/// What one tail remembers of the followers that have served it.
+#[derive(Debug, Default)]
+pub struct FollowerChoice {
+    last_silence: Option<(NodeId, Instant)>,
+    /// As of that silence.
+    doublings: u32,
+}
+
+impl FollowerChoice {
+    /// `named` is the leader's choice, which spreads the readers evenly. `followers` are those that
+    /// the client does not suspect.
+    pub fn choose(
+        &self,
+        now: Instant,
+        named: Option<NodeId>,
+        followers: &[NodeId],
+    ) -> Option<NodeId> {
+        let avoided = self.last_silence.filter(|&(_, at)| now < at + MEMORY).map(|(node, _)| node);
+        followers.iter().copied().min_by_key(|&it| (Some(it) == avoided, Some(it) != named))
+    }
+
+    /// How long a follower that has given all that it has may then stay silent.
+    pub fn timeout(&self, now: Instant) -> Duration {
+        TIMEOUT_MIN * (1 << self.doublings(now))
+    }
+
+    pub fn note_silence(&mut self, now: Instant, follower: NodeId) {
+        self.doublings = (self.doublings(now) + 1).min(DOUBLINGS_MAX);
+        self.last_silence = Some((follower, now));
+    }
+
+    fn doublings(&self, now: Instant) -> u32 {
+        let periods = |(_, at)| (now - at).div_duration_f64(MEMORY) as u32;
+        self.doublings.saturating_sub(self.last_silence.map_or(0, periods))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Instant = Instant(0);
+    const A: NodeId = NodeId(1);
+    const B: NodeId = NodeId(2);
+
+    #[test]
+    fn the_leaders_choice_stands_unless_that_follower_is_suspect_or_was_lately_silent() {
+        let mut choice = FollowerChoice::default();
+        assert_eq!(choice.choose(START, Some(B), &[A, B]), Some(B));
+        assert_eq!(choice.choose(START, Some(B), &[A]), Some(A));
+        choice.note_silence(START, B);
+        assert_eq!(choice.choose(START, Some(B), &[A, B]), Some(A));
+        assert_eq!(choice.choose(START, Some(B), &[B]), Some(B));
+        assert_eq!(choice.choose(START + MEMORY, Some(B), &[A, B]), Some(B));
+    }
+
+    #[test]
+    fn the_timeout_grows_with_silences_and_shrinks_without_them() {
+        let mut choice = FollowerChoice::default();
+        assert_eq!(choice.timeout(START), TIMEOUT_MIN);
+        (0..9).for_each(|_| choice.note_silence(START, A));
+        let later = [0, 1, 3, 9].map(|periods| choice.timeout(START + periods * MEMORY));
+        assert_eq!(later, [8, 4, 1, 1].map(|times| times * TIMEOUT_MIN));
+    }
+}
