@@ -3,7 +3,7 @@
 use std::fmt;
 
 use derive_more::Display;
-use kore_model::{Change, Condition, Invalid, Name, Request, limits};
+use kore_model::{Batch, Change, Condition, Invalid, Name, Request, RequestId, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::Amendment;
@@ -84,16 +84,18 @@ impl<'a> Permission<'a> {
             Request::Batch(batch) => batch,
         };
         // Every field is named, so that a new kind of part cannot go unchecked.
-        let kore_model::Batch { id: _, home: _, conditions, reads, writes, events, progress } =
-            batch;
-        for condition in conditions {
-            check(match condition {
-                Condition::Key { key, .. } => Self::table(Read, &key.table),
-                Condition::NextOffset { stream, .. } => Self::stream(Read, stream),
-            })?;
-        }
-        for key in reads {
-            check(Self::table(Read, &key.table))?;
+        let Batch { id, home: _, conditions, reads, writes, events, progress } = batch;
+        // A chosen ID keeps the batch's answer for as long as the caller likes, and so is a write.
+        let only_keeps = matches!(id, Some(RequestId::Chosen { .. })) && batch.is_read_only();
+        let conditions = conditions.iter().map(|condition| match condition {
+            Condition::Key { key, .. } => Self::table(Read, &key.table),
+            Condition::NextOffset { stream, .. } => Self::stream(Read, stream),
+        });
+        for needed in conditions.chain(reads.iter().map(|key| Self::table(Read, &key.table))) {
+            check(needed)?;
+            if only_keeps {
+                check(Self { right: Write, ..needed })?;
+            }
         }
         for write in writes {
             check(Self::table(Write, &write.key.table))?;
@@ -209,6 +211,17 @@ mod tests {
         assert!(covers("admin:table:*", read("orders")));
         assert!(!covers("admin:table:*", Permission::cluster(Right::Read)));
         assert!(covers("admin:cluster", read("orders")));
+    }
+
+    #[test]
+    fn a_reader_cannot_have_a_node_keep_its_answers() {
+        let is_read = |batch| {
+            let read = |it: Permission<'_>| (it.right == Right::Read).then_some(()).ok_or(());
+            Permission::check_request(&Request::Batch(batch), read).is_ok()
+        };
+        let batch = Batch::new().read(kore_model::Key::new("t", "k"));
+        assert!(is_read(batch.clone()));
+        assert!(!is_read(batch.with_id(RequestId::chosen("id".into(), limits::LIFETIME))));
     }
 
     #[test]

@@ -34,7 +34,6 @@ mod outage_log;
 mod pace;
 mod peer;
 mod planning;
-#[allow(dead_code, unused_imports, reason = "the ports are yet to use all of it")]
 mod security;
 mod start;
 mod stopping;

@@ -15,6 +15,8 @@ use rustls::Connection;
 
 /// A record starts with its type, a version and two bytes of length.
 const HEADER_BYTES: usize = 5;
+/// What may follow that, by RFC 8446.
+const RECORD_BYTES_MAX: usize = (1 << 14) + 256;
 /// The most that one system call reads.
 const READ_BYTES: usize = 64 << 10;
 /// The most that is encrypted before the socket has been asked to take any of it.
@@ -216,9 +218,10 @@ fn record_len(bytes: &[u8]) -> io::Result<Option<usize>> {
         [kind, ..] if !(20..=23).contains(&kind) => {
             Err(io::Error::new(ErrorKind::InvalidData, "the other side does not speak TLS"))
         }
-        [_, _, _, high, low, ..] => {
-            Ok(Some(HEADER_BYTES + usize::from(u16::from_be_bytes([high, low]))))
-        }
+        [_, _, _, high, low, ..] => match usize::from(u16::from_be_bytes([high, low])) {
+            len @ ..=RECORD_BYTES_MAX => Ok(Some(HEADER_BYTES + len)),
+            _ => Err(io::Error::new(ErrorKind::InvalidData, "a TLS record is over the limit")),
+        },
         _ => Ok(None),
     }
 }

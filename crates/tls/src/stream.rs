@@ -32,7 +32,7 @@ use crate::session::{Output, Session};
 #[derive(Debug)]
 pub struct Stream<S = TcpStream> {
     socket: S,
-    session: Option<Arc<Mutex<Session>>>,
+    pub(crate) session: Option<Arc<Mutex<Session>>>,
 }
 
 impl<S> Stream<S> {

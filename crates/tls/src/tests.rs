@@ -130,3 +130,18 @@ async fn only_an_end_between_records_is_orderly() {
         assert_eq!(far.read_to_end(&mut Vec::new()).await.map_err(|it| it.kind()), end);
     }
 }
+
+/// A busy peer does this every few minutes, as a key may encrypt only 2^24 records.
+#[tokio::test]
+async fn keys_are_replaced_again_and_again_though_the_reader_never_writes() {
+    let (_dir, _, node) = cluster();
+    let (mut near, mut far) = connect(&node.connector(), &node, "a:1").await.unwrap();
+    for round in 0..100 {
+        near.session.as_ref().unwrap().lock().connection.refresh_traffic_keys().unwrap();
+        near.write_u32(round).await.unwrap();
+        assert_eq!(far.read_u32().await.unwrap(), round);
+    }
+    // With unread bytes, the writer's death would reset the connection.
+    drop(near);
+    assert_eq!(far.read(&mut [0]).await.unwrap(), 0);
+}

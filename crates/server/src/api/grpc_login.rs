@@ -27,6 +27,12 @@ use tower::Service;
 
 use crate::node::Node;
 use crate::security::{PendingLogin, Principal, Protocol};
+use crate::threads::BUSY;
+
+/// Until somebody has logged in on a connection, it is read no further than this, and only so many
+/// of its requests may wait for their tokens to be checked. HTTP/2 would keep megabytes for it.
+const ANONYMOUS_BYTES_MAX: usize = 64 << 10;
+const ANONYMOUS_REQUESTS_MAX: usize = 32;
 
 /// A client's connection, as the gRPC server reads and writes it.
 pub struct GrpcSocket {
@@ -34,6 +40,7 @@ pub struct GrpcSocket {
     caller: GrpcCaller,
     /// Ends when the connection must. `None` where there is no security.
     expiry: Option<BoxFuture<'static, ()>>,
+    anonymous_bytes: usize,
 }
 
 /// What each request knows of its connection.
@@ -49,6 +56,8 @@ struct Owner {
     principal: SetOnce<Principal>,
     /// So that requests which come together count their connection once.
     claiming: Mutex<()>,
+    /// Each request that is waiting to be the first to log in holds a clone.
+    waiting: Arc<()>,
 }
 
 /// Gives each request to `inner` its [`Principal`], or refuses it.
@@ -75,7 +84,7 @@ impl GrpcSocket {
                 node.revocation(principal).await;
             }
         };
-        Self { stream, caller, expiry: can_expire.then(|| expiry.boxed()) }
+        Self { stream, caller, expiry: can_expire.then(|| expiry.boxed()), anonymous_bytes: 0 }
     }
 
     fn stream(&mut self, cx: &mut Context<'_>) -> io::Result<Pin<&mut Stream>> {
@@ -93,6 +102,10 @@ impl GrpcCaller {
     async fn log_in(&self, node: &Node, headers: &HeaderMap) -> Result<Principal, Refusal> {
         if self.is_node {
             return Ok(Principal::node(self.from, Protocol::Grpc));
+        }
+        let waiting = (!self.owner.principal.initialized()).then(|| self.owner.waiting.clone());
+        if waiting.as_ref().is_some_and(|it| Arc::strong_count(it) > ANONYMOUS_REQUESTS_MAX) {
+            return Err(BUSY);
         }
         let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let token = value.and_then(|value| value.split_once(' '));
@@ -187,7 +200,17 @@ impl AsyncRead for GrpcSocket {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.get_mut().stream(cx)?.poll_read(cx, buffer)
+        let this = self.get_mut();
+        // This also has the task woken by a login.
+        this.stream(cx)?;
+        let is_anonymous = this.expiry.is_some() && !this.caller.owner.principal.initialized();
+        if is_anonymous && this.anonymous_bytes >= ANONYMOUS_BYTES_MAX {
+            return Poll::Pending;
+        }
+        let before = buffer.filled().len();
+        let read = Pin::new(&mut this.stream).poll_read(cx, buffer);
+        this.anonymous_bytes += if is_anonymous { buffer.filled().len() - before } else { 0 };
+        read
     }
 }
 

@@ -87,7 +87,7 @@ impl Security {
             certificates: NodeCertificates::load(dir)?,
             root: ArcSwapOption::from_pointee(read_root(dir)?),
             handshakes: handshakes()?,
-            pending: Arc::new(PendingLogins::new()),
+            pending: Arc::new(PendingLogins::new(options.memory_limit)),
             has_current_users: SetOnce::new(),
             usage: Mutex::default(),
             audit: AuditLog::start(&options.audit_dir)?,

@@ -15,6 +15,8 @@ use tokio::time::{Instant, timeout_at};
 
 /// Room for every client to reconnect at once.
 const PENDING_MAX: u64 = 8192;
+/// About the most that TLS holds for one connection.
+const CONNECTION_BYTES: u64 = 128 << 10;
 
 pub struct PendingLogins {
     most: usize,
@@ -42,10 +44,11 @@ struct Ticket {
 }
 
 impl PendingLogins {
-    /// They may take a quarter of the file descriptors.
-    pub fn new() -> Self {
+    /// They may take a quarter of the file descriptors, and an eighth of the memory.
+    pub fn new(memory_limit: u64) -> Self {
         let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        Self { most: PENDING_MAX.min(descriptors / 4) as usize, state: Mutex::default() }
+        let most = PENDING_MAX.min(descriptors / 4).min(memory_limit / 8 / CONNECTION_BYTES);
+        Self { most: most.max(1) as usize, state: Mutex::default() }
     }
 
     pub fn enter(self: &Arc<Self>, address: IpAddr, time: Duration) -> PendingLogin {

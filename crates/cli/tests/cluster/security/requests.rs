@@ -230,6 +230,19 @@ async fn a_framed_connection_is_closed_unanswered_unless_it_logs_in() {
 }
 
 #[tokio::test]
+async fn a_large_first_request_gets_through_and_a_stranger_is_cut_off() {
+    let kore = Kore::secured(1).await;
+    let silent = TcpStream::connect(kore.nodes.address(0)).await.unwrap();
+    let (idle, mut grpc) =
+        (kore.tls(&kore.nodes.kafka_address(0)).await, kore.tls(kore.nodes.address(0)).await);
+    grpc.write_all(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0").await.unwrap();
+
+    let large = Request::Batch(Batch::new().put(key("k"), vec![7; 1 << 20]));
+    assert_eq!(try_rpc(kore.grpc(0, &kore.client.to_builder()), Rpc::Call(large)).await, None);
+    tokio::join!(until_closed(silent), until_closed(idle), until_closed(grpc));
+}
+
+#[tokio::test]
 async fn a_batch_with_one_forbidden_part_applies_none() {
     let kore = Kore::secured(3).await;
     kore.client.create_table("vault").await.unwrap();
