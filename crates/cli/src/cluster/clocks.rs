@@ -45,7 +45,10 @@ pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<()
             .advise("The clocks may or may not have been accepted. It is safe to repeat this.")
             .advise(CHECK_NODES)
     };
-    client.accept_clocks(node).await.map_err(|error| in_doubt(error.to_string()))?;
+    client.accept_clocks(node).await.map_err(|error| match error {
+        kore_client::Error::Refused(_) => error.into(),
+        _ => in_doubt(error.to_string()),
+    })?;
     let deadline = Instant::now() + PATIENCE;
     while reports(&client.status().await).any(|(_, it)| it.state != ClockState::Following) {
         if Instant::now() > deadline {

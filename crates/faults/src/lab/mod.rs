@@ -124,6 +124,14 @@ impl Lab {
         self.clocks.is_some()
     }
 
+    /// A client for an operator. On a secured cluster it is root, as a node that has come back alone
+    /// lets in nobody else.
+    pub fn operator(&self) -> Result<Client> {
+        let files = [self.cluster.ca_file(), self.cluster.root_token_file()];
+        let [ca, token] = files.map(|file| file.exists().then_some(file));
+        Ok(Client::builder().with_files(ca, token)?.with_map(self.load.clients.map.clone()))
+    }
+
     /// For nodes that start from now on.
     pub fn options(&mut self) -> &mut Options {
         self.cluster.options_mut()

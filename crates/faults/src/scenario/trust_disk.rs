@@ -79,9 +79,8 @@ async fn harm(lab: &mut Lab, progress: &Mutex<Progress>) -> Result<()> {
     for node in [a, c] {
         lab.revive(node)?;
         say!(lab, "  trust the disk of node{}", node + 1);
-        let clients = &lab.load.clients;
-        let trust =
-            || async { Ok(clients.libraries[0].trust_disk(&clients.nodes[node].address).await?) };
+        let (clients, operator) = (&lab.load.clients, lab.operator()?);
+        let trust = || async { Ok(operator.trust_disk(&clients.nodes[node].address).await?) };
         patience::until("the disk is trusted", trust).await?;
     }
     progress.lock().is_trusted = true;

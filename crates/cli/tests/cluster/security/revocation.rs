@@ -7,6 +7,7 @@ use kore_wire::{framed, login, pb};
 use tokio::io::AsyncWriteExt;
 
 use super::{UNAUTHENTICATED, denied, refusal, until_closed};
+use crate::support::command::finish;
 use crate::support::users::grants;
 use crate::support::{Kore, PATIENCE, STREAM, key, soon, until};
 
@@ -94,6 +95,9 @@ async fn an_old_disk_does_not_bring_a_revoked_token_back() {
     until("root is let in", async || describe(&kore, kore.client.to_builder()).await.is_ok()).await;
     let alone = describe(&kore, kore.settings(&token)).await;
     assert!(matches!(&alone, Err(Some(why)) if why.is_retryable()), "{alone:?}");
+
+    let mut trust = kore.command(&format!("cluster trust-disk {} --yes", kore.nodes.address(2)));
+    finish(trust.env("KORE_TOKEN", kept.expose())).failed(4, &["lets in only root"]);
 
     (0..2).for_each(|node| kore.nodes.restart(node).unwrap());
     until("it has caught up", async || {
