@@ -20,9 +20,12 @@ pub struct NodeFlags {
     /// Add this to every round trip, between nodes and from clients
     #[arg(long, value_parser = humantime::parse_duration)]
     network_delay: Option<Duration>,
-    /// Shards for each node [default: by cores]
+    /// Shards for each node [default: as `kore serve` chooses]
     #[arg(long)]
     shards: Option<usize>,
+    /// Share the cores out, and keep each shard and each of the generator's threads on its own
+    #[arg(long)]
+    pin: bool,
     /// The size of each node's write-ahead log [default: 2GiB]
     #[arg(long, value_name = "SIZE")]
     log_size: Option<ByteSize>,
@@ -44,6 +47,7 @@ impl NodeFlags {
             fsync_delay: self.fsync_delay,
             network_delay: self.network_delay,
             shards: self.shards,
+            pins: self.pin,
             log_size: self.log_size.unwrap_or(usual.log_size),
             secure: self.secure,
             flags: self.node_flag,

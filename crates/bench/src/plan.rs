@@ -68,6 +68,8 @@ pub struct Local {
     pub fsync_delay: Option<Duration>,
     pub network_delay: Option<Duration>,
     pub shards: Option<usize>,
+    /// Give each shard and each of the generator's threads a core of its own.
+    pub pins: bool,
     pub log_size: ByteSize,
     pub secure: bool,
     /// Further flags for every node.
@@ -94,6 +96,7 @@ impl Local {
             fsync_delay: None,
             network_delay: None,
             shards: None,
+            pins: false,
             log_size: LOG_SIZE,
             secure: false,
             flags: Vec::new(),

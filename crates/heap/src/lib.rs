@@ -35,6 +35,8 @@ const BLOCKS_AHEAD: usize = 3;
 const PAUSE: Duration = Duration::from_millis(100);
 /// A process is busy while it uses half a core, and for this long after.
 const LULL: Duration = Duration::from_secs(3);
+/// A touch takes milliseconds, and a process uses up memory only as fast as it works.
+const CPU_PER_TOUCH: Duration = Duration::from_millis(400);
 const GIVING_PERIOD: Duration = Duration::from_secs(1);
 
 /// Call it first of all.
@@ -60,6 +62,7 @@ pub fn resident_bytes() -> Option<u64> {
 
 fn warm(limit: u64) {
     let (mut thrift, mut cpu) = (Thrift::Lax, process_cpu());
+    let mut touched_at = Duration::ZERO;
     let (mut busy_until, mut next_giving) = (Instant::now(), Instant::now());
     loop {
         let (now, before) = (Instant::now(), std::mem::replace(&mut cpu, process_cpu()));
@@ -72,7 +75,10 @@ fn warm(limit: u64) {
             thrift.adopt();
         }
         if thrift == Thrift::Lax && now < busy_until {
-            touch_ahead();
+            if cpu - touched_at >= CPU_PER_TOUCH {
+                touched_at = cpu;
+                touch_ahead();
+            }
         } else if now >= next_giving {
             next_giving = now + GIVING_PERIOD;
             allocator::give_back();

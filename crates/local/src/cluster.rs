@@ -290,7 +290,7 @@ impl Cluster {
         } else if !self.hosts[node].name().parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback()) {
             command.arg("--insecure");
         }
-        command.args(self.options.common_flags(self.nodes()));
+        command.args(self.options.common_flags());
         command.args(self.options.own_flags.get(node).into_iter().flatten());
         command
     }

@@ -1,7 +1,6 @@
 //! What kind of cluster to start.
 
 use std::path::PathBuf;
-use std::thread::available_parallelism;
 use std::time::Duration;
 
 use humantime::format_duration;
@@ -20,7 +19,7 @@ pub struct Options {
     /// Added to every round trip.
     pub network_delay: Option<Duration>,
     pub id_window: Option<Duration>,
-    /// For each node. By default the nodes share the machine's cores.
+    /// For each node. By default each node chooses for itself.
     pub shards: Option<usize>,
     /// Further flags for every `kore serve`.
     pub flags: Vec<String>,
@@ -87,13 +86,10 @@ impl Options {
         }
     }
 
-    /// The flags that all of `nodes` nodes have in common.
-    pub(crate) fn common_flags(&self, nodes: usize) -> Vec<String> {
-        // A third of the cores are left for the disk, and for whatever sends the load.
-        let cores = available_parallelism().map_or(1, usize::from);
-        let shards = self.shards.unwrap_or(((2 * cores + 1) / 3 / nodes).max(1));
-        let mut flags =
-            vec![format!("--partitions={}", self.partitions), format!("--shards={shards}")];
+    /// The flags that all the nodes have in common.
+    pub(crate) fn common_flags(&self) -> Vec<String> {
+        let mut flags = vec![format!("--partitions={}", self.partitions)];
+        flags.extend(self.shards.map(|shards| format!("--shards={shards}")));
         for (name, span) in [
             ("fsync-delay", self.fsync_delay),
             ("network-delay", self.network_delay),

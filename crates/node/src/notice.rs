@@ -11,6 +11,13 @@ use crate::steward::{Clocks, Trust};
 #[derive(Clone, Debug)]
 pub struct Notice(pub(crate) News);
 
+impl Notice {
+    /// Whether it comes periodically, and matters only by the worker's next input.
+    pub fn is_routine(&self) -> bool {
+        matches!(self.0, News::Clock(_))
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) enum News {
     /// From the steward, as are all but the last four.

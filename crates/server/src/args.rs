@@ -68,11 +68,14 @@ pub struct ServeArgs {
     /// Where this node keeps its data [default: kore-data]
     #[arg(long, value_name = "DIR")]
     pub data_dir: Option<PathBuf>,
-    /// Threads that run partitions and serve sockets [default: one for each of `--shard-cores`, or else
-    /// for seven cores in eight]
+    /// The most threads that run partitions and serve sockets. The node uses as few as its load
+    /// allows [default: one for each of `--shard-cores`, or else for seven cores in eight]
     #[arg(long, value_name = "N")]
     pub shards: Option<NonZero<usize>>,
-    /// Keep each shard on one of these cores, which should run nothing else
+    /// The fewest such threads [default: 1, or all of them with `--shard-cores`]
+    #[arg(long, value_name = "N")]
+    pub min_threads: Option<NonZero<usize>>,
+    /// Keep each such thread on one of these cores, which should run nothing else
     #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
     pub shard_cores: Option<Vec<usize>>,
     /// Keep all other threads to these cores
@@ -163,6 +166,7 @@ pub struct Options {
     pub rack: String,
     pub data_dir: PathBuf,
     pub shards: usize,
+    pub min_threads: usize,
     pub shard_cores: Vec<usize>,
     pub other_cores: Vec<usize>,
     pub log_bytes: u64,
@@ -201,6 +205,9 @@ impl ServeArgs {
         let most_cores = available_parallelism().map_or(1, |cores| (7 * cores.get() / 8).max(1));
         let shard_cores = self.shard_cores.or(file.shard_cores).unwrap_or_default();
         let shards = self.shards.or(file.shards).or(NonZero::new(shard_cores.len()));
+        let shards = shards.map_or(most_cores, NonZero::get);
+        let min_threads = self.min_threads.or(file.min_threads).map(NonZero::get);
+        let min_threads = min_threads.unwrap_or(if shard_cores.is_empty() { 1 } else { shards });
         let catch_up_rate = self.catch_up_rate.or(file.catch_up_rate).unwrap_or(CATCH_UP_RATE);
         let data_dir = self.data_dir.or(file.data_dir).unwrap_or_else(|| DATA_DIR.into());
         let limit = |given: Option<ByteSize>, most: Option<u64>| {
@@ -225,7 +232,8 @@ impl ServeArgs {
             join_only: self.join_only || file.join_only,
             rack: self.rack.or(file.rack).unwrap_or_default(),
             data_dir,
-            shards: shards.map_or(most_cores, NonZero::get),
+            shards,
+            min_threads,
             shard_cores,
             other_cores: self.other_cores.or(file.other_cores).unwrap_or_default(),
             log_bytes: self.log_size.or(file.log_size).unwrap_or(log_size).max(SIZE_MIN).as_u64(),

@@ -5,7 +5,7 @@ use std::sync::LazyLock;
 use std::time::{self, Duration, SystemTime};
 
 use kore_model::{Instant, Timestamp};
-use kore_node::{Boot, Now, TICK};
+use kore_node::{Boot, Now};
 use rustix::time::{ClockId, clock_gettime};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -36,7 +36,7 @@ pub fn boot() -> Option<Boot> {
 }
 
 /// Ticks keep to a grid, so that lateness does not add up. Those already past are dropped.
-pub fn next_tick() -> time::Instant {
-    let ticks = ORIGIN.elapsed().as_micros() / TICK.as_micros() + 1;
-    *ORIGIN + Duration::from_micros((ticks * TICK.as_micros()) as u64)
+pub fn next_tick(period: Duration) -> time::Instant {
+    let ticks = ORIGIN.elapsed().as_micros() / period.as_micros() + 1;
+    *ORIGIN + Duration::from_micros((ticks * period.as_micros()) as u64)
 }

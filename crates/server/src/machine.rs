@@ -1,12 +1,42 @@
 //! What the operating system says that the node has, and uses. Of memory, Linux alone tells.
 
-use std::fs::{metadata, read_dir, read_to_string};
-use std::os::unix::fs::MetadataExt;
+use std::fs::{File, metadata, read_dir, read_to_string};
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
+use std::time::Duration;
 
 use rustix::fs::statvfs;
 use rustix::thread::{CpuSet, sched_setaffinity};
 use tracing::warn;
+
+/// How long one thread has been ready to run with no core to run on. It reads zero if the kernel
+/// does not say.
+pub struct RunQueueClock {
+    schedstat: Option<File>,
+    nanos: u64,
+}
+
+impl RunQueueClock {
+    /// For the calling thread.
+    pub fn open() -> Self {
+        let mut clock =
+            Self { schedstat: File::open("/proc/thread-self/schedstat").ok(), nanos: 0 };
+        clock.lap();
+        clock
+    }
+
+    /// The wait since the last call.
+    pub fn lap(&mut self) -> Duration {
+        let nanos = self.read().unwrap_or(self.nanos);
+        Duration::from_nanos(nanos.saturating_sub(std::mem::replace(&mut self.nanos, nanos)))
+    }
+
+    fn read(&self) -> Option<u64> {
+        let mut line = [0; 64];
+        let len = self.schedstat.as_ref()?.read_at(&mut line, 0).ok()?;
+        str::from_utf8(&line[..len]).ok()?.split(' ').nth(1)?.parse().ok()
+    }
+}
 
 /// Keeps this thread to these cores, if there are any, and so the threads that it starts.
 pub fn keep_to(cores: &[usize]) {

@@ -62,7 +62,8 @@ impl Testbed {
         let log_size = format!("--log-size={}", local.log_size.as_u64());
         let flags = local.flags.iter().cloned().chain([log_size]).collect();
         let hosts = if network::is_enclosed() { network::build(nodes)? } else { Vec::new() };
-        let seating = Seating::new(nodes, shards, gateways);
+        let seating =
+            if local.pins { Seating::new(nodes, shards, gateways) } else { Seating::default() };
         let (shards, own_flags) =
             (seating.shards.first().map(Vec::len).or(shards), seating.flags());
         let options = Options {

@@ -119,7 +119,7 @@ fn send_heartbeat(from: &Arc<Node>) -> Outbox {
 pub fn take(node: &Node, bag: &mut Bag, give_up: Instant) {
     let inbox = node.inbox(WorkerId::STEWARD);
     while bag.mail.is_empty() && Instant::now() < give_up {
-        block_in_place(|| inbox.wait(&mut mio::Events::with_capacity(1), Some(give_up)));
+        block_in_place(|| std::thread::sleep(Duration::from_millis(1)));
         inbox.take(bag);
     }
 }

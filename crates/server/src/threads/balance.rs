@@ -1,18 +1,21 @@
-//! Evens out the shards' threads, by how long new mail waits for each.
+//! Evens out the shards' threads more finely than moving whole shards can, by how long new mail
+//! waits for each.
 //!
-//! A thread that is behind first gives away clients' connections, which costs nothing. If that is
-//! not enough it cedes partitions too. Their replicas' messages then take a hop more, so they are
-//! given back once there is time to spare.
+//! A shard on a busy thread that is behind first gives away clients' connections, which costs
+//! nothing. If that is not enough, and it has the thread to itself, it cedes partitions too. So a hot
+//! partition ends up alone. They are given back once there is time to spare.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use kore_node::{Input, WorkerId};
 
 use super::inbox::Inbox;
+use crate::pace::Pace;
 
 /// A thread whose mail waits less than this, in microseconds, has time enough.
 const DELAY_EASY: u32 = 30;
+/// A thread that works for less of its time than this needs no relief, and may take partitions back.
+const BUSY: f64 = 0.6;
 /// Connections given away at one tick. Enough to be rid of them all in a fraction of a second.
 const SHED_MAX: u32 = 16;
 /// How many ticks a thread must have been far behind before it cedes a partition, and between one
@@ -39,9 +42,10 @@ impl Balance {
         Self { ours, shards, pressure: 0, ticks: 0 }
     }
 
-    /// Due at each tick.
-    pub fn weigh(&mut self, delay: Duration) -> Relief {
-        let ours = delay.as_micros() as u32;
+    /// Due at each tick. `pace` is that of the shard's thread, which runs `tasks` shards in all.
+    pub fn weigh(&mut self, pace: &Pace, tasks: usize) -> Relief {
+        let is_busy = pace.busy() > BUSY;
+        let ours = if is_busy { pace.delay().as_micros() as u32 } else { 0 };
         self.ours.delay.store(ours, Relaxed);
         let delay = |inbox: &Inbox| inbox.delay.load(Relaxed);
         let idlest = self.shards.iter().min_by_key(|inbox| delay(inbox));
@@ -50,11 +54,12 @@ impl Balance {
         };
         let theirs = delay(idlest).max(DELAY_EASY);
         let is_behind = ours > theirs * 5 / 4;
-        let connections = is_behind.then_some((idlest, (2 * ours / theirs).min(SHED_MAX)));
+        let count = (2 * ours / theirs).min(SHED_MAX).div_ceil(tasks as u32);
+        let connections = is_behind.then_some((idlest, count));
 
         // Against the usual thread, since among many one is always idle by chance.
         let mean = self.shards.iter().map(delay).sum::<u32>() / self.shards.len() as u32;
-        let is_far_behind = ours > mean.max(DELAY_EASY) * 5 / 4;
+        let is_far_behind = tasks == 1 && ours > mean.max(DELAY_EASY) * 5 / 4;
         self.pressure = self.pressure.saturating_add_signed(if is_far_behind { 1 } else { -1 });
         self.ticks += 1;
         let partition = if self.pressure >= PATIENCE {

@@ -33,17 +33,21 @@ pub enum Taken {
 }
 
 impl Chunks {
+    /// Takes the chunk's place in the log. It may wait there until [`Self::submit`] is called.
     pub fn write(&self, writer: WorkerId, chunk: Bytes) {
         let mut waiting = self.waiting.lock();
-        self.emptied.wait_while(&mut waiting, |waiting| waiting.bytes > BYTES_MAX);
-        let is_first = waiting.chunks.is_empty();
+        while waiting.bytes > BYTES_MAX {
+            self.arrived.notify_one();
+            self.emptied.wait(&mut waiting);
+        }
         waiting.bytes += chunk.len();
         waiting.chunks.push(chunk);
         waiting.writers.push(writer);
-        drop(waiting);
-        if is_first {
-            self.arrived.notify_one();
-        }
+    }
+
+    /// Wakes the flusher. A thread calls it once for all that its workers wrote in a round.
+    pub fn submit(&self) {
+        self.arrived.notify_one();
     }
 
     /// Takes effect after all that has been written so far.

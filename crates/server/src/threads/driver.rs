@@ -1,13 +1,12 @@
 //! Gives one worker its inputs, and carries out its effects.
 //!
-//! A round hands over once to each other thread and peer, however much it has for them. So the
-//! busier a worker is, the longer its rounds, and the less it pays for each request.
+//! What is for other threads and for peers is left in the thread's [`Outgoing`].
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Instant, NodeId, PartitionId, Response, StreamId};
+use kore_model::{Instant, NodeId, PartitionId, Response};
 use kore_node::{Caller, Effect, Envelope, Input, JobKind, Now, Span, Status, Worker, WorkerId};
 use kore_storage::WalReader;
 use kore_wire::Leadership;
@@ -18,17 +17,13 @@ use tracing::{debug, warn};
 use super::checkpointer::{Checkpointer, Task};
 use super::chunks::Chunks;
 use super::inbox::Mail;
+use super::outgoing::Outgoing;
 use super::upkeep::{Needs, met_full_disk};
 use super::{Runtimes, log_scrub};
-use crate::api::{Replies, ReplyTo};
+use crate::api::ReplyTo;
 use crate::founding::Misfit;
 use crate::node::Node;
-use crate::peer::Outbox;
 use crate::{Error, clock, halt, metrics};
-
-/// For one of our own workers in one round. Further envelopes go as they are, and so share their
-/// values: small reads can ask for gigabytes.
-const ENCODED_BYTES_MAX: usize = 256 << 10;
 
 /// The ways to the disk, which all workers share.
 #[derive(Clone)]
@@ -49,12 +44,6 @@ pub struct Driver {
     /// By [`Caller`].
     jobs: Slab<(ReplyTo, JobKind, Instant)>,
     statuses: Slab<oneshot::Sender<Status>>,
-    // What this round has gathered.
-    outbox: Outbox,
-    /// Envelopes for this node, by worker.
-    local: Vec<Vec<u8>>,
-    replies: Replies,
-    published: Vec<(StreamId, PartitionId)>,
 }
 
 impl Driver {
@@ -74,14 +63,10 @@ impl Driver {
             runtimes: runtimes.clone(),
             jobs: Slab::new(),
             statuses: Slab::new(),
-            outbox: Outbox::new(node.clone(), id, runtimes.peers.clone()),
-            local: node.inboxes.iter().map(|_| Vec::new()).collect(),
-            replies: Replies::default(),
-            published: Vec::new(),
         }
     }
 
-    pub fn load(&mut self) {
+    pub fn load(&mut self, out: &mut Outgoing) {
         let (node, id) = (self.node.clone(), self.id);
         let ours = |&partition: &PartitionId| node.worker_of(partition.into()) == id;
         for partition in node.checkpoints.partitions().into_iter().filter(ours) {
@@ -90,18 +75,18 @@ impl Driver {
             if let Err(cause) = self.worker.load(partition, blocks, &mut self.effects) {
                 halt(Error::Checkpoint { partition, cause });
             }
-            self.carry_out_effects();
+            self.carry_out_effects(out);
         }
     }
 
-    pub fn replay(&mut self, chunks: &[(u64, Bytes)]) {
+    pub fn replay(&mut self, chunks: &[(u64, Bytes)], out: &mut Outgoing) {
         for &(position, ref chunk) in chunks {
             if let Err(cause) = self.worker.replay(position, chunk, &mut self.effects) {
                 halt(Error::Replay { position, cause });
             }
-            self.carry_out_effects();
+            self.carry_out_effects(out);
             // No consumer is listening yet.
-            self.published.clear();
+            out.forget_published();
         }
     }
 
@@ -115,12 +100,12 @@ impl Driver {
     }
 
     /// A job that we named may have ended on another shard, along with its partition.
-    pub fn reply(&mut self, caller: Caller, response: Response) {
+    pub fn reply(&mut self, caller: Caller, response: Response, out: &mut Outgoing) {
         match WorkerId((caller.0 >> u32::BITS) as usize) {
             ours if ours == self.id => {
                 let (reply_to, kind, queued) = self.jobs.remove(caller.0 as u32 as usize);
                 metrics::answered(kind, &response, clock::instant() - queued);
-                self.replies.put(reply_to, response);
+                out.reply(reply_to, response);
             }
             theirs => self.node.inbox(theirs).post_mail(Mail::Reply(caller, response)),
         }
@@ -149,39 +134,33 @@ impl Driver {
         count
     }
 
-    pub fn hurry(&mut self, now: Now) {
+    pub fn hurry(&mut self, now: Now, out: &mut Outgoing) {
         self.worker.hurry(now, &mut self.effects);
-        self.carry_out_effects();
-        self.hand_over();
+        self.carry_out_effects(out);
     }
 
-    pub fn finish(&mut self, now: Now) {
+    pub fn finish(&mut self, now: Now, out: &mut Outgoing) {
         self.worker.finish(now, &mut self.effects);
-        self.carry_out_effects();
-        self.hand_over();
+        self.carry_out_effects(out);
     }
 
-    fn carry_out_effects(&mut self) {
+    fn carry_out_effects(&mut self, out: &mut Outgoing) {
         let mut effects = std::mem::take(&mut self.effects);
-        effects.drain(..).for_each(|effect| self.carry_out(effect));
+        effects.drain(..).for_each(|effect| self.carry_out(effect, out));
         self.effects = effects;
     }
 
-    fn carry_out(&mut self, effect: Effect) {
+    fn carry_out(&mut self, effect: Effect, out: &mut Outgoing) {
         let node = &self.node;
         match effect {
-            Effect::Reply { caller, response } => self.reply(caller, response),
+            Effect::Reply { caller, response } => self.reply(caller, response, out),
             Effect::Status { caller, status } => {
-                _ = self.statuses.remove(caller.0 as usize).send(status);
+                out.report(self.statuses.remove(caller.0 as usize), status);
             }
-            Effect::Send { to, envelope } if to == node.id => {
-                let worker = node.worker_of(envelope.group());
-                match &mut self.local[worker.0] {
-                    encoded if encoded.len() < ENCODED_BYTES_MAX => envelope.encode(encoded),
-                    _ => node.inbox(worker).post([Input::Peer { from: to, envelope }]),
-                }
+            Effect::Send { to, envelope } => out.send(to, envelope),
+            Effect::Tell { to, notice } if notice.is_routine() => {
+                node.inbox(to).post_routine(Input::Notice(notice));
             }
-            Effect::Send { to, envelope } => self.outbox.put(to, &envelope),
             Effect::Tell { to, notice } => node.inbox(to).post([Input::Notice(notice)]),
             Effect::Cede { partition, to, parcel } => {
                 debug!(%partition, from = self.id.0, to = to.0, "ceded a partition");
@@ -191,7 +170,7 @@ impl Driver {
             Effect::Pass { to, input } => node.inbox(to).post([*input]),
             Effect::Write(chunk) => {
                 metrics::local(|it| it.wal_bytes.add(chunk.len() as u64));
-                self.disks.chunks.write(self.id, chunk);
+                out.write(self.id, chunk);
             }
             Effect::Read { group, ticket, spans } => self.read(group, ticket, spans),
             Effect::Trim { before } => self.disks.needs.set(self.id, before),
@@ -209,7 +188,7 @@ impl Driver {
             Effect::Resume { partition, next_offsets } => {
                 for (stream, next) in next_offsets {
                     node.events.resume(stream, partition, next);
-                    self.published.push((stream, partition));
+                    out.publish(stream, partition);
                 }
             }
             Effect::Time { now, skipped } => node.view.set_time(now, skipped),
@@ -222,7 +201,7 @@ impl Driver {
                 metrics::local(|it| it.events_appended.add(events.len() as u64));
                 // On a full disk they stay in memory, and the sweeper stops the flow.
                 met_full_disk(node.events.append(stream, partition, first, time, &events));
-                self.published.push((stream, partition));
+                out.publish(stream, partition);
             }
             Effect::Unpublish { stream, partition } => {
                 node.events.remove(|id, carrier| (id, carrier) == (stream, partition));
@@ -245,18 +224,5 @@ impl Driver {
             let spans = spans.inspect_err(log_scrub::report).unwrap_or_default();
             node.inbox(id).post([Input::Read { group, ticket, spans }]);
         });
-    }
-
-    fn hand_over(&mut self) {
-        for (inbox, envelopes) in self.node.inboxes.iter().zip(&mut self.local) {
-            if !envelopes.is_empty() {
-                inbox.offer_envelopes(self.node.id, envelopes);
-            }
-        }
-        self.outbox.send();
-        self.replies.send(&self.runtimes.clients);
-        self.published
-            .drain(..)
-            .for_each(|(stream, carrier)| self.node.bells.pull(stream, carrier));
     }
 }

@@ -217,6 +217,7 @@ mod tests {
         /// Writes a chunk for the steward, and returns all that it is told of that flush.
         fn write(&self) -> Vec<Input> {
             self.chunks.write(WorkerId::STEWARD, "vote".into());
+            self.chunks.submit();
             let mut bag = Bag::default();
             take(&self.node, &mut bag, Instant::now() + Duration::from_secs(60));
             let input = |mail| if let Mail::Input(input) = mail { Some(input) } else { None };

@@ -14,6 +14,7 @@ use rustix::time::{ClockId, clock_gettime};
 use tracing::{info, warn};
 
 use crate::node::Node;
+use crate::pace;
 
 /// Percentages of a limit. The gap keeps the node from changing its mind at every reading.
 const NEAR: u64 = 85;
@@ -24,6 +25,7 @@ const BELOW: u64 = 90;
 /// Over about this many readings, memory that clients have let go of comes to count again.
 const EXCUSE_READINGS: u64 = 50;
 const PAUSE_MIN: Duration = Duration::from_millis(100);
+const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(400);
 /// Counting a large directory takes a while, and may have no more than a hundredth of a core.
 /// It is not paced by the clock, or one stall would blind the gauge for a hundred times as long.
 const PAUSE_PER_READING: u32 = 100;
@@ -77,7 +79,8 @@ pub fn watch(
         // The allocator takes some seconds to give back what is freed.
         excused = transient().max(excused - excused.div_ceil(EXCUSE_READINGS));
         record(node, resource, used, excused, limit());
-        sleep(PAUSE_MIN.max((thread_cpu() - before) * PAUSE_PER_READING));
+        let least = if pace::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE_MIN };
+        sleep(least.max((thread_cpu() - before) * PAUSE_PER_READING));
     }
 }
 

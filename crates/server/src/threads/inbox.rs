@@ -1,21 +1,23 @@
-//! What waits for a worker's thread. It takes all of it at once, and is woken only if it sleeps.
+//! What waits for a worker. Its thread takes all of it at once, and is woken only if it sleeps.
 //!
 //! Clients are refused when their part is full, and peers lose envelopes or are made to wait. The
 //! node's own threads post freely: each of their inputs answers something that was admitted before.
 
 use std::io;
-use std::sync::atomic::AtomicU32;
-use std::time::{self, Duration};
+use std::os::fd::AsRawFd;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::Duration;
 
 use futures::future::OptionFuture;
 use kore_model::{Instant, NodeId, Refusal, Response};
 use kore_node::{Caller, Input, Job, Status, WorkerId};
-use mio::{Events, Poll, Registry, Token, Waker};
+use mio::unix::SourceFd;
+use mio::{Events, Poll, Registry};
 use parking_lot::Mutex;
-use rustix::event::{PollFd, PollFlags};
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, oneshot};
 
+use super::poller::{Poller, Wakeup};
 use crate::api::{Connection, ConnectionId, Due, ReplyTo};
 use crate::peer::Incoming;
 use crate::{clock, metrics};
@@ -25,7 +27,6 @@ const JOB_BYTES_MAX: usize = 4 << 20;
 const PEER_BYTES_MAX: usize = 8 << 20;
 /// A buffer that has grown beyond this for one burst is given back.
 const BUFFER_BYTES_KEPT: usize = 256 << 10;
-const WAKER: Token = Token(usize::MAX);
 pub const BUSY: Refusal = Refusal::Busy { retry_after: Duration::from_millis(20) };
 
 /// What a request counts for against a bound: its size, and what it takes to keep track of it.
@@ -54,6 +55,8 @@ pub struct Offer {
 
 pub enum Mail {
     Input(Input),
+    /// One that an idle node has too.
+    Routine(Input),
     Job {
         job: Job,
         queued: Instant,
@@ -84,13 +87,14 @@ pub struct Bag {
 #[repr(align(128))]
 pub struct Inbox {
     pub worker: WorkerId,
-    /// For the sockets that are to wake the thread too.
+    /// For the worker's sockets, which go with it from thread to thread.
     pub registry: Registry,
     /// How long, of late, new mail has had to wait for a round to end. In microseconds.
     pub delay: AtomicU32,
     waiting: Mutex<Waiting>,
     poll: Mutex<Poll>,
-    waker: Waker,
+    has_mail: AtomicBool,
+    has_dues: AtomicBool,
     emptied: Notify,
 }
 
@@ -100,19 +104,25 @@ struct Waiting {
     /// For the clients that this thread serves.
     dues: Vec<(ConnectionId, Due)>,
     job_bytes: usize,
-    is_asleep: bool,
+    /// Of the thread that runs the worker.
+    wakeup: Option<&'static Wakeup>,
 }
 
 impl Inbox {
     pub fn new(worker: WorkerId) -> io::Result<Self> {
         let poll = Poll::new()?;
-        let (registry, waker) = (poll.registry().try_clone()?, Waker::new(poll.registry(), WAKER)?);
-        let (delay, waiting, emptied) = Default::default();
-        Ok(Self { worker, registry, delay, waiting, poll: poll.into(), waker, emptied })
+        let (registry, poll) = (poll.registry().try_clone()?, poll.into());
+        let (delay, waiting, has_mail, has_dues, emptied) = Default::default();
+        Ok(Self { worker, registry, delay, waiting, poll, has_mail, has_dues, emptied })
     }
 
     pub fn post(&self, inputs: impl IntoIterator<Item = Input>) {
         self.add(|waiting| waiting.bag.mail.extend(inputs.into_iter().map(Mail::Input)));
+    }
+
+    /// Wakes nobody. The worker gets it in order, with its next mail or tick.
+    pub fn post_routine(&self, input: Input) {
+        self.waiting.lock().bag.mail.push(Mail::Routine(input));
     }
 
     pub fn post_mail(&self, mail: Mail) {
@@ -170,45 +180,36 @@ impl Inbox {
         status.await.expect("a worker answers")
     }
 
-    /// Gathers what the sockets have to tell. With nothing there or here, it waits until `until`.
-    #[cfg(test)]
-    pub fn wait(&self, events: &mut Events, until: Option<time::Instant>) {
-        self.wait_or_due(events, until, None);
+    /// From now on, mail and the worker's sockets wake the thread that has this poller.
+    pub fn attach(&self, poller: &Poller) -> io::Result<()> {
+        self.waiting.lock().wakeup = Some(poller.wakeup());
+        poller.watch(SourceFd(&self.poll.lock().as_raw_fd()), self.worker)
     }
 
-    /// The same, but it ends within [`clock::TIMER_SLACK`] of `due` if that is sooner.
-    pub fn wait_or_due(
-        &self,
-        events: &mut Events,
-        until: Option<time::Instant>,
-        due: Option<time::Instant>,
-    ) {
-        let is_precise = due.is_some();
-        let until = until.map(|until| due.map_or(until, |due| due.min(until)));
-        let until = until.filter(|_| {
-            let Waiting { bag, dues, is_asleep, .. } = &mut *self.waiting.lock();
-            *is_asleep = bag.mail.is_empty() && dues.is_empty();
-            *is_asleep
-        });
-        let mut timeout = until.map_or(Duration::ZERO, |until| until - time::Instant::now());
-        let mut poll = self.poll.lock();
-        if is_precise && !timeout.is_zero() {
-            // `epoll_wait` rounds up to a millisecond, so wait for its descriptor instead.
-            let span = timeout.saturating_sub(clock::TIMER_SLACK).try_into().ok();
-            let epoll = &mut [PollFd::new(poll.registry(), PollFlags::IN)];
-            _ = rustix::event::poll(epoll, span.as_ref());
-            timeout = Duration::ZERO;
-        }
-        if let Err(error) = poll.poll(events, Some(timeout)) {
+    pub fn detach(&self, poller: &Poller) {
+        self.waiting.lock().wakeup = None;
+        poller.unwatch(SourceFd(&self.poll.lock().as_raw_fd()));
+    }
+
+    /// Gathers what the worker's sockets have to tell, without waiting.
+    pub fn poll(&self, events: &mut Events) {
+        while let Err(error) = self.poll.lock().poll(events, Some(Duration::ZERO)) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
         }
-        if until.is_some() {
-            self.waiting.lock().is_asleep = false;
-        }
+    }
+
+    pub fn has_mail(&self) -> bool {
+        self.has_mail.load(Ordering::SeqCst)
+    }
+
+    pub fn has_dues(&self) -> bool {
+        self.has_dues.load(Ordering::SeqCst)
     }
 
     pub fn take_dues(&self, empty: &mut Vec<(ConnectionId, Due)>) {
-        std::mem::swap(&mut self.waiting.lock().dues, empty);
+        let mut waiting = self.waiting.lock();
+        std::mem::swap(&mut waiting.dues, empty);
+        self.has_dues.store(false, Ordering::Relaxed);
     }
 
     /// Swaps all the mail into `empty`.
@@ -220,15 +221,21 @@ impl Inbox {
         }
         std::mem::swap(&mut waiting.bag, empty);
         waiting.job_bytes = 0;
+        self.has_mail.store(false, Ordering::Relaxed);
     }
 
     fn add<T>(&self, add: impl FnOnce(&mut Waiting) -> T) -> T {
         let mut waiting = self.waiting.lock();
-        let (added, was_asleep) = (add(&mut waiting), std::mem::take(&mut waiting.is_asleep));
-        drop(waiting);
-        if was_asleep {
-            self.waker.wake().expect("the poll is never closed");
+        let (added, wakeup) = (add(&mut waiting), waiting.wakeup);
+        let flags =
+            [(&self.has_mail, waiting.bag.mail.len()), (&self.has_dues, waiting.dues.len())];
+        for (flag, count) in flags {
+            if count > 0 && !flag.load(Ordering::Relaxed) {
+                flag.store(true, Ordering::SeqCst);
+            }
         }
+        drop(waiting);
+        wakeup.into_iter().for_each(Wakeup::wake);
         added
     }
 }

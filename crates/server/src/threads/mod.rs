@@ -1,4 +1,4 @@
-//! The threads that may compute or wait for the disk at length: one for each worker, the flusher,
+//! The threads that may compute or wait for the disk at length: those that run workers, the flusher,
 //! a few for checkpoints and for upkeep. They run until the process ends.
 
 mod balance;
@@ -10,11 +10,17 @@ mod gauges;
 mod history;
 mod inbox;
 mod log_scrub;
+mod outgoing;
+mod poller;
+mod pool;
 mod replay;
 mod round;
+mod scaling;
 mod space;
+mod task;
 mod upkeep;
 
+use std::io;
 use std::sync::{Arc, Barrier};
 
 use kore_model::Resource;
@@ -30,8 +36,13 @@ pub use self::gauges::Gauges;
 #[cfg(test)]
 pub use self::inbox::Bag;
 pub use self::inbox::{BUSY, Charge, Inbox, Mail, Offer};
+use self::outgoing::Outgoing;
+use self::poller::Poller;
+use self::pool::Pool;
 use self::replay::Audience;
+use self::round::EventLoop;
 use self::space::Space;
+use self::task::WorkerTask;
 use self::upkeep::Needs;
 pub use self::upkeep::met_full_disk;
 use crate::api::Api;
@@ -79,19 +90,25 @@ pub fn start(
     let disks = Disks { chunks: chunks.clone(), log: wal.reader(), needs, checkpointer };
     let replayed = Arc::new(Barrier::new(workers.len() + 1));
     let mut audience = Audience::default();
-    for (id, worker) in (0..).map(WorkerId).zip(workers) {
+    let pollers: io::Result<Vec<_>> = workers.iter().map(|_| Poller::new()).collect();
+    let pollers = pollers.map_err(Error::Thread)?;
+    let pool = Arc::new(Pool::new(pollers.iter().map(Poller::wakeup), options.min_threads));
+    // Each worker replays on a thread of its own. The pool then gathers them on as few as will do.
+    for ((id, worker), poller) in (0..).map(WorkerId).zip(workers).zip(pollers) {
         let name =
             if id == WorkerId::STEWARD { "steward".into() } else { format!("shard-{}", id.0) };
         let mut driver = Driver::new(id, worker, node, disks.clone(), runtimes);
-        let (node, api) = (node.clone(), api.clone());
+        let mut out = Outgoing::new(id, node, chunks.clone(), runtimes);
+        let (node, api, pool) = (node.clone(), api.clone(), pool.clone());
         let core = id.0.checked_sub(1).and_then(|shard| options.shard_cores.get(shard).copied());
         let (lots, replayed) = (audience.join(), replayed.clone());
         spawn(&name, move || {
             machine::keep_to(core.as_slice());
-            driver.load();
-            lots.for_each(|lot| driver.replay(&lot));
+            driver.load(&mut out);
+            lots.for_each(|lot| driver.replay(&lot, &mut out));
             replayed.wait();
-            kore_heap::with_shelves(|| round::run(driver, node.inbox(id), &node, api))
+            let task = WorkerTask::start(driver, node.inbox(id), &node, api);
+            kore_heap::with_shelves(|| EventLoop::new(id.0, poller, pool, out).run(task))
         })?;
     }
     audience.read(wal.replay());

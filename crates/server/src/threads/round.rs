@@ -1,87 +1,188 @@
-//! A worker's thread, which does all that the worker's requests need of the processor, in rounds:
-//! read sockets, drive the worker, write sockets.
+//! The event loop of a thread that runs workers. It works in rounds: read the sockets of all its
+//! workers, drive each worker, write to peers, and answer clients.
 //!
-//! With no more busy threads than cores, none waits for the scheduler, and each keeps its cache.
+//! Workers on one thread share a round's wake-up, its packet to each peer and its flush. The steward
+//! always has a thread of its own, so that no shard's work delays a heartbeat.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kore_node::{Input, WorkerId};
-use mio::Events;
-use tracing::warn;
+use kore_node::{TICK, WorkerId};
+use tracing::{debug, warn};
 
-use super::balance::Balance;
-use super::driver::Driver;
-use super::inbox::{Bag, Inbox, Mail};
-use crate::api::{Api, Front};
-use crate::node::Node;
-use crate::pace::Pace;
-use crate::peer::Inbound;
-use crate::{clock, metrics};
+use super::outgoing::Outgoing;
+use super::poller::Poller;
+use super::pool::Pool;
+use super::task::WorkerTask;
+use crate::machine::RunQueueClock;
+use crate::pace::{self, Pace};
+use crate::{Error, clock, halt, metrics};
 
-const EVENTS_PER_ROUND: usize = 256;
 /// Long enough for clients to notice, and well on the way to an election.
 const ROUND_SLOW: Duration = Duration::from_millis(200);
+/// Raft's timers count ticks of at least 50 ms, so on an idle node they run at half speed. Its
+/// heartbeats still come three times within a busy follower's election timeout.
+const IDLE_TICK: Duration = Duration::from_millis(100);
+/// A thread with no more workers than this sends its leaders' messages before its followers apply.
+const HURRY_TASKS: usize = 1;
+/// A thread with no workers goes round this often, which shows that it is not stuck.
+const PARKED_PERIOD: Duration = Duration::from_secs(5);
 
-pub fn run(mut driver: Driver, inbox: &'static Inbox, node: &Arc<Node>, api: Arc<Api>) {
-    let (mut front, mut inbound) = (Front::new(api, inbox), Inbound::new(node.clone(), inbox));
-    let (mut events, mut bag) = (Events::with_capacity(EVENTS_PER_ROUND), Bag::default());
-    let (mut pace, mut next_tick) = (Pace::start(), clock::next_tick());
-    let mut balance = Balance::new(inbox, node.shards());
-    driver.step(clock::now(), Input::Start);
-    let (mut dues, mut has_more) = (Vec::new(), true);
-    loop {
-        let due = [front.next_due(), inbound.next_due()].into_iter().flatten().min();
-        inbox.wait_or_due(&mut events, (!has_more).then_some(next_tick), due);
-        let began = Instant::now();
-        events.iter().filter(|event| !inbound.note(event)).for_each(|event| front.note(event));
-        let mut inputs = front.take_calls();
-        inbox.take_dues(&mut dues);
-        front.answer(&mut dues);
-        inbound.read();
+/// One thread's workers, and all that they share.
+pub struct EventLoop {
+    /// The thread's number in the pool.
+    thread: usize,
+    poller: Poller,
+    pool: Arc<Pool>,
+    out: Outgoing,
+    #[expect(clippy::vec_box, reason = "they are large, and move between threads")]
+    tasks: Vec<Box<WorkerTask>>,
+    pace: Pace,
+    run_queue: RunQueueClock,
+    next_tick: Instant,
+    is_idle: bool,
+    readable: Vec<WorkerId>,
+}
 
-        inbox.take(&mut bag);
-        let (now, mut envelopes) = (clock::now(), &bag.envelopes[..]);
-        inputs += bag.mail.len();
-        for mail in bag.mail.drain(..) {
-            match mail {
-                Mail::Input(input) => driver.step(now, input),
-                Mail::Job { job, queued, deadline, reply_to } => {
-                    let caller = driver.name(reply_to, job.kind(), queued);
-                    driver.step(now, Input::Job { caller, job, deadline });
-                }
-                Mail::Reply(caller, response) => driver.reply(caller, response),
-                Mail::Status(to) => driver.report(now, to),
-                Mail::Envelopes { from, len } => {
-                    let theirs = envelopes.split_off(..len).expect("they were posted together");
-                    inputs += driver.open(now, from, theirs);
-                }
-                Mail::Client(connection) => front.admit(connection),
-                Mail::Peer(incoming) => inbound.admit(incoming),
+impl EventLoop {
+    /// Call it on the thread itself.
+    pub fn new(thread: usize, poller: Poller, pool: Arc<Pool>, out: Outgoing) -> Self {
+        let (pace, run_queue, next_tick) = (Pace::start(), RunQueueClock::open(), Instant::now());
+        let (tasks, readable) = Default::default();
+        Self {
+            thread,
+            poller,
+            pool,
+            out,
+            tasks,
+            pace,
+            run_queue,
+            next_tick,
+            is_idle: false,
+            readable,
+        }
+    }
+
+    pub fn run(mut self, first: Box<WorkerTask>) {
+        self.adopt(first);
+        loop {
+            self.wait();
+            let began = Instant::now();
+            let is_tick = began >= self.next_tick;
+            let inputs = self.round(began, is_tick);
+            if is_tick {
+                self.follow_pool();
+            }
+            self.set_next_tick(is_tick);
+            let took = began.elapsed();
+            metrics::looped(clock::instant(), inputs, took);
+            if took > ROUND_SLOW {
+                warn!(thread = self.thread, inputs, ?took, "a round was slow");
+            }
+            self.pace.count(began);
+            if !self.is_stewards() && !self.tasks.iter().any(|task| task.can_read()) {
+                self.pace.nap(began);
             }
         }
-        driver.hurry(now);
-        // After the mail, so that a thread that was held up hears its peers before it judges
-        // their silence.
-        if began >= next_tick {
-            driver.step(now, Input::Tick);
-            next_tick = clock::next_tick();
-            let relief = balance.weigh(pace.delay());
-            front.shed_to(relief.connections);
-            relief.partition.into_iter().for_each(|cede| driver.step(now, cede));
-        }
-        driver.finish(now);
+    }
 
-        has_more =
-            front.has_more() || inbound.has_more() || events.iter().count() == EVENTS_PER_ROUND;
-        let took = began.elapsed();
-        metrics::looped(now.instant, inputs, took);
-        if took > ROUND_SLOW {
-            warn!(worker = inbox.worker.0, inputs, ?took, "a round was slow");
+    /// An idle node's shards tick less often. The first activity brings the next tick forward.
+    fn set_next_tick(&mut self, has_ticked: bool) {
+        let was_active = !self.is_stewards() && self.tasks.iter().any(|task| task.was_active);
+        if has_ticked {
+            self.tasks.iter_mut().for_each(|task| task.was_active = false);
         }
-        pace.count(began, inputs);
-        if !has_more && inbox.worker != WorkerId::STEWARD {
-            pace.nap(began);
+        if was_active && (has_ticked || self.is_idle) {
+            pace::note_activity();
         }
+        if has_ticked || (was_active && self.is_idle) {
+            self.is_idle = !self.is_stewards() && pace::is_idle();
+            self.next_tick = clock::next_tick(if self.is_idle { IDLE_TICK } else { TICK });
+        }
+    }
+
+    fn is_stewards(&self) -> bool {
+        self.thread == WorkerId::STEWARD.0
+    }
+
+    fn wait(&mut self) {
+        let Self { thread, pool, tasks, .. } = self;
+        let until = if tasks.is_empty() { self.next_tick + PARKED_PERIOD } else { self.next_tick };
+        let has_work = || {
+            pool.has_arrivals(*thread)
+                || tasks
+                    .iter()
+                    .any(|it| it.can_read() || it.inbox.has_mail() || it.inbox.has_dues())
+        };
+        let due = tasks.iter().filter_map(|task| task.next_due()).min();
+        let mut readable = std::mem::take(&mut self.readable);
+        readable.extend(self.poller.wait(until, due, has_work));
+        for task in tasks {
+            task.is_readable |= readable.contains(&task.inbox.worker);
+        }
+        readable.clear();
+        self.readable = readable;
+        self.pool.take_arrivals(self.thread).into_iter().for_each(|task| self.adopt(task));
+    }
+
+    /// Returns how many inputs there were.
+    fn round(&mut self, began: Instant, is_tick: bool) -> usize {
+        let Self { tasks, out, pace, .. } = self;
+        let (mut inputs, mut lap, count) = (0, began, tasks.len());
+        let is_due = |task: &WorkerTask| task.next_due().is_some();
+        let charge = |task: &mut WorkerTask, lap: &mut Instant| {
+            let now = Instant::now();
+            task.spent += now - std::mem::replace(lap, now);
+        };
+        for task in tasks.iter_mut().filter(|task| is_tick || task.can_read() || is_due(task)) {
+            inputs += task.read();
+            charge(task, &mut lap);
+        }
+        for task in tasks.iter_mut().filter(|task| is_tick || task.inbox.has_mail()) {
+            let (now, taken) = task.take_mail(out);
+            inputs += taken;
+            if count <= HURRY_TASKS {
+                task.hurry(now, out);
+                out.hand_over();
+            }
+            // After the mail, so that a thread that was held up hears its peers before it judges
+            // their silence.
+            if is_tick {
+                task.tick(now, pace, count);
+            }
+            task.finish(now, out);
+            charge(task, &mut lap);
+        }
+        out.hand_over();
+        lap = Instant::now();
+        for task in tasks.iter_mut().filter(|task| task.inbox.has_dues() || is_due(task)) {
+            task.answer();
+            charge(task, &mut lap);
+        }
+        inputs
+    }
+
+    /// Reports what the thread has done, and gives up the workers that are wanted elsewhere.
+    fn follow_pool(&mut self) {
+        if self.is_stewards() {
+            return self.pool.rescale();
+        }
+        self.pool.report_thread(self.thread, self.pace.take_round_time(), self.run_queue.lap());
+        for task in &mut self.tasks {
+            self.pool.report_task(task.inbox.worker, std::mem::take(&mut task.spent));
+        }
+        let is_leaving = |it: &mut Box<WorkerTask>| self.pool.home(it.inbox.worker) != self.thread;
+        for task in self.tasks.extract_if(.., is_leaving) {
+            debug!(shard = task.inbox.worker.0, from = self.thread, "moved a shard");
+            task.inbox.detach(&self.poller);
+            self.pool.send_home(task);
+        }
+    }
+
+    fn adopt(&mut self, mut task: Box<WorkerTask>) {
+        task.inbox.attach(&self.poller).unwrap_or_else(|error| halt(Error::Thread(error)));
+        // The thread that had it may have taken the notice of events that are still there.
+        task.is_readable = true;
+        self.tasks.push(task);
     }
 }

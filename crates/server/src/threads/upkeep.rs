@@ -10,10 +10,12 @@ use parking_lot::Mutex;
 use rustix::fs::statvfs;
 
 use super::space::{Shortage, Space};
-use crate::halt;
+use crate::{halt, pace};
 
 /// A segment, or a sweep's worth of events, lasts several times this at full load.
 const PAUSE: Duration = Duration::from_millis(20);
+/// On an idle node. The spare segment outlasts it even if full load starts at once.
+const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(100);
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
 /// A log is busy while its segments last less than this. At full load one lasts a fifth of a second,
 /// and making one takes four syncs of a disk that has its hands full.
@@ -56,7 +58,7 @@ pub fn tend_log(preparer: &Preparer, needs: &Needs, dir: &Path, space: &Space) {
         if is_full {
             met_full_disk(preparer.shed());
         }
-        sleep(if is_full { PAUSE_WHEN_FULL } else { PAUSE });
+        sleep(if is_full { PAUSE_WHEN_FULL } else { pause() });
     }
 }
 
@@ -64,8 +66,12 @@ pub fn sweep_events(events: &EventStore, space: &Space) {
     loop {
         let is_full = met_full_disk(events.sweep());
         space.report(Shortage::Events, is_full);
-        sleep(if is_full { PAUSE_WHEN_FULL } else { PAUSE });
+        sleep(if is_full { PAUSE_WHEN_FULL } else { pause() });
     }
+}
+
+fn pause() -> Duration {
+    if pace::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE }
 }
 
 /// Any other error stops the node.
