@@ -112,6 +112,7 @@ mod tests {
             let holders = placement.holders().filter(|node| nodes.contains(&node.0));
             for (nth, node) in holders.enumerate() {
                 let condition = Condition {
+                    is_demoted: false,
                     leads: nth == 0,
                     moves: placement.moves,
                     voters: placement.replicas.clone(),

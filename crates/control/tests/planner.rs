@@ -18,6 +18,7 @@ struct Fleet {
     down: BTreeSet<NodeId>,
     /// These have yet to get all of anything.
     slow: BTreeSet<NodeId>,
+    demoted: Option<NodeId>,
     /// Requests a second, given the time.
     rate: fn(GroupId, u64) -> u64,
     served: BTreeMap<(GroupId, NodeId), u64>,
@@ -33,7 +34,7 @@ impl Fleet {
             Settings { nodes, replace_after: Duration::from_secs(60), ..Settings::default() };
         let map = ClusterMap::found(ClusterId(1), settings, (0..nodes).map(member).collect());
         let (planner, seconds, down, slow, served, copied) = Default::default();
-        Self { map, planner, seconds, down, slow, rate: |_, _| 0, served, copied }
+        Self { map, planner, seconds, down, slow, demoted: None, rate: |_, _| 0, served, copied }
     }
 
     fn amend(&mut self, amendment: Amendment) -> Result<(), Refusal> {
@@ -77,12 +78,15 @@ impl Fleet {
         let up = self.map.nodes().map(|(node, _)| node).filter(|node| !self.down.contains(node));
         let mut survey: Survey = up.map(|node| (node, BTreeMap::new())).collect();
         for (group, placement) in self.map.groups() {
-            let live: Vec<_> = placement.holders().filter(|it| !self.down.contains(it)).collect();
+            let mut live: Vec<_> =
+                placement.holders().filter(|it| !self.down.contains(it)).collect();
+            live.sort_by_key(|&node| self.demoted == Some(node));
             for &node in &live {
                 let leads = node == live[0] && 2 * live.len() > placement.replicas.len();
                 let requests = self.served.entry((group, node)).or_default();
                 *requests += u64::from(leads) * (self.rate)(group, self.seconds);
                 let condition = Condition {
+                    is_demoted: self.demoted == Some(node),
                     leads,
                     moves: placement.moves,
                     voters: placement.replicas.clone(),
@@ -238,4 +242,26 @@ fn a_hot_partition_gets_its_node_to_itself_and_noise_moves_nothing() {
     println!("{} amendments", fleet.run(120));
     assert_eq!((fleet.map.partitions[0].replicas[0], fleet.led(leader)), (leader, 1));
     assert_eq!((fleet.run(600), fleet.copied), (0, 0));
+}
+
+#[test]
+fn a_demoted_node_is_given_no_leaders_and_gets_them_back_a_few_at_a_time() {
+    let mut fleet = Fleet::new(10, 1);
+    fleet.rate = |group, _| if group == HOT { 60_000 } else { 300 };
+    fleet.run(30);
+    let slow = fleet.map.partitions[0].replicas[0];
+    fleet.demoted = Some(slow);
+    fleet.run(15);
+    let successor = fleet.map.partitions[0].replicas[0];
+    assert_eq!((fleet.led(slow), fleet.led(successor)), (0, 1));
+    assert_eq!(fleet.run(60), 0);
+
+    fleet.demoted = None;
+    for _ in 0..60 {
+        let before = fleet.led(slow);
+        fleet.run(1);
+        assert!(fleet.led(slow) <= before + 16);
+    }
+    assert!(fleet.led(slow) >= 40, "{}", fleet.led(slow));
+    assert_eq!((fleet.map.partitions[0].replicas[0], fleet.copied), (successor, 0));
 }

@@ -46,6 +46,7 @@ fn survey(map: &ClusterMap) -> Survey {
     for (group, placement) in map.groups() {
         for node in placement.holders() {
             let condition = Condition {
+                is_demoted: false,
                 leads: node == placement.replicas[0],
                 moves: placement.moves,
                 voters: placement.replicas.clone(),

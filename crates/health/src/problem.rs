@@ -3,7 +3,7 @@
 
 use std::fmt::{self, Display};
 
-use kore_model::{ClockState, NodeId, PartitionId, Resource};
+use kore_model::{ClockState, NodeId, PartitionId, Resource, Slowness};
 use serde::Serialize;
 
 use crate::{ClockOffset, Fate, clocks};
@@ -76,6 +76,12 @@ pub enum Cause {
         node: NodeId,
         ahead_seconds: i64,
     },
+    /// The node is much slower than its peers, and has given up its leaders.
+    Slow {
+        node: NodeId,
+        #[serde(flatten)]
+        slowness: Slowness,
+    },
     Undecided,
     Restoring {
         node: NodeId,
@@ -105,13 +111,14 @@ impl Problem {
     /// Whether it makes the cluster unhealthy. The others are things that it is meant to do, or
     /// to live with.
     pub fn is_fault(&self) -> bool {
-        use Cause::{Draining, Moving, NoRedundancy, Unreachable, WrongClock};
+        use Cause::{Draining, Moving, NoRedundancy, Slow, Unreachable, WrongClock};
         !matches!(
             self.cause,
             Draining { .. }
                 | Moving
                 | NoRedundancy
                 | WrongClock { .. }
+                | Slow { .. }
                 | Unreachable { fate: Fate::Replaced, .. }
         )
     }
@@ -187,6 +194,10 @@ impl Display for Problem {
             Cause::WrongClock { node, ahead_seconds } => {
                 let offset = ClockOffset(ahead_seconds.saturating_mul(1000));
                 write!(f, "Node {node}'s wall clock is {offset} cluster time. Check its NTP.")
+            }
+            Cause::Slow { node, slowness } => {
+                write!(f, "Node {node} is slow: {slowness}.\n  ")?;
+                write!(f, "Other nodes lead its partitions until it has been well for a while.")
             }
             Cause::Undecided => {
                 write!(f, "Undecided batches hold keys in {groups}.\n  ")?;

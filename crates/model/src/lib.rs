@@ -11,6 +11,7 @@ mod progress;
 mod request;
 mod request_id;
 mod routing;
+mod slowness;
 mod time;
 
 pub use batch::{Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, Write};
@@ -25,4 +26,5 @@ pub use outcome::{
 pub use progress::{Advance, GroupTable, Progress, Saved};
 pub use request::{Request, Response};
 pub use request_id::{MintedId, RequestId};
+pub use slowness::{Bottleneck, Slowness};
 pub use time::{ClockState, ClockStatus, Instant, SkippedTime, Timestamp};

@@ -102,6 +102,8 @@ pub enum Input {
     AcceptedBefore(crate::Epoch),
     /// For the steward, whenever it changes: the limit that the node is near, if any.
     ShortOf(Option<Resource>),
+    /// For the steward, whenever it changes: the share of the packets lately sent that were lost.
+    PacketLoss { ppm: u32 },
     /// For every worker: the process is soon to end. Its groups hand over their lead, where they
     /// can, and do not take it back.
     Stopping,

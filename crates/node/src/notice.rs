@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kore_control::ClusterMap;
-use kore_model::{NodeId, PartitionId, Resource};
+use kore_model::{Instant, NodeId, PartitionId, Resource};
 
 use crate::WorkerId;
 use crate::steward::{Clocks, Trust};
@@ -20,7 +20,7 @@ impl Notice {
 
 #[derive(Clone, Debug)]
 pub(crate) enum News {
-    /// From the steward, as are all but the last four.
+    /// From the steward, as are all but the last five.
     Map(Arc<ClusterMap>),
     Clock(Clocks),
     /// The peer's process is known not to be running.
@@ -37,6 +37,16 @@ pub(crate) enum News {
     Unaware(Vec<NodeId>),
     /// The node is near this limit, or is no longer near any.
     Cramped(NodeId, Option<Resource>),
+    /// The nodes that are demoted for being slow, of this one and its neighbours.
+    Slow(Vec<NodeId>),
+    /// Asks a shard to answer at once with `Probed`.
+    Probe(Instant),
+    /// To the steward, with [`crate::turn::Setting::work`].
+    Probed {
+        shard: WorkerId,
+        sent: Instant,
+        work: u64,
+    },
     /// From a shard to all: the partition has a new leader.
     Elected(PartitionId, NodeId),
     /// From a shard to all: its replica of the partition knows of no leader, or is gone.

@@ -46,6 +46,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a replica was discarded",
     "a resolve found its intent gone",
     "a roll call had to ask everybody",
+    "a slow node was demoted",
     "a transfer had to start again",
     "a transfer's sender fell silent",
     "a vote did not come in time",

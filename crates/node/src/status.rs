@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::NodeId;
+use kore_model::{NodeId, Slowness};
 
 use crate::turn::Turn;
 
@@ -18,6 +18,8 @@ pub struct Status {
     pub is_stopping: bool,
     /// The peers whose heartbeats it should get, and has not for two seconds.
     pub silent_peers: Vec<NodeId>,
+    /// Why the node has given up its leaders, if it has.
+    pub slowness: Option<Slowness>,
 }
 
 impl Status {
@@ -29,6 +31,7 @@ impl Status {
             disk_is_full: turn.node.disk_full,
             is_stopping: turn.node.stopping,
             silent_peers: Vec::new(),
+            slowness: None,
         }
     }
 }

@@ -19,6 +19,9 @@ use crate::{
     Caller, Config, DiskState, Effect, Envelope, Input, Intake, Notice, Now, TICK, WorkerId,
 };
 
+/// About what a command takes in the log.
+const LOG_BYTES_PER_INPUT: u64 = 256;
+
 /// What a worker knows of its node and of the cluster. The steward keeps the shards' up to date.
 #[derive(Debug)]
 pub(crate) struct Setting {
@@ -44,6 +47,10 @@ pub(crate) struct Setting {
     pub blank: BTreeSet<NodeId>,
     /// Peers that do not answer when hailed.
     pub silent: BTreeSet<NodeId>,
+    /// The nodes that are demoted for being slow, of this one and its neighbours.
+    pub slow: Vec<NodeId>,
+    /// The jobs and messages that this worker has been given.
+    pub inputs: u64,
     pub wal: Wal,
     pub rng: ChaCha8Rng,
 }
@@ -80,9 +87,17 @@ impl Setting {
             stopping: false,
             blank: BTreeSet::new(),
             silent: BTreeSet::new(),
+            slow: Vec::new(),
+            inputs: 0,
             wal: Wal::default(),
             rng,
         }
+    }
+
+    /// A rough count of what this worker has done, by which nodes compare their loads. A hot
+    /// partition's commands travel many to a message, so the bytes that it logs count too.
+    pub fn work(&self) -> u64 {
+        self.inputs + self.wal.written() / LOG_BYTES_PER_INPUT
     }
 
     pub fn learn(&mut self, news: &News) {
@@ -97,7 +112,10 @@ impl Setting {
             News::Unaware(witnesses) => self.unaware.clone_from(witnesses),
             News::Cramped(node, Some(resource)) => _ = self.cramped.insert(*node, *resource),
             News::Cramped(node, None) => _ = self.cramped.remove(node),
+            News::Slow(nodes) => self.slow.clone_from(nodes),
             News::Adopted(_)
+            | News::Probe(_)
+            | News::Probed { .. }
             | News::Down(_)
             | News::Elected(..)
             | News::Leaderless(_)

@@ -76,6 +76,8 @@ pub(crate) struct Wal {
     needed_from: u64,
     /// When each later chunk was handed over, and the groups that wait for it.
     unsynced: VecDeque<(Instant, Vec<GroupId>)>,
+    /// How many bytes this worker has handed over.
+    written: u64,
     open: Vec<u8>,
     open_groups: Vec<GroupId>,
 }
@@ -132,6 +134,7 @@ impl Wal {
     pub fn seal(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if !self.open.is_empty() {
             effects.push(Effect::Write(Bytes::copy_from_slice(&self.open)));
+            self.written += self.open.len() as u64;
             self.open.clear();
             self.unsynced.push_back((now, std::mem::take(&mut self.open_groups)));
         }
@@ -143,6 +146,10 @@ impl Wal {
         let chunk = self.next_synced();
         self.synced.push_back((position, self.grown));
         (chunk, groups)
+    }
+
+    pub fn written(&self) -> u64 {
+        self.written
     }
 
     pub fn grew(&mut self, bytes: u64, end: u64) {

@@ -73,6 +73,7 @@ impl Worker {
         match &input {
             // The groups have gone on without it, so whatever its disk holds is old.
             Input::Peer { from, .. } if self.node.map.is_retired(*from) => return,
+            Input::Peer { .. } | Input::Job { .. } => self.node.inputs += 1,
             Input::DiskFull(full) => self.node.disk_full = *full,
             Input::AtDiskLimit(is_at) => self.node.at_disk_limit = *is_at,
             Input::AcceptedBefore(epoch) => {

@@ -32,6 +32,7 @@ mod network_delay;
 mod node;
 mod outage_log;
 mod pace;
+mod packet_loss;
 mod peer;
 mod planning;
 mod security;

@@ -27,7 +27,9 @@ use crate::pace::Servant;
 use crate::peer::Fence;
 use crate::security::Security;
 use crate::threads::{self, Runtimes};
-use crate::{Error, ServeArgs, clock, joining, machine, outage_log, planning, stopping};
+use crate::{
+    Error, ServeArgs, clock, joining, machine, outage_log, packet_loss, planning, stopping,
+};
 
 /// For all shards together: a second or so at full load. Less under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
@@ -171,6 +173,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     runtimes.clients.spawn(node.bells.clone().sweep_boards(node.load.clone()));
     runtimes.clients.spawn(planning::run(node.clone()));
     runtimes.clients.spawn(outage_log::run(node.clone()));
+    runtimes.clients.spawn(packet_loss::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
     runtimes.peers.spawn(joining::reclaim(node.clone(), door.presence()));
     runtimes.peers.spawn(announce_when_ready(node.clone(), address, kafka_address));

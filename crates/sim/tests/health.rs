@@ -195,6 +195,7 @@ fn status(world: &mut World, host: HostId) -> NodeStatus {
         disk_is_hung: any(|it| it.disk_is_hung),
         disk_is_full: any(|it| it.disk_is_full),
         is_stopping: any(|it| it.is_stopping),
+        slowness: workers.iter().find_map(|it| it.slowness),
         silent_peers: workers.iter().flat_map(|it| it.silent_peers.clone()).collect(),
         ..pb::NodeStatus::default().into()
     }

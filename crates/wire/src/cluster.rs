@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{Amendment, ClusterId, ClusterMap, Condition, GroupId, Proposal};
-use kore_model::{ClockState, ClockStatus, Invalid, NodeId, limits};
+use kore_model::{Bottleneck, ClockState, ClockStatus, Invalid, NodeId, Slowness, limits};
 use prost::Message;
 use serde::Serialize;
 
@@ -65,6 +65,8 @@ pub struct NodeStatus {
     pub is_stopping: bool,
     /// The peers whose heartbeats it should get, and has not for two seconds.
     pub silent_peers: Vec<NodeId>,
+    /// Set while it leads nothing because it has been much slower than its peers.
+    pub slowness: Option<Slowness>,
 }
 
 /// In bytes.
@@ -122,6 +124,7 @@ impl NodeStatus {
             moves: replica.moves,
             has_learners: !replica.learners.is_empty(),
             is_whole: replica.is_whole(),
+            is_demoted: self.slowness.is_some(),
             requests: replica.requests,
             voters: replica.voters,
         };
@@ -248,6 +251,7 @@ impl From<NodeStatus> for pb::NodeStatus {
             disk_is_full: status.disk_is_full,
             is_stopping: status.is_stopping,
             silent_peers: node_numbers(&status.silent_peers),
+            slowness: status.slowness.map(Into::into),
         }
     }
 }
@@ -269,7 +273,34 @@ impl From<pb::NodeStatus> for NodeStatus {
             disk_is_full: status.disk_is_full,
             is_stopping: status.is_stopping,
             silent_peers: nodes(status.silent_peers),
+            slowness: status.slowness.map(Into::into),
         }
+    }
+}
+
+impl From<Slowness> for pb::Slowness {
+    fn from(Slowness { bottleneck, measured, usual }: Slowness) -> Self {
+        use pb::slowness::Bottleneck as Kind;
+        let kind = match bottleneck {
+            Bottleneck::Disk => Kind::Disk,
+            Bottleneck::Cpu => Kind::Cpu,
+            Bottleneck::Link => Kind::Link,
+            Bottleneck::Loss => Kind::Loss,
+        };
+        Self { bottleneck: kind.into(), measured, usual }
+    }
+}
+
+impl From<pb::Slowness> for Slowness {
+    fn from(slowness: pb::Slowness) -> Self {
+        use pb::slowness::Bottleneck as Kind;
+        let bottleneck = match slowness.bottleneck() {
+            Kind::Disk => Bottleneck::Disk,
+            Kind::Cpu => Bottleneck::Cpu,
+            Kind::Link => Bottleneck::Link,
+            Kind::Loss => Bottleneck::Loss,
+        };
+        Self { bottleneck, measured: slowness.measured, usual: slowness.usual }
     }
 }
 

@@ -34,6 +34,8 @@ pub struct Condition {
     pub has_learners: bool,
     /// It takes part, and has all of the group's state and history on its own disk.
     pub is_whole: bool,
+    /// Its node is much slower than its peers, and hands over whatever it is given to lead.
+    pub is_demoted: bool,
     /// The requests that it has served as leader. The count may start again.
     pub requests: u64,
 }

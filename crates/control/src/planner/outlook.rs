@@ -44,10 +44,19 @@ impl<'a> Outlook<'a> {
         self.survey.get(&node)?.get(&group)
     }
 
+    pub fn is_demoted(&self, node: NodeId) -> bool {
+        self.survey.get(&node).and_then(|it| it.values().next()).is_some_and(|it| it.is_demoted)
+    }
+
+    /// A replica that says it leads the group.
+    pub fn leader(&self, group: GroupId) -> Option<NodeId> {
+        let leads = |&node: &NodeId| self.condition(node, group).is_some_and(|it| it.leads);
+        self.placement(group).holders().find(leads)
+    }
+
     /// A group with no leader can change nothing, and must not lose sight of any replica.
     pub fn is_led(&self, group: GroupId) -> bool {
-        let leads = |node| self.condition(node, group).is_some_and(|it| it.leads);
-        self.placement(group).holders().any(leads)
+        self.leader(group).is_some()
     }
 
     /// How many of the group's holders have a whole copy, and answer.

@@ -136,6 +136,7 @@ impl Replica {
         if let Some(heirs @ [_, ..]) = nodes.get_mut(1..) {
             heirs.rotate_left(lap % heirs.len());
         }
+        nodes.sort_by_key(|node| turn.node.slow.contains(node));
         nodes
     }
 

@@ -121,7 +121,7 @@ impl Replica {
         let (Accepted { tip, fitness }, last) = (accepted, self.raft.raft_log.last_index());
         let is_usual = self.can_propose()
             && self.raft.term == tip.term
-            && fitness >= Fitness::Loading
+            && fitness >= Fitness::Slow
             && self.restoring_peers.is_empty()
             && !self.raft.has_pending_conf()
             && self.is_proven()

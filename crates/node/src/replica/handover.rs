@@ -33,6 +33,8 @@ pub(super) enum Fitness {
     Spent,
     /// Its disk is full or near its limit, so it may soon serve only reads.
     Cramped,
+    /// Its node is much slower than its peers.
+    Slow,
     /// Its shard is loading other partitions. It keeps what it leads, and is given no more.
     Loading,
     Fit,
@@ -111,6 +113,8 @@ impl Replica {
             Fitness::Spent
         } else if turn.node.disk_full || turn.is_short_of(turn.id(), Resource::Disk) {
             Fitness::Cramped
+        } else if turn.node.slow.contains(&turn.id()) {
+            Fitness::Slow
         } else if turn.node.is_loading {
             Fitness::Loading
         } else {

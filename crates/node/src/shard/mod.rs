@@ -176,6 +176,7 @@ impl Shard {
             | Input::AtDiskLimit(_)
             | Input::AcceptedBefore(_)
             | Input::ShortOf(_)
+            | Input::PacketLoss { .. }
             | Input::Stopping
             | Input::AcceptClocks
             | Input::TrustDisk => {}
@@ -258,6 +259,10 @@ impl Shard {
             }
             News::Leaderless(partition) => self.routes.note_leaderless(partition),
             News::Adopted(partition) => _ = self.ceded.remove(&partition),
+            News::Probe(sent) => {
+                let (shard, work) = (turn.node.worker, turn.node.work());
+                turn.tell(WorkerId::STEWARD, News::Probed { shard, sent, work });
+            }
             // Every host is stirred at its next Raft tick, and acts on these then.
             News::Clock(_)
             | News::Heard(_)
@@ -265,8 +270,9 @@ impl Shard {
             | News::Joined(_)
             | News::Trust(_)
             | News::Unaware(_)
+            | News::Slow(_)
             | News::Cramped(..) => {}
-            News::Proven { .. } => unreachable!("this is for the steward"),
+            News::Proven { .. } | News::Probed { .. } => unreachable!("this is for the steward"),
         }
     }
 

@@ -7,6 +7,8 @@ mod control;
 mod inheritance;
 mod neighbours;
 mod pleas;
+mod slow_node;
+mod speed;
 mod vigil;
 mod witness;
 #[cfg(test)]
@@ -27,6 +29,8 @@ use self::inheritance::{Inheritance, expose_to};
 pub(crate) use self::neighbours::Heartbeat;
 use self::neighbours::Neighbours;
 use self::pleas::Pleas;
+use self::slow_node::{SAMPLE_PERIOD, SlowNodeDetector};
+use self::speed::SpeedGauges;
 use self::vigil::Vigil;
 pub(crate) use self::witness::{Mark, Trust};
 use crate::envelope::Body;
@@ -47,6 +51,8 @@ pub(crate) struct Steward {
     saved_time: Option<SavedTime>,
     pleas: Pleas,
     vigil: Vigil,
+    gauges: SpeedGauges,
+    slow_node: SlowNodeDetector,
     /// The newest map that we know of, until the end of the turn makes it the node's.
     next_map: Option<Arc<ClusterMap>>,
     /// Where the map and the last synced mark are in the log.
@@ -63,6 +69,7 @@ pub(crate) struct Steward {
     raft_ticks: Metronome,
     seconds: Metronome,
     reports: Metronome,
+    samples: Metronome,
 }
 
 impl Steward {
@@ -74,6 +81,8 @@ impl Steward {
             saved_time: None,
             pleas: Pleas::default(),
             vigil: Vigil::default(),
+            gauges: SpeedGauges::new(config.shards),
+            slow_node: SlowNodeDetector::default(),
             next_map: Some(Arc::clone(map)),
             map_at: None,
             mark_at: None,
@@ -86,6 +95,7 @@ impl Steward {
             raft_ticks: Metronome::default(),
             seconds: Metronome::default(),
             reports: Metronome::default(),
+            samples: Metronome::default(),
         }
     }
 
@@ -121,13 +131,15 @@ impl Steward {
             Input::Peer { from, envelope } => self.receive(from, envelope.body, turn),
             Input::Link { peer, link } => self.note_link(peer, link, turn),
             Input::Written { position } => {
+                self.gauges.sync = turn.node.wal.backlog(turn.now.instant);
                 let (chunk, _) = turn.node.wal.synced(position);
                 self.with_replica(|replica| replica.synced(chunk, turn));
                 if let Some((at, mark)) =
                     self.marking.take_if(|(at, _)| turn.node.wal.position(*at).is_some())
                 {
                     self.mark_at = Some(at);
-                    self.neighbours.beat(mark, self.time.report(turn.now.instant), turn);
+                    let time = self.time.report(turn.now.instant);
+                    self.neighbours.beat(mark, time, self.slow_node.report(), turn);
                     if mark.proven && std::mem::take(&mut self.awaits_repair) {
                         rare!("a damaged log was repaired");
                         turn.effects.push(Effect::Repaired);
@@ -140,10 +152,12 @@ impl Steward {
             Input::Status { caller } => {
                 let replicas = self.control.replica.iter().map(|it| it.status(turn)).collect();
                 let silent_peers = self.neighbours.silent(turn.now.instant);
-                let status = Status { silent_peers, ..Status::new(replicas, turn) };
+                let slowness = self.slow_node.slowness();
+                let status = Status { silent_peers, slowness, ..Status::new(replicas, turn) };
                 turn.effects.push(Effect::Status { caller, status });
             }
             Input::ShortOf(resource) => self.pleas.plead(resource, turn),
+            Input::PacketLoss { ppm } => self.gauges.loss_ppm = ppm,
             Input::TrustDisk => announce(News::Trust(Trust::Whole), turn),
             Input::AcceptClocks => {
                 if let Some(heard) = self.neighbours.clocks(turn) {
@@ -152,6 +166,9 @@ impl Steward {
             }
             Input::Notice(notice) => match notice.0 {
                 News::Proven { shard, map_version } => self.proven[shard.0 - 1] = Some(map_version),
+                News::Probed { shard, sent, work } => {
+                    self.gauges.note_answer(shard, sent, work, turn.now.instant);
+                }
                 _ => unreachable!("all other news comes from the steward"),
             },
             Input::DiskFull(_)
@@ -209,6 +226,7 @@ impl Steward {
 
     fn hear(&mut self, from: NodeId, heartbeat: Heartbeat, turn: &mut Turn) {
         self.neighbours.hear(from, heartbeat, turn);
+        self.slow_node.hear(from, heartbeat.speed, heartbeat.round_trip(turn), turn.now.instant);
         if heartbeat.sent_after(turn).is_some() {
             expose_to(from, turn);
         }
@@ -254,6 +272,9 @@ impl Steward {
             self.release_log(turn);
             self.pleas.tick(turn);
         }
+        if self.samples.is_due(turn.now.instant, SAMPLE_PERIOD) {
+            self.judge_speed(turn);
+        }
         if self.reports.is_due(turn.now.instant, Duration::from_secs(1)) {
             let walls = self.neighbours.clocks(turn).map(|heard| heard.walls);
             turn.effects.push(Effect::Clocks(self.time.status(walls, turn.now)));
@@ -262,6 +283,15 @@ impl Steward {
             && self.seconds.is_due(turn.now.instant, Duration::from_secs(1))
         {
             turn.effects.push(Effect::Time { now: stamp.earliest, skipped: self.time.skipped() });
+        }
+    }
+
+    fn judge_speed(&mut self, turn: &mut Turn) {
+        self.slow_node.sample(self.gauges.sample(turn), turn.id(), turn.now.instant);
+        let ourselves = self.slow_node.slowness().map(|_| turn.id());
+        let slow: Vec<_> = self.slow_node.demoted_peers().chain(ourselves).collect();
+        if slow != turn.node.slow {
+            announce(News::Slow(slow), turn);
         }
     }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::clock::Clock;
 use super::cluster_time::{Estimate, Readings, TimeReport};
+use super::slow_node::SpeedReport;
 use super::witness::{BLINK, Mark, Testimony, Witness};
 use crate::Incarnation;
 use crate::envelope::Body;
@@ -32,7 +33,10 @@ pub(crate) struct Heartbeat {
     time: Option<TimeReport>,
     /// From the last heartbeat that came the other way. It bounds how old this one can be.
     echo: Option<(Incarnation, Instant)>,
+    /// For how many microseconds the sender had had that one.
+    echo_age: u32,
     map_version: u64,
+    pub(super) speed: SpeedReport,
     pub(super) testimony: Option<Testimony>,
 }
 
@@ -57,6 +61,12 @@ impl Heartbeat {
     /// A time of ours that it is known to follow, if its sender had heard this run of ours.
     pub(super) fn sent_after(&self, turn: &Turn) -> Option<Instant> {
         self.echo.filter(|(ours, _)| *ours == turn.node.config.incarnation).map(|(_, sent)| sent)
+    }
+
+    /// The time that our heartbeat and this answer to it spent on their way.
+    pub(super) fn round_trip(&self, turn: &Turn) -> Option<Duration> {
+        let since_ours = turn.now.instant - self.sent_after(turn)?;
+        Some(since_ours.saturating_sub(Duration::from_micros(self.echo_age.into())))
     }
 }
 
@@ -102,7 +112,13 @@ impl Neighbours {
         }
     }
 
-    pub fn beat(&mut self, mark: Mark, time: Option<TimeReport>, turn: &mut Turn) {
+    pub fn beat(
+        &mut self,
+        mark: Mark,
+        time: Option<TimeReport>,
+        speed: SpeedReport,
+        turn: &mut Turn,
+    ) {
         let (now, map_version) = (turn.now.instant, turn.node.map.version);
         for (&node, peer) in &mut self.peers {
             let recent = peer.last.filter(|(heard, _)| now - *heard < SILENCE).map(|(_, it)| it);
@@ -115,7 +131,9 @@ impl Neighbours {
                 wall: turn.now.wall,
                 time,
                 echo: recent.map(|theirs| (theirs.mark.incarnation, theirs.sent)),
+                echo_age: peer.last.map_or(0, |(heard, _)| (now - heard).as_micros() as u32),
                 map_version,
+                speed,
                 testimony: peer.witness.testimony(),
             };
             turn.send(node, GroupId::Control, Body::Heartbeat(heartbeat));

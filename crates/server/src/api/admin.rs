@@ -31,6 +31,7 @@ pub async fn status(node: &Node) -> NodeStatus {
     let (disk_is_hung, disk_is_full, is_stopping) =
         (any(|it| it.disk_is_hung), any(|it| it.disk_is_full), any(|it| it.is_stopping));
     let silent_peers = statuses.iter().flat_map(|it| &it.silent_peers).copied().collect();
+    let slowness = statuses.iter().find_map(|it| it.slowness);
     let replicas = statuses.into_iter().flat_map(|status| status.replicas);
     let mut replicas: Vec<_> = replicas.map(|replica| replica_status(replica, &missing)).collect();
     replicas.sort_unstable_by_key(|replica| replica.group);
@@ -53,6 +54,7 @@ pub async fn status(node: &Node) -> NodeStatus {
         disk_is_full,
         is_stopping,
         silent_peers,
+        slowness,
     }
 }
 

@@ -61,6 +61,8 @@ type Rule = Box<dyn FnMut(&Parcel) -> Fate>;
 pub struct Network {
     pub weather: Weather,
     pub held: Vec<Parcel>,
+    /// Added to whatever these hosts send to their peers.
+    pub delays: BTreeMap<HostId, Duration>,
     /// From, to.
     cuts: BTreeSet<(Party, Party)>,
     /// For a party and a host, the other host to which that one's address leads.
@@ -138,6 +140,10 @@ impl Network {
         self.reaches(one, other) && self.reaches(other, one)
     }
 
+    fn delay_from(&self, host: HostId, chance: &mut Chance) -> Duration {
+        self.weather.delay(chance) + self.delays.get(&host).copied().unwrap_or_default()
+    }
+
     fn lets_pass(&mut self, parcel: &Parcel) -> bool {
         let fate = self.rule.as_mut().map_or(Fate::Pass, |rule| rule(parcel));
         if matches!(fate, Fate::Hold | Fate::Copy) {
@@ -188,7 +194,7 @@ impl Cluster {
                 let delay = self.chance.micros(50..3_000_000);
                 self.agenda.after(delay, Due::Arrival(peer, Box::new(parcel.clone())));
             }
-            let delay = self.network.weather.delay(&mut self.chance);
+            let delay = self.network.delay_from(host, &mut self.chance);
             self.agenda.after(delay, Due::Arrival(peer, Box::new(parcel)));
         }
     }
@@ -225,7 +231,7 @@ impl Cluster {
                 }
                 let earliest = line.as_ref().map_or(Time::ZERO, |line| line.last_arrival);
                 let arrival =
-                    earliest.max(self.now() + self.network.weather.delay(&mut self.chance));
+                    earliest.max(self.now() + self.network.delay_from(host, &mut self.chance));
                 let had_heartbeat =
                     envelope.is_heartbeat() || line.as_ref().is_some_and(|line| line.had_heartbeat);
                 self.running(host)

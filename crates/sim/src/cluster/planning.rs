@@ -81,7 +81,9 @@ impl Cluster {
             self.mend(host);
         }
         let short = self.short_of_history(host);
+        let is_demoted = self.slowness(host).is_some();
         let condition = |replica: ReplicaStatus| Condition {
+            is_demoted,
             leads: replica.leader == Some(node),
             moves: replica.moves,
             has_learners: !replica.learners.is_empty(),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{ClockStatus, NodeId, Resource, Timestamp};
+use kore_model::{ClockStatus, NodeId, Resource, Slowness, Timestamp};
 use kore_node::{
     Caller, Config, DiskState, Effect, Epoch, Incarnation, Input, ReplicaStatus, Status, Worker,
     WorkerId,
@@ -140,6 +140,16 @@ impl Cluster {
     pub fn status(&mut self, host: HostId) -> Vec<ReplicaStatus> {
         let replicas = self.worker_statuses(host).into_iter().flat_map(|status| status.replicas);
         replicas.map(|it| (it.group, it)).collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+
+    /// Why the host's process has given up its leaders, if it has.
+    pub fn slowness(&mut self, host: HostId) -> Option<Slowness> {
+        self.worker_statuses(host).into_iter().find_map(|status| status.slowness)
+    }
+
+    /// The host's kernel reports this share of retransmissions, to its present process.
+    pub fn report_packet_loss(&mut self, host: HostId, percent: u32) {
+        self.post(host, WorkerId::STEWARD, Input::PacketLoss { ppm: percent * 10_000 });
     }
 
     pub fn worker_statuses(&mut self, host: HostId) -> Vec<Status> {

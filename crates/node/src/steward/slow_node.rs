@@ -1,0 +1,309 @@
+//! Finds out whether this node is much slower than its peers, and should lead nothing. Only speed
+//! depends on this.
+//!
+//! Each node measures itself, puts the figures in its heartbeats, and compares its own with the
+//! median of its neighbours'. That needs neither the control group nor the node's own disk.
+//!
+//! - A cluster that is slow everywhere demotes nobody, since no node stands out.
+//! - Of two neighbours at most one stays demoted, so every group keeps replicas that may lead.
+//! - A node that does more work than its peers is allowed to be slower than they are.
+//! - A node without leaders has less to do, and so may only look well. Each relapse therefore
+//!   doubles the time for which it must look well.
+//!
+//! `journal/slow-nodes.md` has the alternatives and the measurements.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use kore_model::{Bottleneck, Instant, NodeId, Slowness};
+use kore_partition::rare;
+use serde::{Deserialize, Serialize};
+
+pub(super) const SAMPLE_PERIOD: Duration = Duration::from_millis(100);
+/// A figure is the value that a third of the last two seconds' samples reach. One pause of the
+/// whole process makes one sample, however long it is.
+const WINDOW: usize = 20;
+/// A node is slow at this multiple of its peers' median, and only above [`floor`].
+const FACTOR: u64 = 3;
+/// Severities are percentages of that limit. The gap between these two prevents flapping.
+const SLOW: u32 = 100;
+const WELL: u32 = 70;
+/// Long enough for the peers to report it, if they have all slowed down at the same moment.
+const CONFIRMATION: Duration = Duration::from_millis(500);
+/// Older reports are not compared with. A peer that has stopped sending may be as slow as we are.
+const REPORT_AGE_MAX: Duration = Duration::from_millis(400);
+/// One peer cannot show which of the two is unusual.
+const PEERS_MIN: usize = 2;
+/// A demoted peer may have a disk that lets few heartbeats out.
+const DEMOTION_LAPSE: Duration = Duration::from_secs(3);
+/// For how long a demoted node must look well, at first and at most.
+const RECOVERY_MIN: Duration = Duration::from_secs(10);
+const RECOVERY_MAX: Duration = Duration::from_secs(320);
+/// A demotion within this long of the end of the last is a relapse.
+const RELAPSE: Duration = Duration::from_secs(60);
+
+/// What a node says of its own speed in each heartbeat.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct SpeedReport {
+    /// By [`Bottleneck`], in the units of [`Slowness`].
+    figures: [u32; 4],
+    /// See [`crate::turn::Setting::work`]. For each second.
+    work: u32,
+    severity: u32,
+    pub is_demoted: bool,
+}
+
+/// One period's measurements of this node, but for those of its links.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Sample {
+    pub sync: Duration,
+    pub shard_delay: Duration,
+    pub loss_ppm: u32,
+    pub work_per_second: u32,
+}
+
+/// Decides when this node is demoted, and when that ends.
+#[derive(Debug, Default)]
+pub(super) struct SlowNodeDetector {
+    syncs: Window,
+    shard_delays: Window,
+    losses: Window,
+    work: Window,
+    peers: BTreeMap<NodeId, Peer>,
+    report: SpeedReport,
+    suspect_since: Option<Instant>,
+    demotion: Option<Demotion>,
+    /// When the last demotion ended, and the recovery time that it had.
+    last_recovery: Option<(Instant, Duration)>,
+}
+
+#[derive(Debug, Default)]
+struct Peer {
+    heard: Instant,
+    report: SpeedReport,
+    round_trip: Option<Duration>,
+    round_trips: Window,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Demotion {
+    cause: Slowness,
+    last_unwell: Instant,
+    recovery: Duration,
+}
+
+#[derive(Debug, Default)]
+struct Window(VecDeque<u32>);
+
+/// Below this, moving leaders would cost clients more than it saves them.
+fn floor(bottleneck: Bottleneck) -> u64 {
+    match bottleneck {
+        Bottleneck::Disk | Bottleneck::Link => 20_000,
+        Bottleneck::Cpu => 30_000,
+        Bottleneck::Loss => 8_000,
+    }
+}
+
+impl SlowNodeDetector {
+    pub fn report(&self) -> SpeedReport {
+        self.report
+    }
+
+    /// Why this node is demoted, if it is.
+    pub fn slowness(&self) -> Option<Slowness> {
+        self.demotion.map(|demotion| demotion.cause)
+    }
+
+    pub fn demoted_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.peers.iter().filter(|(_, peer)| peer.report.is_demoted).map(|(&node, _)| node)
+    }
+
+    pub fn hear(
+        &mut self,
+        from: NodeId,
+        report: SpeedReport,
+        round_trip: Option<Duration>,
+        now: Instant,
+    ) {
+        let peer = self.peers.entry(from).or_default();
+        (peer.heard, peer.report, peer.round_trip) = (now, report, round_trip.or(peer.round_trip));
+    }
+
+    /// Due every [`SAMPLE_PERIOD`].
+    pub fn sample(&mut self, sample: Sample, id: NodeId, now: Instant) {
+        self.peers.retain(|_, peer| now - peer.heard < DEMOTION_LAPSE);
+        self.measure(sample);
+        let worst = self.compare(now);
+        self.report.severity = worst.map_or(0, |(severity, _)| severity);
+        match self.demotion {
+            None => self.consider_demotion(worst, now),
+            Some(demotion) => self.consider_recovery(demotion, id, now),
+        }
+        self.report.is_demoted = self.demotion.is_some();
+    }
+
+    fn measure(&mut self, sample: Sample) {
+        let links = self.peers.values_mut();
+        let links = links.filter_map(|it| Some(it.round_trips.push(micros(it.round_trip?))));
+        self.report.figures = [
+            self.syncs.push(micros(sample.sync)),
+            self.shard_delays.push(micros(sample.shard_delay)),
+            // A slow peer spoils one of our links. Only our own slowness spoils them all.
+            links.min().unwrap_or(0),
+            self.losses.push(sample.loss_ppm),
+        ];
+        self.report.work = self.work.push(sample.work_per_second);
+    }
+
+    /// The figure that is furthest over its limit, and its severity. `None` with too few peers.
+    fn compare(&self, now: Instant) -> Option<(u32, Slowness)> {
+        let recent = self.peers.values().filter(|peer| now - peer.heard <= REPORT_AGE_MAX);
+        let reports: Vec<_> = recent.map(|peer| peer.report).collect();
+        if reports.len() < PEERS_MIN {
+            return None;
+        }
+        let sorted = |figure: &dyn Fn(&SpeedReport) -> u32| {
+            let mut figures: Vec<_> = reports.iter().map(figure).collect();
+            figures.sort_unstable();
+            figures
+        };
+        // Both medians are rounded in our favour.
+        let usual_work = sorted(&|it| it.work)[(reports.len() - 1) / 2];
+        let is_busier = 2 * u64::from(self.report.work) > 3 * u64::from(usual_work);
+        let judge = |bottleneck: Bottleneck| {
+            let measured = self.report.figures[bottleneck as usize];
+            let usual = sorted(&|it| it.figures[bottleneck as usize])[reports.len() / 2];
+            let limit = floor(bottleneck).max(FACTOR * u64::from(usual));
+            let limit = match bottleneck {
+                // Its queues would only move with its leaders. Sharing out load is the planner's job.
+                Bottleneck::Cpu if is_busier => return None,
+                Bottleneck::Disk | Bottleneck::Link if is_busier => 2 * limit,
+                _ => limit,
+            };
+            let severity = (100 * u64::from(measured) / limit) as u32;
+            Some((severity, Slowness { bottleneck, measured, usual }))
+        };
+        Bottleneck::ALL.into_iter().filter_map(judge).max()
+    }
+
+    fn consider_demotion(&mut self, worst: Option<(u32, Slowness)>, now: Instant) {
+        // We may be short of CPU only because we took over that neighbour's leaders.
+        let is_clearly_worst = |&(severity, cause): &(u32, Slowness)| {
+            let mut demoted = self.peers.values().map(|it| it.report).filter(|it| it.is_demoted);
+            demoted.all(|other| {
+                cause.bottleneck != Bottleneck::Cpu && severity / 2 >= other.severity.max(SLOW)
+            })
+        };
+        let Some((_, cause)) = worst.filter(|it| it.0 >= SLOW).filter(is_clearly_worst) else {
+            return self.suspect_since = None;
+        };
+        if now - *self.suspect_since.get_or_insert(now) >= CONFIRMATION {
+            rare!("a slow node was demoted");
+            let recovery = match self.last_recovery {
+                Some((ended, took)) if now - ended < RELAPSE => (2 * took).min(RECOVERY_MAX),
+                _ => RECOVERY_MIN,
+            };
+            self.demotion = Some(Demotion { cause, last_unwell: now, recovery });
+            self.suspect_since = None;
+        }
+    }
+
+    fn consider_recovery(&mut self, mut demotion: Demotion, id: NodeId, now: Instant) {
+        if self.report.severity >= WELL {
+            demotion.last_unwell = now;
+        }
+        let is_displaced = self.peers.iter().any(|(&node, Peer { report, .. })| {
+            report.is_demoted && (report.severity, node) > (self.report.severity, id)
+        });
+        let is_over = is_displaced || now - demotion.last_unwell >= demotion.recovery;
+        self.demotion = (!is_over).then_some(demotion);
+        if is_over {
+            self.last_recovery = Some((now, demotion.recovery));
+        }
+    }
+}
+
+impl Window {
+    /// Returns the new figure.
+    fn push(&mut self, sample: u32) -> u32 {
+        if self.0.len() == WINDOW {
+            self.0.pop_front();
+        }
+        self.0.push_back(sample);
+        let mut samples = [0; WINDOW];
+        samples.iter_mut().zip(&self.0).for_each(|(slot, &sample)| *slot = sample);
+        *samples.select_nth_unstable(2 * WINDOW / 3).1
+    }
+}
+
+fn micros(span: Duration) -> u32 {
+    span.as_micros().try_into().unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+    const SOUND: Sample = Sample { sync: MS, shard_delay: MS, loss_ppm: 0, work_per_second: 1000 };
+    const SLOW_DISK: Sample = Sample { sync: Duration::from_millis(150), ..SOUND };
+    const STARVED: Sample = Sample { shard_delay: Duration::from_millis(200), ..SOUND };
+
+    /// Five nodes that are all neighbours.
+    #[derive(Default)]
+    struct Nodes {
+        detectors: [SlowNodeDetector; 5],
+        now: Instant,
+    }
+
+    impl Nodes {
+        /// The first nodes measure `unusual`, and the rest are sound. Returns who is then demoted.
+        fn run(&mut self, seconds: u32, unusual: &[Sample]) -> Vec<usize> {
+            for _ in 0..10 * seconds {
+                self.now = self.now + SAMPLE_PERIOD;
+                let reports = self.detectors.each_ref().map(SlowNodeDetector::report);
+                for (node, detector) in self.detectors.iter_mut().enumerate() {
+                    for peer in (0..5).filter(|&peer| peer != node) {
+                        detector.hear(NodeId(peer as u32), reports[peer], Some(MS), self.now);
+                    }
+                    let sample = unusual.get(node).copied().unwrap_or(SOUND);
+                    detector.sample(sample, NodeId(node as u32), self.now);
+                }
+            }
+            (0..5).filter(|&node| self.detectors[node].slowness().is_some()).collect()
+        }
+    }
+
+    #[test]
+    fn a_node_that_stands_out_is_demoted_and_a_slow_cluster_is_not() {
+        for sample in [SLOW_DISK, STARVED, Sample { loss_ppm: 30_000, ..SOUND }] {
+            assert_eq!(Nodes::default().run(2, &[sample]), [0]);
+            assert_eq!(Nodes::default().run(5, &[sample; 5]), [0; 0]);
+        }
+    }
+
+    #[test]
+    fn the_busiest_node_is_excused_its_queues_but_not_its_disk() {
+        let busy = |sample| Sample { work_per_second: 2000, ..sample };
+        assert_eq!(Nodes::default().run(5, &[busy(STARVED)]), [0; 0]);
+        assert_eq!(Nodes::default().run(2, &[busy(SLOW_DISK)]), [0]);
+    }
+
+    #[test]
+    fn only_one_of_two_neighbours_stays_demoted() {
+        let mut nodes = Nodes::default();
+        assert_eq!(nodes.run(3, &[SLOW_DISK; 2]), [1]);
+        assert_eq!(nodes.run(5, &[STARVED, SOUND]), [1]);
+        assert_eq!(nodes.run(3, &[SLOW_DISK, SOUND]), [0]);
+    }
+
+    #[test]
+    fn each_relapse_doubles_the_time_to_recover() {
+        let mut nodes = Nodes::default();
+        for recovery in [10, 20, 40] {
+            assert_eq!(nodes.run(2, &[STARVED]), [0]);
+            assert_eq!(nodes.run(recovery, &[]), [0]);
+            assert_eq!(nodes.run(3, &[]), [0; 0]);
+        }
+    }
+}
