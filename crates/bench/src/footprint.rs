@@ -105,7 +105,7 @@ impl Footprint {
 
 impl Subject {
     async fn start(flags: NodeFlags) -> Result<Self, Error> {
-        let testbed = Testbed::start(&flags.local(1), 0)?;
+        let testbed = Testbed::start(&flags.local(1), 0, None)?;
         let seeds = testbed.seeds().await?;
         let client = seeds.connect().await.map_err(Error::cannot("reach the node"))?;
         setup::create_table(&client).await?;

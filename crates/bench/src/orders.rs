@@ -132,8 +132,8 @@ pub struct Orders {
 impl Orders {
     /// Progress goes to stderr. A local cluster is made of copies of the running program.
     pub async fn run(self) -> Result<Report, Error> {
-        // Only this fault needs a network that can be cut, and only it pays for one.
-        if self.fault == Some(Fault::IsolateHotLeader) && !network::is_enclosed() {
+        // Only some faults need a network that can be cut, and only they pay for one.
+        if self.fault.is_some_and(Fault::needs_namespaces) && !network::is_enclosed() {
             let mut again = network::enclosure().ok_or(Error::NoNamespaces)?;
             return Err(again.args(std::env::args_os().skip(1)).exec().into());
         }

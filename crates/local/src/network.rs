@@ -85,6 +85,17 @@ pub fn lose(node: usize, percent: u32) -> Result<(), Error> {
     nft(node, &format!("add rule cuts in numgen random mod 100 < {percent} drop"))
 }
 
+/// Drops this share of all that the node sends, to clients too. The receivers drop it, because a
+/// kernel that refuses to send a packet tells TCP so at once.
+pub fn lose_from(node: usize, nodes: usize, percent: u32) -> Result<(), Error> {
+    let rule =
+        format!("add rule cuts in ip saddr {} numgen random mod 100 < {percent} drop", ip(node));
+    (0..nodes).filter(|&other| other != node).try_for_each(|other| nft(other, &rule))?;
+    run(&format!(
+        "nft 'add table cuts; add chain cuts in {{ type filter hook input priority 0; }}; {rule}'"
+    ))
+}
+
 /// From now on, new connections to the address of `meant` lead to `host`, as they would by a name
 /// whose DNS record is wrong. Those that are open stay as they are. `from` is a node, or else the
 /// clients.

@@ -104,6 +104,9 @@ pub struct ServeArgs {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub fsync_delay: Option<Duration>,
+    /// While this file exists and holds a time, add that to every sync too. For tests
+    #[arg(long, value_name = "FILE", hide = true)]
+    pub fsync_delay_file: Option<PathBuf>,
     /// Add this to every round trip, to try out a slower network. Give every node the same
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
@@ -177,6 +180,7 @@ pub struct Options {
     pub catch_up_bytes_per_second: u64,
     pub hot_partition_rate: u32,
     pub fsync_delay: Duration,
+    pub fsync_delay_file: Option<PathBuf>,
     pub network_delay: Duration,
     pub settings: Settings,
 }
@@ -246,6 +250,7 @@ impl ServeArgs {
                 .or(file.hot_partition_rate)
                 .map_or(HOT_PARTITION_RATE, NonZero::get),
             fsync_delay: self.fsync_delay.or(file.fsync_delay).unwrap_or_default(),
+            fsync_delay_file: self.fsync_delay_file.or(file.fsync_delay_file),
             network_delay: self.network_delay.or(file.network_delay).unwrap_or_default(),
             settings,
         })

@@ -91,7 +91,7 @@ impl Crowd {
     }
 
     async fn measure(self) -> Result<Turnout, Error> {
-        let testbed = Testbed::start(&self.nodes.clone().local(self.local), 0)?;
+        let testbed = Testbed::start(&self.nodes.clone().local(self.local), 0, None)?;
         let seeds = testbed.seeds().await?;
         let client = seeds.connect().await.map_err(Error::cannot("reach the cluster"))?;
         let retention = Retention { bytes: Some(KEPT_BYTES), ..Retention::default() };

@@ -1,12 +1,14 @@
 //! Harm done to a local cluster under load.
 
 use std::collections::BTreeMap;
+use std::fs::write;
 use std::time::Duration;
 
 use kore_client::{ClusterStatus, ReplicaStatus};
 use kore_control::GroupId;
-use kore_local::network;
+use kore_local::{Cluster, network};
 use kore_model::Instant;
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
@@ -20,6 +22,11 @@ use crate::load::Shared;
 /// Retries are counted for this long after a fault.
 pub const AFTERMATH: Duration = Duration::from_secs(10);
 pub const POLL: Duration = Duration::from_millis(250);
+const SLOW_SYNC: &str = "150ms";
+const LOSS_PERCENT: u32 = 5;
+/// For how long a node with a stolen CPU is stopped, and for how long it then runs.
+const STOLEN: Duration = Duration::from_millis(40);
+const LEFT: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -30,6 +37,12 @@ pub enum Fault {
     FreezeHotLeader,
     /// Drop all packets between that node and the others for good, while clients still reach it
     IsolateHotLeader,
+    /// Add 150 ms to each sync of that node's log, for good
+    SlowDisk,
+    /// Drop 5% of the packets that that node sends, for good
+    LossyLink,
+    /// Stop that node for 40 ms in every 50, for good, as a host that steals its CPU would
+    StolenCpu,
     /// kill -9 that node, delete its data, and start it again; once it is whole, kill another
     RejoinEmpty,
     /// The same, and halfway through, kill -9 and start a node that sends to it
@@ -45,6 +58,10 @@ impl Fault {
         matches!(self, Self::RejoinEmpty | Self::RejoinKillSender | Self::RejoinKillReceiver)
     }
 
+    pub fn needs_namespaces(self) -> bool {
+        matches!(self, Self::IsolateHotLeader | Self::LossyLink)
+    }
+
     pub fn has_catch_up(self) -> bool {
         self.is_rejoin() || self == Self::RollingRestart
     }
@@ -57,6 +74,18 @@ pub struct Strike {
     /// Of the slowest node that was started again, if all caught up before the run ended.
     pub catch_up: Option<Duration>,
     pub rejoin: Option<Rejoin>,
+}
+
+/// Thaws a node when it is dropped, even if the run is cut short.
+struct Thaw<'a> {
+    cluster: &'a Mutex<Cluster>,
+    node: usize,
+}
+
+impl Drop for Thaw<'_> {
+    fn drop(&mut self) {
+        self.cluster.lock().thaw(self.node);
+    }
 }
 
 impl Run<'_> {
@@ -122,17 +151,30 @@ impl Run<'_> {
         meter: &mut Meter,
     ) -> Result<Option<Duration>, Error> {
         let node = cluster.lock().node_at(address).ok_or(Error::NoHotLeader)?;
-        meter.close(address).await;
+        if !matches!(fault, Fault::SlowDisk | Fault::LossyLink | Fault::StolenCpu) {
+            meter.close(address).await;
+        }
         let (done, ()) = match fault {
             Fault::KillHotLeader => ("Killed", cluster.lock().kill(node)),
             Fault::FreezeHotLeader => ("Froze", cluster.lock().freeze(node)),
             Fault::IsolateHotLeader => ("Cut off", network::isolate(node, cluster.lock().nodes())?),
+            Fault::SlowDisk => {
+                ("Slowed the disk of", write(testbed.fsync_delay_file(node), SLOW_SYNC)?)
+            }
+            Fault::LossyLink => (
+                "Began to drop packets of",
+                network::lose_from(node, cluster.lock().nodes(), LOSS_PERCENT)?,
+            ),
+            Fault::StolenCpu => ("Began to steal the CPU of", ()),
             Fault::RejoinEmpty | Fault::RejoinKillSender | Fault::RejoinKillReceiver => {
                 ("Wiped", cluster.lock().wipe(node)?)
             }
             Fault::RollingRestart => ("Stopped", _ = cluster.lock().stop(node)),
         };
         self.progress.say(format_args!("{done} {address}."));
+        if fault == Fault::StolenCpu {
+            self.steal_cpu(node, testbed).await;
+        }
         if !fault.has_catch_up() {
             return Ok(None);
         }
@@ -146,6 +188,18 @@ impl Run<'_> {
         let took = clock.now() - restarted;
         self.progress.say(format_args!("{address} has caught up, after {took:.1?}."));
         Ok(Some(took))
+    }
+
+    /// Returns just before the measured span ends.
+    async fn steal_cpu(&self, node: usize, Testbed { cluster, .. }: &Testbed) {
+        let Shared { clock, measured, .. } = &*self.load.shared;
+        while clock.now() + POLL < measured.end {
+            cluster.lock().freeze(node);
+            let frozen = Thaw { cluster, node };
+            sleep(STOLEN).await;
+            drop(frozen);
+            sleep(LEFT).await;
+        }
     }
 
     async fn wait_until_caught_up(&self, address: &str) {

@@ -65,7 +65,7 @@ async fn run_to_end(plan: &Plan, team: &mut Team) -> Result<Report, Error> {
         }
         Place::Local(local) => {
             let keep_for = testbed::fit(local, plan, progress)?;
-            let testbed = Testbed::start(local, Load::gateways(plan))?;
+            let testbed = Testbed::start(local, Load::gateways(plan), plan.fault)?;
             let plan = &Plan { keep_for, ..plan.clone() };
             if plan.give_up == GiveUp::Never {
                 testbed.point_to_console(progress);

@@ -1,5 +1,6 @@
 //! A local cluster that lasts for one run.
 
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use kore_client::{Client, Grant, Quotas};
@@ -9,6 +10,7 @@ use tempfile::TempDir;
 use tokio::time::sleep;
 
 use super::disk;
+use super::fault::Fault;
 use crate::Error;
 use crate::plan::{GiveUp, Local, Plan};
 use crate::progress::Progress;
@@ -51,9 +53,13 @@ pub fn fit(local: &Local, plan: &Plan, progress: &Progress) -> Result<Option<Dur
     Ok(keep_for)
 }
 
+fn delay_file(dir: &Path, node: usize) -> PathBuf {
+    dir.join(format!("fsync-delay-{node}"))
+}
+
 impl Testbed {
     /// It leaves cores free for so many of the generator's threads, if it can.
-    pub fn start(local: &Local, gateways: usize) -> Result<Self, Error> {
+    pub fn start(local: &Local, gateways: usize, fault: Option<Fault>) -> Result<Self, Error> {
         let Local { nodes, partitions, fsync_delay, network_delay, shards, .. } = *local;
         let dir = TempDir::with_prefix_in("kore-bench-", &local.parent)?;
         let sync_time = disk::sync_time(dir.path())?;
@@ -64,8 +70,15 @@ impl Testbed {
         let hosts = if network::is_enclosed() { network::build(nodes)? } else { Vec::new() };
         let seating =
             if local.pins { Seating::new(nodes, shards, gateways) } else { Seating::default() };
-        let (shards, own_flags) =
+        let (shards, mut own_flags) =
             (seating.shards.first().map(Vec::len).or(shards), seating.flags());
+        if fault == Some(Fault::SlowDisk) {
+            own_flags.resize(nodes, Vec::new());
+            for (node, flags) in own_flags.iter_mut().enumerate() {
+                flags
+                    .push(format!("--fsync-delay-file={}", delay_file(dir.path(), node).display()));
+            }
+        }
         let options = Options {
             reserves_http: hosts.is_empty(),
             own_flags,
@@ -81,6 +94,11 @@ impl Testbed {
             ..options
         };
         Ok(Self { cluster: Mutex::new(Cluster::start(options)?), seating, sync_time, dir })
+    }
+
+    /// The node adds the time in this file to each sync, if the run's fault is a slow disk.
+    pub fn fsync_delay_file(&self, node: usize) -> PathBuf {
+        delay_file(self.dir.path(), node)
     }
 
     /// It names a few nodes, as a fault may kill any one of them.

@@ -96,7 +96,7 @@ impl Transfers {
 
     async fn measure(self) -> Result<Summary, Error> {
         let mix = Mix { legs: self.mix.legs.min(self.mix.accounts), ..self.mix };
-        let testbed = Testbed::start(&self.nodes.local(self.local), 0)?;
+        let testbed = Testbed::start(&self.nodes.local(self.local), 0, None)?;
         let seeds = testbed.seeds().await?;
         let client = &seeds.connect().await.map_err(Error::cannot("reach the cluster"))?;
         let books = Arc::new(Books::new(mix.accounts, mix.value_bytes));

@@ -8,6 +8,7 @@
 //! - A full disk is waited out. Any other failure stops the node.
 
 use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::sleep;
@@ -62,6 +63,7 @@ pub struct Task {
 struct Device {
     space: Arc<Space>,
     delay: Duration,
+    delay_file: Option<PathBuf>,
 }
 
 impl Flusher {
@@ -72,7 +74,11 @@ impl Flusher {
         space: Arc<Space>,
         options: &Options,
     ) -> Result<(), crate::Error> {
-        let device = Device { space, delay: options.fsync_delay };
+        let device = Device {
+            space,
+            delay: options.fsync_delay,
+            delay_file: options.fsync_delay_file.clone(),
+        };
         let start_syncer = |_| {
             let ((syncer, tasks), device, chunks) =
                 (sync_channel(1), device.clone(), chunks.clone());
@@ -167,10 +173,15 @@ impl Device {
         let began = Instant::now();
         metrics::local(|it| it.syncs_started.add(1));
         self.persist(|| task.flush.carry_out());
-        sleep(self.delay);
+        sleep(self.delay + self.delay_in_file().unwrap_or_default());
         let took = began.elapsed();
         metrics::local(|it| it.syncs.record(took));
         Task { took, ..task }
+    }
+
+    fn delay_in_file(&self) -> Option<Duration> {
+        let text = std::fs::read_to_string(self.delay_file.as_ref()?).ok()?;
+        humantime::parse_duration(text.trim()).ok()
     }
 
     /// Tries until the disk has room.
