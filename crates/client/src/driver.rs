@@ -137,7 +137,9 @@ impl Driver {
                 (node, self.link(state, node).survey(now, known_version))
             }
             Effect::Hangup(node) => {
-                state.links.remove(&node);
+                if !state.links.get(&node).is_some_and(|(_, link)| link.keep_logging_in()) {
+                    state.links.remove(&node);
+                }
                 return None;
             }
             Effect::Finish { waiter, response, .. } => {

@@ -38,6 +38,7 @@ pub enum Report {
 
 #[derive(Debug)]
 pub struct Link {
+    is_tls: bool,
     grpc: Grpc,
     outbox: Arc<Outbox>,
     amendments: mpsc::Sender<(u64, Amend)>,
@@ -50,7 +51,7 @@ type Grpc = Shared<BoxFuture<'static, Option<Connection>>>;
 impl Link {
     pub fn open(target: Target, report: impl Fn(Report) + Clone + Send + Sync + 'static) -> Self {
         let (amendments, queued_amendments) = mpsc::channel(QUEUED_AMENDMENTS_MAX);
-        let pipeline = target.clone();
+        let (pipeline, is_tls) = (target.clone(), target.credentials.connector.is_tls());
         let grpc = async move { Connection::open(&target).await.ok() }.boxed().shared();
         let outbox = Arc::new(Outbox::default());
         let (for_amendments, for_backlog) = (grpc.clone(), outbox.clone());
@@ -70,7 +71,14 @@ impl Link {
             }
             report(Report::Broken);
         });
-        Self { grpc, outbox, amendments, _task: task }
+        Self { is_tls, grpc, outbox, amendments, _task: task }
+    }
+
+    /// Instead of hanging up, a link that is still logging in drops its calls and goes on. Returns
+    /// whether it did. A node that all its clients dial at once is slow to shake hands, and would
+    /// never finish if each gave up and began again. The login has time limits of its own.
+    pub fn keep_logging_in(&self) -> bool {
+        self.is_tls && self.outbox.clear_if_unconnected()
     }
 
     /// For questions that the dispatcher has no part in.

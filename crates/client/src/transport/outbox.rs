@@ -57,13 +57,14 @@ pub struct Outbox {
 struct State {
     /// Away while the task is writing, and until it has connected.
     socket: Option<Stream<OwnedWriteHalf>>,
+    has_connected: bool,
     queued: VecDeque<Message>,
     last_post: Instant,
 }
 
 impl Outbox {
     pub fn post(&self, now: Instant, mut message: Message) -> Result<(), Full> {
-        let State { socket, queued, last_post } = &mut *self.state.lock();
+        let State { socket, queued, last_post, .. } = &mut *self.state.lock();
         let is_alone = now - std::mem::replace(last_post, now) >= BURST_GAP;
         match queued.len() {
             0 => {
@@ -80,9 +81,21 @@ impl Outbox {
         Ok(())
     }
 
+    /// Drops all that is queued, unless any may have been sent. Returns whether it did.
+    pub fn clear_if_unconnected(&self) -> bool {
+        let mut state = self.state.lock();
+        if !state.has_connected {
+            state.queued.clear();
+        }
+        !state.has_connected
+    }
+
     /// The task's part. It ends when the connection fails.
     pub async fn drain(&self, socket: Stream<OwnedWriteHalf>) -> io::Result<Infallible> {
-        self.state.lock().socket = Some(socket);
+        {
+            let mut state = self.state.lock();
+            (state.socket, state.has_connected) = (Some(socket), true);
+        }
         loop {
             self.has_queued.notified().await;
             let (mut socket, mut queued) = {

@@ -3,13 +3,15 @@
 use std::fs;
 use std::path::Path;
 use std::process::Stdio;
+use std::time::Duration;
 
 use kore_client::{Client, Connector};
+use kore_control::ClusterMap;
 use kore_local::{Cluster, Options};
 use kore_server::formats::{Hello, PEER_MAGIC, put_frame};
 use kore_tls::{NodeCertificates, Stream};
 use tokio::io::AsyncWriteExt;
-use tokio::net::TcpStream;
+use tokio::net::{TcpListener, TcpStream};
 
 use super::{UNAUTHENTICATED, until_closed};
 use crate::support::command::{command, finish};
@@ -148,4 +150,26 @@ async fn the_kafka_port_can_be_turned_off_and_is_then_no_longer_advertised() {
     assert!(TcpStream::connect(nodes.kafka_address(0)).await.is_err());
     let client = Client::connect(nodes.addresses()).await.unwrap();
     assert!(client.map().nodes().all(|(_, member)| member.kafka.is_none()));
+}
+
+/// When all clients reconnect at once, a handshake can take longer than they wait for an answer. If
+/// each then began another, the node would never finish any.
+#[tokio::test]
+async fn a_client_sees_a_slow_handshake_through() {
+    let kore = Kore::secured(1).await;
+    let (proxy, node) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), kore.nodes.address(0).to_owned());
+    let mut map = ClusterMap::clone(&kore.client.describe().await.unwrap());
+    map.members.values_mut().for_each(|it| it.address = proxy.local_addr().unwrap().to_string());
+    // So that no map of the node's takes its place.
+    map.version = u64::MAX;
+    tokio::spawn(async move {
+        while let (Ok((mut near, _)), node) = (proxy.accept().await, node.clone()) {
+            tokio::spawn(async move {
+                tokio::time::sleep(Duration::from_millis(2200)).await;
+                tokio::io::copy_bidirectional(&mut near, &mut TcpStream::connect(node).await?).await
+            });
+        }
+    });
+    kore.client.to_builder().with_map(map.into()).get(key("k")).await.unwrap();
 }
