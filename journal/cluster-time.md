@@ -43,6 +43,10 @@ another time zone is at least an hour off.
   until one whole retention period after it (`SkippedTime`).
 - **Taking the peers' bounds makes time creep.** A reading is up to a round trip wide, so two nodes could
   push each other forward. A node only ever moves to the nearer end of its peers' bounds.
+- **Believing a stop by itself began a new epoch,** as an operator's word does. An independent review
+  rebooted two nodes of five behind a cut, with clocks 50 minutes fast. After five minutes they believed
+  those, and their epoch would then overrule the three that had never stopped. A node now believes a stop
+  only while it hears every neighbour, and begins no epoch by that.
 
 ## Still open
 

@@ -31,7 +31,7 @@ pub fn explain(f: &mut fmt::Formatter<'_>, state: ClockState) -> fmt::Result {
             f,
             "Every machine has rebooted. Writes go on, but all that expires lasts that much longer.\n  \
              Correct the clocks, or if they are right, see {ACCEPT}.\n  \
-             A stop of under an hour is accepted by itself after five minutes."
+             A stop of under an hour is accepted by itself after five minutes with all nodes up."
         ),
         ClockState::Behind => write!(
             f,

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use kore_model::{Batch, ClockState, Key, MintedId, PartitionId, Request, RequestId, Response};
+use kore_model::{
+    Batch, ClockState, Key, MintedId, PartitionId, Refusal, Request, RequestId, Response,
+};
 use kore_sim::{Cluster, HostId, Judgement, PATIENCE, Shape, TABLE, World, wall_clock};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -88,6 +90,56 @@ fn an_id_that_was_dated_by_the_wrong_clocks_keeps_its_verdict() -> Judgement {
     }
     assert!(matches!(answers[0], Response::Verdict(Ok(_))));
     assert_eq!(answers[0], answers[1]);
+    Ok(())
+}
+
+/// Only its home remembers the ID, so another leader cannot say that the batch never ran.
+#[test]
+fn a_remote_coordinator_calls_no_id_from_the_future() -> Judgement {
+    let mut world = with_a_key()?;
+    set_clocks(&mut world, 3, HOUR_MS);
+    world.run_for(SECOND)?;
+    let (home, coordinator) = (PartitionId(0), PartitionId(1));
+    let mut keys = (0..).map(|n| Key::new(TABLE, format!("paid/{n}")));
+    let key = keys.find(|key| world.cluster.map().catalog.partition_of_row(key) == coordinator);
+    let id = RequestId::Minted(MintedId::new(wall_clock(world.now() + HOUR), home, 0));
+    let batch = Batch::new().put(key.unwrap(), "once").with_id(id);
+    let operation = world.history.begin(Request::Batch(Batch { home: Some(home), ..batch }));
+    let call = world.begin_call(0, operation, PATIENCE);
+    assert!(matches!(world.finish(call)?, Response::Verdict(Ok(_))));
+
+    set_clocks(&mut world, 3, 0);
+    world.run_for(SECOND)?;
+    let leader = world.cluster.leaders(coordinator.into())[0];
+    world.send_remote_copy(leader, operation, coordinator, SECOND);
+    world.run_for(SECOND)?;
+    let go_home = Refusal::NotLeader { partition: Some(home), leader: None };
+    assert_eq!(world.history.last_answer(operation), Some(&Response::Refused(go_home)));
+    Ok(())
+}
+
+/// A rack loses power, and comes back before its uplink does, with a bad source of time.
+#[test]
+fn a_minority_that_reboots_with_wrong_clocks_does_not_set_the_time() -> Judgement {
+    for error_ms in [HOUR_MS * 5 / 6, -100_000] {
+        let mut world = World::new(Shape::plain(5, 5), 0)?;
+        world.run_for(3 * SECOND)?;
+        let rack = [HostId(0), HostId(1)];
+        rack.iter().for_each(|&host| world.cluster.cut_power(host));
+        world.run_for(200 * SECOND)?;
+        set_clocks(&mut world, rack.len(), error_ms);
+        for host in rack {
+            (2..5).for_each(|other| world.cluster.network.cut(host, HostId(other)));
+            world.cluster.start(host);
+        }
+        world.run_for(310 * SECOND)?;
+        world.cluster.network.heal();
+        world.run_for(5 * SECOND)?;
+        set_clocks(&mut world, rack.len(), 0);
+        world.run_for(5 * SECOND)?;
+        assert!(are_all(&world, ClockState::Following));
+        keeps_time(&mut world)?;
+    }
     Ok(())
 }
 

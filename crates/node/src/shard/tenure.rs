@@ -62,7 +62,13 @@ impl Tenure {
         match work {
             // Its record would have to be kept until then.
             Work::Batch(plan) if is_from_future(&plan, partition, turn) => {
-                turn.refuse(caller, Invalid::IdFromFuture.into());
+                // Only its home can know whether the ID has run all the same.
+                let refusal = if plan.home() == partition.id() {
+                    Invalid::IdFromFuture.into()
+                } else {
+                    Refusal::NotLeader { partition: Some(plan.home()), leader: None }
+                };
+                turn.refuse(caller, refusal);
             }
             Work::Batch(plan) => match turn.lack_of_room(&plan) {
                 Some(refusal) => turn.refuse(caller, refusal),

@@ -56,7 +56,7 @@ pub(super) struct ClusterTime {
 /// What some node knows of cluster time, against our monotonic clock.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Estimate {
-    /// How many times the wall clocks have been accepted. A later epoch overrules an earlier.
+    /// How many times an operator has accepted the wall clocks. A later epoch overrules an earlier.
     epoch: u64,
     skipped: SkippedTime,
     bounds: Bounds,
@@ -91,6 +91,8 @@ pub(super) struct Readings {
     /// The vote of its own wall clock and its neighbours'.
     pub walls: Clock,
     pub peers: Vec<Estimate>,
+    /// No neighbour is missing from them. One that is may know the time.
+    pub is_complete: bool,
 }
 
 impl TimeReport {
@@ -167,13 +169,18 @@ impl ClusterTime {
         }
         match self.ours?.bounds {
             Bounds::Within(clock) => Some(self.follow(clock, heard, now)),
-            Bounds::AtLeast(floor) => self.confirm(floor, heard.walls, now),
+            Bounds::AtLeast(floor) => self.confirm(floor, heard, now),
         }
     }
 
-    /// Sets cluster time to the wall clocks, however far that is.
+    /// Sets cluster time to the wall clocks on an operator's word, however far that is.
     pub fn accept(&mut self, walls: Clock, now: Instant) {
-        let (epoch, mut skipped) = (self.ours.map_or(0, |ours| ours.epoch) + 1, self.skipped());
+        self.leap_to(walls, now);
+        self.ours.as_mut().expect("it has just been set").epoch += 1;
+    }
+
+    fn leap_to(&mut self, walls: Clock, now: Instant) {
+        let (epoch, mut skipped) = (self.ours.map_or(0, |ours| ours.epoch), self.skipped());
         let leap = self.ours.map_or(Duration::ZERO, |ours| walls.earliest - ours.floor());
         if leap > TOLERANCE {
             skipped = SkippedTime { until: walls.latest.at(now), total: skipped.total + leap };
@@ -249,7 +256,8 @@ impl ClusterTime {
     }
 
     /// Judges the length of a stop that no monotonic clock has measured.
-    fn confirm(&mut self, floor: Reading, walls: Clock, now: Instant) -> Option<Clock> {
+    fn confirm(&mut self, floor: Reading, heard: &Readings, now: Instant) -> Option<Clock> {
+        let walls = heard.walls;
         if self.steady.is_none_or(|(_, then)| then.distance(walls) > TOLERANCE) {
             self.steady = Some((now, walls));
         }
@@ -261,8 +269,9 @@ impl ClusterTime {
         let is_steady = self.steady.is_some_and(|(since, _)| now - since >= STEADY);
         if time.latest - floor <= SHORT_STOP {
             self.ours.as_mut().expect("it has a bound").bounds = Bounds::Within(time);
-        } else if time.latest - floor < MEDIUM_STOP && is_steady {
-            self.accept(time, now);
+        } else if time.latest - floor < MEDIUM_STOP && is_steady && heard.is_complete {
+            // With no new epoch, which would overrule the nodes that never stopped.
+            self.leap_to(time, now);
         } else if time.earliest - floor > SHORT_STOP {
             rare!("the length of a stop was in doubt");
             return Some(Clock { earliest: floor, ..time });
@@ -293,8 +302,8 @@ mod tests {
 
     /// Returns by how much the earlier bound is ahead of the truth.
     fn update(time: &mut ClusterTime, walls: i64, peers: &[i64], now: i64) -> Option<i64> {
-        let heard =
-            Readings { walls: clock(walls), peers: peers.iter().copied().map(peer).collect() };
+        let peers = peers.iter().copied().map(peer).collect();
+        let heard = Readings { walls: clock(walls), peers, is_complete: true };
         let time = time.update(&heard, || false, at(now))?;
         Some(time.earliest.at(at(0)).0 as i64 - EPOCH)
     }
@@ -332,6 +341,15 @@ mod tests {
         let mut right = known(0);
         update(&mut right, 0, &[-DAY], 0);
         assert_eq!(update(&mut right, 0, &[], 50), Some(0));
+    }
+
+    #[test]
+    fn peers_that_never_stopped_outvote_a_stop_that_was_believed_without_an_operator() {
+        let rebooted = Estimate { bounds: Bounds::AtLeast(clock(0).earliest), ..peer(0) };
+        let mut time = ClusterTime { ours: Some(rebooted), ..ClusterTime::default() };
+        assert_eq!(update(&mut time, 600_000, &[], 0), Some(0));
+        assert_eq!(update(&mut time, 600_000, &[], 300_000), Some(600_000));
+        assert_eq!(update(&mut time, 0, &[0, 0], 300_050), Some(0));
     }
 
     #[test]

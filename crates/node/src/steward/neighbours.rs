@@ -150,8 +150,8 @@ impl Neighbours {
     /// holds nothing is not waited for: it may never be back, and nothing else needs it.
     pub fn clocks(&self, turn: &Turn) -> Option<Readings> {
         let now = turn.now.instant;
-        let theirs = self.peers.values().filter_map(|peer| peer.reading);
-        let recent = theirs.filter(|(taken, ..)| now - *taken < SILENCE);
+        let reading = |peer: &Peer| peer.reading.filter(|(taken, ..)| now - *taken < SILENCE);
+        let recent = self.peers.values().filter_map(reading);
         let mut readings: Vec<_> = recent.clone().map(|(_, wall, _)| wall).collect();
         let map = &turn.node.map;
         let is_awaited = |node: &NodeId| {
@@ -162,6 +162,8 @@ impl Neighbours {
         }
         readings.push(Clock::read(turn.now.wall, now, now));
         let peers = recent.filter_map(|(.., time)| time).collect();
-        Some(Readings { walls: Clock::agree(readings), peers })
+        let is_heard = |node| self.peers.get(node).and_then(reading).is_some();
+        let is_complete = self.placed.iter().all(|node| is_heard(node) || !is_awaited(node));
+        Some(Readings { walls: Clock::agree(readings), peers, is_complete })
     }
 }
