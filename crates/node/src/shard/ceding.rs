@@ -5,6 +5,8 @@
 //! - The shard that cedes it keeps the log for it, and answers for its status, until the other has
 //!   said that it does.
 //! - No host goes by an older map than it has before. A shard that lacks the map sends it back.
+//! - So does one that has yet to be told the time. It would end a leader's tenure and begin another
+//!   in the same term, which would name its attempts as the first had.
 
 use std::fmt;
 
@@ -23,6 +25,7 @@ pub struct Parcel {
     host: Box<Host>,
     from: WorkerId,
     map_version: u64,
+    knows_time: bool,
 }
 
 /// What is kept of a host that has been ceded, and not yet adopted.
@@ -49,13 +52,13 @@ impl Shard {
         let ceded = Ceded { needs_from: host.replica.needs_from(), status: host.status(turn) };
         self.ceded.insert(id, ceded);
         host.replica.fix_locations(turn);
-        let parcel = Parcel { host, from: turn.node.worker, map_version: turn.node.map.version };
-        turn.effects.push(Effect::Cede { partition: id, to, parcel });
+        turn.effects.push(Effect::Cede { partition: id, to, parcel: Parcel::new(host, turn) });
     }
 
     pub(super) fn adopt(&mut self, parcel: Parcel, turn: &mut Turn) {
         let (id, from) = (parcel.host.id(), parcel.from);
-        if turn.node.map.version < parcel.map_version {
+        let lacks_time = parcel.knows_time && turn.node.clock.is_none();
+        if turn.node.map.version < parcel.map_version || lacks_time {
             let parcel = Parcel { from: turn.node.worker, ..parcel };
             return turn.effects.push(Effect::Cede { partition: id, to: from, parcel });
         }
@@ -66,6 +69,13 @@ impl Shard {
         self.hosts.insert(host);
         // A map may have come while it was on its way.
         self.place(id, turn);
+    }
+}
+
+impl Parcel {
+    fn new(host: Box<Host>, turn: &Turn) -> Self {
+        let (map_version, knows_time) = (turn.node.map.version, turn.node.clock.is_some());
+        Self { host, from: turn.node.worker, map_version, knows_time }
     }
 }
 
@@ -88,6 +98,7 @@ impl fmt::Debug for Parcel {
 mod tests {
     use super::*;
     use crate::fixture::{NOW, SHARDS, worker_state};
+    use crate::steward::Clocks;
 
     /// Once the first shard hears of the adoption, it lets go of the log that the partition needs.
     #[test]
@@ -100,7 +111,7 @@ mod tests {
         shard.finish(turn);
         let host = shard.hosts.remove(PartitionId(0), Place::Elsewhere(to)).expect("it is hosted");
         let needed = host.replica.needs_from();
-        let parcel = Parcel { host, from, map_version: turn.node.map.version };
+        let parcel = Parcel::new(host, turn);
 
         let (node, mut effects) = (&mut worker_state(to), Vec::new());
         let turn = &mut Turn { now: NOW, node, effects: &mut effects };
@@ -114,5 +125,24 @@ mod tests {
             .filter_map(|it| if let Effect::Trim { before } = it { Some(*before) } else { None })
             .collect();
         assert_eq!(trims, [needed + 4096, needed]);
+    }
+
+    /// It would end the leader's tenure, and later begin a second in the same term.
+    #[test]
+    fn a_shard_that_has_not_been_told_the_time_sends_a_partition_back() {
+        let (from, to) = (WorkerId(1), WorkerId(2));
+        let (node, mut effects) = (&mut worker_state(from), Vec::new());
+        node.clock = Some(Clocks::at(NOW));
+        let turn = &mut Turn { now: NOW, node, effects: &mut effects };
+        let mut shard = Shard::new(1, from, SHARDS);
+        shard.follow_map(turn);
+        shard.finish(turn);
+        let host = shard.hosts.remove(PartitionId(0), Place::Elsewhere(to)).expect("it is hosted");
+        let parcel = Parcel::new(host, turn);
+
+        let (node, mut effects) = (&mut worker_state(to), Vec::new());
+        Shard::new(1, to, SHARDS)
+            .adopt(parcel, &mut Turn { now: NOW, node, effects: &mut effects });
+        assert!(matches!(effects[..], [Effect::Cede { to, .. }] if to == from), "{effects:?}");
     }
 }

@@ -30,6 +30,14 @@ pub(crate) struct Clocks {
     pub walls: Clock,
 }
 
+#[cfg(test)]
+impl Clocks {
+    pub fn at(now: crate::Now) -> Self {
+        let clock = Clock::read(now.wall, now.instant, now.instant);
+        Self { cluster: clock, walls: clock }
+    }
+}
+
 impl Reading {
     pub fn new(wall: Timestamp, now: Instant) -> Self {
         Self(i64::try_from(wall.0).unwrap_or(i64::MAX) - millis(now))
