@@ -64,5 +64,8 @@ These were weighed by argument, and only the last was built.
   it restores, since it cannot tell which epoch they are of. Terms take eight bytes there.
 - An epoch is unique only as far as the clock is: the same old copy, trusted twice with a clock that
   is behind an earlier epoch, uses one twice.
+- The trusted disk may end with entries that never committed, in whose place entries of an *earlier* term
+  later did (figure 8 of the Raft paper). A follower whose last commit is one of those, at an index below
+  the trusted log's end, does not see that it has diverged. At that index or above it does.
 - If the lost entries moved the partition, old and new replicas can each form a majority.
 - A control group of one voter, on an old disk that shows no damage, gives out versions again.

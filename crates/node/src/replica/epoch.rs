@@ -32,7 +32,10 @@ pub(crate) struct Gap {
 
 impl Gap {
     fn contains(&self, entry: Tip) -> bool {
-        self.after < entry && entry.term < self.next_term
+        // `after` may never have committed, so an entry of an earlier term can have taken its place.
+        let is_beyond =
+            self.after < entry || (entry.index >= self.after.index && entry != self.after);
+        is_beyond && entry.term < self.next_term
     }
 }
 
@@ -145,5 +148,20 @@ impl Replica {
     pub(super) fn contradicts_commit(&self, entry: Tip) -> bool {
         let (index, term) = self.raft.raft_log.commit_info();
         entry.index <= index && term < entry.term
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The trusted disk's last entry never committed, and older entries later did in its place, as
+    /// in figure 8 of the Raft paper.
+    #[test]
+    fn a_gap_has_the_entries_of_earlier_terms_that_its_log_has_no_place_for() {
+        let gap = Gap { after: Tip { term: 5, index: 50 }, next_term: first_term(1) };
+        let has = |(term, index)| gap.contains(Tip { term, index });
+        assert_eq!([(3, 50), (3, 70), (5, 51), (6, 40)].map(has), [true; 4]);
+        assert_eq!([(3, 49), (5, 49), (5, 50), (first_term(1), 51)].map(has), [false; 4]);
     }
 }
