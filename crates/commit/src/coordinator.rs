@@ -93,10 +93,9 @@ impl<C> Coordinator<C> {
         }
         // Half the room is kept for batches that can finish, or an outage would spread to here.
         if (self.runs.len() >= RUNS_MAX / 2 || self.bytes >= BYTES_MAX / 2)
-            && let Some(silent) = plan.away.iter().find(|it| self.silent.contains(&it.partition))
+            && let Some(late) = self.silent_participant(plan)
         {
-            let (caller, late) = (submission.caller, silent.partition);
-            return cx.actions.push(Action::Refuse { caller, late });
+            return cx.actions.push(Action::Refuse { caller: submission.caller, late });
         }
         self.bytes += plan.bytes;
         self.start(submission, cx);
@@ -110,10 +109,20 @@ impl<C> Coordinator<C> {
         if self.remote >= RUNS_MAX / 4 || self.bytes + plan.bytes > BYTES_MAX / 4 {
             return cx.reply(submission.caller, BUSY);
         }
+        // As at home, half of that is kept for batches that can finish.
+        if (self.remote >= RUNS_MAX / 8 || self.bytes >= BYTES_MAX / 8)
+            && let Some(late) = self.silent_participant(plan)
+        {
+            return cx.actions.push(Action::Refuse { caller: submission.caller, late });
+        }
         (self.remote, self.bytes) = (self.remote + 1, self.bytes + plan.bytes);
         let session = self.sessions.entry(home).or_insert_with(|| Session::new(home, cx.now));
         session.enqueue(submission, self.term, cx);
         self.admit(home, cx);
+    }
+
+    fn silent_participant(&self, plan: &Plan) -> Option<PartitionId> {
+        plan.away.iter().map(|away| away.partition).find(|it| self.silent.contains(it))
     }
 
     /// Starts as many of the session's batches as its window has room for.

@@ -27,6 +27,37 @@ fn batches_that_wait_for_a_locked_key_leave_room_for_the_rest() {
     crowd_in(cluster, "put order@0 cancelled");
 }
 
+/// p1 coordinates for p0, and 1,000 batches a second need p2, to which nothing is ever delivered.
+#[test]
+fn remote_batches_that_wait_for_a_silent_partition_leave_room_for_the_rest() {
+    let (mut cluster, mut callers) = (Cluster::new(), 1..);
+    let (coordinator, silent) = (PartitionId(1), PartitionId(2));
+    let mut send = |cluster: &mut Cluster, parts: &str| {
+        let caller = callers.next().expect("they never run out");
+        let plan = plan(cluster, HOME, caller, &parts.replace('#', &caller.to_string()));
+        cluster.submit(Seat::Leader(coordinator), caller, plan, Duration::from_secs(5));
+        caller
+    };
+    for _ in 0..40 {
+        (0..100).for_each(|_| _ = send(&mut cluster, "put a#@1 x, put b#@2 x, emit paid@0"));
+        cluster.now += Duration::from_millis(100);
+        cluster.tick(Seat::Leader(coordinator));
+
+        let (sound, mut answer) = (send(&mut cluster, "put c#@1 x, emit paid@0"), None);
+        while !cluster.news.is_empty() {
+            for news in std::mem::take(&mut cluster.news) {
+                match news {
+                    News::Sent(it) if it.to != silent => cluster.deliver(Seat::Leader(it.to), it),
+                    News::Replied(caller, response) if caller == sound => answer = Some(response),
+                    _ => {}
+                }
+            }
+            while cluster.commit(HOME).or(cluster.commit(coordinator)).is_some() {}
+        }
+        assert!(matches!(answer, Some(Response::Verdict(Ok(_)))), "{:?}: {answer:?}", cluster.now);
+    }
+}
+
 /// 5,000 batches a second that cannot finish, and now and then one that can.
 fn crowd_in(mut cluster: Cluster, stuck: &str) {
     let mut callers = 1..;
@@ -46,7 +77,11 @@ fn crowd_in(mut cluster: Cluster, stuck: &str) {
 }
 
 fn submit(cluster: &mut Cluster, home: PartitionId, caller: Caller, parts: &str) {
-    let id = RequestId::Minted(MintedId::new(cluster.time(), home, caller as u64));
-    let plan = Plan::new(&CATALOG, &notation::batch(parts).unwrap().with_id(id)).unwrap();
+    let plan = plan(cluster, home, caller, parts);
     cluster.submit(Seat::Leader(home), caller, plan, Duration::from_secs(5));
+}
+
+fn plan(cluster: &Cluster, home: PartitionId, caller: Caller, parts: &str) -> Plan {
+    let id = RequestId::Minted(MintedId::new(cluster.time(), home, caller as u64));
+    Plan::new(&CATALOG, &notation::batch(parts).unwrap().with_id(id)).unwrap()
 }
