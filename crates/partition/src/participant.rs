@@ -20,6 +20,12 @@ impl Partition {
         }
     }
 
+    /// The position of the attempt's intent, if its share is applied and its keys are still closed.
+    pub fn placed_at(&self, attempt: Attempt) -> Option<Position> {
+        let intent = self.intents.get(attempt)?;
+        matches!(intent.state, State::Placed(_)).then_some(intent.position)
+    }
+
     pub(crate) fn prepare(
         &mut self,
         attempt: Attempt,
@@ -98,6 +104,11 @@ impl Partition {
                 if matches!(intent.state, State::Placed(_)) {
                     // Only a trusted disk can do that. Nothing here can tell whether one was.
                     rare!("a home had lost the record of a committed batch");
+                    tracing::error!(
+                        "batch {attempt} is torn: partition {} applied its share, and its home has \
+                         since lost the record. Only a disk that forgot can do that",
+                        self.id
+                    );
                 }
                 self.unlock(attempt, share.locks());
                 None

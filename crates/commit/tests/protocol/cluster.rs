@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kore_commit::{Action, Context, Leader, Message, Plan};
 use kore_model::{Event, Instant, Offset, PartitionId, Response, Timestamp};
-use kore_partition::{Command, Draft, Output, Partition, Stamp};
+use kore_partition::{Command, Decision, Draft, Output, Partition, Results, Stamp};
 
 pub const PARTITIONS: u32 = 4;
 const ID_WINDOW: Duration = Duration::from_secs(10);
@@ -181,6 +181,18 @@ pub fn partitions() -> impl Iterator<Item = PartitionId> {
 }
 
 fn apply(partition: &mut Partition, command: &Command, stamp: Stamp) -> Vec<Output> {
+    // A partition puts up with these for the sake of disks that forget. None does here.
+    match command {
+        Command::Resolve { attempt, position, decision: Decision::Abort } => {
+            let placed = partition.placed_at(*attempt);
+            let is_hit = placed.is_some_and(|at| position.is_none_or(|named| named == at));
+            assert!(!is_hit, "{attempt} had committed");
+        }
+        Command::Complete { attempt, placed } => {
+            assert_ne!(*placed, Results::default(), "{attempt} was completed with no offsets");
+        }
+        _ => {}
+    }
     let (entry, mut outputs) = (Draft::new(command).seal(stamp).into(), Vec::new());
     partition.apply(partition.term(), &entry, |output, _| outputs.push(output)).unwrap();
     outputs
