@@ -67,9 +67,7 @@ Waiting for a greeting would cost a round trip. So the client states its destina
   (seed 1032 at `80fa816`) lost a write: a node that shared no partition with the clone heard only the
   original, saw it end, and vouched for its disk. Now each peer tells a new process which one it accepted
   before, and a disk that does not know of that one is not excused.
-- Following that thought found a case that stays open. Two copies of a killed node's final disk can each be
-  vouched for, on the two sides of a cut. Closing it needs a run to name a single witness in advance, and then
-  a restart would wait whenever that witness is the node that is down. The simulator clones only nodes that
-  are running, and `docs/guarantees.md` states the limit.
+- Following that thought found another case. Two copies of a killed node's final disk could each be
+  vouched for, on the two sides of a cut. A run now [names its witness](two-copies.md) in advance.
 - Refusing a newer process that could not be dialled back also hid it from the witness, which might have
   vouched for an older disk. The witness is now told first. This was found by reading, not by a test.

@@ -27,7 +27,7 @@ pub(crate) enum Body {
     /// Between the hosts of a partition.
     Transfer(TransferMessage),
     /// Between stewards.
-    Heartbeat(Heartbeat),
+    Heartbeat(Box<Heartbeat>),
     Map(Arc<ClusterMap>),
     /// Between the drivers of two stewards: see [`crate::Link::Ended`].
     Flushed(u64),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kore_control::GroupId;
 use kore_model::{Batch, Expect, Key, NodeId, PartitionId, Request, RequestId, Response};
-use kore_sim::{FOR_EVER, HostId, Judgement, PATIENCE, Party, Shape, TABLE, World};
+use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Party, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const B: HostId = HostId(1);
@@ -137,6 +137,57 @@ fn a_witness_of_the_original_does_not_excuse_what_a_clone_has_done() -> Judgemen
     world.cluster.kill(C);
     world.cluster.kill(A);
     world.run_for(Duration::from_millis(300))?;
+    world.cluster.network.heal();
+    world.cluster.start(A);
+    assert!(!wins(Some(world.call(claim(&world, "claim"), PATIENCE)?)));
+    world.settle()
+}
+
+/// B and C both see A end, and each then finds a different copy of its final disk at its address.
+#[test]
+fn two_copies_of_a_killed_node_do_not_both_serve() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    commit(&mut world, "before")?;
+    world.run_for(A_WHILE)?;
+    world.cluster.kill(A);
+    world.run_for(Duration::from_millis(300))?;
+    let clone = world.cluster.start_clone(A);
+    world.cluster.network.misdirect(C, A, clone);
+    for (one, other) in [(A, C), (B, C), (B, clone)] {
+        world.cluster.network.cut(one, other);
+    }
+    world.cluster.start(A);
+    world.run_for(2 * A_WHILE)?;
+
+    let mut winners = 0;
+    for leader in world.cluster.leaders(P0) {
+        winners += u32::from(wins(world.ask(leader, claim(&world, "claim"), A_WHILE)?));
+    }
+    assert_eq!(winners, 1);
+    world.settle()
+}
+
+/// One copy commits with one peer, which is then killed in sight of the other peer.
+#[test]
+fn a_second_copy_is_not_vouched_for_once_the_witness_of_the_first_has_died() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    commit(&mut world, "before")?;
+    world.run_for(A_WHILE)?;
+    world.cluster.kill(A);
+    world.run_for(Duration::from_millis(300))?;
+    let clone = world.cluster.start_clone(A);
+    world.cluster.network.misdirect(C, A, clone);
+    world.cluster.network.cut(B, clone);
+    world.cluster.network.intercept(|parcel| match parcel.envelope.group() {
+        GroupId::Partition(_) if parcel.to == NodeId(2) => Fate::Drop,
+        _ => Fate::Pass,
+    });
+    world.run_for(2 * A_WHILE)?;
+    let leader = world.cluster.leaders(P0)[0];
+    assert!(wins(world.ask(leader, claim(&world, "claim"), A_WHILE)?));
+
+    world.cluster.kill(C);
+    world.cluster.destroy_clone();
     world.cluster.network.heal();
     world.cluster.start(A);
     assert!(!wins(Some(world.call(claim(&world, "claim"), PATIENCE)?)));

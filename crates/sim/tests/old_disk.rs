@@ -63,8 +63,10 @@ fn a_witness_of_an_earlier_run_does_not_vouch() -> Judgement {
     let copy = world.cluster.copy_disk(A);
     world.run_for(A_MOMENT)?;
 
+    // C is the witness that A named, so only an operator can have the next run go on without it.
     cut_off(&mut world);
-    world.cluster.start(A);
+    boot(&mut world, A)?;
+    world.cluster.trust_disk(A);
     commit(&mut world, "paid")?;
 
     world.cluster.put_back(A, &copy);
@@ -212,6 +214,52 @@ fn nor_does_one_after_both_were_killed_together() -> Judgement {
 
     assert_eq!(status(&mut world)?, "paid");
     commit(&mut world, "shipped")?;
+    world.settle()
+}
+
+/// Whichever of the two is the witness that A has named, and however long after A it is killed.
+#[test]
+fn nor_does_it_matter_which_other_node_is_killed_or_when() -> Judgement {
+    for other in [B, C] {
+        for (first, second) in [(A, other), (other, A)] {
+            for gap in [0, 1, 2, 5, 20, 50, 100, 300, 3000].map(Duration::from_millis) {
+                let mut world = an_order_that_is_pending()?;
+                world.cluster.kill(first);
+                world.run_for(gap)?;
+                world.cluster.kill(second);
+                world.run_for(A_MOMENT)?;
+                world.cluster.start(A);
+                commit(&mut world, "paid")?;
+            }
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_node_names_another_witness_when_its_own_falls_silent() -> Judgement {
+    for silent in [B, C] {
+        let mut world = an_order_that_is_pending()?;
+        world.cluster.cut_power(silent);
+        world.run_for(2 * A_MOMENT)?;
+        world.cluster.kill(A);
+        world.run_for(A_MOMENT)?;
+        world.cluster.start(A);
+        commit(&mut world, "paid")?;
+    }
+    Ok(())
+}
+
+/// For all that A and B know, C is serving with another copy of A's disk.
+#[test]
+fn a_restart_waits_for_a_named_witness_that_fell_silent_after_the_kill() -> Judgement {
+    let mut world = an_order_that_is_pending()?;
+    world.cluster.kill(A);
+    world.run_for(A_MOMENT)?;
+    cut_off(&mut world);
+    world.cluster.start(A);
+    nothing_is_answered(&mut world)?;
+    assert!(world.cluster.status(A).iter().all(|replica| replica.waiting_for == [NODE_C]));
     world.settle()
 }
 

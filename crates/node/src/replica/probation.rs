@@ -159,7 +159,10 @@ impl Replica {
         }
         // Without its log it does not know the roster, unless that has never changed.
         let has_moved = turn.node.map.placement(self.group).is_none_or(|it| it.moves > 0);
+        // A witness that has not seen this run could vouch for a copy from before it.
+        let is_exposed = turn.node.unaware.is_empty() || turn.node.config.disk == DiskState::New;
         let is_trusted = turn.node.trust == Trust::Whole
+            && is_exposed
             && !(probation.is_newcomer && has_moved)
             && self.tip() >= least_floor;
         let has_reached_floor = probation.floor.is_some_and(|floor| self.tip() >= floor);

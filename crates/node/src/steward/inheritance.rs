@@ -10,6 +10,7 @@ use kore_control::ClusterMap;
 use kore_model::{Instant, NodeId};
 
 use super::announce;
+use super::designation::Attestor;
 use super::witness::{EXPOSURE, Mark, Testimony};
 use crate::DiskState;
 use crate::notice::News;
@@ -38,14 +39,16 @@ impl Inheritance {
         }
     }
 
-    pub fn is_borne_out(&self, witness: NodeId, testimony: Testimony, turn: &Turn) -> bool {
+    pub fn is_borne_out(&self, witness: Attestor, testimony: Testimony, turn: &Turn) -> bool {
         let config = &turn.node.config;
         config.disk == DiskState::Intact
-            && self.witnesses.contains(&witness)
+            && self.witnesses.contains(&witness.node)
             // Otherwise the epochs that peers accepted could not be compared with that run's.
             && config.previous.map(|it| it.incarnation) == self.mark.map(|it| it.incarnation)
             && testimony.to == config.incarnation
-            && self.mark.is_some_and(|mark| testimony.fits(mark, self.end))
+            && self.mark.is_some_and(|mark| {
+ testimony.fits(mark, self.end) && mark.designation.admits(witness, testimony.designation())
+})
     }
 }
 

@@ -4,6 +4,7 @@
 mod clock;
 mod cluster_time;
 mod control;
+mod designation;
 mod inheritance;
 mod neighbours;
 mod pleas;
@@ -215,7 +216,7 @@ impl Steward {
         self.vigil.hear(from, turn);
         match body {
             Body::Replica(message) => self.with_replica(|it| it.receive(from, message, turn)),
-            Body::Heartbeat(heartbeat) => self.hear(from, heartbeat, turn),
+            Body::Heartbeat(heartbeat) => self.hear(from, *heartbeat, turn),
             Body::Map(map) if map.version > self.newest_version(turn) => self.next_map = Some(map),
             Body::Dropped(partition, drops) => self.control.count_drops(partition, drops, turn),
             Body::Plea(short_of) => self.pleas.hear(from, short_of, turn),
@@ -233,7 +234,8 @@ impl Steward {
         if turn.node.blank.contains(&from) {
             announce(News::Joined(from), turn);
         }
-        let convinces = |testimony| self.inheritance.is_borne_out(from, testimony, turn);
+        let witness = heartbeat.attestor(from);
+        let convinces = |testimony| self.inheritance.is_borne_out(witness, testimony, turn);
         if turn.node.trust == Trust::None && heartbeat.testimony.is_some_and(convinces) {
             rare!("a witness vouched for a disk");
             announce(News::Trust(Trust::Witnessed), turn);
@@ -243,7 +245,7 @@ impl Steward {
     fn note_link(&mut self, peer: NodeId, link: Link, turn: &mut Turn) {
         let (witness, now) = (self.neighbours.witness(peer), turn.now.instant);
         match link {
-            Link::Ended { run, flushed } => witness.see_end(run, flushed, now),
+            Link::Ended { run, flushed } => self.neighbours.see_end(peer, run, flushed, now),
             Link::Refused { dialled } => {
                 witness.see_nothing_listening(dialled, now);
                 expose_to(peer, turn);
@@ -325,7 +327,9 @@ impl Steward {
             && self.proven.iter().all(|version| *version == Some(turn.node.map.version))
             && self.control.replica.as_ref().is_none_or(Replica::is_proven);
         self.marks += 1;
-        let mark = Mark { incarnation: turn.node.config.incarnation, count: self.marks, proven };
+        let (incarnation, designation) =
+            (turn.node.config.incarnation, self.neighbours.designate(turn));
+        let mark = Mark { incarnation, count: self.marks, proven, designation };
         // In the mark's chunk, and so kept for as long as that is.
         if let Some(time) = self.time.save(turn.node.config.boot, turn.now.instant) {
             turn.node.wal.append(GroupId::Control, &Record::Time(time));

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::clock::Clock;
 use super::cluster_time::{Estimate, Readings, TimeReport};
+use super::designation::{Attestor, Designation, Designations};
 use super::slow_node::SpeedReport;
 use super::witness::{BLINK, Mark, Testimony, Witness};
 use crate::Incarnation;
@@ -38,6 +39,8 @@ pub(crate) struct Heartbeat {
     map_version: u64,
     pub(super) speed: SpeedReport,
     pub(super) testimony: Option<Testimony>,
+    /// How many testimonies the sender has counted, for any peer.
+    testimonies: u32,
 }
 
 #[derive(Debug, Default)]
@@ -45,6 +48,7 @@ pub(super) struct Neighbours {
     /// By the map. We also answer any other node that sends to us.
     placed: BTreeSet<NodeId>,
     peers: BTreeMap<NodeId, Peer>,
+    designations: Designations,
 }
 
 #[derive(Debug, Default)]
@@ -58,6 +62,10 @@ struct Peer {
 }
 
 impl Heartbeat {
+    pub(super) fn attestor(&self, from: NodeId) -> Attestor {
+        Attestor { node: from, run: self.mark.incarnation, testimonies: self.testimonies }
+    }
+
     /// A time of ours that it is known to follow, if its sender had heard this run of ours.
     pub(super) fn sent_after(&self, turn: &Turn) -> Option<Instant> {
         self.echo.filter(|(ours, _)| *ours == turn.node.config.incarnation).map(|(_, sent)| sent)
@@ -74,6 +82,7 @@ impl Neighbours {
     pub fn follow_map(&mut self, turn: &Turn) {
         self.placed = turn.node.map.neighbours(turn.id());
         self.peers.retain(|&node, _| !turn.node.map.is_retired(node));
+        self.designations.retain(|node| !turn.node.map.is_retired(node));
         for &node in &self.placed {
             self.peers.entry(node).or_default();
         }
@@ -94,6 +103,15 @@ impl Neighbours {
         &mut self.peers.entry(peer).or_default().witness
     }
 
+    pub fn see_end(&mut self, peer: NodeId, run: Incarnation, flushed: u64, now: Instant) {
+        self.witness(peer).see_end(run, flushed, now);
+        self.designations.see_end(peer, run, now);
+    }
+
+    pub fn designate(&mut self, turn: &Turn) -> Designation {
+        self.designations.designate(&self.placed, turn.now.instant)
+    }
+
     pub fn hear(&mut self, from: NodeId, heartbeat: Heartbeat, turn: &Turn) {
         let (now, sent_after) = (turn.now.instant, heartbeat.sent_after(turn));
         let peer = self.peers.entry(from).or_default();
@@ -102,6 +120,9 @@ impl Neighbours {
             peer.changed = now;
         }
         peer.witness.hear(heartbeat.mark, sent_after.filter(|&after| after >= peer.changed), now);
+        if let Some(after) = sent_after {
+            self.designations.hear(heartbeat.attestor(from), after, now);
+        }
         if peer.last.replace((now, heartbeat)).is_none_or(|(heard, _)| now - heard >= SILENCE) {
             peer.maps = Metronome::default();
         }
@@ -120,11 +141,19 @@ impl Neighbours {
         turn: &mut Turn,
     ) {
         let (now, map_version) = (turn.now.instant, turn.node.map.version);
+        let testimonies = self.designations.testimonies();
+        let us = Attestor { node: turn.id(), run: mark.incarnation, testimonies };
+        for (&node, peer) in &self.peers {
+            if let Some(testimony) = peer.witness.testimony() {
+                self.designations.count(us, node, testimony, now);
+            }
+        }
         for (&node, peer) in &mut self.peers {
             let recent = peer.last.filter(|(heard, _)| now - *heard < SILENCE).map(|(_, it)| it);
             if recent.is_none() && !self.placed.contains(&node) {
                 continue;
             }
+            let may_give = |it: &Testimony| self.designations.may_give(us, node, *it, now);
             let heartbeat = Heartbeat {
                 mark,
                 sent: now,
@@ -134,9 +163,10 @@ impl Neighbours {
                 echo_age: peer.last.map_or(0, |(heard, _)| (now - heard).as_micros() as u32),
                 map_version,
                 speed,
-                testimony: peer.witness.testimony(),
+                testimony: peer.witness.testimony().filter(may_give),
+                testimonies: self.designations.testimonies(),
             };
-            turn.send(node, GroupId::Control, Body::Heartbeat(heartbeat));
+            turn.send(node, GroupId::Control, Body::Heartbeat(heartbeat.into()));
             // A silent peer may be waiting to learn that we exist.
             let is_behind = recent.is_none_or(|theirs| theirs.map_version < map_version);
             let period = if recent.is_some() { MAP_PERIOD } else { SILENCE };

@@ -9,7 +9,8 @@
 //!
 //! A peer that was cut off, paused or merely behind fails one of these, and says nothing. If the
 //! restarted node finds that mark and that flush on its disk, it has forgotten nothing that it
-//! acted on, and need not wait for replicas that are away.
+//! acted on, and need not wait for replicas that are away. Of the peers that could vouch, only
+//! [one does](super::designation).
 
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use kore_model::Instant;
 use kore_partition::rare;
 use serde::{Deserialize, Serialize};
 
+use super::designation::Designation;
 use crate::Incarnation;
 
 /// The longest that a witness may look away.
@@ -41,6 +43,7 @@ pub(crate) struct Mark {
     pub count: u64,
     /// Every replica was past its probation, so the log up to here is whole.
     pub proven: bool,
+    pub(super) designation: Designation,
 }
 
 /// "The run before `to` had written `mark`, and acted on nothing after the chunk at `flushed`."
@@ -78,6 +81,11 @@ impl Mark {
 }
 
 impl Testimony {
+    /// The last that the witness heard.
+    pub fn designation(self) -> Designation {
+        self.mark.designation
+    }
+
     /// Whether it speaks for a log whose last mark is `last`, and whose chunks end at `end`.
     pub fn fits(self, last: Mark, end: u64) -> bool {
         last.reaches(self.mark) && end > self.flushed

@@ -1,5 +1,9 @@
 //! Looks for a way to fool the real [`Witness`], given one node, one write, and one copy of its
 //! disk to put back. The node runs three times, and may be cut off from the witness at any moment.
+//!
+//! [`two_copies`] looks for a way to have two witnesses vouch for two copies of one disk.
+
+mod two_copies;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -137,7 +141,8 @@ impl Model for Trial {
             (Step::Tick, _) => *now = *now + TICK,
             (Step::Start, None) if *runs < RUNS => {
                 *runs += 1;
-                let mark = Mark { incarnation: Incarnation(*runs), count: 0, proven: *runs == 1 };
+                let (incarnation, designation) = (Incarnation(*runs), Default::default());
+                let mark = Mark { incarnation, count: 0, proven: *runs == 1, designation };
                 let (started, inherited) = (*now, *disk);
                 *run = Some(Run { mark, started, inherited, is_echoed: false, is_heard: false });
             }

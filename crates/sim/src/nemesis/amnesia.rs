@@ -83,12 +83,19 @@ impl Amnesia {
         cluster.mount(host);
     }
 
-    /// Returns the clone's host. The original must be running: two copies that both start where a
-    /// witnessed run ended can each be vouched for, and `docs/guarantees.md` says so.
-    pub fn start_clone(&mut self, cluster: &mut Cluster, host: HostId) -> Option<HostId> {
-        cluster[host].process().filter(|_| self.cloned.is_none())?;
+    /// Returns the clone's host. If `kills`, the clone has the final disk of the original's run.
+    pub fn start_clone(
+        &mut self,
+        cluster: &mut Cluster,
+        host: HostId,
+        kills: bool,
+    ) -> Option<HostId> {
+        cluster[host].node().filter(|_| self.cloned.is_none())?;
         self.forgetful.insert(host, self.allow(cluster, host)?);
         self.cloned = Some(host);
+        if kills {
+            cluster.kill(host);
+        }
         Some(cluster.start_clone(host))
     }
 

@@ -27,7 +27,11 @@ impl Nemesis {
     pub(super) fn clone_node(&mut self, cluster: &mut Cluster, victim: HostId, span: Duration) {
         let peers: Vec<_> = cluster.hosts().filter(|&host| host != victim).collect();
         let Some(loyal) = self.chance.pick_if_any(&peers) else { return };
-        let Some(clone) = self.amnesia.start_clone(cluster, victim) else { return };
+        let is_killed = cluster[victim].process().is_none() || self.chance.percent(40);
+        let Some(clone) = self.amnesia.start_clone(cluster, victim, is_killed) else { return };
+        if is_killed {
+            return self.start_two_copies(cluster, [victim, clone], peers, span);
+        }
         for &peer in &peers {
             cluster.network.misdirect(peer, victim, clone);
         }
@@ -50,6 +54,37 @@ impl Nemesis {
         self.then(apart + span, move |nemesis, cluster| {
             nemesis.amnesia.destroy_clone(cluster, victim);
         });
+    }
+
+    /// Two copies of a stopped node's final disk start on the two sides of a cut.
+    fn start_two_copies(
+        &mut self,
+        cluster: &mut Cluster,
+        [victim, clone]: [HostId; 2],
+        mut peers: Vec<HostId>,
+        span: Duration,
+    ) {
+        peers.retain(|&peer| peer != clone);
+        let (mut near, mut far) = (vec![victim], vec![clone]);
+        let first = self.chance.within(0..2);
+        for (number, peer) in (first..).zip(peers) {
+            if number % 2 == 0 {
+                near.push(peer);
+            } else {
+                cluster.network.misdirect(peer, victim, clone);
+                far.push(peer);
+            }
+        }
+        self.keep_down(victim, Duration::from_millis(50));
+        // Long enough for each side to be vouched for, elect a leader and commit.
+        let span = span + Duration::from_secs(4);
+        // The peers see the process end before they lose sight of its machine.
+        self.then(Duration::from_millis(30), move |nemesis, cluster| {
+            let pairs = near.iter().flat_map(|&one| far.iter().map(move |&other| (one, other)));
+            let cuts = pairs.flat_map(|(one, other)| [(one, other), (other, one)]);
+            nemesis.cut(cluster, cuts.collect(), span);
+        });
+        self.then(span, move |nemesis, cluster| nemesis.amnesia.destroy_clone(cluster, victim));
     }
 
     /// Two hosts swap their IP addresses, and each party's DNS catches up in its own time.
