@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use derive_more::From;
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Collection, NodeId, PartitionId, Resource};
+use kore_model::{Collection, Instant, NodeId, PartitionId, Resource};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::TransferMessage;
@@ -38,6 +38,8 @@ pub(crate) enum Body {
     /// Between stewards: a heartbeat is overdue, and the answer to that.
     Hail,
     Here,
+    /// Between the drivers of two nodes' shards.
+    Probe(Probe),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +50,15 @@ pub(crate) struct Letter {
     /// A follower passes a letter to its leader, but only once.
     pub relayed: bool,
     pub message: kore_commit::Message,
+}
+
+/// Measures the round trip of a connection, like TCP's timestamps.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Probe {
+    /// By the sender's clock.
+    pub sent: Instant,
+    /// When the last probe that came the other way was sent, plus the time since it arrived.
+    pub echo: Option<Instant>,
 }
 
 impl Envelope {
@@ -61,6 +72,14 @@ impl Envelope {
 
     pub fn flushed(&self) -> Option<u64> {
         if let Body::Flushed(position) = self.body { Some(position) } else { None }
+    }
+
+    pub fn of_probe(probe: Probe) -> Self {
+        Self { group: GroupId::Control, body: Body::Probe(probe) }
+    }
+
+    pub fn probe(&self) -> Option<Probe> {
+        if let Body::Probe(probe) = self.body { Some(probe) } else { None }
     }
 
     pub fn group(&self) -> GroupId {

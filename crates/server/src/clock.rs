@@ -19,6 +19,10 @@ pub fn instant() -> Instant {
     Instant(0) + ORIGIN.elapsed()
 }
 
+pub fn to_std(instant: Instant) -> time::Instant {
+    *ORIGIN + (instant - Instant(0))
+}
+
 pub fn wall() -> Timestamp {
     Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

@@ -16,7 +16,7 @@ use crate::bells::Bells;
 use crate::hot_homes::HotHomes;
 use crate::load::NodeLoad;
 use crate::network_delay::NetworkDelay;
-use crate::peer::{Fence, Witnesses};
+use crate::peer::{Channels, Fence, Witnesses};
 use crate::security::Security;
 use crate::threads::{Charge, Gauges, Inbox, Offer};
 use crate::view::View;
@@ -47,6 +47,7 @@ pub struct Node {
     pub is_stopping: AtomicBool,
     pub gauges: Gauges,
     pub witnesses: Witnesses,
+    pub channels: Channels,
     pub network_delay: NetworkDelay,
 }
 
@@ -83,6 +84,7 @@ impl Node {
             is_stopping: false.into(),
             gauges: Gauges::default(),
             witnesses: Witnesses::default(),
+            channels: Channels::default(),
             network_delay: NetworkDelay::default(),
         })
     }

@@ -147,13 +147,18 @@ impl Stream<mio::net::TcpStream> {
     }
 
     /// Reads into the spare capacity of `buffer`.
-    pub fn read_spare(&mut self, buffer: &mut Vec<u8>) -> io::Result<usize> {
+    pub fn read_spare(&self, buffer: &mut Vec<u8>) -> io::Result<usize> {
         let Some(session) = &self.session else {
             return Ok(rustix::io::read(self.socket.as_fd(), spare_capacity(buffer))?);
         };
         let room = buffer.capacity() - buffer.len();
         let output = Output { room, put: |bytes: &[u8]| buffer.extend_from_slice(bytes) };
-        session.lock().read(output, |it| self.socket.read(it))
+        session.lock().read(output, |it| (&self.socket).read(it))
+    }
+
+    pub fn try_write(&self, bytes: &[u8]) -> io::Result<usize> {
+        let Some(session) = &self.session else { return (&self.socket).write(bytes) };
+        session.lock().write(&[IoSlice::new(bytes)], |it| (&self.socket).write_vectored(it))
     }
 }
 

@@ -13,6 +13,7 @@ use super::handover::Fitness;
 use super::inquiry::Report;
 use super::probation::Poll;
 use super::roll_call::Call;
+use crate::Urgency;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
@@ -99,6 +100,16 @@ impl Message {
             Self::Raft(message) => (message.kind == Kind::Append).then_some(message.commit),
             Self::Next(next) => Some(next.commit),
             _ => None,
+        }
+    }
+
+    pub fn urgency(&self) -> Urgency {
+        let Self::Raft(message) = self else { return Urgency::Now };
+        match message.kind {
+            Kind::Heartbeat | Kind::HeartbeatResponse => Urgency::Later,
+            // It only tells of the commit index, or probes a follower that is behind.
+            Kind::Append if message.entries.is_empty() => Urgency::Soon,
+            _ => Urgency::Now,
         }
     }
 

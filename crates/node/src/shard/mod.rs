@@ -234,6 +234,7 @@ impl Shard {
             Body::Transfer(message) => host.receive_transfer(from, message, &mut self.pace, turn),
             Body::Heartbeat(_)
             | Body::Flushed(_)
+            | Body::Probe(_)
             | Body::Map(_)
             | Body::Dropped(..)
             | Body::Plea(_)

@@ -221,7 +221,12 @@ impl Steward {
             Body::Dropped(partition, drops) => self.control.count_drops(partition, drops, turn),
             Body::Plea(short_of) => self.pleas.hear(from, short_of, turn),
             Body::Hail => turn.send(from, GroupId::Control, Body::Here),
-            Body::Here | Body::Map(_) | Body::Flushed(_) | Body::Commit(_) | Body::Transfer(_) => {}
+            Body::Here
+            | Body::Map(_)
+            | Body::Flushed(_)
+            | Body::Probe(_)
+            | Body::Commit(_)
+            | Body::Transfer(_) => {}
         }
     }
 

@@ -28,6 +28,7 @@ pub struct ThreadMetrics {
     pub received: [Traffic; LINKS.len()],
     pub sent: [Traffic; LINKS.len()],
     pub peer_messages_sent: Counter,
+    pub peer_writes: Counter,
     pub events_appended: Counter,
     pub elections_won: Counter,
     pub loops: Histogram,

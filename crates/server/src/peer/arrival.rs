@@ -8,13 +8,14 @@ use kore_node::{Envelope, EpochOrder, Input, Job, Link, WorkerId};
 use kore_tls::Stream;
 use tracing::warn;
 
+use super::dial::tell_accepted_before;
 use super::frame::{Frames, malformed};
-use super::handshake::{self, Answer, Hello, Sender};
-use super::{Incoming, reset_on_close, watch};
+use super::handshake::{self, Answer, Hello, Purpose, Sender};
+use super::{reset_on_close, watch};
 use crate::clock;
 use crate::door::Door;
 use crate::node::Node;
-use crate::threads::{Charge, Mail};
+use crate::threads::Charge;
 
 /// Well inside the caller's patience. It will ask again.
 const ADMIT_TIMEOUT: Duration = Duration::from_secs(1);
@@ -93,15 +94,15 @@ async fn admit(node: &Node, proposal: Proposal) {
 }
 
 async fn listen(mut socket: Stream, sender: Sender, node: &Node) -> io::Result<()> {
-    let shard = sender.worker.0.checked_sub(1);
-    watch(&socket, shard.is_none())?;
+    watch(&socket, sender.purpose == Purpose::System)?;
     reset_on_close(&socket, true)?;
     let (epoch, accepted_before) = (node.fence.epoch, node.fence.previous(sender.node));
     handshake::answer(&mut socket, &Answer::Welcome { epoch, accepted_before }).await?;
-    if let Some(shard) = shard {
-        let incoming = Incoming::new(sender.node, sender.epoch, socket.into_mio()?);
-        node.shards()[shard % node.shards().len()].post_mail(Mail::Peer(incoming));
-        return Ok(());
+    if let Purpose::Shards(lane) = sender.purpose {
+        // We may now send without ever dialling, so this is what a welcome would have told us.
+        let accepted = [sender.accepted, sender.accepted_before].into_iter().flatten();
+        accepted.filter(|&it| it != epoch).take(1).for_each(|it| tell_accepted_before(node, it));
+        return node.channels.get(sender.node, lane).open(socket, sender.epoch, sender.node, node);
     }
     let outcome = hear_steward(&mut socket, sender, node).await;
     let link = match outcome {

@@ -47,13 +47,18 @@ impl Frames {
     }
 
     /// Reads what is there. Returns how much, and whether there was room for more.
-    pub fn fill_now(
-        &mut self,
-        source: &mut Stream<mio::net::TcpStream>,
-    ) -> io::Result<(usize, bool)> {
+    pub fn fill_now(&mut self, source: &Stream<mio::net::TcpStream>) -> io::Result<(usize, bool)> {
         self.make_room();
         let len = source.read_spare(&mut self.buffer)?;
         Ok((len, self.buffer.len() < self.buffer.capacity()))
+    }
+
+    /// How many more bytes can be read without going past the next frame.
+    pub fn missing(&self) -> usize {
+        match self.buffer[self.taken..].split_at_checked(HEADER_BYTES) {
+            Some((mut header, body)) => (header.get_u32_le() as usize).saturating_sub(body.len()),
+            None => HEADER_BYTES - (self.buffer.len() - self.taken),
+        }
     }
 
     /// The body of the next frame, if all of it is here.

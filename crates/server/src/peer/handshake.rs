@@ -1,14 +1,15 @@
 //! How a connection between nodes opens: one [`Hello`] and one [`Answer`], each after [`MAGIC`].
 //!
-//! Nothing follows the answer in that direction, so the dialler never has unread bytes. A process
-//! that died with some would reset the connection, and its peer could be no witness.
+//! On the system worker's connection nothing follows the answer in that direction, so the dialler
+//! never has unread bytes. A process that died with some would reset the connection, and its peer
+//! could be no witness.
 
 use std::io;
 use std::time::Duration;
 
 use kore_control::{ClusterId, DiskId, Proposal};
 use kore_model::NodeId;
-use kore_node::{Epoch, Incarnation, WorkerId};
+use kore_node::{Epoch, Incarnation};
 use kore_tls::Stream;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,7 @@ use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
 use super::frame::{self, Frames, malformed};
+use super::lane::Lane;
 use crate::founding::Presence;
 use crate::security::Security;
 
@@ -47,11 +49,22 @@ pub struct Sender {
     pub cluster: ClusterId,
     pub node: NodeId,
     pub epoch: Epoch,
-    pub worker: WorkerId,
+    pub purpose: Purpose,
     /// The disk of the node that the envelopes are for.
     pub expects: DiskId,
     /// The latest epoch of that node that the sender has accepted.
     pub accepted: Option<Epoch>,
+    /// The one before that.
+    pub accepted_before: Option<Epoch>,
+}
+
+/// Whose envelopes a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// The dialler's system worker.
+    System,
+    /// The shards of both nodes.
+    Shards(Lane),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -136,7 +149,7 @@ async fn send(socket: &mut Stream, message: &impl Serialize) -> io::Result<()> {
     socket.write_all(&bytes).await
 }
 
-/// Reads no further than the message, because the other side is waiting for us.
+/// Reads no further than the message, because envelopes may follow it.
 async fn receive<T: DeserializeOwned>(socket: &mut Stream, limit: usize) -> io::Result<T> {
     let mut magic = [0; MAGIC.len()];
     socket.read_exact(&mut magic).await?;
@@ -144,7 +157,7 @@ async fn receive<T: DeserializeOwned>(socket: &mut Stream, limit: usize) -> io::
         return Err(malformed("the other side is not a Kore node"));
     };
     let mut frames = Frames::new(limit);
-    while frames.fill(socket).await? {
+    while frames.fill(&mut socket.take(frames.missing() as u64)).await? {
         if let Some(body) = frames.take()? {
             if version != VERSION {
                 return Err(malformed(format!(

@@ -1,10 +1,9 @@
-//! Reads the connections on which peers' shards send, on the thread of one of our shards.
-//!
-//! Where two nodes have as many shards, what replicas say to each other arrives at the very
-//! thread that it is for, unless a partition has been ceded. Letters between leaders are mostly for another, and are passed on.
+//! Reads some of the connections that our shards share with peers, on the thread of one of them.
+//! Envelopes for other shards are passed on, still encoded.
 
 use std::io::{self, ErrorKind};
 use std::mem::take;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -13,25 +12,31 @@ use kore_node::{Envelope, Epoch, WorkerId};
 use kore_tls::Stream;
 use mio::event::Event;
 use mio::net::TcpStream;
+use mio::unix::SourceFd;
 use mio::{Interest, Token};
+use rand::seq::IteratorRandom;
 use slab::Slab;
 use tracing::debug;
 
+use super::channel::Channel;
 use super::frame::{Frames, malformed};
+use super::lane;
 use crate::metrics;
 use crate::network_delay::DelayQueue;
 use crate::node::Node;
-use crate::threads::Inbox;
+use crate::threads::{Inbox, Mail};
 
 /// From one connection in one round. Beyond this, TCP holds the sender back.
 const ROUND_BYTES_MAX: usize = 256 << 10;
 
-/// A connection whose handshake is done.
+/// The reading side of a connection whose handshake is done.
 pub struct Incoming {
-    from: NodeId,
+    channel: Arc<Channel>,
     epoch: Epoch,
-    socket: Stream<TcpStream>,
+    socket: Arc<Stream<TcpStream>>,
     frames: Frames,
+    /// The socket has said that it has room, and the channel has yet to be told.
+    is_writable: bool,
     /// The socket says only once that its end is coming, however much lies before that.
     is_closing: bool,
 }
@@ -48,29 +53,36 @@ pub struct Inbound {
 }
 
 impl Incoming {
-    pub(super) fn new(from: NodeId, epoch: Epoch, socket: Stream<TcpStream>) -> Self {
+    pub(super) fn new(channel: Arc<Channel>, epoch: Epoch, socket: Arc<Stream<TcpStream>>) -> Self {
         let frames = Frames::new(Envelope::BYTES_MAX);
-        Self { from, epoch, socket, frames, is_closing: false }
+        Self { channel, epoch, socket, frames, is_writable: true, is_closing: false }
     }
 
     /// Returns whether there may be more.
     pub(super) fn read(&mut self, node: &Node, sorted: &mut [Vec<u8>]) -> io::Result<bool> {
         // It is sent no more maps, so it must dial again to be told.
-        if node.view.glance().is_retired(self.from) {
+        if node.view.glance().is_retired(self.channel.peer) {
             return Err(io::Error::other("the peer has been retired"));
         }
+        self.channel.before_read(take(&mut self.is_writable), node);
         let mut total = 0;
         while total < ROUND_BYTES_MAX {
-            let (len, is_short) = match self.frames.fill_now(&mut self.socket) {
+            let (len, is_short) = match self.frames.fill_now(&self.socket) {
                 Ok((0, _)) => return Err(ErrorKind::UnexpectedEof.into()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 read => read?,
             };
             metrics::received(metrics::Link::Peer, len);
-            node.fence.check(self.from, self.epoch)?;
+            node.fence.check(self.channel.peer, self.epoch)?;
             while let Some(body) = self.frames.take()? {
-                let worker = node.worker_of(Envelope::peek_group(body).map_err(malformed)?);
-                sorted[worker.0].extend_from_slice(body);
+                let group = Envelope::peek_group(body).map_err(malformed)?;
+                if group.partition().is_none()
+                    && let Some(probe) = Envelope::decode(body).map_err(malformed)?.probe()
+                {
+                    self.channel.hear_probe(probe, node);
+                } else {
+                    sorted[node.worker_of(group).0].extend_from_slice(body);
+                }
             }
             // A short read has emptied the socket, and asking again would only prove it.
             if is_short && !self.is_closing {
@@ -82,6 +94,12 @@ impl Incoming {
     }
 }
 
+impl Drop for Incoming {
+    fn drop(&mut self) {
+        self.channel.close(&self.socket);
+    }
+}
+
 impl Inbound {
     pub fn new(node: Arc<Node>, inbox: &'static Inbox) -> Self {
         let sorted = vec![Vec::new(); node.inboxes.len()];
@@ -89,12 +107,26 @@ impl Inbound {
         Self { node, inbox, connections: Slab::new(), readable: Vec::new(), sorted, delayed }
     }
 
-    pub fn admit(&mut self, mut incoming: Incoming) {
-        let vacancy = self.connections.vacant_entry();
-        let token = Token(vacancy.key());
-        match self.inbox.registry.register(&mut incoming.socket, token, Interest::READABLE) {
-            Ok(()) => _ = vacancy.insert(incoming),
-            Err(error) => debug!(peer = %incoming.from, %error, "cannot listen"),
+    pub fn admit(&mut self, incoming: Incoming) {
+        let (key, descriptor) = (self.connections.vacant_key(), incoming.socket.tcp().as_raw_fd());
+        let both_ways = Interest::READABLE | Interest::WRITABLE;
+        match self.inbox.registry.register(&mut SourceFd(&descriptor), Token(key), both_ways) {
+            // TLS may hold bytes for which no event will come.
+            Ok(()) => self.readable.push(self.connections.insert(incoming)),
+            Err(error) => debug!(peer = %incoming.channel.peer, %error, "cannot listen"),
+        }
+    }
+
+    /// Gives one connection to a thread that has more time for it. A lane that is this shard's
+    /// alone stays, as most of what it brings is for this shard. So does any under a network delay,
+    /// where the envelopes that this thread holds could be overtaken.
+    pub fn shed_to(&mut self, idler: &Inbox) {
+        if !lane::is_one_each(&self.node)
+            && self.node.network_delay.round_trip.is_zero()
+            && let Some((key, _)) = self.connections.iter().choose(&mut rand::rng())
+        {
+            self.readable.retain(|&other| other != key);
+            idler.post_mail(Mail::Peer(release(&mut self.connections, key, self.inbox)));
         }
     }
 
@@ -103,10 +135,16 @@ impl Inbound {
         let Token(key) = event.token();
         let Some(incoming) = self.connections.get_mut(key) else { return false };
         incoming.is_closing |= event.is_read_closed() || event.is_error();
+        incoming.is_writable |= event.is_writable();
         if !self.readable.contains(&key) {
             self.readable.push(key);
         }
         true
+    }
+
+    #[cfg(test)]
+    pub fn len(&self) -> usize {
+        self.connections.len()
     }
 
     pub fn has_more(&self) -> bool {
@@ -122,7 +160,7 @@ impl Inbound {
         let mut delayed = Vec::new();
         self.readable.retain(|&key| {
             let incoming = &mut self.connections[key];
-            let (from, read) = (incoming.from, incoming.read(&self.node, &mut self.sorted));
+            let (from, read) = (incoming.channel.peer, incoming.read(&self.node, &mut self.sorted));
             let sorted = self.node.inboxes.iter().zip(&mut self.sorted);
             for (inbox, envelopes) in sorted.filter(|(_, envelopes)| !envelopes.is_empty()) {
                 if self.node.network_delay.round_trip.is_zero() {
@@ -133,7 +171,7 @@ impl Inbound {
             }
             read.unwrap_or_else(|error| {
                 debug!(peer = %from, %error, "a peer's connection has ended");
-                self.connections.remove(key);
+                release(&mut self.connections, key, self.inbox);
                 false
             })
         });
@@ -142,6 +180,13 @@ impl Inbound {
             deliver(self.inbox, self.node.inbox(worker), from, &mut envelopes);
         }
     }
+}
+
+/// A writer may keep the descriptor open for a while, so closing it would not end its events.
+fn release(connections: &mut Slab<Incoming>, key: usize, reader: &Inbox) -> Incoming {
+    let incoming = connections.remove(key);
+    _ = reader.registry.deregister(&mut SourceFd(&incoming.socket.tcp().as_raw_fd()));
+    incoming
 }
 
 /// The reader's own inbox needs no bound, as the reader empties it before it reads again.

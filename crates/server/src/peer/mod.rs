@@ -1,15 +1,23 @@
-//! Connections between nodes. Each carries envelopes one way, from one worker to one node.
+//! Connections between nodes. The shards of two nodes share two-way ones (`channel`), and each
+//! system worker has a one-way connection of its own to each of its peers (`system`).
 //!
 //! The end of a steward's connection is evidence, so it must mean what [`kore_node::Link`] says.
 //! The kernel sends an orderly end only when the sending process has died with nothing left to
 //! send: at every other moment the socket is set to reset when it closes.
 
 mod arrival;
+mod channel;
+#[cfg(test)]
+mod channel_tests;
+mod coalescing;
+mod dial;
 mod fence;
 pub mod frame;
 pub mod handshake;
 mod inbound;
+mod lane;
 mod outbound;
+mod system;
 #[cfg(test)]
 pub mod tests;
 mod witnesses;
@@ -21,6 +29,7 @@ use kore_tls::Stream;
 use socket2::{SockRef, TcpKeepalive};
 
 pub use arrival::serve;
+pub use channel::Channels;
 pub use fence::Fence;
 pub use inbound::{Inbound, Incoming};
 pub use outbound::Outbox;
@@ -30,6 +39,11 @@ pub use witnesses::Witnesses;
 /// waiting for TCP's own ever rarer retries.
 const UNACKNOWLEDGED_MAX: Duration = Duration::from_secs(3);
 const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// Beyond this much that is unsent, shards' envelopes are dropped, and a system worker's connection
+/// is reset.
+const BACKLOG_BYTES_MAX: usize = 16 << 20;
+/// A buffer that has grown beyond this for one burst is given back.
+const BUFFER_BYTES_KEPT: usize = 1 << 20;
 
 fn reset_on_close(socket: &Stream, reset: bool) -> io::Result<()> {
     SockRef::from(socket.tcp()).set_linger(reset.then_some(Duration::ZERO))

@@ -1,252 +1,122 @@
-//! Sends one worker's envelopes.
-//!
-//! The worker's own thread writes to the socket, once for each peer and round, so no other thread
-//! is woken. Only what the socket will not take at once is left to the connection's task.
+//! Gathers one thread's envelopes during a round, and then hands them to their connections.
 
 use std::collections::HashMap;
-use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
-use kore_model::NodeId;
-use kore_node::{Envelope, Epoch, Input, Link, WorkerId};
-use kore_tls::Stream;
-use parking_lot::Mutex;
-use rustix::net::SendFlags;
+use kore_model::{Instant, NodeId};
+use kore_node::{Envelope, WorkerId};
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
-use tracing::debug;
 
-use super::handshake::{self, Answer, Hello, Sender};
-use super::{frame, reset_on_close, watch};
+use super::channel::{Channel, Hold};
+use super::coalescing::{Demand, LOAD_WINDOW};
+use super::lane::Lane;
+use super::system::SystemConnection;
+use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, frame};
+use crate::clock::{self, TIMER_SLACK};
+use crate::metrics;
 use crate::node::Node;
-use crate::{Error, clock, halt, metrics};
 
-/// Beyond this, a shard's envelopes are dropped, and a steward's connection is reset.
-const BACKLOG_BYTES_MAX: usize = 16 << 20;
-/// A shard's envelopes beyond this in one round are dropped too: small reads can ask for gigabytes.
+/// A shard's envelopes beyond this in one round are dropped: small reads can ask for gigabytes.
 const ROUND_BYTES_MAX: usize = 4 * BACKLOG_BYTES_MAX;
-/// How long a shard waits after a failure before it dials again. The steward does not wait.
-const REDIAL_PAUSE: Duration = Duration::from_millis(20);
-/// A buffer that has grown beyond this for one burst is given back.
-const BUFFER_BYTES_KEPT: usize = 1 << 20;
-#[cfg(target_os = "linux")]
-const HELD_BACK: SendFlags = SendFlags::MORE;
-#[cfg(not(target_os = "linux"))]
-const HELD_BACK: SendFlags = SendFlags::empty();
 
 pub struct Outbox {
     node: Arc<Node>,
     runtime: Handle,
+    /// The worker that the thread started with.
     worker: WorkerId,
-    peers: HashMap<NodeId, (Vec<u8>, Arc<Connection>)>,
-    /// The peers for which this round has envelopes.
-    due: Vec<NodeId>,
+    /// `None` for the system worker.
+    lane: Option<Lane>,
+    /// Indexes of `routes`, by peer and lane.
+    known: HashMap<(NodeId, Option<Lane>), usize>,
+    routes: Vec<Route>,
+    /// The routes for which this round has envelopes.
+    filled: Vec<usize>,
+    /// The channels where envelopes of ours are waiting for company.
+    held: Vec<(Arc<Channel>, Hold)>,
+    /// The node's load, when it was last looked at, and our urgent envelopes since.
+    load: f64,
+    counted: Instant,
+    uncounted: u64,
 }
 
-pub(super) struct Connection {
-    node: Arc<Node>,
-    peer: NodeId,
-    worker: WorkerId,
-    state: Mutex<State>,
-    /// Wakes the task when there is a backlog.
-    behind: Notify,
+struct Route {
+    frames: Vec<u8>,
+    demand: Demand,
+    connection: Connection,
 }
 
-#[derive(Default)]
-struct State {
-    has_task: bool,
-    /// Of the process at the other end, once it has answered.
-    epoch: Option<Epoch>,
-    /// Set while there is no backlog. Only then does closing the socket not reset it.
-    clear: Option<Arc<Stream>>,
-    backlog: BytesMut,
-    overflowed: bool,
+enum Connection {
+    System(Arc<SystemConnection>),
+    Shared(Arc<Channel>),
 }
 
 impl Outbox {
     pub fn new(node: Arc<Node>, worker: WorkerId, runtime: Handle) -> Self {
-        Self { node, runtime, worker, peers: HashMap::new(), due: Vec::new() }
+        let lane = (worker != WorkerId::STEWARD).then(|| Lane::of(worker, &node));
+        let (known, routes, filled, held, load, counted, uncounted) = Default::default();
+        Self { node, runtime, worker, lane, known, routes, filled, held, load, counted, uncounted }
     }
 
     pub fn put(&mut self, peer: NodeId, envelope: &Envelope) {
-        let (frames, _) = self.peers.entry(peer).or_insert_with(|| {
-            let (node, worker) = (self.node.clone(), self.worker);
-            let (state, behind) = Default::default();
-            let connection = Arc::new(Connection { node, peer, worker, state, behind });
-            if connection.is_steward() {
-                self.node.witnesses.add(&connection);
-            }
-            (Vec::new(), connection)
+        let is_bulk = envelope.checkpoint_piece().is_some();
+        let lane = self.lane.map(|usual| if is_bulk { Lane::Bulk } else { usual });
+        let index = *self.known.entry((peer, lane)).or_insert_with(|| {
+            let connection = match lane {
+                None => Connection::System(SystemConnection::new(&self.node, peer)),
+                Some(lane) => Connection::Shared(self.node.channels.get(peer, lane)),
+            };
+            self.routes.push(Route { frames: Vec::new(), demand: Demand::default(), connection });
+            self.routes.len() - 1
         });
+        let Route { frames, demand, .. } = &mut self.routes[index];
         if frames.is_empty() {
-            self.due.push(peer);
+            self.filled.push(index);
         }
-        if self.worker == WorkerId::STEWARD || frames.len() < ROUND_BYTES_MAX {
+        if lane.is_none() || frames.len() < ROUND_BYTES_MAX {
             metrics::local(|it| it.peer_messages_sent.add(1));
+            demand.add(envelope.urgency());
             frame::put(frames, |out| envelope.encode(out));
         }
     }
 
-    /// Never blocks.
+    /// Sends what is due, of this round and of earlier ones. Never blocks.
     pub fn send(&mut self) {
-        for peer in self.due.drain(..) {
-            let (frames, connection) = self.peers.get_mut(&peer).expect("it was put");
+        if self.filled.is_empty() && self.held.is_empty() {
+            return;
+        }
+        let now = clock::instant();
+        if now - self.counted >= LOAD_WINDOW {
+            let envelopes = std::mem::take(&mut self.uncounted);
+            (self.load, self.counted) = (self.node.channels.load.lock().count(envelopes, now), now);
+            self.lane = self.lane.map(|_| Lane::of(self.worker, &self.node));
+        }
+        for index in self.filled.drain(..) {
+            let Route { frames, demand, connection } = &mut self.routes[index];
+            let demand = std::mem::take(demand);
             metrics::sent(metrics::Link::Peer, frames.len());
-            connection.send(frames, &self.runtime);
+            match connection {
+                Connection::System(connection) => connection.send(frames, &self.runtime),
+                Connection::Shared(channel) => {
+                    self.uncounted += u64::from(demand.urgent);
+                    let hold = channel.send(frames, demand, self.load, &self.node, &self.runtime);
+                    self.held.retain(|(other, _)| !Arc::ptr_eq(other, channel));
+                    self.held.extend(hold.map(|hold| (channel.clone(), hold)));
+                }
+            }
             frames.clear();
             frames.shrink_to(BUFFER_BYTES_KEPT);
         }
-    }
-}
-
-impl Connection {
-    fn send(self: &Arc<Self>, frames: &[u8], runtime: &Handle) {
-        let mut state = self.state.lock();
-        if !std::mem::replace(&mut state.has_task, true) {
-            if self.is_steward() {
-                state.backlog.extend(self.node.witnesses.note());
+        self.held.retain(|(channel, hold)| {
+            let (is_holding, is_due) = (channel.is_holding(*hold), hold.due <= now + TIMER_SLACK);
+            if is_holding && is_due {
+                channel.send_due(&self.node);
             }
-            runtime.spawn(self.clone().run());
-        }
-        self.write(&mut state, frames, SendFlags::empty());
-    }
-
-    /// Adds to a connection that is open or opening, with no hurry to have it delivered.
-    pub(super) fn confide(&self, frames: &[u8]) {
-        let mut state = self.state.lock();
-        if state.has_task {
-            self.write(&mut state, frames, HELD_BACK);
-        }
-    }
-
-    fn write(&self, state: &mut State, mut frames: &[u8], flags: SendFlags) {
-        if let Some(socket) = state.clear.take() {
-            // The task will meet an error too, and deal with it.
-            let written = self.check_fence(state).and_then(|()| socket.try_send(frames, flags));
-            frames.advance(written.unwrap_or(0));
-            if frames.is_empty() {
-                state.clear = Some(socket);
-                return;
-            }
-            _ = reset_on_close(&socket, true);
-        }
-        if state.backlog.len() < BACKLOG_BYTES_MAX {
-            state.backlog.extend_from_slice(frames);
-        } else {
-            state.overflowed = self.is_steward();
-        }
-        self.behind.notify_one();
-    }
-
-    async fn run(self: Arc<Self>) {
-        let outcome = match self.dial().await {
-            Ok(Some(socket)) => {
-                let outcome = self.keep_clear(&socket).await;
-                self.state.lock().clear = None;
-                reset_on_close(&socket, true).and(outcome)
-            }
-            other => other.map(drop),
-        };
-        if let Err(error) = outcome {
-            debug!(peer = %self.peer, %error, "cannot send");
-        }
-        if !self.is_steward() {
-            tokio::time::sleep(REDIAL_PAUSE).await;
-        }
-        *self.state.lock() = State::default();
-    }
-
-    async fn dial(&self) -> io::Result<Option<Arc<Stream>>> {
-        let map = self.node.view.map();
-        let Some(member) = map.members.get(&self.peer) else { return Ok(None) };
-        let hello = Hello::Envelopes(Sender {
-            cluster: map.cluster,
-            node: self.node.id,
-            epoch: self.node.fence.epoch,
-            worker: self.worker,
-            expects: member.disk,
-            accepted: self.node.fence.of(self.peer),
+            is_holding && !is_due
         });
-        let dialled = clock::instant();
-        let (socket, answer) = handshake::dial(&self.node.security, &member.address, &hello)
-            .await
-            .inspect_err(|error| {
-                if error.kind() == ErrorKind::ConnectionRefused {
-                    self.report(Link::Refused { dialled });
-                }
-            })?;
-        match answer {
-            Answer::Welcome { epoch, accepted_before } => {
-                if let Some(earlier) = accepted_before {
-                    let inboxes = self.node.inboxes.iter();
-                    inboxes.for_each(|inbox| inbox.post([Input::AcceptedBefore(earlier)]));
-                }
-                self.report(Link::Reached(epoch.incarnation));
-                self.node.fence.accept(self.peer, epoch).await?;
-                self.state.lock().epoch = Some(epoch);
-                watch(&socket, self.is_steward())?;
-                return Ok(Some(Arc::new(socket)));
-            }
-            Answer::Starting(incarnation) => self.report(Link::Reached(incarnation)),
-            // One that was given another address says nothing of this peer's disk: DNS is late.
-            Answer::Blank { address } if address == member.address => self.report(Link::Blank),
-            Answer::Retired => _ = self.node.retired_by.send_replace(Some(member.address.clone())),
-            Answer::Fenced(later) => self.node.fence.stop(later).await,
-            Answer::Duplicate => halt(Error::Duplicate),
-            Answer::Blank { .. } | Answer::Stranger | Answer::Presence(_) | Answer::Epoch(_) => {}
-        }
-        Ok(None)
     }
 
-    /// A vote or an acknowledgement for one process of the peer must not reach an earlier one.
-    fn check_fence(&self, state: &State) -> io::Result<()> {
-        state.epoch.map_or(Ok(()), |epoch| self.node.fence.check(self.peer, epoch))
+    /// When [`Self::send`] must be called again.
+    pub fn next_due(&self) -> Option<std::time::Instant> {
+        self.held.iter().map(|(_, hold)| hold.due).min().map(clock::to_std)
     }
-
-    fn is_steward(&self) -> bool {
-        self.worker == WorkerId::STEWARD
-    }
-
-    fn report(&self, link: Link) {
-        if self.is_steward() {
-            self.node.inbox(WorkerId::STEWARD).post([Input::Link { peer: self.peer, link }]);
-        }
-    }
-
-    /// Writes out each backlog, until the connection fails.
-    async fn keep_clear(&self, socket: &Arc<Stream>) -> io::Result<()> {
-        loop {
-            let is_clear = self.write_backlog(socket)?;
-            tokio::select! {
-                () = self.behind.notified() => {}
-                writable = socket.tcp().writable(), if !is_clear => writable?,
-                ended = end_of(socket) => return ended,
-            }
-        }
-    }
-
-    fn write_backlog(&self, socket: &Arc<Stream>) -> io::Result<bool> {
-        let mut state = self.state.lock();
-        self.check_fence(&state)?;
-        if state.overflowed {
-            return Err(io::Error::other("the peer is too far behind"));
-        }
-        while !state.backlog.is_empty() {
-            match socket.try_write(&state.backlog) {
-                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
-                written => state.backlog.advance(written?),
-            }
-        }
-        state.backlog = BytesMut::new();
-        reset_on_close(socket, false)?;
-        state.clear = Some(socket.clone());
-        Ok(true)
-    }
-}
-
-/// The peer never writes, so there is nothing to read but the end.
-async fn end_of(socket: &Stream) -> io::Result<()> {
-    socket.tcp().peek(&mut [0]).await.map(drop)
 }

@@ -16,7 +16,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use tokio::task::block_in_place;
 
-use super::handshake::{self, Answer, Hello, Sender};
+use super::handshake::{self, Answer, Hello, Purpose, Sender};
+use super::lane::Lane;
 use super::{Fence, Incoming, Outbox, frame, reset_on_close};
 use crate::api::Api;
 use crate::clock;
@@ -31,7 +32,7 @@ const WELCOME: Answer = Answer::Welcome { epoch: EPOCH, accepted_before: None };
 const LATER: Epoch = Epoch { number: 2, incarnation: Incarnation(3) };
 
 /// Node 1 sends, and node 2 is at `address`.
-fn map(address: &str) -> ClusterMap {
+pub fn map(address: &str) -> ClusterMap {
     let founders =
         vec![Member::new(DiskId(1), "unused:1", ""), Member::new(DiskId(2), address, "")];
     ClusterMap::found(ClusterId(1), Settings { partitions: 1, ..Settings::default() }, founders)
@@ -61,7 +62,7 @@ pub fn node(id: u32, address: &str) -> Arc<Node> {
     node_with(id, map(address), &MemoryDisk::new())
 }
 
-fn node_with(id: u32, map: ClusterMap, epochs: &MemoryDisk) -> Arc<Node> {
+pub fn node_with(id: u32, map: ClusterMap, epochs: &MemoryDisk) -> Arc<Node> {
     let fence = Fence::open(Arc::new(epochs.clone()), NodeId(id), INCARNATION, Timestamp(1));
     let dir = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(dir.path()).unwrap());
@@ -72,7 +73,7 @@ fn node_with(id: u32, map: ClusterMap, epochs: &MemoryDisk) -> Arc<Node> {
     )
 }
 
-async fn door(disk: DiskId) -> (Arc<Door>, String) {
+pub async fn door(disk: DiskId) -> (Arc<Door>, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     let door =
@@ -147,8 +148,15 @@ fn next_link(node: &Node) -> (usize, Link) {
 
 async fn dial_as(epoch: Epoch, address: &str) -> (Stream, Answer) {
     let (cluster, node, expects) = (ClusterId(1), NodeId(1), DiskId(2));
-    let sender =
-        Sender { cluster, node, epoch, worker: WorkerId::STEWARD, expects, accepted: None };
+    let sender = Sender {
+        cluster,
+        node,
+        epoch,
+        purpose: Purpose::System,
+        expects,
+        accepted: None,
+        accepted_before: None,
+    };
     handshake::dial(&Security::default(), address, &Hello::Envelopes(sender)).await.unwrap()
 }
 
@@ -358,7 +366,11 @@ async fn a_shard_reads_no_more_from_a_process_that_has_been_fenced() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut original = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let socket = Stream::plain(listener.accept().await.unwrap().0);
-    let mut incoming = Incoming::new(NodeId(1), EPOCH, socket.into_mio().unwrap());
+    let mut incoming = Incoming::new(
+        node.channels.get(NodeId(1), Lane::Shared(0)),
+        EPOCH,
+        socket.into_mio().unwrap().into(),
+    );
     node.fence.accept(NodeId(1), LATER).await.unwrap();
     let mut bytes = Vec::new();
     frame::put(&mut bytes, |out| heartbeat().encode(out));

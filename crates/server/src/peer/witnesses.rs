@@ -11,14 +11,14 @@ use kore_node::Envelope;
 use parking_lot::Mutex;
 
 use super::frame;
-use super::outbound::Connection;
+use super::system::SystemConnection;
 
 #[derive(Default)]
 pub struct Witnesses {
     /// The position of the last chunk that is synced.
     flushed: AtomicU64,
     /// The steward's.
-    connections: Mutex<Vec<Weak<Connection>>>,
+    connections: Mutex<Vec<Weak<SystemConnection>>>,
 }
 
 impl Witnesses {
@@ -34,7 +34,7 @@ impl Witnesses {
         self.flushed.load(SeqCst)
     }
 
-    pub(super) fn add(&self, connection: &Arc<Connection>) {
+    pub(super) fn add(&self, connection: &Arc<SystemConnection>) {
         self.connections.lock().push(Arc::downgrade(connection));
     }
 

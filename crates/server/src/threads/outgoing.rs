@@ -84,6 +84,11 @@ impl Outgoing {
         self.published.clear();
     }
 
+    /// When it must next hand over, for envelopes that are waiting to share a packet.
+    pub fn next_due(&self) -> Option<std::time::Instant> {
+        self.outbox.next_due()
+    }
+
     pub fn hand_over(&mut self) {
         if std::mem::take(&mut self.has_written) {
             self.chunks.submit();

@@ -106,7 +106,7 @@ impl EventLoop {
     }
 
     fn wait(&mut self) {
-        let Self { thread, pool, tasks, .. } = self;
+        let Self { thread, pool, tasks, out, .. } = self;
         let until = if tasks.is_empty() { self.next_tick + PARKED_PERIOD } else { self.next_tick };
         let has_work = || {
             pool.has_arrivals(*thread)
@@ -114,7 +114,7 @@ impl EventLoop {
                     .iter()
                     .any(|it| it.can_read() || it.inbox.has_mail() || it.inbox.has_dues())
         };
-        let due = tasks.iter().filter_map(|task| task.next_due()).min();
+        let due = tasks.iter().filter_map(|task| task.next_due()).chain(out.next_due()).min();
         let mut readable = std::mem::take(&mut self.readable);
         readable.extend(self.poller.wait(until, due, has_work));
         for task in tasks {

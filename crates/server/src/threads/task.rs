@@ -116,6 +116,7 @@ impl WorkerTask {
         self.driver.step(now, Input::Tick);
         let relief = self.balance.weigh(pace, tasks);
         self.front.shed_to(relief.connections);
+        relief.connections.into_iter().for_each(|(idler, _)| self.inbound.shed_to(idler));
         relief.partition.into_iter().for_each(|cede| self.driver.step(now, cede));
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use derive_more::From;
 use kore_model::NodeId;
-use kore_node::{Envelope, Incarnation, Input, Link, WorkerId};
+use kore_node::{Envelope, Incarnation, Input, Link, Urgency, WorkerId};
 use tracing::trace;
 
 use super::host::Life;
@@ -194,7 +194,11 @@ impl Cluster {
                 let delay = self.chance.micros(50..3_000_000);
                 self.agenda.after(delay, Due::Arrival(peer, Box::new(parcel.clone())));
             }
-            let delay = self.network.delay_from(host, &mut self.chance);
+            let mut delay = self.network.delay_from(host, &mut self.chance);
+            // A busy server holds these for a packet that is going anyway.
+            if parcel.envelope.urgency() != Urgency::Now {
+                delay += self.chance.micros(50..5_000);
+            }
             self.agenda.after(delay, Due::Arrival(peer, Box::new(parcel)));
         }
     }

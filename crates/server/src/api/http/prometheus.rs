@@ -95,6 +95,8 @@ fn disk_and_network(out: &mut Exposition) {
     }
     out.counter("kore_peer_messages_sent_total", "Messages for other nodes.")
         .value(total(|it| &it.peer_messages_sent));
+    out.counter("kore_peer_writes_total", "Writes of partitions' messages to other nodes.")
+        .value(total(|it| &it.peer_writes));
     if let Some(segments) = process::tcp_segments() {
         out.counter("kore_host_tcp_segments_total", "TCP packets of the whole network namespace.");
         for (direction, count) in ["in", "out", "retransmitted"].into_iter().zip(segments) {

@@ -1,0 +1,34 @@
+//! Says which envelopes may wait for a packet that is going anyway.
+
+use kore_commit::Message;
+use kore_partition::{Ack, Decision};
+
+use crate::Envelope;
+use crate::envelope::Body;
+
+/// How soon an envelope should leave. Only speed depends on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Urgency {
+    /// A client is waiting for it, or may be.
+    Now,
+    /// Nobody waited for it when it was sent, but the next request may. It should be held for no
+    /// more than a round trip or two.
+    Soon,
+    /// Nobody will wait for it, so it may be held for a few milliseconds.
+    Later,
+}
+
+impl Envelope {
+    pub fn urgency(&self) -> Urgency {
+        match &self.body {
+            Body::Replica(message) => message.urgency(),
+            Body::Commit(letter) => match letter.message {
+                // The caller has had its answer, but the keys stay locked until this arrives.
+                Message::Resolve { decision: Decision::Commit(None), .. } => Urgency::Soon,
+                Message::Ack { ack: Ack::Settled, .. } | Message::Delivered(_) => Urgency::Later,
+                _ => Urgency::Now,
+            },
+            _ => Urgency::Now,
+        }
+    }
+}

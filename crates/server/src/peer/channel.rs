@@ -1,0 +1,304 @@
+//! A two-way connection that the shards of two nodes share, so that their envelopes share packets
+//! and TCP's acknowledgements ride on data.
+//!
+//! - Either node dials when it has something to send. If both do, both settle on the socket that
+//!   the node with the lower ID dialled.
+//! - Any shard writes, on its own thread. One that finds another writing leaves its bytes to that
+//!   one, so none waits for a system call of another.
+//! - One shard reads ([`super::Inbound`]), and goes on writing when a full socket has room again.
+//! - Envelopes keep their order on one socket. They may be lost when it is full or fails.
+
+use std::collections::HashMap;
+use std::io::{self, ErrorKind};
+use std::mem::{replace, swap, take};
+use std::net::Shutdown;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use kore_model::{Instant, NodeId};
+use kore_node::{Envelope, Epoch, Probe};
+use kore_tls::Stream;
+use mio::net::TcpStream;
+use parking_lot::{Mutex, MutexGuard};
+use tokio::runtime::Handle;
+use tracing::debug;
+
+use super::coalescing::{Coalescer, Demand, SendLoad};
+use super::dial::dial;
+use super::handshake::Purpose;
+use super::lane::Lane;
+use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Incoming, frame, reset_on_close};
+use crate::clock::{self, TIMER_SLACK};
+use crate::metrics;
+use crate::node::Node;
+use crate::threads::Mail;
+
+/// How long after a failed dial the next may begin.
+const REDIAL_PAUSE: Duration = Duration::from_millis(20);
+/// So much nearly fills the largest packet, so it waits for nothing.
+const PACKET_BYTES: usize = 48 << 10;
+/// A write carries a probe of the round trip if none has for this long.
+const PROBE_PERIOD: Duration = Duration::from_millis(20);
+
+/// All of a node's channels.
+#[derive(Default)]
+pub struct Channels {
+    all: Mutex<HashMap<(NodeId, Lane), Arc<Channel>>>,
+    pub(super) load: Mutex<SendLoad>,
+}
+
+/// The way to one peer in one lane. It outlives its sockets.
+pub(super) struct Channel {
+    pub peer: NodeId,
+    pub lane: Lane,
+    /// Rises whenever the pending bytes go, so that a shard can tell that its own have.
+    generation: AtomicU64,
+    state: Mutex<State>,
+}
+
+/// When a shard must come back for the envelopes that it has left with a channel.
+#[derive(Clone, Copy)]
+pub(super) struct Hold {
+    pub due: Instant,
+    generation: u64,
+}
+
+#[derive(Default)]
+struct State {
+    socket: Option<Arc<WriteHalf>>,
+    is_dialling: bool,
+    is_writing: bool,
+    is_full: bool,
+    /// Whole frames that have yet to be offered to a socket.
+    pending: Vec<u8>,
+    /// What is being written to `socket`, and how much of it has been.
+    outgoing: Vec<u8>,
+    written: usize,
+    coalescer: Coalescer,
+    /// Whether anything has been read since the last write.
+    owes_ack: bool,
+    next_probe: Instant,
+    /// When the peer sent its last probe by its clock, and when that arrived by ours.
+    to_echo: Option<(Instant, Instant)>,
+}
+
+struct WriteHalf {
+    stream: Arc<Stream<TcpStream>>,
+    /// Of the process at the other end.
+    epoch: Epoch,
+    dialler: NodeId,
+}
+
+impl Channels {
+    pub(super) fn get(&self, peer: NodeId, lane: Lane) -> Arc<Channel> {
+        let (generation, state) = Default::default();
+        let new = || Arc::new(Channel { peer, lane, generation, state });
+        self.all.lock().entry((peer, lane)).or_insert_with(new).clone()
+    }
+}
+
+impl Channel {
+    /// Empties `frames`, and writes all that is due. Never blocks. If the frames are left to wait,
+    /// the caller must call [`Self::send_due`] in time.
+    pub fn send(
+        self: &Arc<Self>,
+        frames: &mut Vec<u8>,
+        demand: Demand,
+        load: f64,
+        node: &Arc<Node>,
+        runtime: &Handle,
+    ) -> Option<Hold> {
+        let (now, mut state) = (clock::instant(), self.state.lock());
+        let backlog = state.pending.len() + state.outgoing.len() - state.written;
+        if state.pending.is_empty() && backlog < BACKLOG_BYTES_MAX {
+            swap(&mut state.pending, frames);
+        } else if backlog < BACKLOG_BYTES_MAX {
+            state.pending.extend_from_slice(frames);
+        }
+        frames.clear();
+        let mut due = state.coalescer.add(demand, load, now);
+        if state.pending.len() >= PACKET_BYTES {
+            due = state.coalescer.hasten(now);
+        }
+        if state.socket.is_none() && !replace(&mut state.is_dialling, true) {
+            runtime.spawn(self.clone().connect(node.clone()));
+        }
+        if due > now + TIMER_SLACK {
+            return Some(Hold { due, generation: self.generation.load(Relaxed) });
+        }
+        self.write_due(state, node);
+        None
+    }
+
+    pub fn send_due(&self, node: &Node) {
+        self.write_due(self.state.lock(), node);
+    }
+
+    /// Whether the envelopes are still waiting.
+    pub fn is_holding(&self, hold: Hold) -> bool {
+        self.generation.load(Relaxed) == hold.generation
+    }
+
+    /// The reader calls this after each event of the socket, before it reads.
+    ///
+    /// Linux sends a bare acknowledgement when a second segment is read with no reply in between.
+    /// So whatever is waiting goes first, and carries the acknowledgement for nothing.
+    pub fn before_read(&self, is_writable: bool, node: &Node) {
+        let mut state = self.state.lock();
+        state.is_full &= !is_writable;
+        if replace(&mut state.owes_ack, true) && !state.pending.is_empty() {
+            state.coalescer.hasten(clock::instant());
+        }
+        self.write_due(state, node);
+    }
+
+    pub fn hear_probe(&self, probe: Probe, node: &Node) {
+        let (now, mut state) = (clock::instant(), self.state.lock());
+        state.to_echo = Some((probe.sent, now));
+        if let Some(echo) = probe.echo {
+            state.coalescer.measure(now - echo + node.network_delay.round_trip);
+        }
+    }
+
+    /// Takes on a socket whose handshake is done, and gives it to a shard to read.
+    pub fn open(
+        self: &Arc<Self>,
+        socket: Stream,
+        epoch: Epoch,
+        dialler: NodeId,
+        node: &Node,
+    ) -> io::Result<()> {
+        reset_on_close(&socket, false)?;
+        let stream = Arc::new(socket.into_mio()?);
+        let new = Arc::new(WriteHalf { stream: stream.clone(), epoch, dialler });
+        let mut state = self.state.lock();
+        // A node that dials again has given up its earlier socket.
+        let is_better = |old: &Arc<WriteHalf>| {
+            old.epoch < epoch || (old.epoch == epoch && dialler <= old.dialler)
+        };
+        if state.socket.as_ref().is_none_or(is_better) {
+            state.set_socket(Some(new));
+        }
+        let incoming = Incoming::new(self.clone(), epoch, stream);
+        self.lane.reader(self.peer, node).post_mail(Mail::Peer(incoming));
+        self.write_due(state, node);
+        Ok(())
+    }
+
+    /// Stops writing to a socket whose reader has met its end or an error.
+    pub fn close(&self, stream: &Arc<Stream<TcpStream>>) {
+        let mut state = self.state.lock();
+        if state.socket.as_ref().is_some_and(|it| Arc::ptr_eq(&it.stream, stream)) {
+            self.disconnect(&mut state);
+        }
+    }
+
+    async fn connect(self: Arc<Self>, node: Arc<Node>) {
+        let opened = match dial(&node, self.peer, Purpose::Shards(self.lane), drop).await {
+            Ok(Some((socket, epoch))) => self.open(socket, epoch, node.id, &node),
+            other => other.map(drop),
+        };
+        if let Err(error) = opened {
+            debug!(peer = %self.peer, %error, "cannot connect");
+        }
+        if self.state.lock().socket.is_none() {
+            tokio::time::sleep(REDIAL_PAUSE).await;
+        }
+        let mut state = self.state.lock();
+        state.is_dialling = false;
+        if state.socket.is_none() {
+            self.disconnect(&mut state);
+        }
+    }
+
+    fn disconnect(&self, state: &mut State) {
+        state.set_socket(None);
+        (state.pending, state.coalescer) = Default::default();
+        self.generation.fetch_add(1, Relaxed);
+    }
+
+    /// If it cannot write now, then whoever ends the dial, the write or the wait for room will.
+    fn write_due(&self, mut state: MutexGuard<'_, State>, node: &Node) {
+        while !state.is_writing && !state.is_full && state.socket.is_some() {
+            if state.outgoing.is_empty() {
+                let now = clock::instant();
+                if !state.coalescer.is_due(now + TIMER_SLACK) {
+                    return;
+                }
+                state.take_pending(now);
+                self.generation.fetch_add(1, Relaxed);
+            }
+            let socket = state.socket.clone().expect("it was there above");
+            let (mut bytes, from) = (take(&mut state.outgoing), take(&mut state.written));
+            // It is taken for full beforehand, so that an event during the write is not lost.
+            (state.is_writing, state.is_full) = (true, true);
+            let write = || socket.write(&bytes[from..], self.peer, node);
+            let written = MutexGuard::unlocked(&mut state, write);
+            state.is_writing = false;
+            match written {
+                _ if state.socket.as_ref().is_none_or(|it| !Arc::ptr_eq(it, &socket)) => {}
+                Ok(len) if from + len < bytes.len() => {
+                    (state.outgoing, state.written) = (bytes, from + len);
+                }
+                Ok(_) => {
+                    bytes.clear();
+                    bytes.shrink_to(BUFFER_BYTES_KEPT);
+                    (state.outgoing, state.is_full) = (bytes, false);
+                }
+                Err(error) => {
+                    debug!(peer = %self.peer, %error, "cannot send");
+                    socket.reset();
+                    self.disconnect(&mut state);
+                }
+            }
+        }
+    }
+}
+
+impl State {
+    /// A frame that the old socket has taken part of is lost.
+    fn set_socket(&mut self, socket: Option<Arc<WriteHalf>>) {
+        (self.socket, self.is_full, self.to_echo) = (socket, false, None);
+        (self.outgoing, self.written) = (Vec::new(), 0);
+    }
+
+    fn take_pending(&mut self, now: Instant) {
+        swap(&mut self.pending, &mut self.outgoing);
+        self.coalescer.written(now);
+        self.owes_ack = false;
+        if now >= self.next_probe {
+            self.next_probe = now + PROBE_PERIOD;
+            let echo = self.to_echo.take().map(|(sent, arrived)| sent + (now - arrived));
+            let probe = Envelope::of_probe(Probe { sent: now, echo });
+            frame::put(&mut self.outgoing, |out| probe.encode(out));
+        }
+    }
+}
+
+impl WriteHalf {
+    /// Returns how much the socket took: all, unless it is full.
+    fn write(&self, bytes: &[u8], peer: NodeId, node: &Node) -> io::Result<usize> {
+        // A vote or an acknowledgement for one process of the peer must not reach an earlier one.
+        node.fence.check(peer, self.epoch)?;
+        metrics::local(|it| it.peer_writes.add(1));
+        match self.stream.try_write(bytes) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+            written => written,
+        }
+    }
+
+    /// Ends the connection at once, though its reader still has the descriptor.
+    fn reset(&self) {
+        if rustix::net::connect_unspec(self.stream.tcp()).is_err() {
+            _ = self.stream.tcp().shutdown(Shutdown::Both);
+        }
+    }
+}
+
+impl Drop for WriteHalf {
+    /// The peer reads all that was written, and then closes its side.
+    fn drop(&mut self) {
+        _ = self.stream.tcp().shutdown(Shutdown::Write);
+    }
+}

@@ -1,0 +1,167 @@
+//! Two nodes' shards talk over real sockets. The tests play the part of their event loops.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kore_budget::ClientMemory;
+use kore_control::DiskId;
+use kore_model::NodeId;
+use kore_node::{Envelope, Epoch, Incarnation, Input, WorkerId};
+use kore_storage::MemoryDisk;
+use mio::Events;
+use tokio::runtime::Handle;
+use tokio::task::block_in_place;
+
+use super::handshake::{self, Hello, Purpose, Sender};
+use super::lane::Lane;
+use super::tests::{door, map, node_with};
+use super::{Inbound, Outbox};
+use crate::api::Api;
+use crate::node::Node;
+use crate::threads::{Bag, Mail};
+
+const SHARD: WorkerId = WorkerId(1);
+
+/// A node with one shard, which sends and receives numbers.
+struct End {
+    node: Arc<Node>,
+    outbox: Outbox,
+    inbound: Inbound,
+    /// How many sockets it has been given to read.
+    sockets: usize,
+    received: Vec<u64>,
+    accepted_before: Vec<Epoch>,
+}
+
+async fn pair() -> [End; 2] {
+    let doors = [door(DiskId(1)).await, door(DiskId(2)).await];
+    let mut map = map(&doors[1].1);
+    map.members.get_mut(&NodeId(1)).unwrap().address = doors[0].1.clone();
+    [1, 2].map(|id| {
+        let node = node_with(id, map.clone(), &MemoryDisk::new());
+        let api = Api::new(node.clone(), Handle::current(), ClientMemory::new(1 << 30));
+        doors[id as usize - 1].0.open(node.clone(), api.open(1 << 20));
+        End {
+            outbox: Outbox::new(node.clone(), SHARD, Handle::current()),
+            inbound: Inbound::new(node.clone(), node.inbox(SHARD)),
+            node,
+            sockets: 0,
+            received: Vec::new(),
+            accepted_before: Vec::new(),
+        }
+    })
+}
+
+impl End {
+    fn send(&mut self, numbers: impl IntoIterator<Item = u64>) {
+        let peer = NodeId(3 - self.node.id.0);
+        numbers.into_iter().for_each(|it| self.outbox.put(peer, &Envelope::of_flush(it)));
+        self.outbox.send();
+    }
+
+    fn round(&mut self) {
+        let (inbox, mut events) = (self.node.inbox(SHARD), Events::with_capacity(8));
+        inbox.poll(&mut events);
+        if events.is_empty() && !self.inbound.has_more() {
+            block_in_place(|| std::thread::sleep(Duration::from_millis(1)));
+        }
+        events.iter().for_each(|event| _ = self.inbound.note(event));
+        self.inbound.read();
+        self.outbox.send();
+        for inbox in self.node.inboxes {
+            let mut bag = Bag::default();
+            inbox.take(&mut bag);
+            let mut bytes = &bag.envelopes[..];
+            self.received.extend(std::iter::from_fn(|| Envelope::take(&mut bytes).ok()?.flushed()));
+            for mail in bag.mail {
+                match mail {
+                    Mail::Peer(incoming) => {
+                        self.sockets += 1;
+                        self.inbound.admit(incoming);
+                    }
+                    Mail::Input(Input::AcceptedBefore(epoch)) => self.accepted_before.push(epoch),
+                    _ => {}
+                }
+            }
+        }
+    }
+}
+
+fn run_until(ends: &mut [End; 2], mut is_done: impl FnMut(&mut [End; 2]) -> bool) {
+    let give_up = Instant::now() + Duration::from_secs(60);
+    while !is_done(ends) {
+        assert!(Instant::now() < give_up, "it never came about");
+        ends.iter_mut().for_each(End::round);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_answer_takes_the_connection_that_the_other_node_dialled() {
+    for dialler in [0, 1] {
+        let mut ends = pair().await;
+        ends[dialler].send([1]);
+        run_until(&mut ends, |ends| ends[1 - dialler].received == [1]);
+        ends[1 - dialler].send([2]);
+        run_until(&mut ends, |ends| ends[dialler].received == [2]);
+        assert_eq!(ends.each_ref().map(|end| end.sockets), [1, 1]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_that_dial_each_other_at_once_settle_on_one_connection() {
+    let mut ends = pair().await;
+    ends.iter_mut().for_each(|end| end.send([0]));
+    run_until(&mut ends, |ends| {
+        ends.iter_mut().for_each(|end| end.send([1]));
+        ends.iter().all(|end| end.sockets > 0 && end.inbound.len() == 1)
+    });
+    run_until(&mut ends, |ends| {
+        ends.iter_mut().for_each(|end| end.send([2]));
+        ends.iter().all(|end| end.received.contains(&2) && end.inbound.len() == 1)
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_full_socket_did_not_take_follows_in_order_with_no_further_send() {
+    // 12 MB: more than the kernel's buffers hold, and less than the backlog.
+    let numbers = u64::MAX - 600_000..u64::MAX;
+    let mut ends = pair().await;
+    ends[0].send([0]);
+    run_until(&mut ends, |ends| ends[1].received.pop().is_some());
+    for first in numbers.clone().step_by(1000) {
+        ends[0].send(first..first + 1000);
+    }
+    run_until(&mut ends, |ends| ends[1].received.last() == Some(&(u64::MAX - 1)));
+    assert!(ends[1].received.iter().copied().eq(numbers));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_dials_again_once_its_connection_has_ended() {
+    let mut ends = pair().await;
+    ends[0].send([1]);
+    run_until(&mut ends, |ends| ends[1].received == [1]);
+    ends[1].inbound = Inbound::new(ends[1].node.clone(), ends[1].node.inbox(SHARD));
+    run_until(&mut ends, |ends| {
+        ends[0].send([2]);
+        ends[1].received.contains(&2)
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_dialled_learns_which_of_its_processes_the_dialler_accepted_before() {
+    let mut ends = pair().await;
+    let (map, ours) = (ends[1].node.view.map(), ends[1].node.fence.epoch);
+    let clone = Epoch { number: 0, incarnation: Incarnation(9) };
+    for (accepted, accepted_before) in [(Some(clone), None), (Some(ours), Some(clone))] {
+        let (cluster, node, epoch) = (map.cluster, NodeId(1), ends[0].node.fence.epoch);
+        let (purpose, expects) = (Purpose::Shards(Lane::Shared(0)), DiskId(2));
+        let sender = Sender { cluster, node, epoch, purpose, expects, accepted, accepted_before };
+        let (address, hello) = (&map.members[&NodeId(2)].address, Hello::Envelopes(sender));
+        let _open = handshake::dial(&ends[0].node.security, address, &hello).await.unwrap();
+        let sockets = ends[1].sockets;
+        run_until(&mut ends, |ends| ends[1].sockets > sockets);
+        assert!(ends[1].accepted_before.contains(&clone));
+        ends[1].round();
+        ends[1].accepted_before.clear();
+    }
+}

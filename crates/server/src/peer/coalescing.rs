@@ -1,0 +1,168 @@
+//! Decides how long envelopes wait for others, so that they share a packet.
+//!
+//! A packet costs both hosts, and on a busy network it delays every other packet. That cost is
+//! put as a time, the *hold*. Envelopes leave once their waits add up to the hold, so a connection
+//! with a lot of traffic waits far less than one with little. They also leave once the hold has
+//! passed since the last write, so the first envelope after a pause does not wait at all.
+//!
+//! The hold is the measured round trip, scaled by how busy the node is. So it is next to nothing
+//! on an idle node or a fast network, and grows when packets begin to queue.
+
+use std::time::Duration;
+
+use kore_model::Instant;
+use kore_node::Urgency;
+
+/// The most that an urgent envelope waits, however slow the network.
+const HOLD_MAX: Duration = Duration::from_millis(4);
+/// The most that any other waits.
+const LAZY_MAX: Duration = Duration::from_millis(5);
+/// The urgent envelopes a second at which a node is fully busy: about 4,000 order updates.
+const BUSY_RATE: f64 = 50_000.0;
+/// Short, so that the end of a burst is soon felt.
+pub const LOAD_WINDOW: Duration = Duration::from_millis(10);
+
+/// How busy a node is, by the urgent envelopes that it sends. Unlike its packets, those do not
+/// depend on the hold.
+#[derive(Debug, Default)]
+pub struct SendLoad {
+    window_began: Instant,
+    envelopes: u64,
+    /// From 0 to 1.
+    share: f64,
+}
+
+/// What one worker has for one connection, by urgency.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Demand {
+    pub urgent: u32,
+    has_soon: bool,
+}
+
+/// When the envelopes that wait for one connection are due.
+#[derive(Debug, Default)]
+pub struct Coalescer {
+    last_write: Instant,
+    urgent: u32,
+    /// The sum of the urgent envelopes' arrival times, counted from `last_write`.
+    arrivals: Duration,
+    due: Option<Instant>,
+    /// Smoothed. It includes the time that the peer takes to get round to reading.
+    round_trip: Duration,
+}
+
+impl SendLoad {
+    /// Returns the load, from 0 to 1.
+    pub fn count(&mut self, envelopes: u64, now: Instant) -> f64 {
+        self.envelopes += envelopes;
+        let window = now - self.window_began;
+        if window >= 2 * LOAD_WINDOW {
+            let share = (self.envelopes as f64 / window.as_secs_f64() / BUSY_RATE).min(1.0);
+            *self = Self { window_began: now, envelopes: 0, share };
+        }
+        self.share
+    }
+}
+
+impl Demand {
+    pub fn add(&mut self, urgency: Urgency) {
+        match urgency {
+            Urgency::Now => self.urgent += 1,
+            Urgency::Soon => self.has_soon = true,
+            Urgency::Later => {}
+        }
+    }
+}
+
+impl Coalescer {
+    /// Takes note of some envelopes, and returns when all that wait are due. That time only ever
+    /// gets earlier, until they are written.
+    pub fn add(&mut self, demand: Demand, load: f64, now: Instant) -> Instant {
+        let (hold, lazy) = (self.round_trip.min(HOLD_MAX).mul_f64(load), LAZY_MAX.mul_f64(load));
+        let mut due = now + if demand.has_soon { lazy.min(2 * hold) } else { lazy };
+        if demand.urgent > 0 {
+            self.urgent = self.urgent.saturating_add(demand.urgent);
+            self.arrivals += (now - self.last_write).min(hold) * demand.urgent;
+            due = due.min(self.last_write + hold.min((hold + self.arrivals) / self.urgent));
+        }
+        *self.due.insert(self.due.map_or(due, |earlier| earlier.min(due)))
+    }
+
+    /// There is no more to be gained by waiting.
+    pub fn hasten(&mut self, now: Instant) -> Instant {
+        *self.due.insert(self.due.map_or(now, |earlier| earlier.min(now)))
+    }
+
+    pub fn is_due(&self, now: Instant) -> bool {
+        self.due.is_some_and(|due| due <= now)
+    }
+
+    pub fn written(&mut self, now: Instant) {
+        *self = Self { last_write: now, round_trip: self.round_trip, ..Self::default() };
+    }
+
+    pub fn measure(&mut self, round_trip: Duration) {
+        // One pause of the peer must not be remembered for long.
+        self.round_trip = (7 * self.round_trip + round_trip.min(2 * HOLD_MAX)) / 8;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START: Instant = Instant(1_000_000);
+    const MICROSECOND: Duration = Duration::from_micros(1);
+
+    fn demand(urgency: Urgency, count: usize) -> Demand {
+        let mut demand = Demand::default();
+        (0..count).for_each(|_| demand.add(urgency));
+        demand
+    }
+
+    /// One that last wrote at `START`.
+    fn coalescer(round_trip: Duration) -> Coalescer {
+        Coalescer { last_write: START, round_trip, ..Coalescer::default() }
+    }
+
+    #[test]
+    fn nothing_waits_on_an_idle_node() {
+        for urgency in [Urgency::Now, Urgency::Soon, Urgency::Later] {
+            assert_eq!(coalescer(HOLD_MAX).add(demand(urgency, 1), 0.0, START), START);
+        }
+    }
+
+    #[test]
+    fn no_wait_is_longer_than_its_bound_or_than_the_network_warrants() {
+        let wait =
+            |round_trip, urgency| coalescer(round_trip).add(demand(urgency, 1), 1.0, START) - START;
+        let (fast, slow) = (100 * MICROSECOND, Duration::from_secs(1));
+        assert_eq!([wait(fast, Urgency::Now), wait(slow, Urgency::Now)], [fast, HOLD_MAX]);
+        assert_eq!([wait(fast, Urgency::Soon), wait(slow, Urgency::Soon)], [2 * fast, LAZY_MAX]);
+        assert_eq!([wait(fast, Urgency::Later), wait(slow, Urgency::Later)], [LAZY_MAX; 2]);
+    }
+
+    #[test]
+    fn the_more_that_wait_the_sooner_they_leave() {
+        let mut coalescer = coalescer(HOLD_MAX);
+        assert_eq!(coalescer.add(demand(Urgency::Now, 2), 1.0, START), START + HOLD_MAX / 2);
+        assert_eq!(coalescer.add(demand(Urgency::Now, 6), 1.0, START), START + HOLD_MAX / 8);
+        assert_eq!(coalescer.add(demand(Urgency::Later, 9), 1.0, START), START + HOLD_MAX / 8);
+    }
+
+    #[test]
+    fn the_first_urgent_envelope_after_a_pause_leaves_at_once_and_takes_the_rest() {
+        let (mut coalescer, now) = (coalescer(HOLD_MAX), START + HOLD_MAX);
+        coalescer.add(demand(Urgency::Later, 1), 1.0, now);
+        assert!(!coalescer.is_due(now));
+        coalescer.add(demand(Urgency::Now, 1), 1.0, now);
+        assert!(coalescer.is_due(now));
+    }
+
+    #[test]
+    fn the_load_falls_as_soon_as_a_burst_is_over() {
+        let mut load = SendLoad { window_began: START, ..SendLoad::default() };
+        assert_eq!(load.count(5_000, START + 2 * LOAD_WINDOW), 1.0);
+        assert!(load.count(1, START + Duration::from_secs(1)) < 0.001);
+    }
+}

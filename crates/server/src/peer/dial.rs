@@ -1,0 +1,65 @@
+//! Opens a connection to a peer, and acts on what the peer answers.
+
+use std::io::{self, ErrorKind};
+
+use kore_model::NodeId;
+use kore_node::{Epoch, Input, Link};
+use kore_tls::Stream;
+
+use super::handshake::{self, Answer, Hello, Purpose, Sender};
+use super::watch;
+use crate::node::Node;
+use crate::{Error, clock, halt};
+
+/// Returns the connection and the process at its other end, if that process has accepted it.
+/// `report` is given whatever is learnt of the peer on the way.
+pub async fn dial(
+    node: &Node,
+    peer: NodeId,
+    purpose: Purpose,
+    report: impl Fn(Link),
+) -> io::Result<Option<(Stream, Epoch)>> {
+    let map = node.view.map();
+    let Some(member) = map.members.get(&peer) else { return Ok(None) };
+    let hello = Hello::Envelopes(Sender {
+        cluster: map.cluster,
+        node: node.id,
+        epoch: node.fence.epoch,
+        purpose,
+        expects: member.disk,
+        accepted: node.fence.of(peer),
+        accepted_before: node.fence.previous(peer),
+    });
+    let dialled = clock::instant();
+    let (socket, answer) =
+        handshake::dial(&node.security, &member.address, &hello).await.inspect_err(|error| {
+            if error.kind() == ErrorKind::ConnectionRefused {
+                report(Link::Refused { dialled });
+            }
+        })?;
+    match answer {
+        Answer::Welcome { epoch, accepted_before } => {
+            if let Some(earlier) = accepted_before {
+                tell_accepted_before(node, earlier);
+            }
+            report(Link::Reached(epoch.incarnation));
+            node.fence.accept(peer, epoch).await?;
+            watch(&socket, purpose == Purpose::System)?;
+            return Ok(Some((socket, epoch)));
+        }
+        Answer::Starting(incarnation) => report(Link::Reached(incarnation)),
+        // One that was given another address says nothing of this peer's disk: DNS is late.
+        Answer::Blank { address } if address == member.address => report(Link::Blank),
+        Answer::Retired => _ = node.retired_by.send_replace(Some(member.address.clone())),
+        Answer::Fenced(later) => node.fence.stop(later).await,
+        Answer::Duplicate => halt(Error::Duplicate),
+        Answer::Blank { .. } | Answer::Stranger | Answer::Presence(_) | Answer::Epoch(_) => {}
+    }
+    Ok(None)
+}
+
+/// A peer had accepted this `earlier` process of our node. The workers must hear of it before
+/// anything is sent to that peer.
+pub fn tell_accepted_before(node: &Node, earlier: Epoch) {
+    node.inboxes.iter().for_each(|inbox| inbox.post([Input::AcceptedBefore(earlier)]));
+}

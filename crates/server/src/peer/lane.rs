@@ -1,0 +1,46 @@
+//! Says which of the connections between two nodes an envelope takes, and which shard reads it.
+//!
+//! On a wide cluster all shards share one connection to each peer, and the peers are dealt out
+//! among the shards to read. With few peers and many shards, that would leave a couple of threads
+//! to read everything. So there are enough lanes for each shard to read about two connections. On
+//! three nodes each shard has its own, and what replicas say arrives at the thread that it is for.
+
+use kore_model::NodeId;
+use kore_node::WorkerId;
+use serde::{Deserialize, Serialize};
+
+use crate::node::Node;
+use crate::threads::Inbox;
+
+/// One of the connections between the shards of two nodes. The two need not agree on how many
+/// there are: a lane that only one of them uses carries envelopes one way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    Shared(u8),
+    /// For pieces of checkpoints, so that nothing else queues behind them.
+    Bulk,
+}
+
+impl Lane {
+    pub fn of(shard: WorkerId, node: &Node) -> Self {
+        Self::Shared(((shard.0 - 1) % count(node)) as u8)
+    }
+
+    /// One of the shards that write to the lane.
+    pub fn reader(self, peer: NodeId, node: &Node) -> &'static Inbox {
+        let (shards, peer) = (node.shards(), peer.0 as usize);
+        let Self::Shared(lane) = self else { return &shards[peer % shards.len()] };
+        let lanes = count(node);
+        &shards[usize::from(lane) % lanes + lanes * (peer % (shards.len() / lanes))]
+    }
+}
+
+/// Whether each shard has a lane to itself.
+pub fn is_one_each(node: &Node) -> bool {
+    count(node) == node.shards().len()
+}
+
+fn count(node: &Node) -> usize {
+    let (shards, peers) = (node.shards().len(), node.view.glance().nodes().count().max(2) - 1);
+    (2 * shards / peers).clamp(1, shards.min(u8::MAX.into()))
+}

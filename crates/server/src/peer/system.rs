@@ -1,0 +1,151 @@
+//! The system worker's connection to one peer. It carries envelopes one way, and loses none
+//! without being reset.
+//!
+//! The worker's own thread writes to the socket, so no other thread is woken. Only what the socket
+//! will not take at once is left to the connection's task.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use bytes::{Buf, BytesMut};
+use kore_model::NodeId;
+use kore_node::{Epoch, Input, WorkerId};
+use kore_tls::Stream;
+use parking_lot::Mutex;
+use rustix::net::SendFlags;
+use tokio::runtime::Handle;
+use tokio::sync::Notify;
+use tracing::debug;
+
+use super::dial::dial;
+use super::handshake::Purpose;
+use super::{BACKLOG_BYTES_MAX, reset_on_close};
+use crate::node::Node;
+
+#[cfg(target_os = "linux")]
+const HELD_BACK: SendFlags = SendFlags::MORE;
+#[cfg(not(target_os = "linux"))]
+const HELD_BACK: SendFlags = SendFlags::empty();
+
+pub(super) struct SystemConnection {
+    node: Arc<Node>,
+    peer: NodeId,
+    state: Mutex<State>,
+    /// Wakes the task when there is a backlog.
+    behind: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    has_task: bool,
+    /// Of the process at the other end, once it has answered.
+    epoch: Option<Epoch>,
+    /// Set while there is no backlog. Only then does closing the socket not reset it.
+    clear: Option<Arc<Stream>>,
+    backlog: BytesMut,
+    overflowed: bool,
+}
+
+impl SystemConnection {
+    pub fn new(node: &Arc<Node>, peer: NodeId) -> Arc<Self> {
+        let (state, behind) = Default::default();
+        let connection = Arc::new(Self { node: node.clone(), peer, state, behind });
+        node.witnesses.add(&connection);
+        connection
+    }
+
+    pub fn send(self: &Arc<Self>, frames: &[u8], runtime: &Handle) {
+        let mut state = self.state.lock();
+        if !std::mem::replace(&mut state.has_task, true) {
+            state.backlog.extend(self.node.witnesses.note());
+            runtime.spawn(self.clone().run());
+        }
+        self.write(&mut state, frames, SendFlags::empty());
+    }
+
+    /// Adds to a connection that is open or opening, with no hurry to have it delivered.
+    pub fn confide(&self, frames: &[u8]) {
+        let mut state = self.state.lock();
+        if state.has_task {
+            self.write(&mut state, frames, HELD_BACK);
+        }
+    }
+
+    fn write(&self, state: &mut State, mut frames: &[u8], flags: SendFlags) {
+        if let Some(socket) = state.clear.take() {
+            // The task will meet an error too, and deal with it.
+            let written = self.check_fence(state).and_then(|()| socket.try_send(frames, flags));
+            frames.advance(written.unwrap_or(0));
+            if frames.is_empty() {
+                state.clear = Some(socket);
+                return;
+            }
+            _ = reset_on_close(&socket, true);
+        }
+        if state.backlog.len() < BACKLOG_BYTES_MAX {
+            state.backlog.extend_from_slice(frames);
+        } else {
+            state.overflowed = true;
+        }
+        self.behind.notify_one();
+    }
+
+    async fn run(self: Arc<Self>) {
+        let (node, peer) = (&self.node, self.peer);
+        let report = |link| node.inbox(WorkerId::STEWARD).post([Input::Link { peer, link }]);
+        let outcome = match dial(node, peer, Purpose::System, report).await {
+            Ok(Some((socket, epoch))) => {
+                self.state.lock().epoch = Some(epoch);
+                let socket = Arc::new(socket);
+                let outcome = self.keep_clear(&socket).await;
+                self.state.lock().clear = None;
+                reset_on_close(&socket, true).and(outcome)
+            }
+            other => other.map(drop),
+        };
+        if let Err(error) = outcome {
+            debug!(%peer, %error, "cannot send");
+        }
+        *self.state.lock() = State::default();
+    }
+
+    /// A vote or an acknowledgement for one process of the peer must not reach an earlier one.
+    fn check_fence(&self, state: &State) -> io::Result<()> {
+        state.epoch.map_or(Ok(()), |epoch| self.node.fence.check(self.peer, epoch))
+    }
+
+    /// Writes out each backlog, until the connection fails.
+    async fn keep_clear(&self, socket: &Arc<Stream>) -> io::Result<()> {
+        loop {
+            let is_clear = self.write_backlog(socket)?;
+            tokio::select! {
+                () = self.behind.notified() => {}
+                writable = socket.tcp().writable(), if !is_clear => writable?,
+                ended = end_of(socket) => return ended,
+            }
+        }
+    }
+
+    fn write_backlog(&self, socket: &Arc<Stream>) -> io::Result<bool> {
+        let mut state = self.state.lock();
+        self.check_fence(&state)?;
+        if state.overflowed {
+            return Err(io::Error::other("the peer is too far behind"));
+        }
+        while !state.backlog.is_empty() {
+            match socket.try_write(&state.backlog) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
+                written => state.backlog.advance(written?),
+            }
+        }
+        state.backlog = BytesMut::new();
+        reset_on_close(socket, false)?;
+        state.clear = Some(socket.clone());
+        Ok(true)
+    }
+}
+
+/// The peer never writes, so there is nothing to read but the end.
+async fn end_of(socket: &Stream) -> io::Result<()> {
+    socket.tcp().peek(&mut [0]).await.map(drop)
+}
