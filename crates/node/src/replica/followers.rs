@@ -86,6 +86,8 @@ impl Replica {
             progress.matched = 0;
             progress.become_probe();
             progress.next_idx = last + 1;
+            // Raft now takes the rejection for stale, and would not probe until the next heartbeat.
+            self.raft.send_append(follower.0.into());
         }
     }
 
