@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use kore_model::{Instant, NodeId, PartitionId, Timestamp};
-use kore_partition::{Attempt, Decision, Output, Position, Ruling, rare};
+use kore_partition::{Attempt, Decision, Output, Position, Ruling, Vote, rare};
 
 use crate::coordinator::{Coordinator, Submission};
 use crate::delivery::Deliveries;
@@ -56,6 +56,15 @@ impl<C> Leader<C> {
         match message {
             Message::Prepare { attempt, priority, share } => {
                 self.voter.prepare(attempt, priority, share, cx);
+            }
+            // Its Prepare may have been overtaken by the abort that our predecessor sent. Nobody
+            // would then free the intent until its participant asked, so answer as if it had.
+            Message::Vote { attempt, vote: Vote::Yes { position, .. } }
+                if attempt.home == cx.partition.id()
+                    && attempt.term < self.term
+                    && !attempt.is_remote() =>
+            {
+                self.receive(from, Message::Inquire { attempt, position }, cx);
             }
             Message::Vote { attempt, vote } => self.coordinator.count(attempt, from, vote, cx),
             Message::Resolve { attempt, position, decision } => {
