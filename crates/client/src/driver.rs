@@ -130,6 +130,9 @@ impl Driver {
     ) -> Option<(NodeId, Report)> {
         let (node, report) = match effect {
             Effect::Call { node, call } => (node, self.link(state, node).call(now, call)),
+            Effect::AskTerm { node, number, partition } => {
+                (node, self.link(state, node).ask_term(now, number, partition))
+            }
             Effect::Amend { node, number, amend } => {
                 (node, self.link(state, node).amend(number, amend))
             }
@@ -208,6 +211,7 @@ impl State {
             Report::Described(description) => Input::Described { node, description },
             Report::News(leaders) => Input::News { node, leaders },
             Report::Hot(partitions) => Input::Hot(partitions),
+            Report::Capacity { has_spare } => Input::Capacity { node, has_spare },
             Report::Broken => Input::Broken(node),
             Report::Unreachable => Input::Unreachable(node),
             Report::LoginRefused(why) => Input::LoginRefused { node, why },

@@ -182,7 +182,10 @@ impl Clients {
             }
             Route::Node { node, direct } => {
                 let response = self.nodes[node]
-                    .call(request, Options { timeout, direct, coordinator: None })
+                    .call(
+                        request,
+                        Options { timeout, direct, coordinator: None, unconfirmed: false },
+                    )
                     .await;
                 (format_smolstr!("{}/node{}", self.name, node + 1), response)
             }

@@ -49,7 +49,9 @@ impl Node {
         let exchange = async {
             let options = call.options;
             let answer = match call.request? {
-                pb::call::Request::Describe(_) => return None,
+                pb::call::Request::Describe(_) | pb::call::Request::TermOfPartition(_) => {
+                    return None;
+                }
                 pb::call::Request::Batch(batch) => {
                     grpc.batch(pb::BatchRequest { batch: Some(batch), options }).await
                 }

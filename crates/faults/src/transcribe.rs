@@ -29,6 +29,9 @@ pub fn answer(response: &Response) -> Answer {
         Response::Unknown(Doubt::TooOld) => Answer::TooOld,
         Response::Unknown(_) => Answer::Unknown,
         Response::Changed { .. } => Answer::Rejected(record::Rejection::Other("changed".into())),
+        Response::Unconfirmed(_) | Response::Term(_) => {
+            Answer::Rejected(record::Rejection::Other("unconfirmed".into()))
+        }
     }
 }
 

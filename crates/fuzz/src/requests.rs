@@ -34,7 +34,12 @@ pub fn run(bytes: &[u8]) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let options = Options { timeout: Duration::from_secs(1), direct: false, coordinator: None };
+    let options = Options {
+        timeout: Duration::from_secs(1),
+        direct: false,
+        coordinator: None,
+        unconfirmed: false,
+    };
     let fetch = Fetch::new(STREAM, StreamPartition(1), Start::Offset(Offset(7)));
     let (stream, from) = (STREAM.into(), vec![fetch.from]);
     let tail = Subscription { stream, stream_id: None, from, decoded: true, role: Role::Leader };

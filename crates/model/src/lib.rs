@@ -8,6 +8,7 @@ mod ids;
 pub mod limits;
 mod outcome;
 mod progress;
+mod read_quorum;
 mod request;
 mod request_id;
 mod routing;
@@ -24,6 +25,7 @@ pub use outcome::{
     Written,
 };
 pub use progress::{Advance, GroupTable, Progress, Saved};
+pub use read_quorum::{ProcessId, TermReport, UnconfirmedRead};
 pub use request::{Request, Response};
 pub use request_id::{MintedId, RequestId};
 pub use slowness::{Bottleneck, Slowness};

@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Batch, Doubt, Key, Name, Offset, Outcome, Refusal, Row, StreamPartition, Verdict};
+use crate::{
+    Batch, Doubt, Key, Name, Offset, Outcome, Refusal, Row, StreamPartition, TermReport,
+    UnconfirmedRead, Verdict,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Request {
@@ -30,6 +33,21 @@ pub enum Response {
     },
     Refused(Refusal),
     Unknown(Doubt),
+    /// To a get that its client has offered to confirm.
+    Unconfirmed(Box<UnconfirmedRead>),
+    /// To the question by which it does so.
+    Term(Box<TermReport>),
+}
+
+impl Response {
+    /// The part of it, if any, that must be given its processes before it leaves the node.
+    pub fn term_report_mut(&mut self) -> Option<&mut TermReport> {
+        match self {
+            Self::Unconfirmed(read) => Some(&mut read.leader),
+            Self::Term(report) => Some(report),
+            _ => None,
+        }
+    }
 }
 
 impl From<Outcome> for Response {

@@ -16,7 +16,7 @@
 
 use std::collections::BTreeMap;
 
-use kore_model::{NodeId, Timestamp};
+use kore_model::{NodeId, Response, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::Incarnation;
@@ -82,6 +82,16 @@ impl Epochs {
             *latest = epoch.max(*latest);
             let previous = self.previous.entry(node).or_insert(earlier);
             *previous = earlier.max(*previous);
+        }
+    }
+
+    /// Says in a response which processes this one talks with, if a client is to judge by that. Every
+    /// response passes through here on its way out. `own` may have been fenced.
+    pub fn name_processes(&self, own: Epoch, response: &mut Response) {
+        if let Some(report) = response.term_report_mut() {
+            let this = report.node;
+            let epoch = |node| if node == this { Some(own) } else { self.of(node) };
+            report.name_processes(|node| Some(epoch(node)?.incarnation.0));
         }
     }
 

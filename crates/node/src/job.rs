@@ -22,12 +22,18 @@ pub enum JobKind {
     Admin,
     /// A group coordinator loads or saves its groups.
     Coordinator,
+    /// A client that confirms a get asks for a replica's term.
+    Term,
 }
 
 #[derive(Debug)]
 pub(crate) enum Work {
     Batch(Plan),
     Read(Query),
+    /// A get that its client will confirm.
+    UnconfirmedRead(Query),
+    /// Any replica answers it.
+    Term,
     Amend(Proposal),
 }
 
@@ -44,8 +50,10 @@ impl Work {
         size_of::<Self>()
             + match self {
                 Self::Batch(plan) => plan.bytes(),
-                Self::Read(Query::Row(_, key)) => key.bytes.len(),
-                Self::Read(Query::EndOffset(..)) | Self::Amend(_) => 0,
+                Self::Read(Query::Row(_, key)) | Self::UnconfirmedRead(Query::Row(_, key)) => {
+                    key.bytes.len()
+                }
+                Self::Read(_) | Self::UnconfirmedRead(_) | Self::Term | Self::Amend(_) => 0,
             }
     }
 }
@@ -91,6 +99,23 @@ impl Job {
         Self { group: partition.into(), work, is_coordinators: true }
     }
 
+    /// If so, and it is a get, the leader leaves it to the client to find out whether it still leads.
+    pub fn unconfirmed(self, is_wanted: bool) -> Self {
+        let work = match self.work {
+            Work::Read(query @ Query::Row(..)) if is_wanted => Work::UnconfirmedRead(query),
+            other => other,
+        };
+        Self { work, ..self }
+    }
+
+    /// Asks for the term of this node's replica.
+    pub fn term(map: &ClusterMap, partition: PartitionId) -> Result<Self, Invalid> {
+        if partition.0 >= map.settings.partitions {
+            return Err(Invalid::Malformed(format!("there is no partition {}", partition.0)));
+        }
+        Ok(Self { group: partition.into(), work: Work::Term, is_coordinators: false })
+    }
+
     pub fn amend(proposal: Proposal) -> Self {
         Self { group: GroupId::Control, work: Work::Amend(proposal), is_coordinators: false }
     }
@@ -99,7 +124,8 @@ impl Job {
         match self.work {
             Work::Batch(_) if self.is_coordinators => JobKind::Coordinator,
             Work::Batch(_) => JobKind::Batch,
-            Work::Read(Query::Row(..)) => JobKind::Get,
+            Work::Read(Query::Row(..)) | Work::UnconfirmedRead(_) => JobKind::Get,
+            Work::Term => JobKind::Term,
             Work::Read(Query::EndOffset(..)) => JobKind::EndOffset,
             Work::Amend(_) => JobKind::Admin,
         }

@@ -13,6 +13,7 @@ pub const RARE_PATHS: &[&str] = &[
     "a follower saw its leader's process end",
     "a follower skipped entries that were gone",
     "a get met pending adds, and locked",
+    "a get was left to its client to confirm",
     "a group changed its roster",
     "a home entry queued for too long",
     "a home had lost the record of a committed batch",

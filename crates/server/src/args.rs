@@ -10,6 +10,7 @@ use bytesize::ByteSize;
 use kore_control::Settings;
 use serde::Deserialize;
 
+use crate::load::FastGets;
 use crate::{Error, machine};
 
 const LISTEN: &str = "127.0.0.1:7420";
@@ -111,6 +112,10 @@ pub struct ServeArgs {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     #[serde(with = "humantime_serde")]
     pub network_delay: Option<Duration>,
+    /// Invite clients to confirm their gets with a follower, which saves a round trip and costs
+    /// packets [default: auto]
+    #[arg(long, value_name = "WHEN")]
+    pub fast_gets: Option<FastGets>,
     /// Turn security on, with this node's directory from `kore certs`. Every port then needs TLS
     /// and a login. Changes to the files are picked up within a second
     #[arg(long, value_name = "DIR", help_heading = SECURITY)]
@@ -182,6 +187,7 @@ pub struct Options {
     pub fsync_delay: Duration,
     pub fsync_delay_file: Option<PathBuf>,
     pub network_delay: Duration,
+    pub fast_gets: FastGets,
     pub settings: Settings,
 }
 
@@ -252,6 +258,7 @@ impl ServeArgs {
             fsync_delay: self.fsync_delay.or(file.fsync_delay).unwrap_or_default(),
             fsync_delay_file: self.fsync_delay_file.or(file.fsync_delay_file),
             network_delay: self.network_delay.or(file.network_delay).unwrap_or_default(),
+            fast_gets: self.fast_gets.or(file.fast_gets).unwrap_or_default(),
             settings,
         })
     }

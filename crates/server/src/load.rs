@@ -3,19 +3,43 @@
 //! It is worked out from the metrics' counters, so no request pays for it.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use kore_node::JobKind;
+use rustix::time::{ClockId, clock_gettime};
+use serde::Deserialize;
 
 use crate::metrics::{self, LINKS};
 
 /// Commits count as slow only once they have been for this many samples, which outlasts a failover.
 const SAMPLES: usize = 10;
 
-/// The latest figures, for any thread to read.
+/// A node has capacity to spare below this many packets a second for each core, and this share of
+/// its cores' time. Cores beyond the eighth do not count, as its network may be no faster for them.
+const SPARE_PACKETS_PER_CORE: f64 = 3_000.0;
+const SPARE_CPU: f64 = 0.4;
+const CORES_MAX: usize = 8;
+/// It has none above this many times either. The gap is wider than what using it adds.
+const HYSTERESIS: f64 = 1.5;
+
+/// Whether a node invites its clients to confirm their gets themselves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FastGets {
+    /// While it has packets and CPU to spare
+    #[default]
+    Auto,
+    On,
+    Off,
+}
+
+/// The latest figures, for any thread to read. Aligned, for it is read with every answer.
 #[derive(Default)]
+#[repr(align(128))]
 pub struct NodeLoad {
+    fast_gets: FastGets,
+    is_busy: AtomicBool,
     packets_per_second: AtomicU64,
     commit_micros: AtomicU64,
 }
@@ -23,18 +47,35 @@ pub struct NodeLoad {
 /// Keeps a [`NodeLoad`] up to date.
 pub struct LoadSampler {
     last: Totals,
+    cores: f64,
+    /// In cores, smoothed.
+    cpu: f64,
     /// The mean in each of the latest samples.
     commit_micros: VecDeque<u64>,
 }
 
 struct Totals {
     at: Instant,
+    cpu: Duration,
     socket_calls: u64,
     batches: u64,
     batch_micros: u64,
 }
 
 impl NodeLoad {
+    pub fn new(fast_gets: FastGets) -> Self {
+        Self { fast_gets, ..Self::default() }
+    }
+
+    /// Whether to save a get's round trip at the cost of more packets.
+    pub fn has_spare_capacity(&self) -> bool {
+        match self.fast_gets {
+            FastGets::Auto => !self.is_busy.load(Relaxed),
+            FastGets::On => true,
+            FastGets::Off => false,
+        }
+    }
+
     /// Reads and writes of sockets that moved any bytes. TCP's acknowledgements come on top.
     pub fn packets_per_second(&self) -> u64 {
         self.packets_per_second.load(Relaxed)
@@ -48,7 +89,9 @@ impl NodeLoad {
 
 impl LoadSampler {
     pub fn start() -> Self {
-        Self { last: Totals::read(), commit_micros: VecDeque::from([0; SAMPLES]) }
+        let cores =
+            std::thread::available_parallelism().map_or(1, usize::from).min(CORES_MAX) as f64;
+        Self { last: Totals::read(), cores, cpu: 0.0, commit_micros: VecDeque::from([0; SAMPLES]) }
     }
 
     pub fn sample(&mut self, load: &NodeLoad) {
@@ -57,6 +100,12 @@ impl LoadSampler {
         let packets = (now.socket_calls - before.socket_calls) as f64 / seconds;
         load.packets_per_second
             .store((3 * load.packets_per_second() + packets as u64) / 4, Relaxed);
+
+        self.cpu = (3.0 * self.cpu + (now.cpu - before.cpu).as_secs_f64() / seconds) / 4.0;
+        let packets = load.packets_per_second() as f64;
+        let is_busy =
+            is_busy(load.is_busy.load(Relaxed), packets / self.cores, self.cpu / self.cores);
+        load.is_busy.store(is_busy, Relaxed);
 
         let mean =
             (now.batch_micros - before.batch_micros).checked_div(now.batches - before.batches);
@@ -75,9 +124,32 @@ impl Totals {
         };
         Self {
             at: Instant::now(),
+            cpu: clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
             socket_calls: (0..LINKS.len()).map(calls).sum(),
             batches: batches.count(),
             batch_micros: batches.sum_micros,
+        }
+    }
+}
+
+fn is_busy(was_busy: bool, packets_per_core: f64, cpu_share: f64) -> bool {
+    let load = (packets_per_core / SPARE_PACKETS_PER_CORE).max(cpu_share / SPARE_CPU);
+    load > if was_busy { 1.0 } else { HYSTERESIS }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn either_packets_or_cpu_make_a_node_busy_and_it_does_not_flap() {
+        for (packets, cpu) in [(SPARE_PACKETS_PER_CORE, 0.0), (0.0, SPARE_CPU)] {
+            let mut was = false;
+            let states = [0.9, 1.4, 1.6, 1.1, 0.9].map(|load| {
+                was = is_busy(was, load * packets, load * cpu);
+                was
+            });
+            assert_eq!(states, [false, false, true, true, false]);
         }
     }
 }

@@ -21,6 +21,7 @@ use crate::door::{self, Door};
 use crate::error::halt_on_panic;
 use crate::identity::{Identity, Membership};
 use crate::kafka_door::KafkaDoor;
+use crate::load::NodeLoad;
 use crate::network_delay::NetworkDelay;
 use crate::node::Node;
 use crate::pace::Servant;
@@ -150,6 +151,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let node = Node::new(&config, map.clone(), fence, events, checkpoints, security);
     let mut node = node.map_err(Error::Thread)?;
     node.network_delay = NetworkDelay::start(options.network_delay).map_err(Error::Thread)?;
+    node.load = Arc::new(NodeLoad::new(options.fast_gets));
     let node = Arc::new(node);
     let api =
         Api::new(node.clone(), runtimes.clients.clone(), ClientMemory::new(options.memory_limit));

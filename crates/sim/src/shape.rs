@@ -24,6 +24,8 @@ pub struct Shape {
     pub scrubs_log: bool,
     pub jobs_per_turn: usize,
     pub hot_batches_per_second: u32,
+    /// Whether clients confirm their gets themselves.
+    pub fast_gets: bool,
     /// Whether workers do the urgent part of a turn first, as the server's do.
     pub hurries: bool,
     /// Whether partitions keep going from shard to shard.
@@ -56,6 +58,7 @@ impl Shape {
             scrubs_log: false,
             jobs_per_turn: 128,
             hot_batches_per_second: u32::MAX,
+            fast_gets: false,
             hurries: false,
             is_restless: false,
             wrong_clock: false,
@@ -94,6 +97,7 @@ impl Shape {
             hot_batches_per_second: chance.pick(&[1, 1, 20, u32::MAX]),
             is_restless: chance.percent(40),
             hurries: chance.percent(75),
+            fast_gets: chance.percent(70),
             ..Self::plain(nodes, settings.partitions)
         }
     }

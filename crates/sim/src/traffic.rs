@@ -153,6 +153,21 @@ impl Traffic {
             for host in world.cluster.leaders(partition.into()) {
                 world.send_copy(host, id, self.chance.millis(20..3000));
             }
+            if let get @ Request::Get(_) = world.history[id].clone() {
+                // Every host is asked, so whatever could confirm a stale row does.
+                let (get, leaders) =
+                    (world.history.begin(get), world.cluster.leaders(partition.into()));
+                let mut hosts: Vec<_> =
+                    world.cluster.hosts().chain([world.cluster.clone_host()]).collect();
+                hosts.dedup();
+                world.send_unconfirmed_get(
+                    get,
+                    partition,
+                    &leaders,
+                    &hosts,
+                    self.chance.millis(20..3000),
+                );
+            }
         }
         let Request::Batch(batch) = &world.history[id] else { return };
         let catalog = &world.cluster.map().catalog;

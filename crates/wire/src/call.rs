@@ -21,6 +21,8 @@ pub struct Options {
     pub direct: bool,
     /// For a direct batch: the partition whose leader is to coordinate it, if not its home.
     pub coordinator: Option<PartitionId>,
+    /// For a direct get: the client will confirm it, if it is answered by [`Response::Unconfirmed`].
+    pub unconfirmed: bool,
 }
 
 /// A client shares the request with its call, so as to keep it for a retry.
@@ -36,6 +38,7 @@ pub struct Call<R = Request> {
 pub enum Inquiry {
     Call(Call),
     Describe { number: u64, known_version: u64 },
+    Term { number: u64, partition: PartitionId },
     Invalid { number: u64, why: Invalid },
 }
 
@@ -48,23 +51,25 @@ pub struct Answer {
 }
 
 impl From<Options> for pb::Options {
-    fn from(Options { timeout, direct, coordinator }: Options) -> Self {
+    fn from(Options { timeout, direct, coordinator, unconfirmed }: Options) -> Self {
         Self {
             timeout_ms: short_millis(timeout).max(1),
             direct,
             coordinator: coordinator.map(|it| it.0),
+            unconfirmed,
         }
     }
 }
 
 impl From<Option<pb::Options>> for Options {
     fn from(options: Option<pb::Options>) -> Self {
-        let pb::Options { timeout_ms, direct, coordinator } = options.unwrap_or_default();
+        let pb::Options { timeout_ms, direct, coordinator, unconfirmed } =
+            options.unwrap_or_default();
         let timeout = match timeout_ms {
             0 => DEFAULT_TIMEOUT,
             _ => Duration::from_millis(timeout_ms.into()).min(limits::TIMEOUT),
         };
-        Self { timeout, direct, coordinator: coordinator.map(PartitionId) }
+        Self { timeout, direct, coordinator: coordinator.map(PartitionId), unconfirmed }
     }
 }
 
@@ -93,7 +98,9 @@ impl TryFrom<pb::Call> for Call {
                 stream: of.stream.into(),
                 partition: StreamPartition(of.partition),
             },
-            call::Request::Describe(_) => required(None, "a request for a leader")?,
+            call::Request::Describe(_) | call::Request::TermOfPartition(_) => {
+                required(None, "a request for a leader")?
+            }
         };
         Ok(Self { number, options: options.into(), request })
     }
@@ -105,6 +112,9 @@ impl From<pb::Call> for Inquiry {
         match call.request {
             Some(call::Request::Describe(pb::DescribeRequest { known_version })) => {
                 Self::Describe { number, known_version }
+            }
+            Some(call::Request::TermOfPartition(partition)) => {
+                Self::Term { number, partition: PartitionId(partition) }
             }
             _ => call.try_into().map_or_else(|why| Self::Invalid { number, why }, Self::Call),
         }
@@ -139,15 +149,22 @@ impl From<Answer> for pb::Answer {
             Response::Changed { map_version } => answer::Response::Changed(map_version),
             Response::Refused(refusal) => answer::Response::Refused(refusal.into()),
             Response::Unknown(doubt) => answer::Response::Unknown(pb::Doubt::from(doubt).into()),
+            Response::Unconfirmed(read) => answer::Response::Unconfirmed(Box::new((*read).into())),
+            Response::Term(report) => answer::Response::Term((*report).into()),
         };
-        Self { number, minted: minted.map(Into::into), response: Some(response) }
+        Self {
+            number,
+            minted: minted.map(Into::into),
+            response: Some(response),
+            has_spare_capacity: None,
+        }
     }
 }
 
 impl TryFrom<pb::Answer> for Answer {
     type Error = Invalid;
 
-    fn try_from(pb::Answer { number, minted, response }: pb::Answer) -> Result<Self, Invalid> {
+    fn try_from(pb::Answer { number, minted, response, .. }: pb::Answer) -> Result<Self, Invalid> {
         let response = match required(response, "the response")? {
             answer::Response::Committed(receipt) => Response::Verdict(Ok(receipt.try_into()?)),
             answer::Response::Rejected(rejection) => Response::Verdict(Err(rejection.try_into()?)),
@@ -156,6 +173,10 @@ impl TryFrom<pb::Answer> for Answer {
             answer::Response::Changed(map_version) => Response::Changed { map_version },
             answer::Response::Refused(refusal) => Response::Refused(refusal.try_into()?),
             answer::Response::Unknown(number) => Response::Unknown(doubt(number)?),
+            answer::Response::Unconfirmed(read) => {
+                Response::Unconfirmed(Box::new((*read).try_into()?))
+            }
+            answer::Response::Term(report) => Response::Term(Box::new(report.into())),
             answer::Response::Description(_) | answer::Response::News(_) => {
                 required(None, "a leader's response")?
             }

@@ -19,9 +19,13 @@ struct Fields<'a>(&'a mut Vec<u8>);
 
 /// Appends a [`pb::Call`].
 pub fn call(number: u64, options: Options, request: &Request, out: &mut Vec<u8>) {
-    let (mut call, pb::Options { timeout_ms, direct, coordinator }) = (Fields(out), options.into());
+    let (mut call, pb::Options { timeout_ms, direct, coordinator, unconfirmed }) =
+        (Fields(out), options.into());
     call.varint(1, number).message(2, |it| {
-        it.varint(1, timeout_ms).varint(2, direct).each(coordinator, |it, id| it.varint(3, id))
+        it.varint(1, timeout_ms)
+            .varint(2, direct)
+            .each(coordinator, |it, id| it.varint(3, id))
+            .varint(4, unconfirmed)
     });
     match request {
         Request::Batch(batch) => call.message(3, |it| it.batch(batch)),

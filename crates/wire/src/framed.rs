@@ -42,6 +42,11 @@ pub fn put_describe(known_version: u64, out: &mut Vec<u8>) {
     put_message(&pb::Call { request, ..Default::default() }, out);
 }
 
+pub fn put_term_request(number: u64, partition: PartitionId, out: &mut Vec<u8>) {
+    let request = Some(pb::call::Request::TermOfPartition(partition.0));
+    put_message(&pb::Call { number, options: None, request }, out);
+}
+
 pub fn put_answer(answer: Answer, out: &mut Vec<u8>) {
     put(out, |out| emit::answer(answer, out));
 }

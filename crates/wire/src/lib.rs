@@ -20,6 +20,7 @@ mod outcome;
 mod page;
 mod parse;
 pub mod pushes;
+mod read_quorum;
 mod refusal;
 mod stream;
 mod user;

@@ -28,7 +28,8 @@ pub fn call(whole: &Bytes) -> Option<Call> {
     let number = call.number(1);
     let options = call.message(2, |it| {
         let (timeout_ms, direct) = (it.number(1) as u32, it.number(2) != 0);
-        Some(pb::Options { timeout_ms, direct, coordinator: it.varint(3).map(|it| it as u32) })
+        let coordinator = it.varint(3).map(|it| it as u32);
+        Some(pb::Options { timeout_ms, direct, coordinator, unconfirmed: it.number(4) != 0 })
     });
     let request = (call.message(3, Fields::batch).map(Request::Batch))
         .or_else(|| call.message(4, Fields::key).map(Request::Get))
@@ -206,8 +207,15 @@ mod tests {
             .read(key.clone().routed_by("merchant"))
             .append("payments", Event::new("merchant", vec![7; 300]));
         for request in [Request::Batch(batch), Request::Get(key)] {
-            let (options, mut ours) =
-                (Options { timeout: DEFAULT_TIMEOUT, direct: true, coordinator: None }, vec![]);
+            let (options, mut ours) = (
+                Options {
+                    timeout: DEFAULT_TIMEOUT,
+                    direct: true,
+                    coordinator: None,
+                    unconfirmed: false,
+                },
+                vec![],
+            );
             emit::call(1, options, &request, &mut ours);
             let sent = Call { number: 1, options, request };
             for bytes in [ours, pb::Call::from(sent.clone()).encode_to_vec()] {

@@ -12,8 +12,12 @@ use kore_wire::*;
 use proptest::prelude::*;
 use prost::Message;
 
-const OPTIONS: Options =
-    Options { timeout: Duration::from_secs(1), direct: true, coordinator: None };
+const OPTIONS: Options = Options {
+    timeout: Duration::from_secs(1),
+    direct: true,
+    coordinator: None,
+    unconfirmed: false,
+};
 
 fn encode<M: Message + From<T>, T>(value: T) -> Vec<u8> {
     M::from(value).encode_to_vec()

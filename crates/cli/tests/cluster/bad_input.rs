@@ -28,8 +28,15 @@ async fn assert_untouched(kore: &Kore) {
 }
 
 async fn refusal(kore: &Kore, batch: impl Into<pb::Batch>) -> Invalid {
-    let options =
-        Some(kore_wire::Options { timeout: PATIENCE, direct: false, coordinator: None }.into());
+    let options = Some(
+        kore_wire::Options {
+            timeout: PATIENCE,
+            direct: false,
+            coordinator: None,
+            unconfirmed: false,
+        }
+        .into(),
+    );
     let request = pb::BatchRequest { batch: Some(batch.into()), options };
     let answer = kore.plain(0).await.batch(request).await.unwrap().into_inner();
     match Answer::try_from(answer).unwrap().response {

@@ -18,7 +18,12 @@ use tonic::transport::Channel;
 use crate::support::{BINARY, Kore, PATIENCE, STREAM, key, soon};
 
 async fn call(node: &mut KoreClient<Channel>, request: Request) -> Answer {
-    let options = kore_wire::Options { timeout: PATIENCE, direct: false, coordinator: None };
+    let options = kore_wire::Options {
+        timeout: PATIENCE,
+        direct: false,
+        coordinator: None,
+        unconfirmed: false,
+    };
     let call = pb::Call::from(Call { number: 1, options, request });
     let mut answers = node.pipeline(futures::stream::iter([call])).await.unwrap().into_inner();
     soon(answers.message()).await.unwrap().unwrap().try_into().unwrap()

@@ -17,7 +17,12 @@ async fn send_all_then_read(gets: u64, value_bytes: usize, step: usize) {
     kore.client.put(key("k"), vec![7; value_bytes]).await.unwrap();
     let mut calls = framed::MAGIC.to_vec();
     for number in 0..gets {
-        let options = Options { timeout: PATIENCE, direct: number % 2 == 0, coordinator: None };
+        let options = Options {
+            timeout: PATIENCE,
+            direct: number % 2 == 0,
+            coordinator: None,
+            unconfirmed: false,
+        };
         let call = Call { number, options, request: Request::Get(key("k")) };
         framed::put_message(&pb::Call::from(call), &mut calls);
     }

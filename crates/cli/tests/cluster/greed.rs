@@ -37,7 +37,8 @@ async fn assert_modest(kore: &Kore, bound: u64) {
 
 /// Sends all the copies down one pipeline, with no regard for their answers, and then reads those.
 async fn flood(kore: &Kore, request: Request, copies: u64) {
-    let options = Options { timeout: PATIENCE, direct: true, coordinator: None };
+    let options =
+        Options { timeout: PATIENCE, direct: true, coordinator: None, unconfirmed: false };
     let call = move |number| pb::Call::from(Call { number, options, request: request.clone() });
     let mut node = kore.plain(0).await.max_decoding_message_size(MESSAGE_BYTES_MAX);
     let mut answers =
@@ -160,7 +161,8 @@ async fn framed_answers_that_nobody_reads_do_not_pile_up() {
     let large = kore.key_on(0, "large");
     kore.client.put(large.clone(), vec![7; 1_000_000]).await.unwrap();
     let reads = vec![large.clone(); 4].into_iter().fold(Batch::new(), Batch::read);
-    let options = Options { timeout: PATIENCE, direct: true, coordinator: None };
+    let options =
+        Options { timeout: PATIENCE, direct: true, coordinator: None, unconfirmed: false };
     let call = pb::Call::from(Call { number: 0, options, request: Request::Batch(reads) });
     let mut unread = Vec::new();
     for _ in 0..400 {

@@ -231,7 +231,12 @@ async fn any_node_answers_for_any_group() {
         kore.client.reset_group(name, STREAM, Start::End).await.unwrap();
     }
     let mut node = kore.plain(0).await;
-    let options = Some(pb::Options { timeout_ms: 60_000, direct: false, coordinator: None });
+    let options = Some(pb::Options {
+        timeout_ms: 60_000,
+        direct: false,
+        coordinator: None,
+        unconfirmed: false,
+    });
     let list = node.list_groups(pb::ListGroupsRequest { options }).await.unwrap().into_inner();
     assert_eq!(list.groups.iter().map(|it| &it.group).collect::<Vec<_>>(), names);
     for group in names.map(String::from) {

@@ -89,7 +89,12 @@ async fn a_sender_that_stalls_is_disconnected_though_there_is_room() {
 }
 
 fn get_through_a_follower(kore: &Kore, number: u64) -> pb::Call {
-    let options = kore_wire::Options { timeout: PATIENCE, direct: false, coordinator: None };
+    let options = kore_wire::Options {
+        timeout: PATIENCE,
+        direct: false,
+        coordinator: None,
+        unconfirmed: false,
+    };
     Call { number, options, request: Request::Get(kore.key_on(1, "large")) }.into()
 }
 

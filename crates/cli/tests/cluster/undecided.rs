@@ -37,7 +37,13 @@ impl Stuck {
             kore.drain().await;
             let (stuck, mut leader) = (Self::plan(kore, round), kore.plain(0).await);
             let options = Some(
-                kore_wire::Options { timeout: PATIENCE, direct: true, coordinator: None }.into(),
+                kore_wire::Options {
+                    timeout: PATIENCE,
+                    direct: true,
+                    coordinator: None,
+                    unconfirmed: false,
+                }
+                .into(),
             );
             let request = pb::BatchRequest { batch: Some(stuck.batch.clone().into()), options };
             set_followers(&mut kore.nodes, Cluster::freeze);

@@ -25,7 +25,8 @@ impl Client {
             _ => Duration::ZERO,
         };
         let is_change = matches!(request, GroupRequest::Reset(_) | GroupRequest::Delete);
-        let options = Options { timeout: self.timeout, direct: true, coordinator: None };
+        let options =
+            Options { timeout: self.timeout, direct: true, coordinator: None, unconfirmed: false };
         let (call, mut is_in_doubt) = (GroupCall { group: group.clone(), options, request }, false);
         let partition = self.map().catalog.partition_of_group(group);
         let asking = self.keep_asking(partition, &call, hold, &mut is_in_doubt);
@@ -41,7 +42,8 @@ impl Client {
     pub async fn list_groups(&self) -> GroupList {
         let all = (0..self.map().catalog.partitions).map(PartitionId);
         let (mut missing, mut groups) = (BTreeSet::from_iter(all.clone()), BTreeMap::new());
-        let options = Options { timeout: self.timeout, direct: true, coordinator: None };
+        let options =
+            Options { timeout: self.timeout, direct: true, coordinator: None, unconfirmed: false };
         let gathering = async {
             let mut patience = self.patience();
             while !missing.is_empty() {

@@ -17,6 +17,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use super::backoff::Budget;
+use super::confirming::{Confirmation, Confirmers, ReadProgress};
 use super::errand::{Errand, Stage};
 use super::hot_homes::HotHomes;
 use super::router::Router;
@@ -45,6 +46,7 @@ pub struct Dispatcher<W> {
     last_number: u64,
     router: Router,
     hot_homes: HotHomes,
+    confirmers: Confirmers,
     surveys: Surveys,
     budget: Budget,
     shedding: Shedding,
@@ -70,6 +72,7 @@ impl<W> Dispatcher<W> {
             last_number: 0,
             router: Router::new(map),
             hot_homes: HotHomes::default(),
+            confirmers: Confirmers::default(),
             surveys: Surveys::default(),
             budget: Budget::full(),
             shedding: Shedding::default(),
@@ -99,6 +102,7 @@ impl<W> Dispatcher<W> {
                 self.described(now, node, description, effects);
             }
             Input::News { node, leaders } => self.take_news(now, node, leaders),
+            Input::Capacity { node, has_spare } => self.confirmers.note_capacity(node, has_spare),
             Input::Hot(partitions) => self.hot_homes.learn(now, partitions),
             Input::Broken(node) => {
                 self.surveys.note_break(now, node);
@@ -229,7 +233,16 @@ impl<W> Dispatcher<W> {
         if self.router.hear(now, node) {
             self.review_by(now);
         }
+        let confirmation =
+            self.calls.get_mut(&number).and_then(|it| it.errand.confirmation.as_mut());
+        let response = match confirmation {
+            Some(confirmation) => confirmation.take(now, node, response),
+            None => Some(response),
+        };
         let mut call = self.calls.remove(&number);
+        let Some(response) = response else {
+            return self.confirm(now, number, call.expect("it has just taken the answer"), effects);
+        };
         if let Some(call) = call.as_mut().filter(|call| call.errand.is_sent_home(&response)) {
             call.errand.must_go_home = true;
         } else if let Response::Refused(Refusal::NotLeader { partition, leader }) = response {
@@ -238,6 +251,45 @@ impl<W> Dispatcher<W> {
         if let Some(call) = call {
             self.settle(now, call, response, effects);
         }
+    }
+
+    /// Finishes a get that has been confirmed, or has the leader do it if that has failed.
+    fn confirm(
+        &mut self,
+        now: Instant,
+        number: u64,
+        mut call: Box<Pending<W>>,
+        effects: &mut Vec<Effect<W>>,
+    ) {
+        let confirmation = call.errand.confirmation.as_ref().expect("the client confirms this get");
+        match confirmation.progress(now) {
+            ReadProgress::AwaitingLeader => _ = self.calls.insert(number, call),
+            ReadProgress::AwaitingFollowers { until } => self.keep(now, number, call, until),
+            ReadProgress::Confirmed(row) => {
+                self.confirmers.note_success(confirmation);
+                self.settle(now, call, Response::Row(row), effects);
+            }
+            ReadProgress::Failed => {
+                self.confirmers.note_failure(now, confirmation);
+                if let Some(follower) = confirmation.dissenter() {
+                    self.surveys.want([follower]);
+                }
+                (call.errand.stage, call.errand.confirmation) = (Stage::Ready(now), None);
+                self.proceed(now, call, None, effects);
+            }
+        }
+    }
+
+    /// The followers to ask along with a get, if that is worth trying.
+    fn begin_confirmation(
+        &mut self,
+        now: Instant,
+        leader: NodeId,
+        group: GroupId,
+    ) -> Option<Box<Confirmation>> {
+        self.confirmers.is_offered_by(leader).then_some(())?;
+        let needed = self.map().placement(group)?.replicas.len() / 2;
+        self.confirmers.begin(now, self.followers(group), needed, self.rng.random()).map(Box::new)
     }
 
     fn described(
@@ -335,7 +387,14 @@ impl<W> Dispatcher<W> {
     fn review(&mut self, now: Instant, effects: &mut Vec<Effect<W>>) {
         self.next_review = None;
         for (number, call) in std::mem::take(&mut self.calls) {
+            let is_confirming =
+                |it: &Confirmation| it.progress(now) != ReadProgress::AwaitingLeader;
             match call.errand.stage {
+                _ if now < call.errand.deadline
+                    && call.errand.confirmation.as_deref().is_some_and(is_confirming) =>
+                {
+                    self.confirm(now, number, call, effects);
+                }
                 Stage::Sent { node, group, at } if now < call.errand.deadline => {
                     if self.router.leader(group).is_some_and(|leader| leader != node) {
                         self.settle(now, call, INTERRUPTED, effects);
@@ -434,6 +493,8 @@ impl<W> Dispatcher<W> {
             errand.is_displaced = true;
             return self.surveys.next_round();
         };
+        errand.confirmation =
+            errand.is_fresh_get().then(|| self.begin_confirmation(now, node, group)).flatten();
         let (number, options) = (self.last_number, errand.send(now, node, group));
         effects.extend(match errand.message() {
             Task::Request(request) => {
@@ -444,6 +505,14 @@ impl<W> Dispatcher<W> {
             }
             Task::Refresh => None,
         });
+        if let Some((confirmation, partition)) = errand.confirmation.as_ref().zip(group.partition())
+        {
+            effects.extend(confirmation.asked().iter().map(|&node| Effect::AskTerm {
+                node,
+                number,
+                partition,
+            }));
+        }
         self.router.expect_answer(now, node) + SILENCE
     }
 

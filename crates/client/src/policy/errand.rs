@@ -14,6 +14,7 @@ use rand::Rng;
 
 use super::Task;
 use super::backoff::{Budget, backoff};
+use super::confirming::Confirmation;
 use super::shedding::Kind;
 
 /// A batch can meet the handovers of its home and of another partition, one after the other.
@@ -35,6 +36,8 @@ pub struct Errand {
     pub coordinator: Option<PartitionId>,
     /// A remote coordinator has said that only its home can take it.
     pub must_go_home: bool,
+    /// For the copy in flight, if it is a get that the client is to confirm.
+    pub confirmation: Option<Box<Confirmation>>,
     made: Instant,
     /// Its place in a backlog: it is not sent again any sooner.
     staggered: Option<Instant>,
@@ -77,6 +80,7 @@ impl Errand {
             is_displaced: false,
             coordinator: None,
             must_go_home: false,
+            confirmation: None,
             made: now,
             staggered: None,
             last_retry: now + (timeout - timeout / 8),
@@ -107,6 +111,13 @@ impl Errand {
     /// Whether it has learned that no newer map than this one is needed.
     pub fn is_content_with(&self, map: &ClusterMap) -> bool {
         matches!(self.latest, Latest::Version(latest) if map.version >= latest)
+    }
+
+    /// Whether the next copy is the first of a get. Any later one has met trouble, and is left to the
+    /// leader to confirm.
+    pub fn is_fresh_get(&self) -> bool {
+        self.attempts == 0
+            && matches!(&self.task, Task::Request(it) if matches!(**it, Request::Get(_)))
     }
 
     /// Its batch, if the next copy may go to a remote coordinator.
@@ -155,7 +166,12 @@ impl Errand {
         self.stage = Stage::Sent { node, group, at: now };
         self.attempts += 1;
         let left = self.deadline - now;
-        Options { timeout: left - left / 10, direct: true, coordinator: self.coordinator }
+        Options {
+            timeout: left - left / 10,
+            direct: true,
+            coordinator: self.coordinator,
+            unconfirmed: self.confirmation.is_some(),
+        }
     }
 
     /// Takes the answer to the copy in flight. Returns the call's response if it is over.
@@ -166,6 +182,7 @@ impl Errand {
         budget: &mut Budget,
         rng: &mut impl Rng,
     ) -> Option<Response> {
+        self.confirmation = None;
         // A change of leader adds no load to one that struggles, so following it is free.
         let (is_free, at_least) = match &response {
             &Response::Changed { map_version } if self.is_asking() => {
@@ -177,6 +194,8 @@ impl Errand {
             Response::Refused(Refusal::Invalid(invalid)) => return self.invalid(now, invalid),
             Response::Refused(Refusal::Busy { retry_after }) => (false, *retry_after),
             Response::Refused(_) | Response::Unknown(Doubt::TimedOut) => (false, Duration::ZERO),
+            // No node sends these unasked, and a caller must never take one for a row.
+            Response::Unconfirmed(_) | Response::Term(_) => (false, Duration::ZERO),
             _ => return Some(response),
         };
         match response {

@@ -30,7 +30,7 @@ impl From<Request> for Task {
 pub enum Input<W> {
     /// Gets exactly one [`Effect::Finish`]. `wall` dates the ID of a batch that needs one.
     Submit { waiter: W, task: Task, timeout: Duration, wall: Timestamp },
-    /// For an [`Effect::Call`] or an [`Effect::Amend`].
+    /// For an [`Effect::Call`], an [`Effect::AskTerm`] or an [`Effect::Amend`].
     Answered { node: NodeId, number: u64, response: Response },
     /// For an [`Effect::Survey`].
     Described { node: NodeId, description: Description },
@@ -38,6 +38,8 @@ pub enum Input<W> {
     News { node: NodeId, leaders: Vec<Leadership> },
     /// Partitions that a node says are hot.
     Hot(Vec<PartitionId>),
+    /// Whether the node invites gets that their clients confirm. Nobody asked.
+    Capacity { node: NodeId, has_spare: bool },
     /// The connection failed. What was sent on it may have arrived.
     Broken(NodeId),
     /// The connection was never made, so nothing sent on it arrived.
@@ -53,6 +55,12 @@ pub enum Effect<W> {
     Call {
         node: NodeId,
         call: Call<Arc<Request>>,
+    },
+    /// Ask a follower for its term. `number` is that of the get that its answer is to confirm.
+    AskTerm {
+        node: NodeId,
+        number: u64,
+        partition: PartitionId,
     },
     Amend {
         node: NodeId,

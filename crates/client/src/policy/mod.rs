@@ -6,10 +6,12 @@
 //! - A call is reported refused only if none of its copies can have been run.
 //! - A call has one copy in flight. It gets another only once that one is answered, its
 //!   connection has failed or another node leads. Slowness alone never adds a copy.
+//! - A leader's unconfirmed answer to a get reaches the caller only once followers have confirmed it.
 //! - While a partition has no known leader its calls wait. One paced *survey*, which asks a node
 //!   who leads what, probes for all partitions at once.
 
 mod backoff;
+mod confirming;
 mod dispatcher;
 mod errand;
 mod follower_choice;

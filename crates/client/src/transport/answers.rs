@@ -61,7 +61,11 @@ impl<R: Fn(Report)> Answers<R> {
     /// Reports the answers that are whole, and returns the rest.
     fn take<'a>(&self, mut bytes: &'a [u8]) -> io::Result<&'a [u8]> {
         while let Some(message) = framed::take(&mut bytes)? {
-            (self.report)(translate(pb::Answer::decode(message)?).map_err(io::Error::other)?);
+            let answer = pb::Answer::decode(message)?;
+            if let Some(has_spare) = answer.has_spare_capacity {
+                (self.report)(Report::Capacity { has_spare });
+            }
+            (self.report)(translate(answer).map_err(io::Error::other)?);
         }
         Ok(bytes)
     }

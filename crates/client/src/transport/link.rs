@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kore_model::{Instant, Refusal, Request, Response};
+use kore_model::{Instant, PartitionId, Refusal, Request, Response};
 use kore_wire::framed::MAGIC;
 use kore_wire::{Amend, Call, Description, Leadership};
 use tokio::sync::mpsc;
@@ -27,7 +27,10 @@ pub enum Report {
     },
     Described(Description),
     News(Vec<Leadership>),
-    Hot(Vec<kore_model::PartitionId>),
+    Hot(Vec<PartitionId>),
+    Capacity {
+        has_spare: bool,
+    },
     /// What was sent may have arrived.
     Broken,
     /// Nothing was sent.
@@ -86,10 +89,14 @@ impl Link {
         self.grpc.clone()
     }
 
-    /// Like the two below, returns a report at once if the queue is full.
+    /// Like those below, returns a report at once if the queue is full.
     pub fn call(&self, now: Instant, call: Call<Arc<Request>>) -> Option<Report> {
         let number = call.number;
         self.outbox.post(now, Message::Call(call)).err().map(|_| busy(number))
+    }
+
+    pub fn ask_term(&self, now: Instant, number: u64, partition: PartitionId) -> Option<Report> {
+        self.outbox.post(now, Message::AskTerm { number, partition }).err().map(|_| busy(number))
     }
 
     pub fn amend(&self, number: u64, amend: Amend) -> Option<Report> {

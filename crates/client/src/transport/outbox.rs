@@ -14,7 +14,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_model::{Instant, Request};
+use kore_model::{Instant, PartitionId, Request};
 use kore_tls::Stream;
 use kore_wire::{Call, framed};
 use parking_lot::Mutex;
@@ -37,6 +37,10 @@ thread_local! {
 #[derive(Debug)]
 pub enum Message {
     Call(Call<Arc<Request>>),
+    AskTerm {
+        number: u64,
+        partition: PartitionId,
+    },
     Survey {
         known_version: u64,
     },
@@ -131,6 +135,9 @@ impl Message {
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Call(call) => framed::put_call(call, out),
+            Self::AskTerm { number, partition } => {
+                framed::put_term_request(*number, *partition, out)
+            }
             Self::Survey { known_version } => framed::put_describe(*known_version, out),
             Self::Remainder(bytes) => out.extend_from_slice(bytes),
         }
@@ -156,7 +163,12 @@ mod tests {
     fn call(number: u64) -> Call<Arc<Request>> {
         let size = if number.is_multiple_of(7) { 1 << 20 } else { 100 };
         let batch = Batch::new().put(kore_model::Key::new("t", "k"), vec![number as u8; size]);
-        let options = Options { timeout: Duration::from_secs(1), direct: true, coordinator: None };
+        let options = Options {
+            timeout: Duration::from_secs(1),
+            direct: true,
+            coordinator: None,
+            unconfirmed: false,
+        };
         Call { number, options, request: Arc::new(Request::Batch(batch)) }
     }
 

@@ -106,6 +106,7 @@ impl Lab {
             timeout: Duration::from_secs(2),
             direct: false,
             coordinator: None,
+            unconfirmed: false,
         };
         let ask = async |(node, partition): (&Node, u32)| {
             let what = format!("{} reaches partition {partition}", node.address);

@@ -88,6 +88,8 @@ impl Lab {
         }
         let bad_sectors = BadSectors::new()?;
         options.env = bad_sectors.env();
+        // However busy the machine. Gets that go straight to a node are still confirmed by leaders.
+        options.flags.push("--fast-gets=on".into());
         let cluster = Cluster::start(Options { dir: Some(dir), ..options })?;
         let mut drivers =
             drivers.map(|home| Drivers::new(home, &cluster.kafka_addresses(), cluster.dir()));

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use kore_model::{Instant, NodeId};
+use kore_model::{Instant, NodeId, Row, TermReport, UnconfirmedRead};
 use kore_partition::rare;
 use serde::{Deserialize, Serialize};
 
@@ -77,6 +77,31 @@ impl Replica {
         if self.knows_its_term() && self.raft.term <= call.term {
             self.send(leader, Message::Present(call), turn);
         }
+    }
+
+    /// The same for a client that confirms a get.
+    pub fn report_term(&self, turn: &Turn) -> Option<TermReport> {
+        if !self.knows_its_term() {
+            return None;
+        }
+        Some(TermReport::new(turn.id(), self.raft.term, self.roster().electors()))
+    }
+
+    /// A row that this leader has read, with what a client needs to confirm it.
+    pub fn unconfirmed_read(&self, row: Option<Row>, turn: &Turn) -> UnconfirmedRead {
+        let term = self.established_term().expect("only an established leader has reads");
+        rare!("a get was left to its client to confirm");
+        let roster = self.roster();
+        UnconfirmedRead {
+            row,
+            leader: TermReport::new(turn.id(), term, roster.electors()),
+            voters: roster.voters.iter().copied().collect(),
+            outgoing: roster.outgoing.iter().copied().collect(),
+        }
+    }
+
+    pub fn commit_index(&self) -> u64 {
+        self.raft.raft_log.committed
     }
 
     pub(super) fn note_present(&mut self, follower: NodeId, call: Call) {

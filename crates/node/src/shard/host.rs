@@ -150,7 +150,7 @@ impl Host {
             if let Some(tenure) = &mut self.tenure {
                 let partition = &self.ledger.partition;
                 tenure.reads.call_roll(&mut self.replica, turn);
-                tenure.serve_reads(partition, self.replica.applied(), turn);
+                tenure.serve_reads(partition, &self.replica, turn);
                 let is_ending = self.replica.heir().is_some();
                 if is_ending {
                     tenure.wind_down(partition, routes, turn);

@@ -64,7 +64,10 @@ pub(super) struct Visitor {
 impl Lobby {
     /// Gives the visitor back if it may start at once.
     pub fn enter(&mut self, to: PartitionId, visitor: Visitor, turn: &mut Turn) -> Option<Visitor> {
-        let line = Line { partition: to, is_read: matches!(visitor.work, Work::Read(_)) };
+        let line = Line {
+            partition: to,
+            is_read: matches!(visitor.work, Work::Read(_) | Work::UnconfirmedRead(_)),
+        };
         if self.lines.is_empty() && self.has_room(turn) && line.can_move(turn) {
             self.started += 1;
             return Some(visitor);

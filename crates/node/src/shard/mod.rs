@@ -18,7 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{NodeId, PartitionId, Refusal};
+use kore_model::{NodeId, PartitionId, Refusal, Response};
 use kore_partition::{Loader, Partition, rare};
 use rand::Rng;
 
@@ -33,6 +33,7 @@ pub(crate) use self::transfer::Message as TransferMessage;
 use self::transfer::Pace;
 use self::upkeep::Allowance;
 use crate::envelope::Body;
+use crate::job::Work;
 use crate::notice::News;
 use crate::replica::{self, Log, RAFT_TICK};
 use crate::turn::{Metronome, Setting, Turn};
@@ -135,6 +136,13 @@ impl Shard {
             Input::Tick => self.tick(turn),
             Input::Job { caller, job, deadline } => {
                 let id = job.group().partition().expect("a shard's jobs are for partitions");
+                if let Work::Term = job.work {
+                    let report = self.hosts.get(id).and_then(|host| host.replica.report_term(turn));
+                    return match report {
+                        Some(report) => turn.reply(caller, Response::Term(report.into())),
+                        None => turn.refuse(caller, Refusal::Unavailable { partition: Some(id) }),
+                    };
+                }
                 let visitor = Visitor { caller, work: job.work, deadline };
                 // Whoever has come to the wrong node is told so at once.
                 let leads = self.hosts.get(id).is_some_and(|host| host.replica.is_leader());

@@ -3,6 +3,9 @@
 //! A read is answered only after a majority has confirmed the leader in a round that began after
 //! the read arrived, and the log is applied as far as it was committed then. All the reads that
 //! arrive during one round share the next.
+//!
+//! A get that its client will confirm skips the round, and nothing else. See
+//! [`kore_model::UnconfirmedRead`].
 
 use std::collections::VecDeque;
 use std::mem::take;
@@ -25,6 +28,8 @@ pub(super) struct Read {
     pub caller: Caller,
     pub query: Query,
     pub deadline: Instant,
+    /// Its client will ask the followers.
+    pub is_unconfirmed: bool,
 }
 
 #[derive(Debug, Default)]
@@ -59,6 +64,10 @@ impl Reads {
 
     /// Ends the round that is open if a majority has answered, and opens the next.
     pub fn call_roll(&mut self, replica: &mut Replica, turn: &mut Turn) {
+        let unconfirmed: Vec<_> = self.gathering.extract_if(.., |it| it.is_unconfirmed).collect();
+        if !unconfirmed.is_empty() {
+            self.confirmed.push_back((replica.commit_index(), unconfirmed));
+        }
         loop {
             if self.is_round_open {
                 let Some(index) = replica.take_confirmation() else { return };
@@ -77,15 +86,15 @@ impl Reads {
     pub fn serve(
         &mut self,
         partition: &Partition,
-        applied: u64,
+        replica: &Replica,
         turn: &mut Turn,
     ) -> Vec<(Caller, Plan, Instant)> {
-        while self.confirmed.front().is_some_and(|(index, _)| *index <= applied) {
+        while self.confirmed.front().is_some_and(|(index, _)| *index <= replica.applied()) {
             let (_, reads) = self.confirmed.pop_front().expect("it is there");
             self.waiting.extend(reads.into_iter().map(|read| (partition.position(), read)));
         }
         let (mut locking, mut blocked) = (Vec::new(), 0);
-        self.waiting.retain(|(began, Read { caller, query, deadline })| {
+        self.waiting.retain(|(began, Read { caller, query, deadline, is_unconfirmed })| {
             let (lookup, dropped): (_, fn(_) -> _) = match query {
                 Query::Row(_, key) => {
                     (partition.get(key, *began).map(Response::Row), Invalid::UnknownTable)
@@ -96,6 +105,12 @@ impl Reads {
                 }
             };
             match (lookup, query) {
+                (Lookup::Found(Response::Row(row)), _) if *is_unconfirmed => {
+                    turn.reply(
+                        *caller,
+                        Response::Unconfirmed(replica.unconfirmed_read(row, turn).into()),
+                    );
+                }
                 (Lookup::Found(response), _) => turn.reply(*caller, response),
                 (Lookup::Dropped, Query::Row(name, _) | Query::EndOffset(name, _)) => {
                     turn.refuse(*caller, dropped(name.clone()).into());

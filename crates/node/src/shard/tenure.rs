@@ -15,6 +15,7 @@ use super::reads::{Read, Reads};
 use super::routes::Routes;
 use crate::envelope::{Body, Letter};
 use crate::job::Work;
+use crate::replica::Replica;
 use crate::turn::{Metronome, Turn};
 use crate::{Caller, Effect};
 
@@ -74,8 +75,16 @@ impl Tenure {
                 Some(refusal) => turn.refuse(caller, refusal),
                 None => self.coordinate(Asker::Batch(caller), plan, deadline, partition, turn),
             },
-            Work::Read(_) if self.reads.is_full() => turn.refuse(caller, BUSY),
-            Work::Read(query) => self.reads.push(Read { caller, query, deadline }),
+            Work::Read(_) | Work::UnconfirmedRead(_) if self.reads.is_full() => {
+                turn.refuse(caller, BUSY)
+            }
+            Work::Read(query) => {
+                self.reads.push(Read { caller, query, deadline, is_unconfirmed: false })
+            }
+            Work::UnconfirmedRead(query) => {
+                self.reads.push(Read { caller, query, deadline, is_unconfirmed: true })
+            }
+            Work::Term => unreachable!("the shard answers it, whoever leads"),
             Work::Amend(_) => unreachable!("amendments are for the control group"),
         }
     }
@@ -114,8 +123,8 @@ impl Tenure {
         self.drafts.hasten(now);
     }
 
-    pub fn serve_reads(&mut self, partition: &Partition, applied: u64, turn: &mut Turn) {
-        for (caller, plan, deadline) in self.reads.serve(partition, applied, turn) {
+    pub fn serve_reads(&mut self, partition: &Partition, replica: &Replica, turn: &mut Turn) {
+        for (caller, plan, deadline) in self.reads.serve(partition, replica, turn) {
             self.coordinate(Asker::Get(caller), plan, deadline, partition, turn);
         }
     }

@@ -127,7 +127,9 @@ impl Steward {
             Input::Tick => self.tick(turn),
             Input::Job { caller, job, deadline } => match job.work {
                 Work::Amend(proposal) => self.control.submit(caller, proposal, deadline, turn),
-                Work::Batch(_) | Work::Read(_) => unreachable!("these are for a shard"),
+                Work::Batch(_) | Work::Read(_) | Work::UnconfirmedRead(_) | Work::Term => {
+                    unreachable!("these are for a shard")
+                }
             },
             Input::Peer { from, envelope } => self.receive(from, envelope.body, turn),
             Input::Link { peer, link } => self.note_link(peer, link, turn),

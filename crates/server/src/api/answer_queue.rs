@@ -11,6 +11,8 @@ use crate::threads::BUSY;
 /// Beyond this much waiting, a large value that is a copy is replaced by a refusal. The client can
 /// ask again, and keeps its connection.
 const COPIES_BYTES_MAX: usize = 8 << 20;
+/// With its lists of nodes, for a group of five.
+const TERM_REPORT_BYTES: usize = 192;
 
 /// Answers in the order in which they are to be sent.
 pub struct AnswerQueue {
@@ -33,7 +35,7 @@ impl AnswerQueue {
         let (mut due, mut copied) = (due.without_permit(), 0);
         if let Due::Answer(answer) = &mut due {
             copied = copied_bytes(&answer.response);
-            let is_row = matches!(answer.response, Response::Row(_));
+            let is_row = matches!(answer.response, Response::Row(_) | Response::Unconfirmed(_));
             if is_row && copied > PROGRESS_BYTES && self.bytes > COPIES_BYTES_MAX {
                 (answer.response, copied) = (Response::Refused(BUSY), 0);
             }
@@ -67,6 +69,11 @@ impl AnswerQueue {
 pub fn copied_bytes(response: &Response) -> usize {
     match response {
         Response::Row(Some(row)) if row.value.is_unique() => row.value.len(),
+        Response::Unconfirmed(read) => {
+            let copy = read.row.as_ref().filter(|row| row.value.is_unique());
+            size_of_val(&**read) + TERM_REPORT_BYTES + copy.map_or(0, |row| row.value.len())
+        }
+        Response::Term(_) => TERM_REPORT_BYTES,
         Response::Verdict(Ok(receipt)) => {
             let values: usize = receipt.reads.iter().flatten().map(|row| row.value.len()).sum();
             values

@@ -96,7 +96,7 @@ impl Host for KafkaHost {
             Request::Batch(batch) => batch.events.iter().map(|it| it.event.size()).sum(),
             _ => 0,
         };
-        let options = Options { timeout, direct: false, coordinator: None };
+        let options = Options { timeout, direct: false, coordinator: None, unconfirmed: false };
         let response = self
             .0
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, Charge::of(size))
@@ -107,7 +107,7 @@ impl Host for KafkaHost {
     async fn amend(&self, amendment: Amendment, timeout: Duration) -> Response {
         let (proposal, options) = (
             Proposal { token: 0, amendment },
-            Options { timeout, direct: false, coordinator: None },
+            Options { timeout, direct: false, coordinator: None, unconfirmed: false },
         );
         self.0.amend(&self.1, Amend { proposal, options }, Charge::of(0)).await
     }

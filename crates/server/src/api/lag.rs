@@ -104,7 +104,8 @@ impl Api {
     async fn end_of(&self, lane: Lane) -> Option<(Lane, Offset)> {
         let mut request =
             Request::EndOffset { stream: lane.stream.clone(), partition: lane.partition };
-        let options = Options { timeout: STEP_TIMEOUT, direct: false, coordinator: None };
+        let options =
+            Options { timeout: STEP_TIMEOUT, direct: false, coordinator: None, unconfirmed: false };
         match self
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, Charge::of(0))
             .await

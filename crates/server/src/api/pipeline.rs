@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use kore_model::{Doubt, Instant, Refusal, Request, Response};
 use kore_node::Job;
-use kore_wire::{Answer, Call, Inquiry};
+use kore_wire::{Answer, Call, DEFAULT_TIMEOUT, Inquiry};
 
 use super::answer_queue::copied_bytes;
 use super::names::may_be_new_name;
@@ -40,6 +40,16 @@ impl Api {
         let (number, route) = match inquiry {
             Inquiry::Call(call) if unanswered >= UNANSWERED_MAX => (call.number, Err(BUSY)),
             Inquiry::Call(call) => (call.number, self.route(principal, call, charge, now)),
+            Inquiry::Term { number, .. } if unanswered >= UNANSWERED_MAX => (number, Err(BUSY)),
+            // The get that it confirms has been charged to the quota.
+            Inquiry::Term { number, partition } => {
+                let job = self
+                    .node
+                    .check_token(principal)
+                    .and_then(|()| Job::term(&self.node.view.glance(), partition));
+                let deadline = now + DEFAULT_TIMEOUT;
+                (number, job.map(|job| Route::Worker { job, deadline }).map_err(Into::into))
+            }
             Inquiry::Invalid { number, why } => (number, Err(why.into())),
             // No quota applies, or a client that is over its own could not find its leaders.
             Inquiry::Describe { number, known_version } => match self.node.check_token(principal) {
@@ -99,7 +109,9 @@ impl Api {
             match Job::new(&self.node.view.glance(), &call.request) {
                 Ok(job) => {
                     hot_keys::observe(&call.request);
-                    let job = job.coordinated_by(call.options.coordinator);
+                    let job = job
+                        .coordinated_by(call.options.coordinator)
+                        .unconfirmed(call.options.unconfirmed);
                     return Ok(Route::Worker { job, deadline: now + call.options.timeout });
                 }
                 Err(invalid) if may_be_new_name(&invalid) => {}

@@ -81,7 +81,7 @@ impl Due {
             Self::Description { number, known_version } => {
                 let description = Box::new(admin::describe(node, known_version).into());
                 let response = Some(pb::answer::Response::Description(description));
-                pb::Answer { number, minted: None, response }
+                pb::Answer { number, response, ..Default::default() }
             }
         }
     }

@@ -18,7 +18,7 @@ use kore_node::JobKind;
 pub use self::counter::{BUCKET_BOUNDS_MICROS, Counter, Distribution, Histogram};
 pub use self::threads::{all_threads, local, total, total_distribution};
 
-pub const KINDS: [&str; 5] = ["batch", "get", "end_offset", "admin", "coordinator"];
+pub const KINDS: [&str; 6] = ["batch", "get", "end_offset", "admin", "coordinator", "term"];
 pub const OUTCOMES: [&str; 4] = ["ok", "rejected", "refused", "unknown"];
 pub const REASONS: [&str; 8] = [
     "not_leader",

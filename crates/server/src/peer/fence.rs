@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use kore_model::{NodeId, Timestamp};
+use kore_model::{NodeId, Response, Timestamp};
 use kore_node::{Epoch, EpochOrder, Epochs, Incarnation};
 use kore_storage::{Disk, epochs};
 use tokio::sync::Mutex;
@@ -54,6 +54,13 @@ impl Fence {
 
     pub fn compare(&self, peer: NodeId, epoch: Epoch) -> EpochOrder {
         self.saved.load().compare(peer, epoch)
+    }
+
+    /// See [`Epochs::name_processes`].
+    pub fn name_processes(&self, response: &mut Response) {
+        if response.term_report_mut().is_some() {
+            self.saved.load().name_processes(self.epoch, response);
+        }
     }
 
     /// Fails unless this is the process of the peer that we may talk with.

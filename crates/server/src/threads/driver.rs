@@ -153,7 +153,10 @@ impl Driver {
     fn carry_out(&mut self, effect: Effect, out: &mut Outgoing) {
         let node = &self.node;
         match effect {
-            Effect::Reply { caller, response } => self.reply(caller, response, out),
+            Effect::Reply { caller, mut response } => {
+                node.fence.name_processes(&mut response);
+                self.reply(caller, response, out);
+            }
             Effect::Status { caller, status } => {
                 out.report(self.statuses.remove(caller.0 as usize), status);
             }

@@ -315,8 +315,10 @@ impl Cluster {
             let Life::Running(process) = &mut self.hosts[host.0].life else { return };
             events::follow(&process.events, &effect);
             match effect {
-                Effect::Reply { caller, response } => {
+                Effect::Reply { caller, mut response } => {
                     if !process.unheeded.remove(&caller) {
+                        let own = process.epoch;
+                        self[host].epochs.name_processes(own, &mut response);
                         self.sights.push_back(Sight::Replied { host, caller, response });
                     }
                 }

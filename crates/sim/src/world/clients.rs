@@ -15,17 +15,20 @@ use kore_wire::Options;
 use tracing::debug;
 
 use super::groups::GroupDue;
+use super::reads::Reader;
 use super::{News, OpenJob, World};
 use crate::agenda::Agenda;
 use crate::chance::Chance;
 use crate::oracle::{Judgement, OperationId, require};
 use crate::trace::set_scene;
-use crate::{HostId, Party, Time, wall_clock};
+use crate::{HostId, Party, Shape, Time, wall_clock};
 
 /// How late a call may finish: the library reviews its calls a few milliseconds apart.
 const LATENESS_MAX: Duration = Duration::from_millis(10);
 /// Between looks at whether a paused node can answer a survey yet.
 const SURVEY_PAUSE: Duration = Duration::from_millis(50);
+/// More than a run uses.
+const NODE_IDS_MAX: u32 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallId(u64);
@@ -82,19 +85,26 @@ pub(super) enum Due {
 }
 
 pub(super) enum Question {
-    Call { number: u64, operation: OperationId, options: Options },
+    Call { number: u64, operation: OperationId, options: Options, sent: Time },
+    Term { number: u64, partition: PartitionId },
     Amend { number: u64, proposal: Proposal, timeout: Duration },
     Survey { known_version: u64 },
 }
 
 impl Clients {
-    pub fn new(count: usize, map: &Arc<ClusterMap>, chance: &mut Chance) -> Self {
+    pub fn new(shape: &Shape, map: &Arc<ClusterMap>, chance: &mut Chance) -> Self {
         let client = |_| Client {
             dispatcher: Dispatcher::new(map.clone(), chance.bits()),
             connections: BTreeMap::new(),
             alarm: None,
         };
-        let all = (0..count).map(client).collect();
+        let mut all: Vec<_> = (0..shape.clients).map(client).collect();
+        for Client { dispatcher, .. } in &mut all {
+            for node in (1..=NODE_IDS_MAX).map(NodeId) {
+                let input = Input::Capacity { node, has_spare: shape.fast_gets };
+                dispatcher.step(Instant(0), input, &mut Vec::new());
+            }
+        }
         Self { agenda: Agenda::new(), all, calls: BTreeMap::new(), last_number: 0 }
     }
 
@@ -141,8 +151,8 @@ impl World {
         waiter
     }
 
-    pub(super) fn step_clients(&mut self) {
-        let Some(due) = self.clients.agenda.pop() else { return };
+    pub(super) fn step_clients(&mut self) -> Judgement {
+        let Some(due) = self.clients.agenda.pop() else { return Ok(()) };
         self.cluster.agenda.skip_to(self.clients.agenda.now());
         set_scene(self.now(), None);
         match due {
@@ -161,10 +171,26 @@ impl World {
                     if matches!(*input, Input::Broken(_) | Input::Unreachable(_)) {
                         self.clients.all[route.client].connections.remove(&route.node);
                     }
+                    // Only on an answer that is not a row does the library confirm one.
+                    let reader = match *input {
+                        Input::Answered { response: Response::Row(_), .. } => None,
+                        Input::Answered { number, .. } => {
+                            Some(Reader::Library(route.client, number))
+                        }
+                        _ => None,
+                    };
                     self.dispatch(route.client, *input);
+                    let row = self.news.iter().find_map(|news| match news {
+                        News::Finished(_, row @ Response::Row(_)) => Some(row.clone()),
+                        _ => None,
+                    });
+                    if let Some((reader, row)) = reader.zip(row) {
+                        self.accept_from_library(reader, &row)?;
+                    }
                 }
             }
         }
+        Ok(())
     }
 
     pub(super) fn answer(&mut self, path: Option<ReturnPath>, response: Response) {
@@ -221,7 +247,14 @@ impl World {
                 let operation = sent.find(|&id| self.history[id] == *call.request);
                 let operation = operation.expect("a client sends only what it was given");
                 let (number, options) = (call.number, call.options);
-                self.send(client, node, Question::Call { number, operation, options });
+                self.send(
+                    client,
+                    node,
+                    Question::Call { number, operation, options, sent: self.now() },
+                );
+            }
+            Effect::AskTerm { node, number, partition } => {
+                self.send(client, node, Question::Term { number, partition });
             }
             Effect::Amend { node, number, amend } => {
                 let (proposal, timeout) = (amend.proposal, amend.options.timeout);
@@ -311,7 +344,22 @@ impl World {
             return;
         };
         match question {
-            Question::Call { number, operation, options: Options { timeout, coordinator, .. } } => {
+            Question::Call { number, operation, options, sent } if options.unconfirmed => {
+                let (reader, path) =
+                    (Reader::Library(route.client, number), ReturnPath(route, number));
+                self.admit_unconfirmed(host, operation, sent, options.timeout, reader, Some(path));
+            }
+            Question::Term { number, partition } => {
+                let (reader, path) =
+                    (Reader::Library(route.client, number), ReturnPath(route, number));
+                self.ask_term(host, partition, reader, Some(path));
+            }
+            Question::Call {
+                number,
+                operation,
+                options: Options { timeout, coordinator, .. },
+                ..
+            } => {
                 self.admit(host, operation, coordinator, timeout, Some(ReturnPath(route, number)));
             }
             Question::Amend { number, proposal, timeout } => {

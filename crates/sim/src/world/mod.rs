@@ -4,6 +4,7 @@
 
 mod clients;
 mod groups;
+mod reads;
 mod settling;
 
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ use tracing::debug;
 pub use clients::CallId;
 
 use self::clients::{Clients, ReturnPath};
+use self::reads::{Reader, UnconfirmedReads};
 use crate::chance::Chance;
 use crate::cluster::Sight;
 use crate::oracle::{CopyId, History, Judgement, OperationId, Violation, require};
@@ -40,6 +42,7 @@ pub struct World {
     coordinators: BTreeMap<HostId, Coordinator>,
     /// The jobs that a running process has yet to reply to.
     jobs: BTreeMap<Caller, OpenJob>,
+    unconfirmed: UnconfirmedReads,
     /// For each host's process, the next offset of each stream partition.
     published: Vec<BTreeMap<(StreamId, PartitionId), Offset>>,
 }
@@ -49,6 +52,8 @@ struct OpenJob {
     copy: Option<CopyId>,
     reply_to: Option<ReturnPath>,
     chore: Option<Chore>,
+    /// For an unconfirmed get, and for the questions that go with it.
+    reader: Option<Reader>,
 }
 
 pub(crate) enum News {
@@ -65,7 +70,7 @@ pub(crate) enum News {
 
 impl OpenJob {
     fn at(host: HostId) -> Self {
-        Self { host, copy: None, reply_to: None, chore: None }
+        Self { host, copy: None, reply_to: None, chore: None, reader: None }
     }
 }
 
@@ -78,9 +83,10 @@ impl World {
         let mut world = Self {
             history: History::new(&shape),
             news: Vec::new(),
-            clients: Clients::new(shape.clients, cluster.map(), &mut chance),
+            clients: Clients::new(&shape, cluster.map(), &mut chance),
             coordinators: BTreeMap::new(),
             jobs: BTreeMap::new(),
+            unconfirmed: UnconfirmedReads::default(),
             published: vec![BTreeMap::new(); cluster.clone_host().0 + 1],
             cluster,
             chance,
@@ -108,7 +114,7 @@ impl World {
         // Whatever a fault showed comes first, as it may have ended a process.
         if self.cluster.sights.is_empty() {
             if self.clients.agenda.next_due() < self.cluster.agenda.next_due() {
-                self.step_clients();
+                self.step_clients()?;
             } else {
                 self.cluster.step();
                 self.clients.agenda.skip_to(self.now());
@@ -271,7 +277,9 @@ impl World {
             Sight::Replied { host, caller, response } => {
                 let unasked = || Violation(format!("{host} replied twice: {response:?}"));
                 let job = self.jobs.remove(&caller).ok_or_else(unasked)?;
-                if let Some(copy) = job.copy.filter(|_| !self.cluster.has_lost_writes) {
+                self.collect_evidence(&job, &response)?;
+                let is_final = !matches!(response, Response::Unconfirmed(_));
+                if let Some(copy) = job.copy.filter(|_| is_final && !self.cluster.has_lost_writes) {
                     debug!("{host} answers {}: {response:?}", copy.0);
                     self.history.answered(copy, now, &response)?;
                     self.news.push(News::Answered(host, copy.0, response.clone()));

@@ -44,7 +44,7 @@ async fn requests_and_bytes_are_held_to_their_rates() {
     let quotas = Quotas { requests_per_second: NonZero::new(20), ..Quotas::default() };
     kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
     let served = async |token, direct| {
-        let options = Options { timeout: PATIENCE, direct, coordinator: None };
+        let options = Options { timeout: PATIENCE, direct, coordinator: None, unconfirmed: false };
         let get = move |number| Call { number, options, request: Request::Get(key("k")) }.into();
         let mut grpc = kore.grpc(0, &kore.settings(token));
         let answers = grpc.pipeline(futures::stream::iter((0..500).map(get))).await.unwrap();

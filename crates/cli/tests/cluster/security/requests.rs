@@ -24,7 +24,8 @@ use crate::support::users::grants;
 use crate::support::{Kore, PATIENCE, STREAM, TABLE, committed, key, until};
 
 const FIRST: StreamPartition = StreamPartition(0);
-const OPTIONS: Options = Options { timeout: PATIENCE, direct: false, coordinator: None };
+const OPTIONS: Options =
+    Options { timeout: PATIENCE, direct: false, coordinator: None, unconfirmed: false };
 
 enum Rpc {
     Call(Request),

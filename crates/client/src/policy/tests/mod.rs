@@ -3,6 +3,7 @@
 mod chaos;
 mod doubt;
 mod failover;
+mod fast_gets;
 mod hot_homes;
 mod load;
 mod names;
@@ -37,6 +38,8 @@ struct Story {
     /// missing says nothing.
     beliefs: BTreeMap<NodeId, (Option<NodeId>, u64)>,
     sent: Vec<(NodeId, Call<Arc<Request>>)>,
+    /// Each with the number of its get.
+    asked_terms: Vec<(NodeId, u64)>,
     hangups: Vec<NodeId>,
     finished: BTreeMap<u32, (Instant, Response)>,
     submitted: u32,
@@ -58,6 +61,7 @@ impl Story {
             map,
             beliefs: [A, B, C].map(|node| (node, (Some(A), 1))).into(),
             sent: Vec::new(),
+            asked_terms: Vec::new(),
             hangups: Vec::new(),
             finished: BTreeMap::new(),
             submitted: 0,
@@ -81,6 +85,7 @@ impl Story {
                         self.step(Input::Answered { node, number, response });
                     }
                 }
+                Effect::AskTerm { node, number, .. } => self.asked_terms.push((node, number)),
                 Effect::Hangup(node) => self.hangups.push(node),
                 Effect::Survey { node, .. } => {
                     if let Some(description) = self.description(node) {

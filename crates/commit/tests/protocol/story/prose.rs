@@ -70,7 +70,9 @@ pub fn response(response: &Response) -> String {
         }
         Response::Refused(refusal) => format!("refused: {refusal}"),
         Response::Unknown(doubt) => format!("unknown: {doubt}"),
-        Response::Changed { .. } => unreachable!("stories have no control group"),
+        Response::Changed { .. } | Response::Unconfirmed(_) | Response::Term(_) => {
+            unreachable!("stories have no control group")
+        }
     }
 }
 

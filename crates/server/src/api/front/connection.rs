@@ -41,6 +41,8 @@ pub struct Connection {
     told: u64,
     /// The same for announcements of hot partitions.
     told_hot: u64,
+    /// What it was last told of the node's spare capacity.
+    told_capacity: Option<bool>,
     /// The start of a message.
     partial: Vec<u8>,
     unsent: Bytes,
@@ -83,6 +85,7 @@ impl Connection {
             unanswered: 0,
             told,
             told_hot: 0,
+            told_capacity: None,
             partial: Vec::new(),
             unsent: Bytes::new(),
             dues: AnswerQueue::new(memory.responses.claim(&evictor)),
@@ -195,7 +198,14 @@ impl Connection {
             if !hot.is_empty() {
                 framed::put_hot(hot, buffer);
             }
+            let has_spare = api.node.load.has_spare_capacity();
+            let is_news = self.told_capacity.replace(has_spare) != Some(has_spare);
             match due {
+                due if is_news => {
+                    let mut answer = due.into_answer(&api.node);
+                    answer.has_spare_capacity = Some(has_spare);
+                    framed::put_message(&answer, buffer);
+                }
                 Due::Answer(answer) => framed::put_answer(answer, buffer),
                 other => framed::put_message(&other.into_answer(&api.node), buffer),
             }

@@ -114,8 +114,11 @@ async fn call(
 ) -> Result<Answer, HttpError> {
     let room = api.make_room(Charge::of(size)).inspect_err(crate::metrics::refused)?;
     let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT);
-    let call =
-        Call { number: 0, options: Options { timeout, direct: false, coordinator: None }, request };
+    let call = Call {
+        number: 0,
+        options: Options { timeout, direct: false, coordinator: None, unconfirmed: false },
+        request,
+    };
     Ok(api.call(principal, call, room).await)
 }
 

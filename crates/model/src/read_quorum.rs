@@ -1,0 +1,141 @@
+//! ReadIndex with the client as the one who counts, which makes a get take one round trip.
+//!
+//! The client asks the leader for the row and, at the same time, followers for their terms. If a
+//! quorum was in no later term than the leader's at some time after the get began, then no later
+//! leader had committed anything when it began, and the row is linearizable. No clock is involved.
+//!
+//! - Every report must have been asked for after the get began, and counts for that get alone.
+//! - The quorum is of the membership that the leader reports. The client's map may be out of date.
+//! - A report counts only if the two processes have accepted each other, just as they must for a
+//!   message to pass between them. Otherwise a node's fenced original could stand in for its clone.
+//!
+//! See `journal/one-round-trip-reads.md`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{NodeId, Row};
+
+/// What a leader found, without having checked that it still leads.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UnconfirmedRead {
+    pub row: Option<Row>,
+    /// The leader's own term, and its view of the voters' processes.
+    pub leader: TermReport,
+    pub voters: Vec<NodeId>,
+    /// During a joint change of membership, the voters before it. Otherwise it is empty.
+    pub outgoing: Vec<NodeId>,
+}
+
+/// The latest term that a replica has been in.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TermReport {
+    pub node: NodeId,
+    pub term: u64,
+    /// The one process that it talks with of each of the group's nodes, and its own.
+    pub processes: Vec<ProcessId>,
+}
+
+/// One run of a node, from a start to a stop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessId {
+    pub node: NodeId,
+    pub incarnation: u64,
+}
+
+impl UnconfirmedRead {
+    pub fn is_confirmed_by(&self, reports: &[TermReport]) -> bool {
+        let agrees = |voter: &&NodeId| {
+            **voter == self.leader.node
+                || reports.iter().any(|it| it.node == **voter && it.confirms(&self.leader))
+        };
+        let has_majority =
+            |voters: &[NodeId]| voters.iter().filter(agrees).count() > voters.len() / 2;
+        has_majority(&self.voters) && (self.outgoing.is_empty() || has_majority(&self.outgoing))
+    }
+}
+
+impl TermReport {
+    /// A worker's report, which names the nodes but has yet to be [given](Self::name_processes) their
+    /// processes.
+    pub fn new(node: NodeId, term: u64, others: impl IntoIterator<Item = NodeId>) -> Self {
+        let nodes = others.into_iter().filter(|&it| it != node).chain([node]);
+        Self {
+            node,
+            term,
+            processes: nodes.map(|node| ProcessId { node, incarnation: 0 }).collect(),
+        }
+    }
+
+    /// Nodes of which no process has been accepted are left out.
+    pub fn name_processes(&mut self, accepted: impl Fn(NodeId) -> Option<u64>) {
+        self.processes
+            .retain_mut(|it| accepted(it.node).map(|found| it.incarnation = found).is_some());
+    }
+
+    fn confirms(&self, leader: &Self) -> bool {
+        let is_same_process =
+            |node| self.process(node).is_some_and(|it| leader.process(node) == Some(it));
+        self.term <= leader.term && is_same_process(self.node) && is_same_process(leader.node)
+    }
+
+    fn process(&self, node: NodeId) -> Option<&ProcessId> {
+        self.processes.iter().find(|it| it.node == node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TERM: u64 = 7;
+
+    fn report(node: u32, term: u64) -> TermReport {
+        let mut report = TermReport::new(NodeId(node), term, (1..=5).map(NodeId));
+        report.name_processes(|node| Some(node.0.into()));
+        report
+    }
+
+    /// By node 1.
+    fn read(voters: &[u32], outgoing: &[u32]) -> UnconfirmedRead {
+        let [voters, outgoing] =
+            [voters, outgoing].map(|it| it.iter().copied().map(NodeId).collect());
+        UnconfirmedRead { row: None, leader: report(1, TERM), voters, outgoing }
+    }
+
+    fn is_confirmed(read: &UnconfirmedRead, by: &[u32]) -> bool {
+        read.is_confirmed_by(&by.iter().map(|&node| report(node, TERM)).collect::<Vec<_>>())
+    }
+
+    #[test]
+    fn it_takes_a_majority_of_the_leaders_voters_each_counted_once() {
+        let (three, five) = (read(&[1, 2, 3], &[]), read(&[1, 2, 3, 4, 5], &[]));
+        assert!(is_confirmed(&read(&[1], &[]), &[]));
+        assert!(is_confirmed(&three, &[3]) && is_confirmed(&five, &[3, 4]));
+        assert!(!is_confirmed(&three, &[]) && !is_confirmed(&three, &[1, 4, 5]));
+        assert!(!is_confirmed(&five, &[3, 3]));
+    }
+
+    #[test]
+    fn a_joint_membership_takes_both_majorities_and_a_leader_counts_only_where_it_votes() {
+        let joint = read(&[3, 4, 5], &[1, 2, 3]);
+        assert!(is_confirmed(&joint, &[3, 4]));
+        assert!(!is_confirmed(&joint, &[4, 5]) && !is_confirmed(&joint, &[2, 3]));
+    }
+
+    #[test]
+    fn only_a_later_term_disagrees() {
+        let confirms = |term| read(&[1, 2, 3], &[]).is_confirmed_by(&[report(2, term)]);
+        assert_eq!([TERM - 1, TERM, TERM + 1].map(confirms), [true, true, false]);
+    }
+
+    #[test]
+    fn both_must_name_the_same_process_of_each() {
+        for (node, confirms) in [(1, false), (2, false), (3, true)] {
+            for process in [None, Some(99)] {
+                let mut report = report(2, TERM);
+                report.name_processes(|it| if it.0 == node { process } else { Some(it.0.into()) });
+                assert_eq!(read(&[1, 2, 3], &[]).is_confirmed_by(&[report]), confirms);
+            }
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! Gets that their clients confirm, from leaders that have been deposed and do not know it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_control::GroupId;
+use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
+use kore_sim::{FOR_EVER, HostId, Judgement, PATIENCE, Shape, TABLE, World};
+
+const A: HostId = HostId(0);
+const B: HostId = HostId(1);
+const C: HostId = HostId(2);
+const PARTITION: PartitionId = PartitionId(0);
+const P0: GroupId = GroupId::Partition(PARTITION);
+const A_WHILE: Duration = Duration::from_secs(5);
+/// Less than it takes a leader to notice that it is alone.
+const A_MOMENT: Duration = Duration::from_millis(50);
+
+fn get() -> Request {
+    Request::Get(Key::new(TABLE, "key"))
+}
+
+/// A leads, and has a row.
+fn start(nodes: u32) -> Judgement<(World, Bytes)> {
+    let mut shape = Shape { fast_gets: true, ..Shape::plain(nodes, 1) };
+    shape.settings.replicas = nodes;
+    let mut world = World::new(shape, 0)?;
+    world.run_for(2 * A_WHILE)?;
+    assert_eq!(world.cluster.leaders(P0), [A]);
+    let value = put_at(&mut world, A)?;
+    Ok((world, value))
+}
+
+fn put_at(world: &mut World, leader: HostId) -> Judgement<Bytes> {
+    let label = world.history.next_id().label(0);
+    let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
+    let put = Request::Batch(batch.put(Key::new(TABLE, "key"), label.clone()));
+    let response = world.ask(leader, put, PATIENCE)?;
+    assert!(matches!(response, Some(Response::Verdict(Ok(_)))), "{response:?}");
+    Ok(label)
+}
+
+/// Has the leader that follows A change the row.
+fn put_without_a(world: &mut World) -> Judgement<Bytes> {
+    world.run_for(A_WHILE)?;
+    let successor = world.cluster.leaders(P0).into_iter().find(|&host| host != A);
+    put_at(world, successor.expect("the others have elected a leader"))
+}
+
+/// What a client that asks these hosts takes for the row, if anything.
+fn confirmed(world: &mut World, leader: HostId, followers: &[HostId]) -> Judgement<Option<Bytes>> {
+    let get = world.history.begin(get());
+    world.send_unconfirmed_get(get, PARTITION, &[leader], followers, A_WHILE);
+    world.run_for(A_MOMENT)?;
+    Ok(value_of(world.history.last_answer(get).cloned()))
+}
+
+fn value_of(response: Option<Response>) -> Option<Bytes> {
+    let Some(Response::Row(row)) = response else { return None };
+    Some(row.expect("the row is there").value)
+}
+
+/// A wakes alone, before it can notice. It would answer if it were its own quorum.
+fn wake_a_alone(world: &mut World) {
+    for other in world.cluster.hosts().filter(|&host| host != A) {
+        world.cluster.network.cut(A, other);
+    }
+    world.cluster.resume(A);
+}
+
+#[test]
+fn a_leader_needs_no_word_from_its_followers_but_its_client_does() -> Judgement {
+    let (mut world, value) = start(3)?;
+    wake_a_alone(&mut world);
+    assert_eq!(confirmed(&mut world, A, &[])?, None);
+    assert_eq!(confirmed(&mut world, A, &[C])?, Some(value.clone()));
+    assert_eq!(value_of(Some(world.call(get(), A_MOMENT)?)), Some(value));
+    world.settle()
+}
+
+#[test]
+fn a_frozen_leader_that_was_deposed_is_not_confirmed() -> Judgement {
+    let (mut world, _) = start(3)?;
+    world.cluster.pause(A);
+    let value = put_without_a(&mut world)?;
+    wake_a_alone(&mut world);
+    assert_eq!(confirmed(&mut world, A, &[B, C])?, None);
+    // The library still believes in A too.
+    assert_eq!(value_of(Some(world.call(get(), PATIENCE)?)), Some(value));
+    world.settle()
+}
+
+#[test]
+fn a_follower_that_missed_the_election_is_too_few_of_five() -> Judgement {
+    let (mut world, _) = start(5)?;
+    world.cluster.pause(A);
+    world.cluster.pause(B);
+    put_without_a(&mut world)?;
+    wake_a_alone(&mut world);
+    world.cluster.hosts().for_each(|other| world.cluster.network.cut(B, other));
+    world.cluster.resume(B);
+    let all: Vec<_> = world.cluster.hosts().collect();
+    assert_eq!(confirmed(&mut world, A, &all)?, None);
+    world.settle()
+}
+
+#[test]
+fn a_follower_with_an_old_disk_reports_no_term() -> Judgement {
+    let (mut world, _) = start(3)?;
+    let old = world.cluster.copy_disk(B);
+    world.cluster.pause(A);
+    put_without_a(&mut world)?;
+    world.cluster.kill(C);
+    world.cluster.put_back(B, &old);
+    world.cluster.start(B);
+    world.run_for(A_WHILE)?;
+    // They accept each other's processes, and B still waits for C.
+    world.cluster.resume(A);
+    for _ in 0..6 {
+        assert_eq!(confirmed(&mut world, A, &[B])?, None);
+    }
+    world.settle()
+}
+
+/// A's clone and C go on without B, which stays in A's term.
+#[test]
+fn a_fenced_leader_is_not_confirmed_by_a_follower_that_has_met_its_clone() -> Judgement {
+    let (mut world, _) = start(3)?;
+    world.cluster.pause(A);
+    let clone = world.cluster.start_clone(A);
+    // With B and C apart there can be no election until the clone votes.
+    world.cluster.network.cut(B, C);
+    for peer in [B, C] {
+        world.cluster.network.misdirect(peer, A, clone);
+    }
+    world.expect("the clone has heard from both", |world| {
+        world.cluster.status(clone).iter().any(|it| it.group == P0 && !it.on_probation)
+    })?;
+    world.cluster.network.cut(B, clone);
+    put_without_a(&mut world)?;
+    wake_a_alone(&mut world);
+    assert_eq!(confirmed(&mut world, A, &[B])?, None);
+    world.settle()
+}
+
+#[test]
+fn a_get_does_not_wait_long_for_a_frozen_follower() -> Judgement {
+    let (mut world, value) = start(3)?;
+    world.cluster.pause(B);
+    for _ in 0..20 {
+        assert_eq!(value_of(Some(world.call(get(), A_MOMENT)?)), Some(value.clone()));
+    }
+    world.settle()
+}

@@ -1,0 +1,40 @@
+//! The two answers with which a client confirms a get.
+
+use kore_model::{Invalid, NodeId, ProcessId, TermReport, UnconfirmedRead};
+
+use crate::field::required;
+use crate::pb;
+
+impl From<UnconfirmedRead> for pb::UnconfirmedRead {
+    fn from(UnconfirmedRead { row, leader, voters, outgoing }: UnconfirmedRead) -> Self {
+        let [voters, outgoing] =
+            [voters, outgoing].map(|it| it.into_iter().map(|it| it.0).collect());
+        Self { lookup: Some(row.into()), leader: Some(leader.into()), voters, outgoing }
+    }
+}
+
+impl TryFrom<pb::UnconfirmedRead> for UnconfirmedRead {
+    type Error = Invalid;
+
+    fn try_from(read: pb::UnconfirmedRead) -> Result<Self, Invalid> {
+        let pb::UnconfirmedRead { lookup, leader, voters, outgoing } = read;
+        let [voters, outgoing] = [voters, outgoing].map(|it| it.into_iter().map(NodeId).collect());
+        let (row, leader) = (required(lookup, "the row")?, required(leader, "the leader's term")?);
+        Ok(Self { row: row.into(), leader: leader.into(), voters, outgoing })
+    }
+}
+
+impl From<TermReport> for pb::TermReport {
+    fn from(TermReport { node, term, processes }: TermReport) -> Self {
+        let process = |ProcessId { node, incarnation }| pb::ProcessId { node: node.0, incarnation };
+        Self { node: node.0, term, processes: processes.into_iter().map(process).collect() }
+    }
+}
+
+impl From<pb::TermReport> for TermReport {
+    fn from(pb::TermReport { node, term, processes }: pb::TermReport) -> Self {
+        let process =
+            |pb::ProcessId { node, incarnation }| ProcessId { node: NodeId(node), incarnation };
+        Self { node: NodeId(node), term, processes: processes.into_iter().map(process).collect() }
+    }
+}
