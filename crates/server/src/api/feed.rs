@@ -149,7 +149,11 @@ impl Feed {
                     Stop { partition, why: BUSY, follower: Some(follower) }
                 }
                 // A follower that has been elected has its guests come back as a leader's readers.
-                Role::Follower if gait.should_return(now) || leader() == Some(node.id) => {
+                Role::Follower
+                    if gait.should_return(now)
+                        || gait.should_rebalance(rand::random())
+                        || leader() == Some(node.id) =>
+                {
                     let why = Refusal::NotLeader { partition: Some(carrier), leader: leader() };
                     Stop::new(partition, why)
                 }

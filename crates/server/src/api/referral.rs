@@ -27,6 +27,8 @@ const QUIET_EVENTS: u64 = BUSY_EVENTS / 4;
 const HOT_EVENTS: u64 = 400;
 /// But only after so many reviews, as one stall says nothing.
 const COOL_REVIEWS: usize = 10;
+/// A guest is referred anew about once a minute.
+const REBALANCE_REVIEWS: u32 = 600;
 /// A leader waits so many reviews to see that it is no burst, but fewer the larger the crowd, which
 /// it may not be able to serve for long.
 const PATIENCE: RangeInclusive<usize> = 2..=10;
@@ -41,6 +43,8 @@ pub struct Gait {
     /// Since the last review.
     given: u64,
     busy_reviews: usize,
+    /// A guest was given nothing before its last review.
+    was_idle: bool,
     /// A guest's reviews in a row with few events. `None` until it has had one with very many.
     cool_reviews: Option<usize>,
     /// After its last page. `None` before the first.
@@ -100,9 +104,18 @@ impl Gait {
             HOT_EVENTS.. => Some(0),
             _ => self.cool_reviews.map(|it| if given < HOT_EVENTS / 2 { it + 1 } else { 0 }),
         };
-        let is_quiet = given < QUIET_EVENTS || self.cool_reviews >= Some(COOL_REVIEWS);
+        // A long pause between pushes can leave one review without any, however busy the partition.
+        let is_paused = !std::mem::replace(&mut self.was_idle, given == 0) && given == 0;
+        let is_quiet =
+            (given < QUIET_EVENTS && !is_paused) || self.cool_reviews >= Some(COOL_REVIEWS);
         let is_late = self.latest.is_some_and(|latest| latest + LATE < now);
         self.left == Some(0) && (self.has_replayed || is_quiet || is_late)
+    }
+
+    /// Whether a guest goes back to be referred anew, given a fresh random number at each review.
+    /// Readers who have left a follower that stalled would otherwise never return to it.
+    pub fn should_rebalance(&self, chance: u32) -> bool {
+        self.left == Some(0) && chance.is_multiple_of(REBALANCE_REVIEWS)
     }
 
     fn is_replaying(&self) -> bool {
@@ -157,6 +170,16 @@ mod tests {
             guest.should_return(NOW)
         });
         assert_eq!(returned_at, Some(stall.len() + COOL_REVIEWS - 1));
+    }
+
+    #[test]
+    fn one_review_without_a_push_does_not_send_a_guest_back() {
+        let mut guest = Gait::default();
+        let returns = [5000, 0, 5000, 0, 0].map(|events| {
+            give(&mut guest, events, 0);
+            guest.should_return(NOW)
+        });
+        assert_eq!(returns, [false, false, false, false, true]);
     }
 
     #[test]
