@@ -12,6 +12,7 @@ mod crashes;
 mod dev;
 mod disks;
 mod edge;
+mod fast_gets;
 mod framed;
 mod generators;
 mod greed;
