@@ -111,7 +111,10 @@ fn node_causes(status: &NodeStatus) -> impl Iterator<Item = Cause> {
         status.disk_is_full.then_some(Cause::DiskFull { node }),
         status.is_stopping.then_some(Cause::Stopping { node }),
         clocks::cause(node, status.clocks),
-        status.slowness.map(|slowness| Cause::Slow { node, slowness }),
+        status
+            .slowness
+            .filter(|_| !status.disk_is_hung)
+            .map(|slowness| Cause::Slow { node, slowness }),
         status.memory.is_near.then_some(Cause::NearLimit { node, resource: Resource::Memory }),
         status.disk.is_near.then_some(Cause::NearLimit { node, resource: Resource::Disk }),
     ];
