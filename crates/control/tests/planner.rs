@@ -262,6 +262,30 @@ fn a_demoted_node_is_given_no_leaders_and_gets_them_back_a_few_at_a_time() {
         fleet.run(1);
         assert!(fleet.led(slow) <= before + 16);
     }
-    assert!(fleet.led(slow) >= 40, "{}", fleet.led(slow));
+    // Like the third replica, it follows the hot partition, and so leads less than the rest.
+    let replicas = &fleet.map.partitions[0].replicas;
+    let third = *replicas.iter().find(|&&it| it != slow && it != successor).unwrap();
+    let led = [slow, third].map(|node| fleet.led(node));
+    assert!(led[0] >= 20 && led[0].abs_diff(led[1]) <= 10, "{led:?}");
     assert_eq!((fleet.map.partitions[0].replicas[0], fleet.copied), (successor, 0));
+}
+
+#[test]
+fn room_is_soon_made_for_a_hot_partition_on_its_replicas_and_again_after_a_failover() {
+    let mut fleet = Fleet::new(40, 1);
+    fleet.rate = |group, _| if group == HOT { 75_000 } else { 4_000 };
+    let replicas = fleet.map.partitions[0].replicas.clone();
+    fleet.run(6);
+    assert!(fleet.led(replicas[0]) <= 6, "{}", fleet.led(replicas[0]));
+    fleet.run(30);
+    let led: Vec<_> = replicas.iter().map(|&node| fleet.led(node)).collect();
+    assert!(led[0] <= 2 && led[1] < 13 && led[2] < 13, "{led:?}");
+
+    fleet.down.insert(replicas[0]);
+    fleet.run(10);
+    let successor = fleet.map.partitions[0].replicas[0];
+    assert!(successor != replicas[0] && fleet.led(successor) <= 5, "{}", fleet.led(successor));
+    fleet.down.clear();
+    fleet.run(60);
+    assert_eq!((fleet.map.partitions[0].replicas[0], fleet.run(60)), (successor, 0));
 }

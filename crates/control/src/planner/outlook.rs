@@ -48,6 +48,23 @@ impl<'a> Outlook<'a> {
         self.survey.get(&node).and_then(|it| it.values().next()).is_some_and(|it| it.is_demoted)
     }
 
+    /// Whether the node has been absent for long enough to be noted in the map, and still is.
+    pub fn is_silent(&self, node: NodeId) -> bool {
+        self.map.members[&node].silent_since.is_some() && !self.survey.contains_key(&node)
+    }
+
+    /// Whether no replica is moving, and all but the silent ones are whole and here to stay.
+    pub fn may_change_leader(&self, group: GroupId) -> bool {
+        let placement = self.placement(group);
+        let is_ready = |node: NodeId| {
+            self.available.contains(&node)
+                && self.condition(node, group).is_some_and(|it| is_final(it, placement))
+        };
+        placement.leaving.is_empty()
+            && placement.replicas.iter().all(|&node| self.is_silent(node) || is_ready(node))
+            && self.is_led(group)
+    }
+
     /// A replica that says it leads the group.
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
         let leads = |&node: &NodeId| self.condition(node, group).is_some_and(|it| it.leads);
@@ -70,10 +87,7 @@ impl<'a> Outlook<'a> {
     pub fn has_arrived(&self, group: GroupId) -> bool {
         let placement = self.placement(group);
         let conditions = || placement.replicas.iter().map(|&node| self.condition(node, group));
-        let is_final = |it: &Condition| {
-            it.moves == placement.moves && placement.is_on(&it.voters) && !it.has_learners
-        };
-        conditions().all(|it| it.is_some_and(|it| it.is_whole && is_final(it)))
+        conditions().all(|it| it.is_some_and(|it| is_final(it, placement)))
             && conditions().flatten().any(|it| it.leads)
     }
 
@@ -91,4 +105,12 @@ impl<'a> Outlook<'a> {
     pub fn placement(&self, group: GroupId) -> &'a Placement {
         self.map.placement(group).expect("the group is in the map")
     }
+}
+
+/// Whether the replica is whole, and its voters are the placement's and no others.
+fn is_final(replica: &Condition, placement: &Placement) -> bool {
+    replica.is_whole
+        && replica.moves == placement.moves
+        && placement.is_on(&replica.voters)
+        && !replica.has_learners
 }
