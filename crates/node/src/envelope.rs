@@ -40,6 +40,10 @@ pub(crate) enum Body {
     Here,
     /// Between the drivers of two nodes' shards.
     Probe(Probe),
+    /// From a busy partition's new leader to the nodes that have no replica of it.
+    Elected {
+        term: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -282,9 +282,18 @@ pub enum Effect {
         leader: Option<NodeId>,
         term: u64,
     },
+    /// A partition that has no replica here has a new leader, which clients should hear of. These may
+    /// come out of order, or not at all.
+    LeaderElsewhere {
+        partition: PartitionId,
+        leader: NodeId,
+        term: u64,
+    },
     /// About once a second while it lasts: this node leads a partition that is home to so many batches
     /// that clients should send them to remote coordinators. See [`Job::coordinated_by`].
     Hot(PartitionId),
+    /// Whenever it changes: those of this node and its neighbours that are demoted for being slow.
+    SlowNodes(Vec<NodeId>),
     /// Peers have made up for all that a damaged log lost, so its remains may be deleted.
     Repaired,
 }

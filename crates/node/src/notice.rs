@@ -14,13 +14,13 @@ pub struct Notice(pub(crate) News);
 impl Notice {
     /// Whether it comes periodically, and matters only by the worker's next input.
     pub fn is_routine(&self) -> bool {
-        matches!(self.0, News::Clock(_))
+        matches!(self.0, News::Clock(_) | News::Probe { is_timed: false, .. })
     }
 }
 
 #[derive(Clone, Debug)]
 pub(crate) enum News {
-    /// From the steward, as are all but the last five.
+    /// From the steward, as are all up to `Probe`.
     Map(Arc<ClusterMap>),
     Clock(Clocks),
     /// The peer's process is known not to be running.
@@ -39,14 +39,20 @@ pub(crate) enum News {
     Cramped(NodeId, Option<Resource>),
     /// The nodes that are demoted for being slow, of this one and its neighbours.
     Slow(Vec<NodeId>),
-    /// Asks a shard to answer at once with `Probed`.
-    Probe(Instant),
+    /// Asks a shard to answer with `Probed`. Only a timed one wakes it.
+    Probe {
+        sent: Instant,
+        is_timed: bool,
+    },
     /// To the steward, with [`crate::turn::Setting::work`].
     Probed {
         shard: WorkerId,
         sent: Instant,
         work: u64,
+        logged_bytes: u64,
     },
+    /// From a worker to all shards: the node counts as catching up until then.
+    CatchingUp(Instant),
     /// From a shard to all: the partition has a new leader.
     Elected(PartitionId, NodeId),
     /// From a shard to all: its replica of the partition knows of no leader, or is gone.

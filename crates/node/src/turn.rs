@@ -13,12 +13,15 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::envelope::Body;
 use crate::notice::News;
+use crate::replica::CatchUpBudget;
 use crate::steward::{Clocks, Trust};
 use crate::wal::{Location, Wal};
 use crate::{
     Caller, Config, DiskState, Effect, Envelope, Input, Intake, Notice, Now, TICK, WorkerId,
 };
 
+/// A node that has been sent no old entries for half of this, or more, has caught up.
+const CATCH_UP_PAUSE: Duration = Duration::from_secs(1);
 /// About what a command takes in the log.
 const LOG_BYTES_PER_INPUT: u64 = 256;
 
@@ -42,6 +45,9 @@ pub(crate) struct Setting {
     pub intake: Intake,
     /// Whether this shard is fetching any checkpoint.
     pub is_loading: bool,
+    /// Some replica of this node was being sent old entries a moment before this.
+    pub catching_up_until: Instant,
+    pub catch_up: CatchUpBudget,
     pub stopping: bool,
     /// Peers in whose place an empty disk has been seen.
     pub blank: BTreeSet<NodeId>,
@@ -84,6 +90,8 @@ impl Setting {
             cramped: BTreeMap::new(),
             intake: Intake::default(),
             is_loading: false,
+            catching_up_until: Instant::default(),
+            catch_up: CatchUpBudget::default(),
             stopping: false,
             blank: BTreeSet::new(),
             silent: BTreeSet::new(),
@@ -112,9 +120,10 @@ impl Setting {
             News::Unaware(witnesses) => self.unaware.clone_from(witnesses),
             News::Cramped(node, Some(resource)) => _ = self.cramped.insert(*node, *resource),
             News::Cramped(node, None) => _ = self.cramped.remove(node),
+            News::CatchingUp(until) => self.catching_up_until = self.catching_up_until.max(*until),
             News::Slow(nodes) => self.slow.clone_from(nodes),
             News::Adopted(_)
-            | News::Probe(_)
+            | News::Probe { .. }
             | News::Probed { .. }
             | News::Down(_)
             | News::Elected(..)
@@ -142,6 +151,15 @@ impl Turn<'_> {
 
     pub fn is_stalled(&self) -> bool {
         self.node.wal.is_stalled(self.now.instant)
+    }
+
+    /// A node that is catching up has busy threads and a busy disk, so it is given no leaders. That
+    /// goes even for the groups in which it has already caught up.
+    pub fn note_catching_up(&mut self) {
+        if self.node.catching_up_until < self.now.instant + CATCH_UP_PAUSE / 2 {
+            self.node.catching_up_until = self.now.instant + CATCH_UP_PAUSE;
+            self.tell_shards(&News::CatchingUp(self.node.catching_up_until));
+        }
     }
 
     /// The nodes that should hold the group.

@@ -30,6 +30,7 @@ pub struct View {
     time_origin: AtomicU64,
     time: RwLock<(Timestamp, SkippedTime)>,
     clocks: RwLock<ClockStatus>,
+    slow_nodes: RwLock<Vec<NodeId>>,
 }
 
 /// Aligned, for it is read with every answer and seldom changes.
@@ -40,9 +41,20 @@ struct Elections(AtomicU64);
 impl View {
     pub fn new(map: ClusterMap) -> Self {
         let (map_changed, leaders, news, elections, changes, time) = Default::default();
-        let (time_origin, clocks) = Default::default();
+        let (time_origin, clocks, slow_nodes) = Default::default();
         let map = ArcSwap::from_pointee(map);
-        Self { map, map_changed, leaders, news, elections, changes, time_origin, time, clocks }
+        Self {
+            map,
+            map_changed,
+            leaders,
+            news,
+            elections,
+            changes,
+            time_origin,
+            time,
+            clocks,
+            slow_nodes,
+        }
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
@@ -97,6 +109,15 @@ impl View {
         *self.clocks.write() = status;
     }
 
+    /// Whether the node is demoted for being slow. Only this node and its neighbours are known of.
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.slow_nodes.read().contains(&node)
+    }
+
+    pub fn set_slow_nodes(&self, nodes: Vec<NodeId>) {
+        *self.slow_nodes.write() = nodes;
+    }
+
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
         self.leaders.read().get(&group)?.leader
     }
@@ -113,13 +134,18 @@ impl View {
         self.leaders.write().insert(leadership.group, leadership);
         self.changes.fetch_add(1, Release);
         if leadership.leader.is_some() {
-            let mut news = self.news.write();
-            if news.len() == NEWS_MAX {
-                news.pop_front();
-            }
-            news.push_back(leadership);
-            self.elections.0.fetch_add(1, Relaxed);
+            self.add_news(leadership);
         }
+    }
+
+    /// Each client hears of the election ahead of its next answer.
+    pub fn add_news(&self, leadership: Leadership) {
+        let mut news = self.news.write();
+        if news.len() == NEWS_MAX {
+            news.pop_front();
+        }
+        news.push_back(leadership);
+        self.elections.0.fetch_add(1, Relaxed);
     }
 
     pub fn elections(&self) -> u64 {

@@ -1,11 +1,15 @@
 //! Leaders leave a node that is much slower than its peers, and come back when it is well.
+//! Nobody waits for the slowest replica meanwhile.
 
+use std::cell::Cell;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{Bottleneck, PartitionId};
-use kore_sim::{HostId, Judgement, Shape, World};
+use kore_model::{Batch, Bottleneck, Key, PartitionId, Request, RequestId, Response};
+use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
 const PARTITIONS: u32 = 20;
@@ -109,4 +113,103 @@ fn expect_no_demotion(world: &mut World, nodes: usize) -> Judgement {
 fn led_by_a(world: &World) -> usize {
     let groups = (0..PARTITIONS).map(|it| PartitionId(it).into()).chain([GroupId::Control]);
     groups.filter(|&group| world.cluster.leaders(group).contains(&A)).count()
+}
+
+/// Ample for a commit on sound disks, and less than any timer or slow sync.
+const QUICK: Duration = Duration::from_millis(60);
+
+#[test]
+fn a_leader_answers_without_waiting_for_its_own_disk_and_a_power_cut_loses_nothing() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    world.run_for(LONG / 2)?;
+    world.cluster[A].is_disk_hung = true;
+    for _ in 0..5 {
+        assert!(time_to_commit(&mut world, &["a"])? < QUICK);
+    }
+    assert_eq!(world.cluster.leaders(PartitionId(0).into()), [A]);
+    world.cluster.hosts().for_each(|host| world.cluster.cut_power(host));
+    world.recover()
+}
+
+#[test]
+fn a_leader_and_one_follower_commit_only_once_both_have_synced() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    world.run_for(LONG / 2)?;
+    world.cluster.kill(HostId(2));
+    world.cluster[A].sync_micros = SLOW_SYNC_MICROS;
+    assert!(time_to_commit(&mut world, &["a"])? > 2 * QUICK);
+    Ok(())
+}
+
+#[test]
+fn a_leader_that_is_ahead_of_its_disk_makes_no_checkpoint_of_that() -> Judgement {
+    let mut world = World::new(Shape { log_bytes: 16 << 10, ..Shape::plain(3, 1) }, 0)?;
+    // Its followers are slow too, so that it is not demoted.
+    for (host, micros) in [(0, 90_000), (1, 35_000), (2, 35_000)] {
+        world.cluster[HostId(host)].sync_micros = micros..micros + 1;
+    }
+    world.run_for(LONG / 2)?;
+    // The leader asserts it of each checkpoint.
+    for _ in 0..300 {
+        time_to_commit(&mut world, &["a"])?;
+    }
+    assert_eq!(world.cluster.leaders(PartitionId(0).into()), [A]);
+    world.recover()
+}
+
+#[test]
+fn a_slow_follower_delays_no_write() -> Judgement {
+    let mut world = World::new(Shape::plain(3, 1), 0)?;
+    world.run_for(LONG / 2)?;
+    world.cluster[HostId(1)].sync_micros = SLOW_SYNC_MICROS;
+    world.cluster.network.delays.insert(HostId(1), QUICK);
+    for _ in 0..100 {
+        assert!(time_to_commit(&mut world, &["a"])? < QUICK);
+    }
+    Ok(())
+}
+
+/// Puts the keys in one batch.
+fn time_to_commit(world: &mut World, keys: &[&'static str]) -> Judgement<Duration> {
+    let (name, began) = (world.history.next_id().label(0), world.now());
+    let put = |batch: Batch, key: &&'static str| batch.put(Key::new(TABLE, *key), name.clone());
+    let batch = keys.iter().fold(Batch::new(), put).with_id(RequestId::chosen(name, FOR_EVER));
+    let response = world.call(Request::Batch(batch), PATIENCE)?;
+    assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
+    Ok(world.now() - began)
+}
+
+#[test]
+fn a_returning_follower_is_sent_its_backlog_at_a_pace_and_then_gets_its_leaders() -> Judgement {
+    let mut world = World::new(
+        Shape { log_cache_bytes: 1 << 30, segment_bytes: 4 << 20, ..Shape::plain(3, 3) },
+        0,
+    )?;
+    world.run_for(LONG / 2)?;
+    world.cluster.kill(A);
+    for nth in 0..400 {
+        let value = Bytes::from(vec![0; 100 << 10]);
+        let batch = Batch::new().put(Key::new(TABLE, format!("{}", nth % 30)), value);
+        let id = RequestId::chosen(world.history.next_id().label(0), FOR_EVER);
+        world.call(Request::Batch(batch.with_id(id)), PATIENCE)?;
+    }
+    world.run_for(SOON)?;
+
+    let sent = Rc::new(Cell::new(0));
+    let (count, mut bytes) = (sent.clone(), Vec::new());
+    world.cluster.network.intercept(move |parcel| {
+        bytes.clear();
+        parcel.envelope.encode(&mut bytes);
+        count.set(count.get() + bytes.len());
+        Fate::Pass
+    });
+    world.cluster.start(A);
+    let mut most = 0;
+    for _ in 0..500 {
+        world.run_for(Duration::from_millis(20))?;
+        most = most.max(sent.take());
+    }
+    assert!((1 << 20..12 << 20).contains(&most), "{most} bytes in 20 ms, of 40 MB");
+    assert_eq!(world.cluster.leaders(PartitionId(0).into()), [A]);
+    Ok(())
 }

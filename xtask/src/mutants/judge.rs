@@ -59,7 +59,8 @@ impl Judge {
             Self::Model(name) => protocol(format!("model::scenarios::{name}")),
             Self::Trap(name) => test(
                 "--release -p kore-sim --test old_disk --test catch_up --test groups --test clocks \
-                 --test trust_disk --test identity --test health --test late_votes",
+                 --test trust_disk --test identity --test health --test late_votes \
+                 --test slow_node",
                 name,
             ),
             Self::Unit(name) => test("-p kore-node --lib", name),

@@ -51,6 +51,7 @@ impl Replica {
     pub fn propose(&mut self, payload: Vec<u8>, turn: &mut Turn) {
         assert!(self.can_propose());
         let (id, last, payload) = (self.raft.id, self.tip(), Bytes::from(payload));
+        turn.node.catch_up.note_proposed(payload.len());
         if !self.is_calm() {
             return self.append(Entry { data: payload, ..Entry::default() });
         }

@@ -15,8 +15,49 @@ use crate::wal::{Record, read_record};
 /// hundreds of groups can catch up together without flooding the follower.
 const READ_BYTES: u32 = 128 << 10;
 const READS_IN_FLIGHT: usize = 2;
+/// From memory more may be under way, so that a follower gains on a hot partition.
+const LENT_IN_FLIGHT: usize = 32;
+/// About what an entry adds to a message besides its payload.
+const ENTRY_BYTES: usize = 16;
 
 impl Replica {
+    /// Sends followers the old entries that they need and that are still in memory.
+    pub(super) fn lend_to_laggards(&mut self, turn: &mut Turn) {
+        while let Some((follower, next)) = self.laggard_in_memory()
+            && self.may_send_old_entries(turn)
+        {
+            rare!("old entries were paced to a follower");
+            let (log, mut bytes) = (self.raft.store(), 0);
+            let entries = (next..=log.last()).map(|index| log.in_memory(index));
+            let entries = entries.take_while(|entry| {
+                let fits = bytes < READ_BYTES as usize;
+                bytes += if fits { entry.payload.len() + ENTRY_BYTES } else { 0 };
+                fits
+            });
+            self.raft.mut_store().borrowed = Some(entries.cloned().map(Entry::from).collect());
+            turn.node.catch_up.spend(bytes);
+            self.raft.send_append(follower);
+            self.raft.mut_store().borrowed = None;
+            if self.laggard_in_memory() == Some((follower, next)) {
+                return;
+            }
+        }
+    }
+
+    /// A follower that has room for withheld entries, and the first that it needs.
+    fn laggard_in_memory(&self) -> Option<(u64, u64)> {
+        let log = self.raft.store();
+        let withheld = log.first_in_memory()..=log.withheld_through.min(log.last());
+        let followers = self.raft.prs().iter().filter(|&(&follower, progress)| {
+            withheld.contains(&progress.next_idx)
+                && follower != self.raft.id
+                && !progress.is_paused()
+                && progress.ins.count() < LENT_IN_FLIGHT
+                && !self.handover.is_spent(node_id(follower))
+        });
+        followers.map(|(&follower, progress)| (follower, progress.next_idx)).min()
+    }
+
     /// Asks the disk for entries that a follower needs and that have left memory.
     pub(super) fn read_for_laggards(&mut self, turn: &mut Turn) {
         let log = self.raft.store();
@@ -29,6 +70,7 @@ impl Replica {
                 || follower == self.raft.id
                 || self.reading_for.contains_key(&follower)
                 || self.handover.is_spent(node_id(follower))
+                || !self.may_send_old_entries(turn)
             {
                 continue;
             }
@@ -44,6 +86,7 @@ impl Replica {
             if spans.is_empty() {
                 continue;
             }
+            turn.node.catch_up.spend(spans.iter().map(|span| span.len as usize).sum());
             self.reading_for.insert(follower, self.needs_from);
             turn.effects.push(Effect::Read { group: self.group, ticket: follower, spans });
         }

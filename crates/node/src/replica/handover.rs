@@ -35,7 +35,7 @@ pub(super) enum Fitness {
     Cramped,
     /// Its node is much slower than its peers.
     Slow,
-    /// Its shard is loading other partitions. It keeps what it leads, and is given no more.
+    /// Its node is catching up, or its shard is loading other partitions. It keeps what it leads, and is given no more.
     Loading,
     Fit,
 }
@@ -115,7 +115,7 @@ impl Replica {
             Fitness::Cramped
         } else if turn.node.slow.contains(&turn.id()) {
             Fitness::Slow
-        } else if turn.node.is_loading {
+        } else if turn.node.is_loading || turn.now.instant < turn.node.catching_up_until {
             Fitness::Loading
         } else {
             Fitness::Fit

@@ -1,6 +1,6 @@
 //! Which voters a leader could count on now: what Kafka calls the in-sync replicas.
 //!
-//! Only status depends on this. Raft's own record of a follower never ages, so on an idle
+//! Only status and speed depend on this. Raft's own record of a follower never ages, so on an idle
 //! partition it shows a follower that was cut off an hour ago as fully caught up.
 
 use std::collections::BTreeMap;
@@ -13,6 +13,7 @@ use crate::turn::{Metronome, Turn};
 
 /// Ten heartbeats, and longer than a follower waits before it calls an election.
 const WINDOW: Duration = Duration::from_secs(1);
+const BUSY_ENTRIES: u64 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct InSync {
@@ -26,6 +27,11 @@ pub(super) struct InSync {
 impl InSync {
     pub fn note_answer(&mut self, follower: NodeId, now: Instant) {
         self.answered.insert(follower, now);
+    }
+
+    /// Whether the log has lately grown by more than elections alone would explain.
+    pub fn is_busy(&self, log_end: u64) -> bool {
+        self.log_ends[0] > 0 && log_end >= self.log_ends[0] + BUSY_ENTRIES
     }
 
     pub fn tick(&mut self, log_end: u64, now: Instant) {

@@ -25,8 +25,11 @@ pub(crate) struct Log {
     locations: VecDeque<Location>,
     tail: VecDeque<LogEntry>,
     tail_bytes: usize,
-    /// Old entries that were read back, lent for one message. Lending none lets an empty one go.
+    /// Old entries, lent for one message. Lending none lets an empty one go.
     pub(super) borrowed: Option<Vec<Entry>>,
+    /// Raft gets the entries up to this one only when they are lent, even if they are in memory. All
+    /// are applied. See [`super::pacing`].
+    pub(super) withheld_through: u64,
     /// As last written.
     pub(super) ballot: HardState,
     /// The last entry handed out as committed.
@@ -266,7 +269,7 @@ impl Storage for Log {
         _: GetEntriesContext,
     ) -> raft::Result<Vec<Entry>> {
         let first = self.first_in_memory();
-        if low < first {
+        if low < first || low <= self.withheld_through {
             let fits = |lent: &Vec<Entry>| lent.first().is_none_or(|entry| entry.index == low);
             let lent = self.borrowed.clone().filter(fits);
             return lent.ok_or(StorageError::LogTemporarilyUnavailable.into());

@@ -14,6 +14,7 @@ mod inquiry;
 mod lineage;
 mod log;
 mod message;
+mod pacing;
 mod probation;
 mod roll_call;
 mod roster;
@@ -39,11 +40,14 @@ use self::in_sync::InSync;
 pub(crate) use self::log::Log;
 use self::message::RaftMessage;
 pub(crate) use self::message::{LogEntry, Message};
+pub(crate) use self::pacing::CatchUpBudget;
+use self::pacing::LogSamples;
 use self::probation::Probation;
 pub(crate) use self::probation::Tip;
 use self::roll_call::RollCall;
 use self::roster::Roster;
 use self::writing::Unsynced;
+use crate::envelope::Body;
 use crate::notice::News;
 use crate::turn::{Metronome, Turn};
 use crate::wal::Chunk;
@@ -61,6 +65,7 @@ pub(crate) struct Replica {
     handover: Handover,
     roll_call: RollCall,
     in_sync: InSync,
+    log_samples: LogSamples,
     unsynced: VecDeque<Unsynced>,
     /// The one that a restart would bring back, until this chunk is synced.
     old_roster: Option<(Roster, Chunk)>,
@@ -78,6 +83,8 @@ pub(crate) struct Replica {
     state_roster: Option<Roster>,
     /// The gap of a leader's log in which we have committed an entry.
     diverged: Option<Gap>,
+    /// See [`Self::apply_only_synced`].
+    applies_only_synced: bool,
     saved: u64,
     needs_from: u64,
     /// A follower that has as much is abreast of us.
@@ -128,6 +135,7 @@ impl Replica {
             handover: Handover::default(),
             roll_call: RollCall::default(),
             in_sync: InSync::default(),
+            log_samples: LogSamples::default(),
             unsynced: VecDeque::new(),
             old_roster: None,
             commits: Metronome::default(),
@@ -138,6 +146,7 @@ impl Replica {
             state_tip: Tip::default(),
             state_roster: None,
             diverged: None,
+            applies_only_synced: false,
             saved,
             needs_from: 0,
             applied_by_last_tick: 0,
@@ -194,7 +203,12 @@ impl Replica {
             Message::Accepted(accepted) => self.count(from, accepted, turn),
             Message::Raft(message) => {
                 self.hear(from, message.fitness, turn);
-                self.step(message.into_raft(from, turn.id()), turn);
+                let message = message.into_raft(from, turn.id());
+                let reach = message.index.saturating_add(message.entries.len() as u64);
+                if message.msg_type == MessageType::MsgAppend && reach < message.commit {
+                    turn.note_catching_up();
+                }
+                self.step(message, turn);
             }
             Message::Poll(poll) => self.answer_poll(from, poll, turn),
             Message::Report(report) => self.take_report(from, report, turn),
@@ -216,6 +230,7 @@ impl Replica {
         self.tick_election(turn);
         self.in_sync.tick(self.tip().index, turn.now.instant);
         self.applied_by_last_tick = self.applied();
+        self.withhold_old_entries(turn);
         self.evict(crowded, turn);
     }
 
@@ -230,9 +245,11 @@ impl Replica {
     pub fn advance(&mut self, turn: &mut Turn) -> Option<Harvest> {
         self.weigh_evidence(turn);
         self.skip_to_state(turn);
+        if self.is_leader() {
+            self.lend_to_laggards(turn);
+        }
         let skip = if self.is_calm() { None } else { self.write_and_send(turn) };
-        let log = &self.raft.raft_log;
-        let committed = self.applied() + 1..log.committed.min(log.persisted) + 1;
+        let committed = self.applied() + 1..self.applicable() + 1;
         if skip.is_none() && committed.is_empty() {
             if self.is_leader() {
                 self.read_for_laggards(turn);
@@ -312,7 +329,7 @@ impl Replica {
                 return rare!("a replica on probation denied a short log its vote");
             }
             MessageType::MsgTimeoutNow
-                if self.fitness(turn) < Fitness::Spent || self.is_skipping() =>
+                if self.fitness(turn) < Fitness::Spent || self.is_ahead_of_disk() =>
             {
                 return;
             }
@@ -388,10 +405,24 @@ impl Replica {
             turn.effects.push(Effect::Leader { group: self.group, leader, term });
             if let Some((partition, leader)) = self.group.partition().zip(leader) {
                 self.handover.conclude();
+                if leader == turn.id() && self.in_sync.is_busy(self.tip().index) {
+                    self.broadcast_election(turn);
+                }
                 turn.tell_shards(&News::Elected(partition, leader));
             } else if let Some(partition) = self.group.partition() {
                 turn.tell_shards(&News::Leaderless(partition));
             }
+        }
+    }
+
+    /// Tells the nodes without a replica, whose coordinators and clients would otherwise wait for
+    /// their timers. Only the old leader knew who was sending, but to a busy partition nearly all do.
+    fn broadcast_election(&self, turn: &mut Turn) {
+        rare!("a new leader told the whole cluster");
+        let nodes = turn.node.map.nodes().map(|(node, _)| node);
+        let others: Vec<_> = nodes.filter(|&node| !turn.is_holder(node, self.group)).collect();
+        for node in others {
+            turn.send(node, self.group, Body::Elected { term: self.raft.term });
         }
     }
 

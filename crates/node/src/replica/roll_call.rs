@@ -45,6 +45,14 @@ impl Replica {
         if !were_enough || self.roll_call.is_wary {
             asked = self.roster().electors().collect();
         }
+        if asked.iter().any(|node| *node != turn.id() && turn.node.slow.contains(node)) {
+            // A slow node may have answered first by luck. It is asked again if the others fail to.
+            let quick = self.roster().electors().filter(|it| !turn.node.slow.contains(it));
+            let quick: Vec<_> = quick.collect();
+            if self.roster().has_quorum(&quick) {
+                asked = quick;
+            }
+        }
         let call = Call { term, round: self.roll_call.call.round + 1 };
         self.ask(call, asked.drain(..), turn);
         asked.push(turn.id());

@@ -2,11 +2,14 @@
 //!
 //! - No vote and no acknowledgement leaves before what it promises is synced.
 //! - Raft hears that an entry is stable when it is written, and persisted when it is synced. Only
-//!   then does it count towards a commit here, or get applied.
+//!   then does it count towards a commit here.
+//! - A partition's leader applies what its followers have committed without it, so its own disk
+//!   delays nobody. Any other entry is applied only once it is synced here.
 
 use std::mem::take;
 
 use kore_model::NodeId;
+use kore_partition::rare;
 use raft::eraftpb::{HardState, Message, MessageType};
 
 use super::{LogEntry, Replica, Roster, Summary, Tip};
@@ -37,6 +40,7 @@ impl Replica {
             }
             if let Some(Tip { term, index }) = tip {
                 self.raft.on_persist_entries(index, term);
+                self.report_applied();
             }
             self.send_raft(messages, turn);
             if let Some((leader, tip)) = accepted {
@@ -135,14 +139,44 @@ impl Replica {
         self.old_roster = Some((oldest, chunk));
     }
 
-    /// Whether a skip has yet to reach the disk.
-    pub(super) fn is_skipping(&self) -> bool {
+    /// The last entry that may be applied now.
+    ///
+    /// A commit that is ahead of our disk is on a majority of other disks, so no crash of ours can
+    /// undo it. Replay does not mind either, since all that we log on the strength of an entry comes
+    /// after it in the same log. A new roster waits, as Raft must take it in step with its log.
+    pub(super) fn applicable(&self) -> u64 {
+        let log = &self.raft.raft_log;
+        let may_run_ahead = self.group.partition().is_some()
+            && self.is_leader()
+            && !self.raft.has_pending_conf()
+            && !self.applies_only_synced;
+        if may_run_ahead && log.committed > log.persisted.max(self.applied()) {
+            rare!("a leader applied an entry before its own sync");
+            return log.committed;
+        }
+        log.committed.min(log.persisted)
+    }
+
+    /// A checkpoint is another file, which could outlast the entries that it covers. So a leader
+    /// waits for its own disk while it makes one.
+    pub fn apply_only_synced(&mut self, is_on: bool) {
+        self.applies_only_synced = is_on;
+    }
+
+    /// Whether a state that has applied up to `index` holds an entry that we have yet to sync.
+    pub fn is_state_ahead_of_disk(&self, index: u64) -> bool {
+        index.min(self.applied()) > self.raft.raft_log.persisted
+    }
+
+    /// Whether a skip, or an entry that we applied as leader, has yet to reach the disk.
+    pub(super) fn is_ahead_of_disk(&self) -> bool {
         self.raft.snap().is_some() || self.applied() > self.raft.raft_log.persisted
     }
 
     pub(super) fn report_applied(&mut self) {
-        if !self.is_skipping() {
-            self.raft.commit_apply(self.applied());
+        // Raft must not hear of more than is synced. A leader has no skip under way.
+        if self.is_leader() || !self.is_ahead_of_disk() {
+            self.raft.commit_apply(self.applied().min(self.raft.raft_log.persisted));
         }
     }
 

@@ -138,6 +138,8 @@ impl Shard {
                 let id = job.group().partition().expect("a shard's jobs are for partitions");
                 if let Work::Term = job.work {
                     let report = self.hosts.get(id).and_then(|host| host.replica.report_term(turn));
+                    // Clients then ask other followers, or leave it to the leader.
+                    let report = report.filter(|_| !turn.node.slow.contains(&turn.id()));
                     return match report {
                         Some(report) => turn.reply(caller, Response::Term(report.into())),
                         None => turn.refuse(caller, Refusal::Unavailable { partition: Some(id) }),
@@ -230,6 +232,12 @@ impl Shard {
         if let Body::Commit(letter) = &body {
             self.routes.confirm(letter, from, turn);
         }
+        if let (Body::Elected { term }, Some(partition)) = (&body, group.partition())
+            && !turn.holds(group)
+        {
+            turn.effects.push(Effect::LeaderElsewhere { partition, leader: from, term: *term });
+            return turn.tell_shards(&News::Elected(partition, from));
+        }
         // It changes nothing, so there is no need to stir the host.
         if let Body::Replica(replica::Message::RollCall(call)) = body {
             let host = group.partition().and_then(|id| self.hosts.get(id));
@@ -246,6 +254,7 @@ impl Shard {
             | Body::Map(_)
             | Body::Dropped(..)
             | Body::Plea(_)
+            | Body::Elected { .. }
             | Body::Hail
             | Body::Here => {}
         }
@@ -263,14 +272,15 @@ impl Shard {
             }
             News::Silent(peer) => self.routes.lose(peer, turn.now.instant),
             News::Elected(partition, leader) => {
-                self.routes.learn(partition, leader, turn.now.instant);
+                self.routes.learn(partition, leader, turn);
                 self.moved.insert(partition);
             }
             News::Leaderless(partition) => self.routes.note_leaderless(partition),
             News::Adopted(partition) => _ = self.ceded.remove(&partition),
-            News::Probe(sent) => {
+            News::Probe { sent, .. } => {
+                let logged_bytes = turn.node.wal.written();
                 let (shard, work) = (turn.node.worker, turn.node.work());
-                turn.tell(WorkerId::STEWARD, News::Probed { shard, sent, work });
+                turn.tell(WorkerId::STEWARD, News::Probed { shard, sent, work, logged_bytes });
             }
             // Every host is stirred at its next Raft tick, and acts on these then.
             News::Clock(_)
@@ -280,6 +290,7 @@ impl Shard {
             | News::Trust(_)
             | News::Unaware(_)
             | News::Slow(_)
+            | News::CatchingUp(_)
             | News::Cramped(..) => {}
             News::Proven { .. } | News::Probed { .. } => unreachable!("this is for the steward"),
         }

@@ -58,9 +58,12 @@ impl Routes {
         self.routes.get(&to)?.detour
     }
 
-    pub fn learn(&mut self, partition: PartitionId, leader: NodeId, now: Instant) {
-        self.routes.insert(partition, Route::new(leader, now));
-        self.led.insert(partition);
+    pub fn learn(&mut self, partition: PartitionId, leader: NodeId, turn: &Turn) {
+        self.routes.insert(partition, Route::new(leader, turn.now.instant));
+        // Without a replica we would never hear that it has lost its leader again.
+        if turn.holds(partition.into()) {
+            self.led.insert(partition);
+        }
     }
 
     pub fn note_leaderless(&mut self, partition: PartitionId) {

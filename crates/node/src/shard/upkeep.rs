@@ -48,7 +48,9 @@ impl Host {
             self.replica.renew_backlog(&self.ledger.backlog, self.ledger.backlog_bytes, turn);
         }
         let partition = &mut self.ledger.partition;
-        if allowance.saves > 0 && self.saver.is_due(partition, &self.replica, turn) {
+        let is_due = allowance.saves > 0 && self.saver.is_due(partition, &self.replica, turn);
+        self.replica.apply_only_synced(is_due || self.saver.is_busy());
+        if is_due && !self.replica.is_state_ahead_of_disk(partition.index()) {
             allowance.saves -= 1;
             self.saver.begin(partition, turn);
         }
@@ -92,6 +94,11 @@ impl Host {
     }
 
     pub fn saved(&mut self, turn: &mut Turn) {
+        let is_ahead = self.replica.is_state_ahead_of_disk(self.ledger.partition.index());
+        assert!(
+            !is_ahead || self.replica.has_diverged() || !self.replica.is_leader(),
+            "a leader's checkpoint is ahead of its log"
+        );
         self.saver.written(&mut self.ledger.partition, &mut self.replica, turn);
     }
 

@@ -169,8 +169,8 @@ impl Steward {
             }
             Input::Notice(notice) => match notice.0 {
                 News::Proven { shard, map_version } => self.proven[shard.0 - 1] = Some(map_version),
-                News::Probed { shard, sent, work } => {
-                    self.gauges.note_answer(shard, sent, work, turn.now.instant);
+                News::Probed { shard, sent, work, logged_bytes } => {
+                    self.gauges.note_answer(shard, sent, work, logged_bytes, turn.now.instant);
                 }
                 _ => unreachable!("all other news comes from the steward"),
             },
@@ -227,6 +227,7 @@ impl Steward {
             | Body::Map(_)
             | Body::Flushed(_)
             | Body::Probe(_)
+            | Body::Elected { .. }
             | Body::Commit(_)
             | Body::Transfer(_) => {}
         }
@@ -300,6 +301,7 @@ impl Steward {
         let ourselves = self.slow_node.slowness().map(|_| turn.id());
         let slow: Vec<_> = self.slow_node.demoted_peers().chain(ourselves).collect();
         if slow != turn.node.slow {
+            turn.effects.push(Effect::SlowNodes(slow.clone()));
             announce(News::Slow(slow), turn);
         }
     }

@@ -98,7 +98,8 @@ struct Window(VecDeque<u32>);
 /// Below this, moving leaders would cost clients more than it saves them.
 fn floor(bottleneck: Bottleneck) -> u64 {
     match bottleneck {
-        Bottleneck::Disk | Bottleneck::Link => 20_000,
+        Bottleneck::Disk => 20_000,
+        Bottleneck::Link => 25_000,
         Bottleneck::Cpu => 30_000,
         Bottleneck::Loss => 8_000,
     }

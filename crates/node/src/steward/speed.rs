@@ -9,14 +9,19 @@ use crate::WorkerId;
 use crate::notice::News;
 use crate::turn::Turn;
 
+/// A node that has logged nothing for this long is left to sleep, and its shards are not timed.
+const IDLE_AFTER: Duration = Duration::from_secs(1);
+
 /// The latest of each measurement.
 #[derive(Debug)]
 pub(super) struct SpeedGauges {
     pub sync: Duration,
     pub loss_ppm: u32,
     shard_delay: Duration,
-    /// When the probe was sent that no shard has answered yet.
+    /// When the timed probe was sent that no shard has answered yet.
     probed: Option<Instant>,
+    /// When a shard was last found to have logged anything.
+    last_logged: Option<Instant>,
     next_shard: usize,
     shards: Vec<ShardWork>,
 }
@@ -24,6 +29,7 @@ pub(super) struct SpeedGauges {
 /// A shard's count of its work when it last answered a probe, and the rate since the time before.
 #[derive(Clone, Copy, Debug, Default)]
 struct ShardWork {
+    logged_bytes: u64,
     count: u64,
     at: Instant,
     per_second: u32,
@@ -36,6 +42,7 @@ impl SpeedGauges {
             loss_ppm: 0,
             shard_delay: Duration::ZERO,
             probed: None,
+            last_logged: None,
             next_shard: 0,
             shards: vec![ShardWork::default(); shards],
         }
@@ -48,8 +55,10 @@ impl SpeedGauges {
         if self.probed.is_none() {
             self.probe(turn);
         }
+        // A full disk has its own way of handing over, and is well as soon as it has room.
+        let sync = self.sync.max(turn.node.wal.backlog(now));
         Sample {
-            sync: self.sync.max(turn.node.wal.backlog(now)),
+            sync: if turn.node.disk_full { Duration::ZERO } else { sync },
             shard_delay: self.shard_delay.max(waited),
             loss_ppm: self.loss_ppm,
             work_per_second: self
@@ -59,22 +68,37 @@ impl SpeedGauges {
         }
     }
 
-    pub fn note_answer(&mut self, shard: WorkerId, sent: Instant, count: u64, now: Instant) {
+    pub fn note_answer(
+        &mut self,
+        shard: WorkerId,
+        sent: Instant,
+        count: u64,
+        logged_bytes: u64,
+        now: Instant,
+    ) {
         if self.probed.take_if(|probed| *probed == sent).is_some() {
             self.shard_delay = now - sent;
         }
         let last = &mut self.shards[shard.0 - 1];
         let span = (now - last.at).max(super::slow_node::SAMPLE_PERIOD);
         let per_second = ((count - last.count) as f64 / span.as_secs_f64()) as u32;
-        *last = ShardWork { count, at: now, per_second };
+        if logged_bytes > last.logged_bytes {
+            self.last_logged = Some(now);
+        }
+        *last = ShardWork { count, logged_bytes, at: now, per_second };
     }
 
     /// Two shards are asked and the quicker counts, so that one hot shard is not a slow node.
     fn probe(&mut self, turn: &mut Turn) {
-        self.probed = Some(turn.now.instant);
+        let sent = turn.now.instant;
+        let is_timed = self.last_logged.is_some_and(|at| sent - at < IDLE_AFTER);
+        self.probed = is_timed.then_some(sent);
+        if !is_timed {
+            self.shard_delay = Duration::ZERO;
+        }
         for _ in 0..self.shards.len().min(2) {
             self.next_shard = (self.next_shard + 1) % self.shards.len();
-            turn.tell(WorkerId(self.next_shard + 1), News::Probe(turn.now.instant));
+            turn.tell(WorkerId(self.next_shard + 1), News::Probe { sent, is_timed });
         }
     }
 }

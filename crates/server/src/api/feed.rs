@@ -152,7 +152,8 @@ impl Feed {
                 Role::Follower
                     if gait.should_return(now)
                         || gait.should_rebalance(rand::random())
-                        || leader() == Some(node.id) =>
+                        || leader() == Some(node.id)
+                        || (gait.has_begun() && node.view.is_slow(node.id)) =>
                 {
                     let why = Refusal::NotLeader { partition: Some(carrier), leader: leader() };
                     Stop::new(partition, why)
@@ -228,7 +229,7 @@ impl Api {
     /// The follower that the partition's next reader is referred to.
     fn next_follower(&self, partition: PartitionId) -> Option<NodeId> {
         let mut followers = self.node.view.map().placement(partition.into())?.replicas.clone();
-        followers.retain(|&it| it != self.node.id);
+        followers.retain(|&it| it != self.node.id && !self.node.view.is_slow(it));
         self.follower_rotation.lock().next(partition, &followers)
     }
 }

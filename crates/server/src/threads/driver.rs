@@ -215,6 +215,11 @@ impl Driver {
                 metrics::local(|it| it.elections_won.add((leader == Some(node.id)).into()));
                 node.view.set_leader(Leadership { group, leader, term });
             }
+            Effect::LeaderElsewhere { partition, leader, term } => {
+                let (group, leader) = (partition.into(), Some(leader));
+                node.view.add_news(Leadership { group, leader, term });
+            }
+            Effect::SlowNodes(nodes) => node.view.set_slow_nodes(nodes),
             Effect::Hot(partition) => node.hot_homes.announce(partition),
             Effect::Repaired => self.disks.chunks.forget_damage(),
         }

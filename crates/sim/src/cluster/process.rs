@@ -389,7 +389,9 @@ impl Cluster {
                         self.sights.push_back(Sight::Elected(host));
                     }
                 }
-                Effect::EventsEpoch { .. } => {}
+                Effect::EventsEpoch { .. }
+                | Effect::SlowNodes(_)
+                | Effect::LeaderElsewhere { .. } => {}
                 Effect::Repaired => self.forget_damage(host),
             }
         }

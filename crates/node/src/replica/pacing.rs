@@ -1,0 +1,76 @@
+//! Paces the old entries that a leader sends to a follower that is catching up. Only speed depends
+//! on this.
+//!
+//! Left to itself, Raft sends a returning follower all that it lacks in one turn. For a node's worth
+//! of groups that took healthy leaders away from their clients for half a second. So old entries
+//! are withheld from Raft, and lent to it a message at a time as the shard's budget allows.
+
+use std::time::Duration;
+
+use kore_model::Instant;
+
+use super::Replica;
+use crate::Config;
+use crate::turn::{Metronome, Turn};
+
+/// An entry is old once it has been applied for one to two of these. A follower with a slow disk
+/// is then still sent its entries at once.
+const SAMPLE_PERIOD: Duration = Duration::from_millis(200);
+/// A few milliseconds of work.
+const BURST_BYTES: i64 = 2 << 20;
+/// Each byte that is proposed earns this many, so that a follower gains on any rate of writes.
+const EARNED_PER_BYTE: i64 = 2;
+/// Besides, a node may send this share of its catch-up rate, as a follower has about four senders.
+const SENDERS: u64 = 4;
+const BYTES_PER_SECOND_MIN: u64 = 16 << 20;
+
+/// A token bucket for the old entries that one worker sends.
+#[derive(Debug, Default)]
+pub(crate) struct CatchUpBudget {
+    bytes: i64,
+    refilled: Instant,
+}
+
+/// Where one replica's log stood a moment ago.
+#[derive(Debug, Default)]
+pub(super) struct LogSamples {
+    /// Oldest first.
+    applied: [u64; 2],
+    last: [u64; 2],
+    samples: Metronome,
+}
+
+impl CatchUpBudget {
+    pub fn note_proposed(&mut self, bytes: usize) {
+        self.bytes = BURST_BYTES.min(self.bytes + EARNED_PER_BYTE * bytes as i64);
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        self.bytes = (self.bytes - bytes as i64).max(-BURST_BYTES);
+    }
+
+    pub fn has_room(&mut self, config: &Config, now: Instant) -> bool {
+        let per_node = (config.transfer_bytes_per_second / SENDERS).max(BYTES_PER_SECOND_MIN);
+        let seconds = (now - std::mem::replace(&mut self.refilled, now)).as_secs_f64();
+        let earned = seconds * per_node as f64 / config.shards as f64;
+        self.bytes = BURST_BYTES.min(self.bytes.saturating_add(earned as i64));
+        self.bytes > 0
+    }
+}
+
+impl Replica {
+    /// Due every Raft tick.
+    pub(super) fn withhold_old_entries(&mut self, turn: &Turn) {
+        let (applied, last, log) = (self.applied(), self.tip().index, &mut self.log_samples);
+        if log.samples.is_due(turn.now.instant, SAMPLE_PERIOD) {
+            (log.applied, log.last) = ([log.applied[1], applied], [log.last[1], last]);
+        }
+        self.raft.mut_store().withheld_through = self.log_samples.applied[0];
+    }
+
+    /// Whether more old entries may go now. If commits are waiting for a follower, they always may.
+    pub(super) fn may_send_old_entries(&self, turn: &mut Turn) -> bool {
+        self.raft.raft_log.committed < self.log_samples.last[0].min(self.tip().index)
+            || turn.node.catch_up.has_room(&turn.node.config, turn.now.instant)
+    }
+}

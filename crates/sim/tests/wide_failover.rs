@@ -1,0 +1,67 @@
+//! Nodes that have no replica of a partition hear of its new leader, if it is busy.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use kore_model::{Batch, Key, PartitionId, Request, RequestId, Response};
+use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Shape, TABLE, World};
+
+const NODES: u32 = 8;
+const A: HostId = HostId(0);
+/// When the first of the timers goes off that make up for a lost message.
+const REMINDER: Duration = Duration::from_millis(100);
+const LONG: Duration = Duration::from_secs(10);
+
+#[test]
+fn a_coordinator_elsewhere_does_not_wait_for_a_timer_when_a_participant_is_killed() -> Judgement {
+    let mut slow = 0;
+    for seed in 0..10 {
+        let mut world = World::new(Shape::plain(NODES, NODES), seed)?;
+        world.run_for(LONG)?;
+        // The first is the home. Its leader has no replica of the second.
+        let keys = [4, 0].map(|partition| key_in(&world, partition));
+        let home = world.cluster.leaders(PartitionId(4).into())[0];
+        for nth in 0..=20 {
+            if nth == 20 {
+                world.cluster.kill(A);
+            }
+            let (name, began) = (world.history.next_id().label(0), world.now());
+            let batch = Batch::new().put(keys[0].clone(), "").put(keys[1].clone(), "");
+            let id = RequestId::Chosen {
+                name,
+                routing_key: Some(keys[0].bytes.clone()),
+                keep: FOR_EVER,
+            };
+            let response = world.ask(home, Request::Batch(batch.with_id(id)), PATIENCE)?;
+            assert!(matches!(response, Some(Response::Verdict(Ok(_)))), "{response:?}");
+            slow += u32::from(world.now() - began >= REMINDER);
+        }
+    }
+    assert_eq!(slow, 0);
+    Ok(())
+}
+
+#[test]
+fn an_idle_cluster_tells_nobody() -> Judgement {
+    let mut world = World::new(Shape::plain(NODES, NODES), 0)?;
+    world.run_for(LONG)?;
+    let (map, told) = (world.cluster.map().clone(), Rc::new(Cell::new(0)));
+    let count = told.clone();
+    world.cluster.network.intercept(move |parcel| {
+        let group = parcel.envelope.group();
+        let is_stranger = !map.placement(group).unwrap().is_held_by(parcel.to);
+        count.set(count.get() + u32::from(group.partition().is_some() && is_stranger));
+        Fate::Pass
+    });
+    world.cluster.kill(A);
+    world.run_for(LONG)?;
+    assert_eq!((world.cluster.leaders(PartitionId(0).into()).len(), told.get()), (1, 0));
+    Ok(())
+}
+
+fn key_in(world: &World, partition: u32) -> Key {
+    let mut keys = (0..).map(|nth: u32| Key::new(TABLE, nth.to_string()));
+    let catalog = &world.cluster.map().catalog;
+    keys.find(|key| catalog.partition_of_row(key) == PartitionId(partition)).unwrap()
+}
