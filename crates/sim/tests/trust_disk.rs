@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kore_control::{Amendment, GroupId};
+use kore_control::{Amendment, GroupId, Standing};
 use kore_model::{Batch, Event, Key, PartitionId, Request, RequestId, Response, Row};
 use kore_sim::{DiskCopy, FOR_EVER, HostId, Judgement, PATIENCE, STREAM, Shape, TABLE, World};
 
@@ -46,6 +46,100 @@ fn b_returns(log_bytes: u64, lost: usize, kept: usize) -> Judgement {
     world.converge()?;
     world.cluster.kill(A);
     assert_eq!(row(&mut world)?.value, "kept");
+    Ok(())
+}
+
+/// As in figure 8 of the Raft paper, the trusted log has entries of a later term in place of B's last
+/// commit, and goes on past it. Restoring every disk is the shortest way to such a pair of logs.
+#[test]
+fn a_replica_whose_last_commit_is_below_the_end_of_the_trusted_log_gives_it_up() -> Judgement {
+    for log_bytes in [LARGE_LOG, SMALL_LOG] {
+        let mut world = world(3, log_bytes)?;
+        let copies = [A, B, C].map(|host| (host, world.cluster.copy_disk(host)));
+        // A follower writes its commit index down along with a later entry.
+        for _ in 0..3 {
+            write(&mut world, "lost", 1)?;
+            world.run_for(A_MOMENT)?;
+        }
+        let diverged = world.cluster.copy_disk(B);
+        copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+        [A, B, C].into_iter().for_each(|host| world.cluster.start(host));
+        write(&mut world, "kept", MANY)?;
+
+        [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+        trust(&mut world, [A, C])?;
+        write(&mut world, "kept", 1)?;
+        world.cluster.put_back(B, &diverged);
+        world.converge()?;
+    }
+    Ok(())
+}
+
+/// An earlier epoch is ahead of the clocks, so the same copies begin the same epoch both times.
+#[test]
+fn copies_that_are_trusted_twice_with_the_clocks_behind_come_to_agree() -> Judgement {
+    for (first, second) in [(5, 20), (20, 5), (5, 5), (MANY, 2 * MANY)] {
+        let mut world = world(3, SMALL_LOG)?;
+        [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
+        [A, C].into_iter().for_each(|host| world.cluster.start(host));
+        world.run_for(3 * A_MOMENT)?;
+        for error_ms in [3_600_000, 0] {
+            world.cluster[A].clock_error_ms = error_ms;
+            world.cluster[C].clock_error_ms = error_ms;
+            [A, C].into_iter().for_each(|host| world.cluster.trust_disk(host));
+            world.run_for(A_MOMENT)?;
+        }
+        world.converge()?;
+
+        let copies = [A, C].map(|host| (host, world.cluster.copy_disk(host)));
+        for (value, times) in [("once", first), ("twice", second)] {
+            world.cluster.cut_power(B);
+            copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+            trust(&mut world, [A, C])?;
+            write(&mut world, value, times)?;
+            world.converge()?;
+        }
+        for host in [A, B, C] {
+            world.cluster.cut_power(host);
+            world.converge()?;
+        }
+    }
+    Ok(())
+}
+
+/// The partition has moved off two nodes, whose old disks are then trusted behind a network cut.
+#[test]
+fn old_and_new_replicas_that_both_form_majorities_come_to_agree() -> Judgement {
+    for (nodes, stays_with_the_old) in [(5, false), (5, true), (6, false), (6, true)] {
+        let mut world = world_of(Shape { churns: true, ..Shape::plain(nodes, 1) })?;
+        let old = world.cluster.map().partitions[0].replicas.clone();
+        let hosts: Vec<_> = old.iter().map(|&node| world.cluster.host_of(node)).collect();
+        let copies = [hosts[0], hosts[1]].map(|host| (host, world.cluster.copy_disk(host)));
+        for &node in &old[..2] {
+            world.amend(Amendment::SetStanding { node, standing: Standing::Draining }, PATIENCE)?;
+        }
+        let has_moved = |world: &mut World| {
+            old[..2].iter().all(|&node| !world.cluster.map().partitions[0].is_held_by(node))
+        };
+        assert!(world.run_until(6 * PATIENCE, has_moved)?);
+        write(&mut world, "moved", 5)?;
+
+        let side = &hosts[..2 + usize::from(stays_with_the_old)];
+        let others: Vec<_> = world.cluster.hosts().filter(|it| !side.contains(it)).collect();
+        others.iter().for_each(|&host| world.cluster.pause(host));
+        copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
+        if stays_with_the_old {
+            world.cluster.pause(hosts[2]);
+        }
+        trust(&mut world, [hosts[0], hosts[1]])?;
+        world.run_for(10 * A_MOMENT)?;
+        assert!(side.contains(&world.cluster.leaders(GROUP)[0]), "the old replicas have no leader");
+        if stays_with_the_old {
+            world.cluster.resume(hosts[2]);
+            world.run_for(10 * A_MOMENT)?;
+        }
+        world.converge()?;
+    }
     Ok(())
 }
 
@@ -207,8 +301,11 @@ fn a_map_that_outlives_its_log_is_kept() -> Judgement {
 }
 
 fn world(nodes: u32, log_bytes: u64) -> Judgement<World> {
-    let mut world =
-        World::new(Shape { log_bytes, segment_bytes: 4096, ..Shape::plain(nodes, 1) }, 0)?;
+    world_of(Shape { log_bytes, segment_bytes: 4096, ..Shape::plain(nodes, 1) })
+}
+
+fn world_of(shape: Shape) -> Judgement<World> {
+    let mut world = World::new(shape, 0)?;
     write(&mut world, "first", 3)?;
     world.run_for(3 * A_MOMENT)?;
     world.accept_loss();

@@ -7,10 +7,15 @@
 //!   to a new epoch, so it cannot vote in a term that it has forgotten.
 //! - Within an epoch Raft holds as usual. So entries can be lost only where a log passes from one
 //!   epoch to the next, and that is a [`Gap`].
-//! - A leader sends its log's gaps with every message. A follower that has committed an entry in one
-//!   has *diverged*. It acknowledges nothing, discards its replica, and catches up from nothing.
+//! - A leader whose log has a gap sends its term history with every message. A follower that has
+//!   committed an entry that is not there has *diverged*. It acknowledges nothing, discards its
+//!   replica, and catches up from nothing.
+//! - If the clock is behind, one epoch can begin twice. It then begins at two different terms, so a
+//!   term and an index still name one entry, and the same comparison tells the two logs apart.
 //! - A checkpoint that is ahead of its log holds committed entries that a new epoch may lack. Unless
 //!   there is a leader to say otherwise, the log skips forward to it.
+
+use std::cmp::Ordering;
 
 use kore_partition::{epoch, first_term, rare};
 use raft::eraftpb::HardState;
@@ -18,9 +23,13 @@ use raft::{INVALID_ID, StateRole};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
+use super::lineage::Lineage;
 use super::{Log, Message, Replica, Summary, Tip};
 use crate::turn::Turn;
 use crate::wal::Record;
+
+/// An epoch begins at a random one of its first terms, which leaves half of them for elections.
+const FIRST_TERMS: u64 = 1 << 19;
 
 /// The entries that a log can never hold, because it goes from `after` straight to a later epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,15 +67,12 @@ impl Replica {
     /// Looks for proof in a leader's message that we have diverged, and returns whether we have.
     pub fn check_divergence(&mut self, message: &Message) -> bool {
         if let Message::Raft(message) = message
-            && !message.gaps.is_empty()
+            && !message.term_history.is_empty()
             && message.term >= self.raft.term
             && self.knows_its_term()
             && !self.has_diverged()
         {
-            let (index, term) = self.raft.raft_log.commit_info();
-            let held = [Tip { term, index }, self.state_tip];
-            let is_breached = |gap: &Gap| held.iter().any(|&entry| gap.contains(entry));
-            self.diverged = message.gaps.iter().copied().find(is_breached);
+            self.diverged = self.find_divergence(&message.term_history, message.term);
             if self.has_diverged() {
                 self.raft.become_follower(message.term, INVALID_ID);
             }
@@ -74,10 +80,47 @@ impl Replica {
         self.has_diverged()
     }
 
+    /// Compares what we have committed with the log of the leader of `term`. The gap that is
+    /// returned ends after all that we must discard, since replay goes by that.
+    fn find_divergence(&self, leaders: &Lineage, term: u64) -> Option<Gap> {
+        let (index, commit_term) = self.raft.raft_log.commit_info();
+        let held = [Tip { term: commit_term, index }, self.state_tip];
+        let gaps = leaders.gaps();
+        let last = *gaps.last()?;
+        let breached = gaps.into_iter().find(|gap| held.iter().any(|&entry| gap.contains(entry)));
+        // Once our log has crossed the leader's last gap, Raft's own checks are enough. Before that
+        // we keep our copy only if the leader is known to have it. The leader may have added entries
+        // of its own term since it spoke.
+        let is_unknown = |entry: &Tip| entry.term < term && !leaders.contains(*entry);
+        let differs = !self.has_crossed(last)
+            && (commit_term >= last.next_term || held.iter().any(is_unknown));
+        let gap = breached.or(differs.then_some(last))?;
+        let next_term = gap.next_term.max(commit_term.max(self.state_tip.term) + 1);
+        Some(Gap { next_term, ..gap })
+    }
+
+    /// Whether our log has the entries on both sides of the gap, written yet or not.
+    fn has_crossed(&self, gap: Gap) -> bool {
+        let (log, Gap { after, next_term }) = (&self.raft.raft_log, gap);
+        (log.match_term(after.index, after.term) && log.match_term(after.index + 1, next_term))
+            || self.raft.store().lineage.gaps().contains(&gap)
+            || self.raft.snap().is_some_and(|it| Summary::from(it).lineage.gaps().contains(&gap))
+    }
+
     /// Whether a peer's state that ends with `entry` can be of the same history as our log.
     pub fn can_follow_from(&self, entry: Tip) -> bool {
-        epoch(entry.term) <= epoch(self.tip().term)
-            && !self.gaps().iter().any(|gap| gap.contains(entry))
+        let (tip, ours) = (self.tip(), self.term_history());
+        if epoch(tip.term) == 0 {
+            return epoch(entry.term) == 0;
+        }
+        match entry.term.cmp(&tip.term) {
+            Ordering::Less if ours.may_have_forgotten(entry.term) => {
+                !ours.gaps().iter().any(|gap| gap.contains(entry))
+            }
+            Ordering::Less => ours.contains(entry),
+            // Our log may be behind, but a leader has told us of every term that it can come to.
+            _ => epoch(entry.term) == epoch(tip.term) && entry.term <= self.raft.term,
+        }
     }
 
     /// Discards all but the term and the vote. We have acknowledged nothing to a leader of the new
@@ -86,7 +129,7 @@ impl Replica {
         rare!("a replica that had diverged started over");
         let gap = self.diverged.expect("only a replica that has diverged starts over");
         warn!(
-            "{} went on from a trusted disk after entry {}. This replica had committed later \
+            "{} went on from a trusted disk after entry {}. This replica had committed other \
              entries, which are lost. It discards its copy, and fetches the new one",
             self.group, gap.after.index
         );
@@ -105,15 +148,16 @@ impl Replica {
     pub(super) fn begin_epoch(&mut self, turn: &Turn) {
         rare!("a replica began a new epoch");
         let next = (epoch(self.raft.term) + 1).max(turn.now.wall.0 / 1000);
-        self.raft.become_follower(first_term(next), INVALID_ID);
+        let offset = turn.node.config.incarnation.0 % FIRST_TERMS;
+        self.raft.become_follower(first_term(next) + offset, INVALID_ID);
     }
 
-    /// Those of our log, committed or not.
-    pub(super) fn gaps(&self) -> Vec<Gap> {
+    /// That of our log, committed or not. It is empty if the log has no gap.
+    pub(super) fn term_history(&self) -> Lineage {
         if epoch(self.tip().term) == 0 {
-            return Vec::new();
+            return Lineage::default();
         }
-        self.raft.store().whole_lineage().gaps()
+        self.raft.store().whole_lineage()
     }
 
     /// Were we to lead from a shorter log, the state would pass over our new entries as applied.

@@ -94,7 +94,7 @@ impl Replica {
             && self.tip() == before;
         if !is_usual {
             if self.contradicts_commit(before) {
-                // The leader's next heartbeat has its gaps.
+                // The leader's next heartbeat has its term history.
                 return;
             }
             rare!("an entry arrived out of the usual course");

@@ -27,6 +27,20 @@ impl Lineage {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Whether the entry is known to be in the log. Every log has the place before its first entry.
+    pub fn contains(&self, entry: Tip) -> bool {
+        entry.index == 0 || self.0.get(&entry.term).is_some_and(|&last| entry.index <= last)
+    }
+
+    /// Whether the log may have entries of this term, though none is known.
+    pub fn may_have_forgotten(&self, term: u64) -> bool {
+        self.0.len() >= TERMS_MAX && !self.0.contains_key(&term)
+    }
+
     /// Where one epoch follows another, oldest first.
     pub fn gaps(&self) -> Vec<Gap> {
         let pairs = std::iter::once(Tip::default()).chain(self.tips()).zip(self.tips());

@@ -35,7 +35,7 @@ pub(crate) struct Log {
     /// The last entry handed out as committed.
     pub(super) applied: u64,
     /// As of `applied`.
-    lineage: Lineage,
+    pub(super) lineage: Lineage,
     /// As of `applied`. `None` is the group's founders.
     pub(super) roster: Option<Roster>,
     /// During replay, the index as of which the roster is known.

@@ -7,10 +7,10 @@ use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
 use super::anchor::Summary;
-use super::epoch::Gap;
 use super::flow::{Accepted, Next};
 use super::handover::Fitness;
 use super::inquiry::Report;
+use super::lineage::Lineage;
 use super::probation::Poll;
 use super::roll_call::Call;
 use crate::Urgency;
@@ -50,8 +50,8 @@ pub(crate) struct RaftMessage {
     summary: Option<Box<Summary>>,
     /// Of the sender.
     pub(super) fitness: Fitness,
-    /// Of the sender's log, if it leads.
-    pub(super) gaps: Vec<Gap>,
+    /// Of the sender's log, if it leads and its log has a [gap](super::Gap).
+    pub(super) term_history: Lineage,
 }
 
 /// The kinds that cross the network. Proposals are not among them: a Decide that was forwarded
@@ -146,7 +146,7 @@ impl From<LogEntry> for Entry {
 }
 
 impl RaftMessage {
-    pub(super) fn new(message: eraftpb::Message, fitness: Fitness, gaps: Vec<Gap>) -> Self {
+    pub(super) fn new(message: eraftpb::Message, fitness: Fitness, term_history: Lineage) -> Self {
         let kind = KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type);
         Self {
             kind: kind.expect("only a leader proposes").0,
@@ -160,7 +160,7 @@ impl RaftMessage {
             entries: message.entries.into_iter().map(LogEntry::from).collect(),
             summary: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
             fitness,
-            gaps,
+            term_history,
             context: message.context,
         }
     }

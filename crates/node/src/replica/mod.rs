@@ -81,7 +81,7 @@ pub(crate) struct Replica {
     state_tip: Tip,
     /// See [`Self::set_state_roster`].
     state_roster: Option<Roster>,
-    /// The gap of a leader's log in which we have committed an entry.
+    /// Where our committed entries part from a leader's log.
     diverged: Option<Gap>,
     /// See [`Self::apply_only_synced`].
     applies_only_synced: bool,
@@ -437,9 +437,9 @@ impl Replica {
                 message.msg_type,
                 MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot
             );
-            let (to, gaps) =
-                (node_id(message.to), if as_leader { self.gaps() } else { Vec::new() });
-            let message = RaftMessage::new(message, self.fitness(turn), gaps);
+            let to = node_id(message.to);
+            let term_history = if as_leader { self.term_history() } else { Default::default() };
+            let message = RaftMessage::new(message, self.fitness(turn), term_history);
             self.send(to, Message::Raft(message.into()), turn);
         }
     }
