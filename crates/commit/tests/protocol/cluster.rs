@@ -94,6 +94,7 @@ impl Cluster {
         self.replica(seat).tail.pop_front();
         let stamp = self.stamp();
         let outputs = apply(&mut self.replica(seat).partition, &command, stamp);
+        self.check_placed(&self.leader(partition).partition, &command);
         for output in outputs {
             self.publish(partition, &output);
             self.act(seat, |leader, cx| leader.observe(output, cx));
@@ -108,6 +109,7 @@ impl Cluster {
         let mut state = old.partition.clone();
         for command in old.tail.iter().take(kept) {
             let outputs = apply(&mut state, command, self.stamp());
+            self.check_placed(&state, command);
             outputs.iter().for_each(|output| self.publish(partition, output));
         }
         self.seats.insert(Seat::Deposed(partition), old);
@@ -118,6 +120,18 @@ impl Cluster {
     pub fn resign(&mut self, partition: PartitionId) {
         self.act(Seat::Deposed(partition), |leader, cx| leader.clone().resign(None, cx));
         self.seats.remove(&Seat::Deposed(partition));
+    }
+
+    /// A participant that has lost its intent answers a Place with no offsets, which another
+    /// participant's offsets would hide. That is harmless only once home has logged its Complete.
+    fn check_placed(&self, participant: &Partition, applied: &Command) {
+        if let Command::Resolve { attempt, position, decision: Decision::Place } = applied {
+            let record = self.leader(attempt.home).partition.record(*attempt);
+            let placed = participant.placed_at(*attempt);
+            let is_placed = placed.is_some_and(|at| position.is_none_or(|named| named == at));
+            let is_awaited = record.is_some_and(|record| record.is_placing());
+            assert!(is_placed || !is_awaited, "{attempt} was placed with no intent");
+        }
     }
 
     fn open_term(&mut self, mut partition: Partition) {
