@@ -63,6 +63,7 @@ pub const RARE_PATHS: &[&str] = &[
     "entries that cannot commit were written again",
     "home aborted a remote coordinator's attempt",
     "home took over a remote coordinator's record",
+    "no peer could tell a rebooted node the time",
     "old entries could not be read back",
     "old entries were paced to a follower",
     "old entries were read back for a follower",

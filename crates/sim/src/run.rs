@@ -113,6 +113,13 @@ fn simulate(seed: u64, listener: &Listener) -> Judgement<Report> {
         }
     }
     consumers.iter_mut().try_for_each(|consumers| consumers.catch_up(&mut world))?;
+    // Cluster time can fall behind by the length of a stop, but only if neither an uptime nor a peer
+    // measured it, and the wall clocks were wrong.
+    if nemesis.inflicted.contains_key(&Fault::ClockJump)
+        && listener.rare_paths().contains("no peer could tell a rebooted node the time")
+    {
+        world.history.slowest_clock = world.history.slowest_clock.max(world.cluster.last_reboot);
+    }
     world.settle()?;
     let commits = world.history.commits() as u64;
     let is_torn = listener.rare_paths().contains("a home had lost the record of a committed batch");

@@ -257,6 +257,7 @@ impl ClusterTime {
 
     /// Judges the length of a stop that no monotonic clock has measured.
     fn confirm(&mut self, floor: Reading, heard: &Readings, now: Instant) -> Option<Clock> {
+        rare!("no peer could tell a rebooted node the time");
         let walls = heard.walls;
         if self.steady.is_none_or(|(_, then)| then.distance(walls) > TOLERANCE) {
             self.steady = Some((now, walls));

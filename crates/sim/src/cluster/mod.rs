@@ -43,6 +43,8 @@ pub struct HostId(pub usize);
 pub struct Cluster {
     /// An operator has trusted a disk that forgot, so the history is no longer judged.
     pub(crate) has_lost_writes: bool,
+    /// When a process last started on a host that had lost power. No stop so far was longer.
+    pub(crate) last_reboot: Time,
     pub network: Network,
     pub(crate) agenda: Agenda<Due>,
     /// What the outside has yet to be shown.
@@ -125,6 +127,7 @@ impl Cluster {
         }
         let mut cluster = Self {
             has_lost_writes: false,
+            last_reboot: Time::ZERO,
             network: Network::default(),
             agenda: Agenda::new(),
             sights: VecDeque::new(),

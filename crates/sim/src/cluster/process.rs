@@ -199,9 +199,8 @@ impl Cluster {
             hot_batches_per_second: self.shape.hot_batches_per_second,
             transfer_bytes_per_second: self.chance.pick(&[100 << 10, 100 << 20]),
         };
-        // While most clocks are wrong, a stop that no uptime has measured does not count as time.
-        if self.shape.clock_jumps && self[host].power_cuts > 0 {
-            self.sights.push_back(Sight::ClockSetBack(self.now()));
+        if self[host].power_cuts > 0 {
+            self.last_reboot = self.now();
         }
         log.needs = vec![0; config.shards + 1];
         debug!("{host} replays {} chunks as {config:?}", chunks.len());
