@@ -124,8 +124,8 @@ fn simulate(seed: u64, listener: &Listener) -> Judgement<Report> {
     let commits = world.history.commits() as u64;
     let is_torn = listener.rare_paths().contains("a home had lost the record of a committed batch");
     require!(!is_torn, "a batch was aborted after its events were placed");
-    // A lone voter has nobody to show it that its disk is old, so no operator would be asked.
-    if world.cluster.map().control.replicas.len() > 1 && chance.percent(MISPLACED_TRUST_PERCENT) {
+    // A lone node has nobody to show it that its disk is old, so no operator would be asked.
+    if world.cluster.map().nodes().count() > 1 && chance.percent(MISPLACED_TRUST_PERCENT) {
         *nemesis.inflicted.entry(Fault::MisplacedTrust).or_default() += 1;
         misplaced_trust::play(&mut world, &mut traffic, &mut chance)?;
     }

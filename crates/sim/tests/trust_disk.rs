@@ -107,38 +107,72 @@ fn copies_that_are_trusted_twice_with_the_clocks_behind_come_to_agree() -> Judge
     Ok(())
 }
 
-/// The partition has moved off two nodes, whose old disks are then trusted behind a network cut.
+/// The partition and the control group have moved off A and B, whose old disks are then trusted
+/// behind a network cut. C is an old replica and a new one, so it may be on either side.
 #[test]
 fn old_and_new_replicas_that_both_form_majorities_come_to_agree() -> Judgement {
-    for (nodes, stays_with_the_old) in [(5, false), (5, true), (6, false), (6, true)] {
-        let mut world = world_of(Shape { churns: true, ..Shape::plain(nodes, 1) })?;
-        let old = world.cluster.map().partitions[0].replicas.clone();
-        let hosts: Vec<_> = old.iter().map(|&node| world.cluster.host_of(node)).collect();
-        let copies = [hosts[0], hosts[1]].map(|host| (host, world.cluster.copy_disk(host)));
-        for &node in &old[..2] {
+    let sides: [(&[HostId], &[HostId]); 3] =
+        [(&[A, B], &[A, B]), (&[A, B], &[A, B, C]), (&[A, B, C], &[A, B, C])];
+    for (seed, (trusted, side)) in (0..12).zip(sides.into_iter().cycle()) {
+        let mut world = world_of(Shape { churns: true, ..Shape::plain(6, 1) }, seed)?;
+        let copies = Vec::from_iter(trusted.iter().map(|&it| (it, world.cluster.copy_disk(it))));
+        let leavers = [A, B].map(|host| world.cluster[host].node().expect("it is a founder"));
+        for node in leavers {
             world.amend(Amendment::SetStanding { node, standing: Standing::Draining }, PATIENCE)?;
         }
         let has_moved = |world: &mut World| {
-            old[..2].iter().all(|&node| !world.cluster.map().partitions[0].is_held_by(node))
+            leavers.iter().all(|node| !world.cluster.map().holders().contains(node))
         };
         assert!(world.run_until(6 * PATIENCE, has_moved)?);
         write(&mut world, "moved", 5)?;
 
-        let side = &hosts[..2 + usize::from(stays_with_the_old)];
-        let others: Vec<_> = world.cluster.hosts().filter(|it| !side.contains(it)).collect();
-        others.iter().for_each(|&host| world.cluster.pause(host));
+        for other in world.cluster.hosts().filter(|it| !side.contains(it)) {
+            side.iter().for_each(|&host| world.cluster.network.cut(host, other));
+        }
         copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
-        if stays_with_the_old {
-            world.cluster.pause(hosts[2]);
-        }
-        trust(&mut world, [hosts[0], hosts[1]])?;
+        // C would tell A and B of the move.
+        world.cluster.pause(C);
+        trusted.iter().for_each(|&host| world.cluster.start(host));
+        world.run_for(3 * A_MOMENT)?;
+        trusted.iter().for_each(|&host| world.cluster.trust_disk(host));
         world.run_for(10 * A_MOMENT)?;
-        assert!(side.contains(&world.cluster.leaders(GROUP)[0]), "the old replicas have no leader");
-        if stays_with_the_old {
-            world.cluster.resume(hosts[2]);
-            world.run_for(10 * A_MOMENT)?;
+        let leaders = world.cluster.leaders(GROUP);
+        assert!(side.contains(&leaders[0]) && leaders.len() > 1, "{seed}: {leaders:?} lead");
+        world.cluster.resume(C);
+        // Where the old side has a control leader, this decides whose map wins.
+        if seed % 2 == 0 {
+            let leader = world.cluster.leaders(GroupId::Control)[0];
+            world.cluster.amend(leader, seed, Amendment::CreateTable { name: "cut".into() });
         }
+        world.run_for(10 * A_MOMENT)?;
         world.converge()?;
+    }
+    Ok(())
+}
+
+/// A lone voter has no peer to show it that its disk is old, and so needs no operator's word.
+#[test]
+fn a_lone_control_voter_on_an_old_disk_gives_out_no_version_twice() -> Judgement {
+    for hears_b in [false, true] {
+        let mut world = world_of(Shape { founders: 1, ..Shape::plain(2, 1) }, 0)?;
+        assert_eq!(world.cluster.map().control.holders().count(), 1);
+        let copy = world.cluster.copy_disk(A);
+        (0..3).try_for_each(|table| create(&mut world, &format!("earlier-{table}")))?;
+        world.run_for(A_MOMENT)?;
+        let earlier = world.cluster.map().clone();
+        world.cluster.put_back(A, &copy);
+        if !hears_b {
+            world.cluster.network.cut(A, B);
+        }
+        world.cluster.start(A);
+        world.run_for(10 * A_MOMENT)?;
+        world.cluster.amend(A, 1, Amendment::CreateTable { name: "later".into() });
+        world.run_for(A_MOMENT)?;
+        world.converge()?;
+
+        let tables = &world.cluster.map().catalog.tables;
+        assert!(earlier.catalog.tables.values().all(|id| *id != tables["later"]));
+        assert_eq!(tables.contains_key("earlier-2"), hears_b);
     }
     Ok(())
 }
@@ -301,11 +335,11 @@ fn a_map_that_outlives_its_log_is_kept() -> Judgement {
 }
 
 fn world(nodes: u32, log_bytes: u64) -> Judgement<World> {
-    world_of(Shape { log_bytes, segment_bytes: 4096, ..Shape::plain(nodes, 1) })
+    world_of(Shape { log_bytes, segment_bytes: 4096, ..Shape::plain(nodes, 1) }, 0)
 }
 
-fn world_of(shape: Shape) -> Judgement<World> {
-    let mut world = World::new(shape, 0)?;
+fn world_of(shape: Shape, seed: u64) -> Judgement<World> {
+    let mut world = World::new(shape, seed)?;
     write(&mut world, "first", 3)?;
     world.run_for(3 * A_MOMENT)?;
     world.accept_loss();

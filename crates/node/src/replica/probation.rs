@@ -166,7 +166,11 @@ impl Replica {
             && !(probation.is_newcomer && has_moved)
             && self.tip() >= least_floor;
         let has_reached_floor = probation.floor.is_some_and(|floor| self.tip() >= floor);
-        if is_trusted && !has_reached_floor && turn.node.config.disk != DiskState::New {
+        let is_unchecked = match has_reached_floor {
+            true => !probation.is_newcomer && self.is_lone_control_voter(turn),
+            false => is_trusted,
+        };
+        if is_unchecked && turn.node.config.disk != DiskState::New {
             self.begin_epoch(turn);
         }
         if is_trusted || has_reached_floor {
@@ -174,6 +178,14 @@ impl Replica {
         } else {
             self.probation = Some(probation);
         }
+    }
+
+    /// Nobody can show it that its disk is old, yet other nodes may hold maps that it has forgotten.
+    fn is_lone_control_voter(&self, turn: &Turn) -> bool {
+        let map = &turn.node.map;
+        self.group == GroupId::Control
+            && self.roster().electors().eq([turn.id()])
+            && map.nodes().any(|(node, _)| node != turn.id())
     }
 
     fn has_evidence(&self, probation: &Probation, turn: &Turn) -> bool {

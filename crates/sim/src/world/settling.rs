@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kore_control::{Amendment, GroupId, Placement, Standing};
 use kore_model::{
-    Append, Batch, Doubt, Event, Invalid, Key, NodeId, Offset, PartitionId, Refusal, Request,
+    Append, Batch, Doubt, Event, Invalid, Key, Name, NodeId, Offset, PartitionId, Refusal, Request,
     RequestId, Response, StreamId, StreamPartition,
 };
 use kore_node::ReplicaStatus;
@@ -73,13 +73,20 @@ impl World {
                 require!(end == Response::Offset(stored), "{carrier} stores {stored} of {end:?}");
             }
         }
-        let map = self.cluster.map().clone();
-        let change = Amendment::CreateTable { name: format!("after-{}", map.version).into() };
+        // The newest map that there has been may have been lost with the only disk that had it.
+        let running = self.cluster.hosts().filter_map(|host| self.cluster[host].process());
+        let map = running.map(|it| it.map.clone()).max_by_key(|map| map.version);
+        let map = map.expect("the cluster has recovered");
+        let name = Name::from(format!("after-{}", map.version));
+        let change = Amendment::CreateTable { name: name.clone() };
         self.poll("a new table reaches every node", |world| {
             world.amend(change.clone(), PATIENCE)?;
             let cluster = &world.cluster;
             let mut maps = cluster.hosts().filter_map(|host| cluster[host].process());
-            let has_it = |it: &Process| it.map.catalog.tables.len() > map.catalog.tables.len();
+            let has_it = |it: &Process| {
+                let tables = &it.map.catalog.tables;
+                tables.contains_key(&name) && tables.len() > map.catalog.tables.len()
+            };
             require!(maps.all(has_it), "some node lacks it");
             Ok(())
         })
