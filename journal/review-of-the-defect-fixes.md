@@ -20,20 +20,20 @@ Each has a test that failed before its fix.
    rest on both. It takes a move just after a start, and was found by reading. Such a shard now sends the
    partition back.
 5. **After `trust-disk`, a follower could miss that it had diverged,** if its last commit was of an earlier
-   term than the trusted log's end. This was found by reading, and only part of it is fixed: see the
-   limits in [trust-disk.md](trust-disk.md).
+   term than the trusted log's end. This was found by reading, and the rest of it was fixed later: see
+   [trust-disk.md](trust-disk.md).
 
 ## Changed tests
 
 | Change | Verdict |
 |---|---|
-| A participant no longer asserts that an aborted intent was not placed, and acknowledges a Place whose intent is gone. | **Weaker** for the stories and the model, which relied on the assertion and the stall. Their harness now asserts both. A node logs the first as an error. |
+| A participant no longer asserts that an aborted intent was not placed, and acknowledges a Place whose intent is gone. | **Weaker** for the stories and the model, which relied on the assertion and the stall. Their harness now asserts both. A second look found that one participant's offsets could hide another's empty answer, so it also asserts that an awaited Place finds its intent. A node logs the first as an error. |
 | `a_remote_decide_in_the_log_is_not_aborted` waited 3.2 s for its key, and not 1.2 s. | **Weaker**, since only the record waits for the longer takeover. The key is read at 1.2 s again. |
 | Two other stories wait longer for their records to go. | Sound. Neither reads its keys any later. |
 | The fault suite reads the streams' ends anew at each look. | Sound. An unknown batch may commit at any time, and positions must still equal the ends. |
 | `converge` compares a replica that held the partition at rest. | Sound. A newcomer has nothing yet, and all replicas were compared byte for byte just before. |
-| The oracle is off after a misplaced `trust-disk`, and one-voter control groups skip that phase. | Sound. The phase is new, and follows the whole judgement of the history. What it skips is a stated limit. |
-| In runs whose clocks jump, any reboot excuses late expiry. | Wider than needed, as a lone reboot loses no time. Left so: it excuses nothing early and nothing twice, and five runs in six have no jumps. The scripts in `clocks.rs` allow a second. |
+| The oracle is off after a misplaced `trust-disk`, and one-voter control groups skip that phase. | Sound. The phase is new, and follows the whole judgement of the history. One-voter control groups now take part. |
+| In runs whose clocks jump, any reboot excuses late expiry. | Wider than needed, as a lone reboot loses no time. It now takes a jump, and a rebooted node that no peer could tell the time: 127 seeds of the first 2,000, where it was 373. The scripts in `clocks.rs` allow a second. |
 | The damage mixes of the simulator and of `damaged-disk-trap` include bad sectors. | Sound. Each older kind is drawn about a quarter less often. |
 | The checker's clean story drops expired rows before its final reads. | Sound. It had shown rows long after their TTL, which is now a violation. |
 | A late retry of a Kafka producer's last batch succeeds, and an unknown producer is told to retry. | Sound. The old answers were defects. Other records under the same numbers are refused, and the events are still counted. |

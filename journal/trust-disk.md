@@ -1,9 +1,10 @@
 # Trusting a disk that did forget
 
 **Decision.** A replica that leaves probation on an operator's word moves its group to a new *epoch*:
-the high bits of the term become the time in seconds. A leader sends, with each append, heartbeat and
-snapshot, the *gaps* where its log passes from one epoch to the next. A follower that has committed an
-entry in a gap discards its replica and catches up from nothing (`node/src/replica/epoch.rs`).
+the high bits of the term become the time in seconds, and the low bits random. From then on a leader sends
+its term history with each append, heartbeat and snapshot. That shows the *gaps* where its log passes
+from one epoch to the next. A follower whose last commit is not in that history discards its replica and
+catches up from nothing (`node/src/replica/epoch.rs`).
 
 ## The problem
 
@@ -30,7 +31,7 @@ These were weighed by argument, and only the last was built.
 3. **Truncate the returning replica's log,** as Kafka does after an unclean election. Kafka's log is
    its whole state. Ours has been applied to a table and a checkpoint, which cannot be wound back.
 4. **Epochs and gaps.** Chosen. Within an epoch Raft holds, so a gap is the only place where a
-   leader can lack a committed entry. The check needs no extra round trip, and the list of gaps is
+   leader can lack a committed entry. The check needs no extra round trip, and the history is
    one byte in a group that was never trusted.
 
 ## What else had to follow
@@ -62,10 +63,28 @@ These were weighed by argument, and only the last was built.
 - A replica that has diverged fetches the whole partition again, history included.
 - In a group that was once trusted, a replica that has lost its checkpoint drops its events too when
   it restores, since it cannot tell which epoch they are of. Terms take eight bytes there.
-- An epoch is unique only as far as the clock is: the same old copy, trusted twice with a clock that
-  is behind an earlier epoch, uses one twice.
-- The trusted disk may end with entries that never committed, in whose place entries of an *earlier* term
-  later did (figure 8 of the Raft paper). A follower whose last commit is one of those, at an index below
-  the trusted log's end, does not see that it has diverged. At that index or above it does.
-- If the lost entries moved the partition, old and new replicas can each form a majority.
-- A control group of one voter, on an old disk that shows no damage, gives out versions again.
+- Its leader's heartbeats carry up to 64 terms, at about 12 bytes each. Entries on the fast path carry none.
+- A follower discards a sound copy if the leader has forgotten the term of its last commit, or never knew
+  it because its own log skipped to a checkpoint.
+- If an epoch begins twice, both logs are told apart unless their random terms meet: a few chances in
+  500,000. But either may win the next election, and event stores are marked only with the epoch, so a
+  hole can be filled from the other log's events.
+- If old and new replicas both form majorities, one side's writes are lost when they meet.
+- Nothing compares logs in a group that was never trusted, or compares the bytes of entries.
+
+## The cases that were left open at first
+
+At first a leader sent only its gaps. Each case has a script in `sim/tests/trust_disk.rs`.
+
+| Case | With gaps alone | Now |
+|---|---|---|
+| A follower's last commit lies below the end of the trusted log, in another term (figure 8 of the Raft paper). | It kept its entries, and never caught up. | The leader sends its whole term history, and the follower must find its last commit there. |
+| One copy is trusted twice, with the clock behind. | Two logs had the same terms, and differed. | An epoch begins at a random term. |
+| The lost entries moved the partition, and both sets form majorities. | We expected lasting divergence, and were wrong. The newest map makes one side discard its replicas. | The same. |
+| A lone control voter starts on an old disk. | It gave out versions again, so other nodes ignored its maps. | It begins an epoch at every start, if the cluster has other nodes. |
+
+We weighed a running hash of applied entries, and did not build it. Once no term is used twice, a term
+and an index name a whole prefix, as they do in Raft. Comparing them costs nothing for each entry, and
+happens *before* the follower acknowledges or installs a snapshot. A hash can be compared only at an index
+that both have applied, which a follower that is stuck or skips never reaches. What a hash would add is
+divergence from other causes, such as a majority of old disks that nobody noticed.
