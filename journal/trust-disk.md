@@ -70,7 +70,8 @@ These were weighed by argument, and only the last was built.
   500,000. But either may win the next election, and event stores are marked only with the epoch, so a
   hole can be filled from the other log's events.
 - If old and new replicas both form majorities, one side's writes are lost when they meet.
-- Nothing compares logs in a group that was never trusted, or compares the bytes of entries.
+- Nothing compares logs in a group that was never trusted, or compares the bytes of entries. If *all* the
+  old replicas of a partition that has moved come back on old disks, they need no trust and begin no epoch.
 
 ## The cases that were left open at first
 

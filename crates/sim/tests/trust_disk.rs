@@ -130,15 +130,18 @@ fn old_and_new_replicas_that_both_form_majorities_come_to_agree() -> Judgement {
             side.iter().for_each(|&host| world.cluster.network.cut(host, other));
         }
         copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
-        // C would tell A and B of the move.
+        // C would tell A and B of the move, or end their probation with no need of trust.
         world.cluster.pause(C);
-        trusted.iter().for_each(|&host| world.cluster.start(host));
-        world.run_for(3 * A_MOMENT)?;
-        trusted.iter().for_each(|&host| world.cluster.trust_disk(host));
+        trust(&mut world, [A, B])?;
         world.run_for(10 * A_MOMENT)?;
         let leaders = world.cluster.leaders(GROUP);
         assert!(side.contains(&leaders[0]) && leaders.len() > 1, "{seed}: {leaders:?} lead");
         world.cluster.resume(C);
+        if trusted.contains(&C) {
+            world.cluster.start(C);
+            world.cluster.trust_disk(C);
+            world.run_for(10 * A_MOMENT)?;
+        }
         // Where the old side has a control leader, this decides whose map wins.
         if seed % 2 == 0 {
             let leader = world.cluster.leaders(GroupId::Control)[0];
