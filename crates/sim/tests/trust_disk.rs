@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use kore_control::{Amendment, GroupId, Standing};
 use kore_model::{Batch, Event, Key, PartitionId, Request, RequestId, Response, Row};
+
 use kore_sim::{DiskCopy, FOR_EVER, HostId, Judgement, PATIENCE, STREAM, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
@@ -81,22 +82,20 @@ fn copies_that_are_trusted_twice_with_the_clocks_behind_come_to_agree() -> Judge
     for (first, second) in [(5, 20), (20, 5), (5, 5), (MANY, 2 * MANY)] {
         let mut world = world(3, SMALL_LOG)?;
         [A, B, C].into_iter().for_each(|host| world.cluster.cut_power(host));
-        [A, C].into_iter().for_each(|host| world.cluster.start(host));
-        world.run_for(3 * A_MOMENT)?;
-        for error_ms in [3_600_000, 0] {
-            world.cluster[A].clock_error_ms = error_ms;
-            world.cluster[C].clock_error_ms = error_ms;
-            [A, C].into_iter().for_each(|host| world.cluster.trust_disk(host));
-            world.run_for(A_MOMENT)?;
-        }
+        trust(&mut world, [A, C])?;
+        [A, C].into_iter().for_each(|host| world.cluster.set_clock(host, 3_600_000));
+        world.expect("A has left probation", |it| has_left_probation(it, A))?;
+        [A, C].into_iter().for_each(|host| world.cluster.set_clock(host, 0));
         world.converge()?;
 
         let copies = [A, C].map(|host| (host, world.cluster.copy_disk(host)));
+        let next_epoch = epoch(&mut world, A) + 1;
         for (value, times) in [("once", first), ("twice", second)] {
             world.cluster.cut_power(B);
             copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
             trust(&mut world, [A, C])?;
             write(&mut world, value, times)?;
+            assert_eq!(epoch(&mut world, A), next_epoch, "the clock is not behind");
             world.converge()?;
         }
         for host in [A, B, C] {
@@ -132,10 +131,12 @@ fn old_and_new_replicas_that_both_form_majorities_come_to_agree() -> Judgement {
         copies.iter().for_each(|(host, copy)| world.cluster.put_back(*host, copy));
         // C would tell A and B of the move, or end their probation with no need of trust.
         world.cluster.pause(C);
+        world.run_for(A_MOMENT)?;
         trust(&mut world, [A, B])?;
-        world.run_for(10 * A_MOMENT)?;
-        let leaders = world.cluster.leaders(GROUP);
-        assert!(side.contains(&leaders[0]) && leaders.len() > 1, "{seed}: {leaders:?} lead");
+        world.expect("each side has a leader", |world| {
+            let leaders = world.cluster.leaders(GROUP);
+            leaders.len() > 1 && [A, B].contains(&leaders[0])
+        })?;
         world.cluster.resume(C);
         if trusted.contains(&C) {
             world.cluster.start(C);
@@ -168,7 +169,8 @@ fn a_lone_control_voter_on_an_old_disk_gives_out_no_version_twice() -> Judgement
             world.cluster.network.cut(A, B);
         }
         world.cluster.start(A);
-        world.run_for(10 * A_MOMENT)?;
+        world.expect("A leads", |it| it.cluster.leaders(GroupId::Control) == [A])?;
+        world.run_for(A_MOMENT)?;
         world.cluster.amend(A, 1, Amendment::CreateTable { name: "later".into() });
         world.run_for(A_MOMENT)?;
         world.converge()?;
@@ -370,6 +372,10 @@ fn trust(world: &mut World, hosts: [HostId; 2]) -> Judgement {
     Ok(())
 }
 
+fn has_left_probation(world: &mut World, host: HostId) -> bool {
+    world.cluster.status(host).iter().all(|replica| !replica.on_probation)
+}
+
 fn key() -> Key {
     Key::new(TABLE, "order/7")
 }
@@ -402,4 +408,9 @@ fn create(world: &mut World, name: &str) -> Judgement {
 fn term(world: &mut World, host: HostId) -> u64 {
     let mut replicas = world.cluster.status(host).into_iter();
     replicas.find(|replica| replica.group == GROUP).expect("every node has one").term
+}
+
+/// The high bits of the term.
+fn epoch(world: &mut World, host: HostId) -> u64 {
+    term(world, host) >> 20
 }
