@@ -1,7 +1,8 @@
 //! Lets a producer go on where it was, after a partition has forgotten it.
 //!
-//! An old producer with no row sends a record batch that does not start at 0. Either its row has
-//! expired, or it is new to the partition and an earlier record batch is still on its way.
+//! A producer with no row sends a record batch that does not start at 0. Its row may have expired,
+//! or its topic may have been deleted and made again. Or it is new to the partition, and an earlier
+//! record batch is still on its way.
 //!
 //! - It is never told `UNKNOWN_PRODUCER_ID`. A client then numbers anew all that it has in flight,
 //!   and whatever of that had committed without an answer is appended twice.

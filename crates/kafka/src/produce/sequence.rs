@@ -15,7 +15,7 @@ use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::ResponseError as Code;
 use kore_model::{
     Batch, Catalog, Event, Expect, Invalid, Key, Offset, PRODUCERS, Refusal, Rejection, Request,
-    RequestId, Response, Timestamp,
+    RequestId, Response, StreamId,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -71,7 +71,7 @@ pub enum Baton {
 enum Turn {
     Due,
     Past,
-    /// The producer has no row, and is old enough to have had one.
+    /// The producer has no row, and may have had one.
     Forgotten,
 }
 
@@ -134,16 +134,17 @@ impl Stamp {
 
     /// A producer that is told of a gap, or that it is unknown, may number anew all that it has in
     /// flight, though some of that has committed. So one that is only early is told to try again.
-    fn turn(&self, progress: Option<Progress>, baton: Baton, now: Timestamp) -> Result<Turn, Code> {
+    fn turn(
+        &self,
+        progress: Option<Progress>,
+        baton: Baton,
+        may_have_had_row: bool,
+    ) -> Result<Turn, Code> {
         let Some(Progress { next, .. }) = progress.filter(|it| it.epoch == self.epoch) else {
             return match progress {
                 Some(other) if other.epoch > self.epoch => Err(Code::InvalidProducerEpoch),
                 _ if self.first == 0 => Ok(Turn::Due),
-                None if identity::age(self.producer, now) > YOUTH
-                    && !self.follows_failure(baton) =>
-                {
-                    Ok(Turn::Forgotten)
-                }
+                None if may_have_had_row && !self.follows_failure(baton) => Ok(Turn::Forgotten),
                 _ => Err(EARLY),
             };
         };
@@ -198,7 +199,10 @@ impl<H: Host> Broker<H> {
             Some(state) => Some(state),
             None => self.get(key.clone(), timeout).await?.and_then(ProducerState::decode),
         };
-        let turn = stamp.turn(state.map(|it| it.progress), baton, self.host.now())?;
+        let may_have_had_row = state.is_none()
+            && (identity::age(stamp.producer, self.host.now()) > YOUTH
+                || may_be_recreated(place.stream, &map.catalog));
+        let turn = stamp.turn(state.map(|it| it.progress), baton, may_have_had_row)?;
         if turn == Turn::Forgotten {
             state = Some(Box::pin(self.resume(&key, stamp, timeout)).await?);
         }
@@ -253,6 +257,14 @@ impl<H: Host> Broker<H> {
     }
 }
 
+/// A producer keeps its sequence numbers when its topic is deleted and made again, but its rows are
+/// of the old stream. The catalog keeps no dropped names, only the gaps in the numbers that they leave.
+fn may_be_recreated(stream: StreamId, catalog: &Catalog) -> bool {
+    let tables = catalog.tables.values().map(|table| table.0);
+    let numbers = tables.chain(catalog.streams.values().map(|it| it.id.0));
+    numbers.filter(|&number| number <= stream.0).count() < stream.0 as usize
+}
+
 fn not_a_retry() -> Failure {
     let why = "these records were not appended, and their sequence numbers have been passed";
     Failure::new(Code::OutOfOrderSequenceNumber, why)
@@ -290,11 +302,7 @@ mod tests {
 
     fn turn(epoch: i16, first: u32, reached: u32) -> Result<Turn, Code> {
         let progress = Progress { epoch: 1, next: reached };
-        Stamp { producer: 7, epoch, first, count: 10 }.turn(
-            Some(progress),
-            Baton::Fresh,
-            Timestamp(0),
-        )
+        Stamp { producer: 7, epoch, first, count: 10 }.turn(Some(progress), Baton::Fresh, false)
     }
 
     #[test]
@@ -314,12 +322,12 @@ mod tests {
 
     #[test]
     fn an_old_producer_may_have_been_forgotten_unless_it_has_an_earlier_one_to_send_again() {
-        let (producer, now) = (7, Timestamp(0) + PRODUCER_LIFETIME);
+        let producer = 7;
         let nth = |n: u32| Stamp { producer, epoch: 1, first: 10 * n, count: 10 };
-        let after = |failed| nth(2).turn(None, Baton::dropped(nth(failed)), now);
+        let after = |failed| nth(2).turn(None, Baton::dropped(nth(failed)), true);
         assert_eq!([0, 1].map(after), [const { Err(EARLY) }; 2]);
         assert_eq!([2, 3].map(after), [const { Ok(Turn::Forgotten) }; 2]);
-        assert_eq!(nth(2).turn(None, Baton::Fresh, now), Ok(Turn::Forgotten));
+        assert_eq!(nth(2).turn(None, Baton::Fresh, true), Ok(Turn::Forgotten));
     }
 
     #[test]

@@ -195,3 +195,27 @@ async fn a_negative_offset_is_kept_for_kafka_and_is_no_position_to_a_native_cons
     kore.run(&format!("group consume ledger-7 {STREAM} --limit 1")).text();
     assert_eq!(member.call(fetch).await.topics[0].partitions[0].committed_offset, 1);
 }
+
+/// An empty list would tell a tool that the groups are gone.
+#[tokio::test]
+async fn a_coordinator_that_cannot_load_its_groups_says_so_instead_of_listing_none() {
+    let mut kore = Kore::start(1).await;
+    kore.nodes.kill(0);
+    // Loading a partition's groups takes a write, and is given up after two seconds.
+    kore.nodes.options_mut().fsync_delay = Some(std::time::Duration::from_millis(2100));
+    kore.nodes.restart(0).unwrap();
+    kore.nodes.wait_ready().unwrap();
+    let (list, mut wire) = (ListGroupsRequest::default(), Wire::to(&kore, 0).await);
+    let loading = Err(Code::CoordinatorLoadInProgress);
+    until("it says that it is loading", async || {
+        result(wire.call(4, &list).await.error_code) == loading
+    })
+    .await;
+
+    kore.nodes.kill(0);
+    kore.nodes.options_mut().fsync_delay = None;
+    kore.nodes.restart(0).unwrap();
+    kore.settle().await;
+    let mut wire = Wire::to(&kore, 0).await;
+    until("it has loaded them", async || wire.call(4, &list).await.error_code == 0).await;
+}

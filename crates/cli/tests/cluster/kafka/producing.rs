@@ -6,10 +6,10 @@ use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::{FindCoordinatorRequest, InitProducerIdRequest, ProduceRequest};
 use kore_local::Options;
-use kore_model::{Event, Header, Offset, Timestamp, limits};
+use kore_model::{Event, Header, Offset, Retention, Timestamp, limits};
 
 use super::wire::*;
-use crate::support::{Kore, until};
+use crate::support::{Kore, STREAM, until};
 
 /// Its ID says that it began in 2001.
 const PRODUCER: i64 = 1_000_000_000 << 32;
@@ -206,6 +206,24 @@ async fn a_forgotten_producer_goes_on_from_the_first_record_batch_that_it_has_in
         assert_eq!(wire.produce(0, ten(first)).await, Err(Code::OutOfOrderSequenceNumber));
     }
     assert_eq!(kore.values(0).await, numbers(70)[50..]);
+}
+
+#[tokio::test]
+async fn a_producer_goes_on_after_its_topic_is_deleted_and_made_again() {
+    let kore = Kore::start(1).await;
+    let mut wire = Wire::to(&kore, 0).await;
+    let init = InitProducerIdRequest::default().with_transactional_id(None);
+    let producer = wire.call(4, &init).await.producer_id.0;
+    let ten = |first| stamped(producer, 0, first, &events(first..first + 10));
+    assert_eq!(insist(&mut wire, ten(0)).await, Ok(0));
+
+    kore.client.drop_stream(STREAM).await.unwrap();
+    kore.client.create_stream(STREAM, None, Retention::default()).await.unwrap();
+    assert_eq!(wire.produce(0, ten(20)).await, Err(Code::NotEnoughReplicas));
+    for first in [10, 20, 20] {
+        assert_eq!(insist(&mut wire, ten(first)).await, Ok(i64::from(first) - 10));
+    }
+    assert_eq!(kore.values(0).await, numbers(30)[10..]);
 }
 
 #[tokio::test]
