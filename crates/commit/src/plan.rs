@@ -124,6 +124,23 @@ impl Plan {
         }
     }
 
+    /// A plan that changes nothing, and only asks for the verdict of this one's minted ID.
+    pub fn lookup(&self) -> Self {
+        let Some(id @ IdShare { lifetime: IdLifetime::Minted { created }, .. }) = self.id else {
+            panic!("only a minted ID is looked up");
+        };
+        let id = Some(IdShare { lifetime: IdLifetime::Lookup { created }, ..id });
+        let mut shares = Vec::new();
+        let mut bare = |portion: &Portion| {
+            let head = Head { id: id.filter(|_| portion.has_id), read_limit: None };
+            Portion::encode(portion.partition, head, [], &mut shares)
+        };
+        let own = bare(&self.own);
+        let away = self.away.iter().filter(|portion| portion.has_id).map(bare).collect();
+        let (read_bytes_max, bytes) = (Head::default().read_bytes_max(), shares.len());
+        Self { shares: shares.into(), own, away, id, has_reads: false, read_bytes_max, bytes }
+    }
+
     /// A group coordinator's own batch, on the [`GroupTable`]s of one partition. It is never sent
     /// twice, so it needs no ID. Groups have limits of their own, and go on when room is short.
     pub fn of_groups(home: PartitionId, batch: &Batch) -> Self {

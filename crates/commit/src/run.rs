@@ -250,7 +250,7 @@ impl<C> Run<C> {
         }
         self.is_in_doubt = true;
         match self.plan.id.map(|id| id.lifetime) {
-            Some(IdLifetime::Minted { .. }) => Next::Retry,
+            Some(IdLifetime::Minted { .. } | IdLifetime::Lookup { .. }) => Next::Retry,
             // A chosen ID may have been kept for less time than this took.
             Some(IdLifetime::Chosen { .. }) | None => Next::Answer(INTERRUPTED),
         }
@@ -392,6 +392,7 @@ pub(crate) fn answer_to(repeat: Repeat) -> Response {
     match repeat {
         Repeat::Answered(verdict) => Response::Verdict(verdict),
         Repeat::Reused => Response::Refused(Invalid::IdReused.into()),
+        Repeat::FromFuture => Response::Refused(Invalid::IdFromFuture.into()),
         Repeat::TooOld => Response::Unknown(Doubt::TooOld),
     }
 }

@@ -13,7 +13,7 @@ use crate::part::{ChangeRef, ExpectRef};
 use crate::results::Yield;
 use crate::share::ShareRef;
 use crate::table::RowRef;
-use crate::{Attempt, KeyRef, Part, Partition, Repeat, Results, rare};
+use crate::{Attempt, IdLifetime, KeyRef, Part, Partition, Repeat, Results, rare};
 
 #[derive(Debug, From)]
 pub(crate) enum Obstacle {
@@ -32,6 +32,10 @@ impl Partition {
     ) -> Result<Results, Obstacle> {
         if let Some(repeat) = share.id.and_then(|id| self.repeat(&id)) {
             return Err(repeat.into());
+        }
+        // Only here, under the ID's lock, is it known that no earlier copy is about to commit.
+        if share.id.is_some_and(|id| matches!(id.lifetime, IdLifetime::Lookup { .. })) {
+            return Err(Repeat::FromFuture.into());
         }
         if !self.dropped.is_empty()
             && share.parts().any(|(_, part)| self.dropped.contains(&part.collection()))

@@ -68,7 +68,11 @@ impl Partition {
                 Ok(Results::receipt(&[&own, &placed, &away]))
             }
             Err(Obstacle::Rejection(rejection)) => Err(rejection),
-            Err(Obstacle::Repeat(_) | Obstacle::Conflict) => {
+            Err(Obstacle::Repeat(repeat)) => {
+                self.release(attempt);
+                return Ruling::Repeat(repeat);
+            }
+            Err(Obstacle::Conflict) => {
                 self.release(attempt);
                 return Ruling::Conflict;
             }

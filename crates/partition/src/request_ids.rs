@@ -31,6 +31,8 @@ pub enum Repeat {
     Reused,
     /// It may have been run, and forgotten.
     TooOld,
+    /// It was only to be looked up, and has no verdict.
+    FromFuture,
 }
 
 #[derive(Clone, Debug)]
@@ -125,7 +127,9 @@ impl RequestIds {
                 Some(Repeat::Answered(verdict))
             }
             (Some(_), _) => Some(Repeat::Reused),
-            (None, IdLifetime::Minted { created }) if created + self.window < now => {
+            (None, IdLifetime::Minted { created } | IdLifetime::Lookup { created })
+                if created + self.window < now =>
+            {
                 Some(Repeat::TooOld)
             }
             (None, _) => None,
@@ -135,7 +139,7 @@ impl RequestIds {
     pub fn remember(&mut self, id: &IdShare, verdict: &Verdict, stamp: Stamp) {
         assert!(self.answer(id).is_none(), "a request ID gets one verdict");
         let (due, until, is_chosen) = match id.lifetime {
-            IdLifetime::Minted { created } => {
+            IdLifetime::Minted { created } | IdLifetime::Lookup { created } => {
                 (Due::after(created + self.window), stamp.latest + self.window, false)
             }
             IdLifetime::Chosen { keep } => (Due::after(stamp.latest + keep), stamp.latest, true),
@@ -208,7 +212,9 @@ impl RequestIds {
 
     fn answer(&self, id: &IdShare) -> Option<&Answer> {
         let due = match id.lifetime {
-            IdLifetime::Minted { created } => Due::after(created + self.window),
+            IdLifetime::Minted { created } | IdLifetime::Lookup { created } => {
+                Due::after(created + self.window)
+            }
             IdLifetime::Chosen { .. } => *self.chosen.get(&id.digest)?,
         };
         let Cohort { answers, index, .. } = self.cohorts.get(&due)?;

@@ -44,8 +44,16 @@ pub struct IdShare {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum IdLifetime {
-    Minted { created: Timestamp },
-    Chosen { keep: Duration },
+    Minted {
+        created: Timestamp,
+    },
+    Chosen {
+        keep: Duration,
+    },
+    /// A minted ID from the future. It gets the verdict that it has, and is never run.
+    Lookup {
+        created: Timestamp,
+    },
 }
 
 /// A share that has been opened, borrowed from wherever it is.

@@ -248,3 +248,28 @@ fn has(world: &mut World, name: &'static str) -> Judgement<bool> {
         other => panic!("{other:?}"),
     }
 }
+
+#[test]
+fn such_an_id_keeps_its_verdict_away_from_home_too_and_a_new_one_is_refused() -> Judgement {
+    let mut world = with_a_key()?;
+    set_clocks(&mut world, 3, HOUR_MS);
+    world.run_for(SECOND)?;
+    let created = wall_clock(world.now() + HOUR);
+    let [sent, unsent] = [0, 1].map(|random| {
+        let id = RequestId::Minted(MintedId::new(created, PartitionId(1), random));
+        let batch = Batch::new().put(Key::new(TABLE, format!("paid{random}")), "once").with_id(id);
+        world.history.begin(Request::Batch(Batch { home: Some(PartitionId(0)), ..batch }))
+    });
+    let mut answers = Vec::new();
+    for operation in [sent, sent, unsent] {
+        let call = world.begin_call(0, operation, PATIENCE);
+        answers.push(world.finish(call)?);
+        set_clocks(&mut world, 3, 0);
+        world.run_for(SECOND)?;
+    }
+    assert!(matches!(answers[0], Response::Verdict(Ok(_))));
+    assert_eq!(answers[0], answers[1]);
+    assert_eq!(answers[2], Response::Refused(kore_model::Invalid::IdFromFuture.into()));
+    assert!(!has(&mut world, "paid1")?);
+    world.settle()
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kore_commit::{Action, Context, Leader, Message, Plan};
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, Invalid, NodeId, PartitionId, Refusal, Response};
+use kore_model::{Instant, NodeId, PartitionId, Refusal, Response};
 use kore_partition::{Collection, Command, IdLifetime, Output, Partition, Stamp};
 
 use super::entry::Drafts;
@@ -61,15 +61,15 @@ impl Tenure {
         turn: &mut Turn,
     ) {
         match work {
-            // Its record would have to be kept until then.
-            Work::Batch(plan) if is_from_future(&plan, partition, turn) => {
-                // Only its home can know whether the ID has run all the same.
-                let refusal = if plan.home() == partition.id() {
-                    Invalid::IdFromFuture.into()
+            // It must not run, since its verdict would have to be kept until then. But it may have
+            // run while the clocks were ahead, and a refusal would then be false.
+            Work::Batch(plan) if is_from_future(&plan, turn) => {
+                if plan.home() == partition.id() {
+                    self.coordinate(Asker::Batch(caller), plan.lookup(), deadline, partition, turn);
                 } else {
-                    Refusal::NotLeader { partition: Some(plan.home()), leader: None }
-                };
-                turn.refuse(caller, refusal);
+                    let home = Some(plan.home());
+                    turn.refuse(caller, Refusal::NotLeader { partition: home, leader: None });
+                }
             }
             Work::Batch(plan) => match turn.lack_of_room(&plan) {
                 Some(refusal) => turn.refuse(caller, refusal),
@@ -254,13 +254,11 @@ fn stamp(turn: &Turn) -> Stamp {
     turn.stamp().expect("a tenure begins once the time is known")
 }
 
-/// An ID that ran while the clocks were ahead is not, since a retry must get its verdict.
-fn is_from_future(plan: &Plan, partition: &Partition, turn: &Turn) -> bool {
+fn is_from_future(plan: &Plan, turn: &Turn) -> bool {
     let now = turn.latest_client_time().expect("a tenure begins once the time is known");
     let horizon = now + turn.node.map.settings.id_window;
     let lifetime = plan.id().map(|id| id.lifetime);
     matches!(lifetime, Some(IdLifetime::Minted { created }) if created > horizon)
-        && plan.id().is_some_and(|id| partition.repeat(id).is_none())
 }
 
 /// A number above the map's last is not dropped but new: our map is behind.
