@@ -75,6 +75,10 @@ impl<C> Coordinator<C> {
         }
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn is_running(&self, attempt: Attempt) -> bool {
         self.runs.get(&attempt.sequence).is_some_and(|run| !run.is_resting())
     }

@@ -52,6 +52,11 @@ impl<C> Leader<C> {
         self.coordinator.submit(Submission { caller, plan, arrived, deadline }, cx);
     }
 
+    /// Of the batches that it is coordinating.
+    pub fn bytes_in_flight(&self) -> usize {
+        self.coordinator.bytes()
+    }
+
     pub fn receive(&mut self, from: PartitionId, message: Message, cx: &mut Context<C>) {
         match message {
             Message::Prepare { attempt, priority, share } => {

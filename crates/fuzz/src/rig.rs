@@ -69,6 +69,7 @@ pub fn workers(id: NodeId, nodes: u32, incarnation: Incarnation, disk: DiskState
         log_bytes: 4 << 10,
         slice_bytes: 256 << 10,
         jobs_per_turn: 128,
+        queued_bytes: 128 << 20,
         hot_batches_per_second: 1,
         transfer_bytes_per_second: 1 << 20,
     };

@@ -33,6 +33,9 @@ pub struct Config {
     pub slice_bytes: usize,
     /// How many of clients' jobs a shard starts in one turn. The rest wait for the next.
     pub jobs_per_turn: usize,
+    /// The bytes of clients' jobs that may wait in each shard. As many may be in flight there, and
+    /// twice as many if a few partitions have taken the room and the others then use their shares.
+    pub queued_bytes: usize,
     /// A partition that decides this many batches with participants each second is announced as hot.
     pub hot_batches_per_second: u32,
     /// The most that the node receives of peers' checkpoints.

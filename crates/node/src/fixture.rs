@@ -27,6 +27,7 @@ pub fn worker_state(worker: WorkerId) -> Setting {
         log_bytes: 1,
         slice_bytes: 1,
         jobs_per_turn: 1,
+        queued_bytes: 128 << 20,
         hot_batches_per_second: u32::MAX,
         transfer_bytes_per_second: 1,
     };

@@ -37,6 +37,10 @@ const LOG_CACHE_BYTES: usize = 256 << 20;
 const SLICE_BYTES: usize = 256 << 10;
 /// More than arrive in a turn below capacity. With what they ask of peers, a few milliseconds.
 const JOBS_PER_TURN: usize = 128;
+/// For each shard. A larger batch is still taken when the shard holds less than this.
+const QUEUED_BYTES_MIN: usize = 2 << 20;
+/// A little over a second of the hottest partition that we expect.
+const QUEUED_BYTES_MAX: usize = 128 << 20;
 /// For each runtime's reads of the disk. Further reads wait their turn.
 const READERS_MAX: usize = 16;
 /// For gRPC, which consumers use, and again for Kafka. Fewer threads have fuller rounds, and so cost less.
@@ -143,6 +147,8 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
         log_bytes: options.log_bytes,
         slice_bytes: SLICE_BYTES,
         jobs_per_turn: JOBS_PER_TURN,
+        queued_bytes: (options.memory_limit as usize / 32 / options.shards)
+            .clamp(QUEUED_BYTES_MIN, QUEUED_BYTES_MAX),
         hot_batches_per_second: options.hot_partition_rate,
         transfer_bytes_per_second: options.catch_up_bytes_per_second,
     };

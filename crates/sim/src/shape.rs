@@ -23,6 +23,7 @@ pub struct Shape {
     pub slice_bytes: usize,
     pub scrubs_log: bool,
     pub jobs_per_turn: usize,
+    pub queued_bytes: usize,
     pub hot_batches_per_second: u32,
     /// Whether clients confirm their gets themselves.
     pub fast_gets: bool,
@@ -57,6 +58,7 @@ impl Shape {
             slice_bytes: 256 << 10,
             scrubs_log: false,
             jobs_per_turn: 128,
+            queued_bytes: 128 << 20,
             hot_batches_per_second: u32::MAX,
             fast_gets: false,
             hurries: false,

@@ -133,6 +133,21 @@ async fn pipelined_large_gets_through_a_follower() {
 }
 
 #[tokio::test]
+async fn whole_batches_that_wait_for_a_slow_disk() {
+    let flags = vec![format!("--memory-limit={LIMIT}")];
+    let fsync_delay = Some(Duration::from_millis(300));
+    let options =
+        Options { flags, fsync_delay, shards: Some(8), partitions: 32, ..Kore::options(1) };
+    let kore = Kore::start_with(options).await;
+    let (client, value) =
+        (kore.stranger().await.with_timeout(Duration::from_secs(3)), vec![7; 512 << 10]);
+    let value = bytes::Bytes::from(value);
+    let put = |n: u32| client.commit(Batch::new().put(kore.key_on(n % 32, "large"), value.clone()));
+    join_all((0..2000).map(put)).await;
+    assert_unharmed(&kore).await;
+}
+
+#[tokio::test]
 async fn kafka_groups_with_large_subscriptions() {
     let kore = start(1).await;
     let join = async |group: String, bytes| {

@@ -93,6 +93,11 @@ impl Host {
         }
     }
 
+    /// Of the batches that it coordinates. `None` unless it leads.
+    pub fn bytes_in_flight(&self) -> Option<usize> {
+        self.tenure.as_ref().map(|tenure| tenure.bytes_in_flight())
+    }
+
     pub fn admit(&mut self, arrival: Arrival, turn: &mut Turn) {
         let now = turn.now.instant;
         let (id, leader) = (self.ledger.partition.id(), self.replica.leader());

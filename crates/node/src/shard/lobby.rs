@@ -32,9 +32,6 @@ const BACKLOG_LASTS: Duration = Duration::from_secs(3);
 const LULL: Duration = Duration::from_secs(1);
 /// No disk takes this long over one sync. It has a queue, and batches had better wait here.
 const SYNC_MAX: Duration = Duration::from_millis(200);
-/// Three quarters are about a second of the hottest partition that we expect. The rest is kept for
-/// those who have nobody ahead of them.
-const BYTES_MAX: usize = 128 << 20;
 
 #[derive(Debug, Default)]
 pub(super) struct Lobby {
@@ -72,7 +69,9 @@ impl Lobby {
             self.started += 1;
             return Some(visitor);
         }
-        let room = if self.lines.contains_key(&line) { BYTES_MAX / 4 * 3 } else { BYTES_MAX };
+        // A quarter is kept for those who have nobody ahead of them.
+        let most = turn.node.config.queued_bytes;
+        let room = if self.lines.contains_key(&line) { most / 4 * 3 } else { most };
         if self.bytes < room {
             rare!("a job waited in the lobby");
             self.bytes += visitor.work.bytes();

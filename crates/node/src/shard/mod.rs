@@ -5,6 +5,7 @@ mod entry;
 mod heat;
 mod host;
 mod hosts;
+mod in_flight;
 mod ledger;
 mod lobby;
 mod reads;
@@ -26,6 +27,7 @@ use self::ceding::Ceded;
 pub use self::ceding::Parcel;
 use self::host::{Arrival, Host};
 use self::hosts::{Hosts, Place};
+use self::in_flight::InFlightBudget;
 use self::ledger::Ledger;
 use self::lobby::{Lobby, Visitor};
 use self::routes::Routes;
@@ -51,6 +53,7 @@ pub(crate) struct Shard {
     /// The partitions whose new leaders this turn has heard of.
     moved: BTreeSet<PartitionId>,
     lobby: Lobby,
+    in_flight: InFlightBudget,
     routes: Routes,
     allowance: Allowance,
     pace: Pace,
@@ -220,6 +223,12 @@ impl Shard {
         if let Place::Elsewhere(to) = self.hosts.place(id) {
             let job = Job { group: id.into(), work, is_coordinators: false };
             return turn.pass(to, Input::Job { caller, job, deadline });
+        }
+        let budget = turn.node.config.queued_bytes;
+        if let (Work::Batch(plan), Some(host)) = (&work, self.hosts.get(id))
+            && !self.in_flight.admit(host, plan.bytes(), &self.hosts, budget)
+        {
+            return turn.refuse(caller, tenure::BUSY);
         }
         let Some(host) = self.hosts.stir(id) else {
             let leader = self.routes.choose(id, false, turn).filter(|leader| *leader != turn.id());

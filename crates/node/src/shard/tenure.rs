@@ -89,6 +89,10 @@ impl Tenure {
         }
     }
 
+    pub fn bytes_in_flight(&self) -> usize {
+        self.leader.bytes_in_flight()
+    }
+
     pub fn receive(
         &mut self,
         from: PartitionId,

@@ -52,6 +52,7 @@ fn config(id: u32) -> Config {
         log_bytes: 1,
         slice_bytes: 1,
         jobs_per_turn: 1,
+        queued_bytes: 128 << 20,
         hot_batches_per_second: 1,
         transfer_bytes_per_second: 1,
     }

@@ -196,6 +196,7 @@ impl Cluster {
             log_bytes: self.shape.log_bytes,
             slice_bytes: self.shape.slice_bytes,
             jobs_per_turn: self.shape.jobs_per_turn,
+            queued_bytes: self.shape.queued_bytes,
             hot_batches_per_second: self.shape.hot_batches_per_second,
             transfer_bytes_per_second: self.chance.pick(&[100 << 10, 100 << 20]),
         };

@@ -1,0 +1,32 @@
+//! Bounds the bytes of the batches that all of a shard's leaders are coordinating.
+//!
+//! Each partition has a bound of its own, but a node may lead hundreds. Once the shard's budget is
+//! taken, a partition is held to an equal share of it. So one whose batches are stuck cannot stop
+//! the others, and the total stays within twice the budget.
+
+use super::host::Host;
+use super::hosts::Hosts;
+
+/// Admits batches against [`crate::Config::queued_bytes`].
+#[derive(Debug, Default)]
+pub(super) struct InFlightBudget {
+    /// The last total, and all that was admitted since. It spares most batches a recount.
+    estimate: usize,
+    leaders: usize,
+}
+
+impl InFlightBudget {
+    pub fn admit(&mut self, host: &Host, bytes: usize, hosts: &Hosts, budget: usize) -> bool {
+        let Some(held) = host.bytes_in_flight() else { return true };
+        if self.estimate >= budget {
+            let all = hosts.iter().filter_map(Host::bytes_in_flight);
+            (self.leaders, self.estimate) =
+                all.fold((0, 0), |(leaders, total), bytes| (leaders + 1, total + bytes));
+        }
+        let has_room = self.estimate < budget || held + bytes <= budget / self.leaders.max(1);
+        if has_room {
+            self.estimate += bytes;
+        }
+        has_room
+    }
+}

@@ -1,0 +1,82 @@
+//! However many partitions a node leads, the batches that it holds are bounded by its memory limit.
+
+use std::time::Duration;
+
+use kore_control::GroupId;
+use kore_model::{Batch, Key, PartitionId, Refusal, Request, RequestId, Response};
+use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Shape, TABLE, World};
+
+const PARTITIONS: u32 = 24;
+const QUEUED_BYTES: usize = 256 << 10;
+const VALUE_BYTES: usize = 16 << 10;
+const OFFERED: u32 = 1000;
+/// The most that the simulator gives a node.
+const SHARDS_MAX: usize = 3;
+
+#[test]
+fn while_every_disk_hangs() -> Judgement {
+    let mut world = cluster()?;
+    (0..3).for_each(|host| world.cluster[HostId(host)].is_disk_hung = true);
+    world.run_for(Duration::from_millis(350))?;
+    flood(&mut world, PARTITIONS)
+}
+
+/// A partition whose batches are stuck takes no room that another needs for its share.
+#[test]
+fn while_no_vote_arrives() -> Judgement {
+    for homes in [PARTITIONS, 1] {
+        let mut world = cluster()?;
+        world.cluster.network.intercept(|parcel| match parcel.envelope.group() {
+            GroupId::Partition(PartitionId(1)) => Fate::Drop,
+            _ => Fate::Pass,
+        });
+        flood(&mut world, homes)?;
+        if homes == 1 {
+            for home in (3..PARTITIONS).step_by(3) {
+                let response = world.call(batch(&world, home, home, 10), PATIENCE)?;
+                assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
+            }
+        }
+    }
+    Ok(())
+}
+
+fn cluster() -> Judgement<World> {
+    let mut world =
+        World::new(Shape { queued_bytes: QUEUED_BYTES, ..Shape::plain(3, PARTITIONS) }, 0)?;
+    world.run_for(Duration::from_secs(3))?;
+    Ok(world)
+}
+
+/// Offers the first host batches that need partition 1, for those of the first `homes` partitions
+/// that it leads.
+fn flood(world: &mut World, homes: u32) -> Judgement {
+    let homes = (0..homes).step_by(3).cycle().take(OFFERED as usize);
+    let operations: Vec<_> = homes
+        .map(|home| {
+            let operation = world.history.begin(batch(world, home, 1, VALUE_BYTES));
+            world.send_copy(HostId(0), operation, PATIENCE);
+            operation
+        })
+        .collect();
+    world.run_for(Duration::from_millis(50))?;
+    let answers = operations.iter().filter_map(|&it| world.history.last_answer(it));
+    let mut held = operations.len();
+    for answer in answers {
+        assert!(matches!(answer, Response::Refused(Refusal::Busy { .. })), "{answer:?}");
+        held -= 1;
+    }
+    // One bound for those that wait, and two for those that have begun.
+    let most = SHARDS_MAX * (3 * QUEUED_BYTES / VALUE_BYTES + 2);
+    assert!((1..=most).contains(&held), "it holds {held} batches");
+    Ok(())
+}
+
+fn batch(world: &World, home: u32, partition: u32, bytes: usize) -> Request {
+    let (label, map) = (world.history.next_id().label(0), world.cluster.map());
+    let on = |name: &String| map.catalog.partition_of_key(name.as_bytes()).0 == partition;
+    let name = (0..).map(|n| format!("{label:?}/{n}")).find(on).expect("some key is there");
+    let batch = Batch::new().with_id(RequestId::chosen(name.clone().into(), FOR_EVER));
+    let batch = batch.put(Key::new(TABLE, name), vec![7; bytes]);
+    Request::Batch(Batch { home: Some(PartitionId(home)), ..batch })
+}
