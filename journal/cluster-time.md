@@ -48,9 +48,22 @@ another time zone is at least an hour off.
   those, and their epoch would then overrule the three that had never stopped. A node now believes a stop
   only while it hears every neighbour, and begins no epoch by that.
 
+## Clocks that are wrong at the founding
+
+They are believed. Once they were put right, every ID that a client dated by its own clock was "too old".
+Nodes now tell clients cluster time, and a client dates an ID by the later of that and its own clock
+(`client/src/policy/id_clock.rs`). Cluster time alone would be behind after the client's machine was
+suspended. No rule on the servers changed, so no ID can run twice.
+
+An ID from the future is never run, but it may have run while the clocks were ahead. Its home used to look
+only in its own table, and without the ID's lock. Such a batch is now replaced by a lookup that takes that
+lock, wherever the ID lives (`Plan::lookup`). A refusal therefore costs a log entry.
+
 ## Still open
 
-Clocks that are wrong at the founding are believed. Clients would get through that if they dated their
-IDs by cluster time. A key that is put while cluster time holds against clocks that turn out to be right
+Accepting clocks that are behind cluster time still refuses generated IDs until they have caught up. To avoid
+that, IDs would need a time of their own in every entry, which runs on when the other is set back.
+
+A key that is put while cluster time holds against clocks that turn out to be right
 loses the difference when they are accepted. Starting its TTL by the wall clocks would avoid that, but
 then a jump of 3 s would leave leases that last for days.

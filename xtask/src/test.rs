@@ -14,6 +14,7 @@ impl Args {
         install(sh, "fmt", "rustfmt")?;
         install(sh, "clippy", "clippy")?;
         tools::go(sh)?;
+        tools::for_faults(sh);
 
         cmd!(sh, "cargo fmt --all --check").run()?;
         tidy::Args {}.run(sh)?;

@@ -59,7 +59,7 @@ impl Builder {
         let description = self.describe(seeds).await?;
         let no_map = || Invalid::Malformed("the seed sent no map of its cluster".into());
         let client = self.with_map(description.map.clone().ok_or_else(no_map)?);
-        client.driver.with(|dispatcher| dispatcher.learn(description));
+        client.driver.with(|dispatcher| dispatcher.learn(client.driver.now(), description));
         Ok(client)
     }
 

@@ -53,7 +53,7 @@ impl Client {
 
     /// A new ID for this batch. It can be resent for as long as the cluster's ID window.
     pub fn mint_id(&self, batch: &Batch) -> RequestId {
-        self.driver.with(|dispatcher| dispatcher.mint_id(batch, driver::wall()))
+        self.driver.with(|dispatcher| dispatcher.mint_id(self.driver.now(), batch, driver::wall()))
     }
 
     /// Linearizable.

@@ -32,7 +32,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mut seeds = Vec::new();
     for rig in batches::histories() {
         let (cluster, node, map) = (rig.map.cluster, rig.map.last_founder, Some(rig.map));
-        let description = Description { cluster, node, map, leaders: Vec::new() };
+        let description = Description { cluster, node, map, leaders: Vec::new(), time: None };
         seeds.push(pb::Description::from(description).encode_to_vec());
         let answer = |response| pb::Answer::from(Answer { number: 1, minted: None, response });
         seeds.extend(rig.responses.into_iter().map(|it| answer(it).encode_to_vec()));

@@ -6,6 +6,7 @@
 //! Every call blocks. It knows a node only by its command line and its output.
 
 mod cluster;
+mod faketime;
 pub mod network;
 mod options;
 mod ports;
@@ -19,6 +20,7 @@ use std::process::ExitStatus;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 pub use cluster::Cluster;
+pub use faketime::libfaketime;
 pub use options::{Host, Options};
 pub use ports::{Reservation, reserve, reserve_port};
 

@@ -90,10 +90,12 @@ impl View {
 
     /// Cluster time, or our own wall clock until that is known. Nothing may be deleted by it.
     pub fn now(&self) -> Timestamp {
-        match self.time_origin.load(Relaxed) {
-            0 => clock::wall(),
-            origin => Timestamp(origin) + (clock::instant() - Instant(0)),
-        }
+        self.cluster_time().unwrap_or_else(clock::wall)
+    }
+
+    pub fn cluster_time(&self) -> Option<Timestamp> {
+        let origin = self.time_origin.load(Relaxed);
+        (origin > 0).then(|| Timestamp(origin) + (clock::instant() - Instant(0)))
     }
 
     pub fn set_time(&self, now: Timestamp, skipped: SkippedTime) {

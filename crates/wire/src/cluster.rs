@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{Amendment, ClusterId, ClusterMap, Condition, GroupId, Proposal};
-use kore_model::{Bottleneck, ClockState, ClockStatus, Invalid, NodeId, Slowness, limits};
+use kore_model::{
+    Bottleneck, ClockState, ClockStatus, Invalid, NodeId, Slowness, Timestamp, limits,
+};
 use prost::Message;
 use serde::Serialize;
 
@@ -32,6 +34,8 @@ pub struct Description {
     /// Left out unless it is newer than the asker's.
     pub map: Option<Arc<ClusterMap>>,
     pub leaders: Vec<Leadership>,
+    /// Cluster time, once the node knows it.
+    pub time: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -203,9 +207,15 @@ impl TryFrom<pb::AmendRequest> for Amend {
 }
 
 impl From<Description> for pb::Description {
-    fn from(Description { cluster, node, map, leaders }: Description) -> Self {
+    fn from(Description { cluster, node, map, leaders, time }: Description) -> Self {
         let map = map.as_deref().map(Into::into);
-        Self { cluster: cluster.0, node: node.0, map, leaders: each(leaders) }
+        Self {
+            cluster: cluster.0,
+            node: node.0,
+            map,
+            leaders: each(leaders),
+            time_ms: time.map(|time| time.0),
+        }
     }
 }
 
@@ -218,6 +228,7 @@ impl TryFrom<pb::Description> for Description {
             node: NodeId(description.node),
             map: description.map.map(ClusterMap::try_from).transpose()?.map(Arc::new),
             leaders: each(description.leaders),
+            time: description.time_ms.map(Timestamp),
         })
     }
 }

@@ -168,7 +168,13 @@ fn description() -> Description {
     let leaders = [GroupId::Control, PartitionId(0).into()]
         .map(|group| Leadership { group, leader: Some(NodeId(2)), term: 3 })
         .into();
-    Description { cluster: map.cluster, node: NodeId(2), map: Some(Arc::new(map)), leaders }
+    Description {
+        cluster: map.cluster,
+        node: NodeId(2),
+        map: Some(Arc::new(map)),
+        leaders,
+        time: Some(Timestamp(7)),
+    }
 }
 
 /// Offsets 10 to 14 in its bytes.

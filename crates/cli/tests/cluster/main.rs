@@ -7,6 +7,7 @@ mod support;
 mod bad_input;
 mod batches;
 mod bench;
+mod clocks;
 mod commands;
 mod crashes;
 mod dev;

@@ -20,6 +20,7 @@ use super::backoff::Budget;
 use super::confirming::{Confirmation, Confirmers, ReadProgress};
 use super::errand::{Errand, Stage};
 use super::hot_homes::HotHomes;
+use super::id_clock::IdClock;
 use super::router::Router;
 use super::shedding::Shedding;
 use super::surveys::Surveys;
@@ -47,6 +48,7 @@ pub struct Dispatcher<W> {
     router: Router,
     hot_homes: HotHomes,
     confirmers: Confirmers,
+    id_clock: IdClock,
     surveys: Surveys,
     budget: Budget,
     shedding: Shedding,
@@ -73,6 +75,7 @@ impl<W> Dispatcher<W> {
             router: Router::new(map),
             hot_homes: HotHomes::default(),
             confirmers: Confirmers::default(),
+            id_clock: IdClock::default(),
             surveys: Surveys::default(),
             budget: Budget::full(),
             shedding: Shedding::default(),
@@ -87,7 +90,7 @@ impl<W> Dispatcher<W> {
     pub fn step(&mut self, now: Instant, input: Input<W>, effects: &mut Vec<Effect<W>>) {
         match input {
             Input::Submit { waiter, mut task, timeout, wall } => {
-                let refusal = self.admit(&mut task, wall).err();
+                let refusal = self.admit(now, &mut task, wall).err();
                 let call = Box::new(Pending { waiter, errand: Errand::new(now, task, timeout) });
                 let refusal = refusal.or_else(|| self.shed(now, &call.errand));
                 if refusal.is_none() {
@@ -136,9 +139,9 @@ impl<W> Dispatcher<W> {
 
     /// An ID that is remembered on the batch's home. Any other partition would only be slower,
     /// so one is made even if the home is not known yet.
-    pub fn mint_id(&mut self, batch: &Batch, wall: Timestamp) -> RequestId {
+    pub fn mint_id(&mut self, now: Instant, batch: &Batch, wall: Timestamp) -> RequestId {
         let home = self.map().catalog.home(batch).unwrap_or_default();
-        RequestId::Minted(MintedId::new(wall, home, self.rng.random()))
+        RequestId::Minted(MintedId::new(self.id_clock.date(now, wall), home, self.rng.random()))
     }
 
     /// The group's leader. If none is known, a search begins.
@@ -194,12 +197,13 @@ impl<W> Dispatcher<W> {
     }
 
     /// Takes a description that was not asked for by a survey.
-    pub fn learn(&mut self, description: Description) {
+    pub fn learn(&mut self, now: Instant, description: Description) {
+        self.id_clock.learn(now, description.time);
         self.router.learn(description);
     }
 
     /// Checks limits here, because an oversized message would break a connection that others share.
-    fn admit(&mut self, task: &mut Task, wall: Timestamp) -> Result<(), Refusal> {
+    fn admit(&mut self, now: Instant, task: &mut Task, wall: Timestamp) -> Result<(), Refusal> {
         if self.calls.len() >= CALLS_MAX {
             return Err(Refusal::Busy { retry_after: SILENCE });
         }
@@ -208,7 +212,7 @@ impl<W> Dispatcher<W> {
             if let Request::Batch(batch @ Batch { id: None, .. }) = Arc::make_mut(request)
                 && !batch.is_read_only()
             {
-                batch.id = Some(self.mint_id(batch, wall));
+                batch.id = Some(self.mint_id(now, batch, wall));
             }
         }
         Ok(())
@@ -232,6 +236,12 @@ impl<W> Dispatcher<W> {
     ) {
         if self.router.hear(now, node) {
             self.review_by(now);
+        }
+        if let Response::Unknown(Doubt::TooOld)
+        | Response::Refused(Refusal::Invalid(Invalid::IdFromFuture)) = response
+        {
+            // Cluster time may not be what we think.
+            self.surveys.want([node]);
         }
         let confirmation =
             self.calls.get_mut(&number).and_then(|it| it.errand.confirmation.as_mut());
@@ -305,7 +315,7 @@ impl<W> Dispatcher<W> {
         self.refused_by.clear();
         let asked = self.surveys.close(node);
         self.router.hear(now, node);
-        self.router.learn(description);
+        self.learn(now, description);
         // While the control group has no leader, any node's map is the best there is.
         let is_best = self.router.leader(GroupId::Control).is_none_or(|leader| leader == node);
         let is_served = |stage| matches!(stage, Stage::Refreshing(since) if asked >= Some(since));

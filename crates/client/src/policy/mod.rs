@@ -17,6 +17,7 @@ mod errand;
 mod follower_choice;
 mod holdings;
 mod hot_homes;
+mod id_clock;
 mod io;
 mod router;
 mod shedding;

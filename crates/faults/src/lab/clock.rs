@@ -1,6 +1,5 @@
 //! Wrong wall clocks, by preloading libfaketime, so that the server needs no hook for them.
 
-use std::env::consts::ARCH;
 use std::fs;
 use std::path::{Path, PathBuf};
 
@@ -14,9 +13,7 @@ pub struct Clocks {
 impl Clocks {
     /// `None` where libfaketime is not installed.
     pub fn find(dir: &Path) -> Option<Self> {
-        let places = [format!("/usr/lib/{ARCH}-linux-gnu"), "/usr/lib64".into(), "/usr/lib".into()];
-        let candidates = places.map(|place| Path::new(&place).join("faketime/libfaketimeMT.so.1"));
-        Some(Self { library: candidates.into_iter().find(|path| path.exists())?, dir: dir.into() })
+        Some(Self { library: kore_local::libfaketime()?, dir: dir.into() })
     }
 
     /// What goes before the node's command line. It keeps the library that makes bad sectors.

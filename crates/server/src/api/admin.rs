@@ -19,6 +19,7 @@ pub fn describe(node: &Node, known_version: u64) -> Description {
         node: node.id,
         leaders,
         map: (map.version > known_version).then_some(map),
+        time: node.view.cluster_time(),
     }
 }
 

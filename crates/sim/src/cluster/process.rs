@@ -72,6 +72,8 @@ impl Process {
             node: self.node,
             map: (self.map.version > known_version).then(|| self.map.clone()),
             leaders: self.leaders.values().copied().collect(),
+            // The workload dates its own request IDs.
+            time: None,
         }
     }
 

@@ -5,6 +5,7 @@ mod doubt;
 mod failover;
 mod fast_gets;
 mod hot_homes;
+mod id_clock;
 mod load;
 mod names;
 mod tailing;
@@ -44,6 +45,8 @@ struct Story {
     finished: BTreeMap<u32, (Instant, Response)>,
     submitted: u32,
     timeout: Duration,
+    /// The cluster time that nodes report.
+    time: Option<Timestamp>,
 }
 
 impl Story {
@@ -66,8 +69,9 @@ impl Story {
             finished: BTreeMap::new(),
             submitted: 0,
             timeout: TIMEOUT,
+            time: None,
         };
-        story.dispatcher.learn(story.description(A).expect("A is up"));
+        story.dispatcher.learn(story.now, story.description(A).expect("A is up"));
         story
     }
 
@@ -105,7 +109,7 @@ impl Story {
         let groups = (0..6).map(|p| PartitionId(p).into()).chain([GroupId::Control]);
         let leaders = groups.map(|group| Leadership { group, leader, term }).collect();
         let map = Some(Arc::new(self.map.clone()));
-        Some(Description { cluster: self.map.cluster, node, map, leaders })
+        Some(Description { cluster: self.map.cluster, node, map, leaders, time: self.time })
     }
 
     fn tell(&mut self, node: NodeId, leader: NodeId, term: u64) {

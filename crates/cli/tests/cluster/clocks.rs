@@ -1,0 +1,94 @@
+//! Every node's wall clock is wrong, while the client's is right. The tests need libfaketime, which
+//! `cargo xtask test` installs. Without it they say so, and pass.
+
+use std::fs;
+use std::time::Duration;
+
+use kore_local::Options;
+use kore_model::{Add, Batch, ClockState, RequestId};
+use tempfile::TempDir;
+
+use crate::support::{Kore, TABLE, committed, key, until};
+
+const HOUR: i64 = 3600;
+
+/// The wall clock that all the nodes of a cluster share.
+struct WallClock(TempDir);
+
+impl WallClock {
+    /// Founds a cluster of three under it.
+    async fn found(seconds_ahead: i64) -> Option<(Self, Kore)> {
+        let Some(library) = kore_local::libfaketime() else {
+            eprintln!("left out, because libfaketime is not installed");
+            return None;
+        };
+        let clock = Self(TempDir::new().unwrap());
+        clock.set(seconds_ahead);
+        let env = [
+            ("LD_PRELOAD", library.display().to_string()),
+            ("FAKETIME_TIMESTAMP_FILE", clock.0.path().join("clock").display().to_string()),
+            ("FAKETIME_CACHE_DURATION", "1".into()),
+            ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
+        ];
+        let env = env.map(|(name, value)| (name.into(), value)).into();
+        let kore = Kore::start_with(Options { env, ..Kore::options(3) }).await;
+        until_all_are(&kore, ClockState::Following).await;
+        Some((clock, kore))
+    }
+
+    fn set(&self, seconds_ahead: i64) {
+        let draft = self.0.path().join("draft");
+        fs::write(&draft, format!("{seconds_ahead:+}\n")).unwrap();
+        fs::rename(draft, self.0.path().join("clock")).unwrap();
+    }
+}
+
+async fn until_all_are(kore: &Kore, state: ClockState) {
+    until(&format!("every node's time is {state:?}"), async || {
+        let members = kore.client.status().await.members;
+        members.iter().all(|member| member.status.as_ref().is_ok_and(|it| it.clocks.state == state))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_was_founded_ahead_serves_once_its_clocks_are_put_right() {
+    let Some((clock, kore)) = WallClock::found(HOUR).await else { return };
+    clock.set(0);
+    until_all_are(&kore, ClockState::Holding).await;
+
+    let (client, count) =
+        (kore.stranger().await, Batch::new().add(key("count"), Add::unbounded(1)));
+    committed(client.commit(count.clone()).await);
+    let once = count.clone().with_id(client.mint_id(&count));
+    assert_eq!(committed(client.commit(once.clone()).await), committed(client.commit(once).await));
+    assert_eq!(kore.value(&key("count")).await.unwrap(), "2");
+    kore.run(&format!("table put {TABLE} order paid")).text();
+}
+
+#[tokio::test]
+async fn clocks_that_have_jumped_count_only_once_an_operator_accepts_them() {
+    let Some((clock, kore)) = WallClock::found(-2 * HOUR).await else { return };
+    // The client's clock is too far ahead for the IDs that it would make.
+    let id = |name: &'static str| RequestId::chosen(name.into(), Duration::from_secs(60));
+    let put = |name, hours: u64| {
+        Batch::new()
+            .put_with_ttl(key(name), "", Duration::from_secs(3600 * hours))
+            .with_id(id(name))
+    };
+    committed(kore.client.commit(put("brief", 1)).await);
+    committed(kore.client.commit(put("lasting", 3)).await);
+    clock.set(0);
+    until_all_are(&kore, ClockState::Holding).await;
+
+    kore.run("cluster status").failed(1, &["not healthy"]);
+    kore.run("cluster accept-clocks").failed(2, &["--yes", "ahead of", "Nothing was changed"]);
+    assert!(kore.value(&key("brief")).await.is_some());
+
+    let moved = kore.run("cluster accept-clocks --yes --json").json()["moved_ms"].as_i64().unwrap();
+    assert!(moved.abs_diff(2 * HOUR * 1000) < 60_000, "it moved by {moved} ms");
+    kore.run("cluster status --wait 60s").text();
+    until("the key has expired", async || kore.value(&key("brief")).await.is_none()).await;
+    assert!(kore.value(&key("lasting")).await.is_some());
+    committed(kore.client.commit(Batch::new().put(key("after"), "")).await);
+}

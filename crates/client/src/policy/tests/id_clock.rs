@@ -1,0 +1,31 @@
+//! Generated IDs are dated by cluster time, where that is ahead of the client's clock.
+
+use kore_model::RequestId;
+
+use super::*;
+
+const AHEAD: Timestamp = Timestamp(3_600_000);
+
+fn date(story: &mut Story, wall: Timestamp) -> Timestamp {
+    match story.dispatcher.mint_id(story.now, &Batch::new(), wall) {
+        RequestId::Minted(id) => id.created(),
+        chosen => panic!("{chosen:?}"),
+    }
+}
+
+#[test]
+fn an_id_that_is_too_old_or_too_new_has_the_client_ask_for_the_time() {
+    let mut story = Story::new();
+    for (time, answer) in [
+        (AHEAD, unknown(Doubt::TooOld)),
+        (Timestamp(60_000), refused(kore_model::Invalid::IdFromFuture)),
+    ] {
+        story.time = Some(time);
+        story.put();
+        story.answer(answer);
+        story.wait_ms(1000);
+        let date = date(&mut story, Timestamp(0));
+        assert!((time..=time + Duration::from_secs(1)).contains(&date), "{date:?}");
+    }
+    assert_eq!(date(&mut story, AHEAD), AHEAD);
+}
