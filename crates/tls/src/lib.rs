@@ -22,7 +22,7 @@ use rustls::RootCertStore;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-pub use stream::Stream;
+pub use stream::{ACK_PAUSE, Stream, delay_acks};
 
 /// The DNS name that every node's certificate has, and that no other may have. So an authority
 /// that also signs other things does not make nodes of them.

@@ -6,15 +6,15 @@ use std::os::fd::AsFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use mio::event::Source;
 use mio::{Registry, Token};
 use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
-use rustix::net::{SendAncillaryBuffer, SendFlags};
 use rustls::pki_types::ServerName;
 use rustls::server::ParsedCertificate;
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
@@ -33,6 +33,19 @@ use crate::session::{Output, Session};
 pub struct Stream<S = TcpStream> {
     socket: S,
     pub(crate) session: Option<Arc<Mutex<Session>>>,
+}
+
+/// Linux holds an acknowledgement for 40 ms, so that a reply can carry it. But once one has had to
+/// go alone, it sends each at once until it again sees a quick reply. Whoever writes after a pause
+/// this long should therefore call [`delay_acks`].
+pub const ACK_PAUSE: Duration = Duration::from_millis(25);
+
+/// Has the kernel hold acknowledgements again. It saves packets, and nothing depends on it.
+pub fn delay_acks(socket: impl AsFd) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::net::sockopt::set_tcp_quickack(socket, false);
+    #[cfg(not(target_os = "linux"))]
+    drop(socket);
 }
 
 impl<S> Stream<S> {
@@ -104,21 +117,10 @@ impl Stream {
     }
 
     pub fn try_write(&self, bytes: &[u8]) -> io::Result<usize> {
-        self.try_send(bytes, SendFlags::empty())
-    }
-
-    /// [`Self::try_write`], with flags for the kernel.
-    pub fn try_send(&self, bytes: &[u8], flags: SendFlags) -> io::Result<usize> {
-        let socket = &self.socket;
-        let Some(session) = &self.session else {
-            return socket
-                .try_io(Interest::WRITABLE, || Ok(rustix::net::send(socket, bytes, flags)?));
-        };
-        session.lock().write(&[IoSlice::new(bytes)], |slices| {
-            let mut none = SendAncillaryBuffer::default();
-            let send = || Ok(rustix::net::sendmsg(socket, slices, &mut none, flags)?);
-            socket.try_io(Interest::WRITABLE, send)
-        })
+        match self.session {
+            None => self.socket.try_write(bytes),
+            Some(_) => self.try_write_vectored(&[IoSlice::new(bytes)]),
+        }
     }
 
     pub fn try_write_vectored(&self, slices: &[IoSlice<'_>]) -> io::Result<usize> {

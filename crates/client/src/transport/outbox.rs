@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{Instant, PartitionId, Request};
-use kore_tls::Stream;
+use kore_tls::{ACK_PAUSE, Stream, delay_acks};
 use kore_wire::{Call, framed};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -69,7 +69,11 @@ struct State {
 impl Outbox {
     pub fn post(&self, now: Instant, mut message: Message) -> Result<(), Full> {
         let State { socket, queued, last_post, .. } = &mut *self.state.lock();
-        let is_alone = now - std::mem::replace(last_post, now) >= BURST_GAP;
+        let pause = now - std::mem::replace(last_post, now);
+        let is_alone = pause >= BURST_GAP;
+        if let Some(socket) = socket.as_ref().filter(|_| pause >= ACK_PAUSE) {
+            delay_acks(socket.tcp().as_ref());
+        }
         match queued.len() {
             0 => {
                 if let Some(socket) = socket.as_ref().filter(|_| is_alone) {

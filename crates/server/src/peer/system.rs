@@ -12,7 +12,6 @@ use kore_model::NodeId;
 use kore_node::{Epoch, Input, WorkerId};
 use kore_tls::Stream;
 use parking_lot::Mutex;
-use rustix::net::SendFlags;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tracing::debug;
@@ -21,11 +20,6 @@ use super::dial::dial;
 use super::handshake::Purpose;
 use super::{BACKLOG_BYTES_MAX, reset_on_close};
 use crate::node::Node;
-
-#[cfg(target_os = "linux")]
-const HELD_BACK: SendFlags = SendFlags::MORE;
-#[cfg(not(target_os = "linux"))]
-const HELD_BACK: SendFlags = SendFlags::empty();
 
 pub(super) struct SystemConnection {
     node: Arc<Node>,
@@ -60,21 +54,22 @@ impl SystemConnection {
             state.backlog.extend(self.node.witnesses.note());
             runtime.spawn(self.clone().run());
         }
-        self.write(&mut state, frames, SendFlags::empty());
+        self.write(&mut state, frames);
+        state.clear.iter().for_each(|socket| push(socket));
     }
 
     /// Adds to a connection that is open or opening, with no hurry to have it delivered.
     pub fn confide(&self, frames: &[u8]) {
         let mut state = self.state.lock();
         if state.has_task {
-            self.write(&mut state, frames, HELD_BACK);
+            self.write(&mut state, frames);
         }
     }
 
-    fn write(&self, state: &mut State, mut frames: &[u8], flags: SendFlags) {
+    fn write(&self, state: &mut State, mut frames: &[u8]) {
         if let Some(socket) = state.clear.take() {
             // The task will meet an error too, and deal with it.
-            let written = self.check_fence(state).and_then(|()| socket.try_send(frames, flags));
+            let written = self.check_fence(state).and_then(|()| socket.try_write(frames));
             frames.advance(written.unwrap_or(0));
             if frames.is_empty() {
                 state.clear = Some(socket);
@@ -96,6 +91,7 @@ impl SystemConnection {
         let outcome = match dial(node, peer, Purpose::System, report).await {
             Ok(Some((socket, epoch))) => {
                 self.state.lock().epoch = Some(epoch);
+                cork(&socket);
                 let socket = Arc::new(socket);
                 let outcome = self.keep_clear(&socket).await;
                 self.state.lock().clear = None;
@@ -138,11 +134,24 @@ impl SystemConnection {
                 written => state.backlog.advance(written?),
             }
         }
+        push(socket);
         state.backlog = BytesMut::new();
         reset_on_close(socket, false)?;
         state.clear = Some(socket.clone());
         Ok(true)
     }
+}
+
+/// Makes the kernel hold what is written until [`push`], or until the socket closes. With
+/// `MSG_MORE` each acknowledgement would release the next note, and so cause another.
+fn cork(socket: &Stream) {
+    #[cfg(target_os = "linux")]
+    let _ = socket2::SockRef::from(socket.tcp()).set_tcp_cork(true);
+}
+
+/// Setting this option sends what is waiting, even on a corked socket.
+fn push(socket: &Stream) {
+    _ = socket.tcp().set_nodelay(true);
 }
 
 /// The peer never writes, so there is nothing to read but the end.

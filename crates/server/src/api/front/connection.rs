@@ -12,7 +12,8 @@ use std::io::{self, ErrorKind, Read, Write};
 
 use bytes::{Buf, Bytes};
 use kore_budget::{Claim, ClientMemory, Evictor};
-use kore_tls::Stream;
+use kore_model::Instant;
+use kore_tls::{ACK_PAUSE, Stream, delay_acks};
 use kore_wire::framed::{self, MAGIC};
 use kore_wire::{Inquiry, codec};
 use mio::event::Event;
@@ -21,6 +22,7 @@ use mio::net::TcpStream;
 use crate::api::Api;
 use crate::api::answer_queue::AnswerQueue;
 use crate::api::replies::Due;
+use crate::clock;
 use crate::metrics::{self, Link};
 use crate::security::Principal;
 use crate::threads::Charge;
@@ -37,6 +39,8 @@ pub struct Connection {
     is_closing: bool,
     is_writable: bool,
     unanswered: usize,
+    /// When the first call was read that nothing has been written since.
+    unacked_since: Option<Instant>,
     /// How many of the node's elections it need not be told of.
     told: u64,
     /// The same for announcements of hot partitions.
@@ -83,6 +87,7 @@ impl Connection {
             is_closing: false,
             is_writable: true,
             unanswered: 0,
+            unacked_since: None,
             told,
             told_hot: 0,
             told_capacity: None,
@@ -138,6 +143,7 @@ impl Connection {
             Some(0) => self.phase = Phase::Draining,
             Some(len) => {
                 metrics::received(Link::Client, len);
+                self.unacked_since.get_or_insert_with(clock::instant);
                 // A short read has emptied the socket, and asking again would only prove it.
                 self.is_readable = len == buffer.len() || self.is_closing;
                 self.partial = if self.partial.is_empty() {
@@ -256,6 +262,10 @@ impl Connection {
                 Some(len) => sent += len,
                 None => self.is_writable = false,
             }
+        }
+        let since = self.unacked_since.take_if(|_| sent > 0);
+        if since.is_some_and(|since| clock::instant() - since >= ACK_PAUSE) {
+            delay_acks(self.socket.tcp());
         }
         metrics::sent(Link::Client, sent);
         Ok(sent)
