@@ -14,9 +14,9 @@ use kore_model::Instant;
 use kore_node::Urgency;
 
 /// The most that an urgent envelope waits, however slow the network.
-const HOLD_MAX: Duration = Duration::from_millis(4);
-/// The most that any other waits.
-const LAZY_MAX: Duration = Duration::from_millis(5);
+const HOLD_MAX: Duration = Duration::from_millis(10);
+/// How long any other waits on a busy node, unless the hold is longer.
+const LAZY_WAIT: Duration = Duration::from_millis(5);
 /// The urgent envelopes a second at which a node is fully busy: about 4,000 order updates.
 const BUSY_RATE: f64 = 50_000.0;
 /// Short, so that the end of a burst is soon felt.
@@ -78,7 +78,8 @@ impl Coalescer {
     /// Takes note of some envelopes, and returns when all that wait are due. That time only ever
     /// gets earlier, until they are written.
     pub fn add(&mut self, demand: Demand, load: f64, now: Instant) -> Instant {
-        let (hold, lazy) = (self.round_trip.min(HOLD_MAX).mul_f64(load), LAZY_MAX.mul_f64(load));
+        let hold = self.round_trip.min(HOLD_MAX).mul_f64(load);
+        let lazy = LAZY_WAIT.mul_f64(load).max(hold);
         let mut due = now + if demand.has_soon { lazy.min(2 * hold) } else { lazy };
         if demand.urgent > 0 {
             self.urgent = self.urgent.saturating_add(demand.urgent);
@@ -138,8 +139,8 @@ mod tests {
             |round_trip, urgency| coalescer(round_trip).add(demand(urgency, 1), 1.0, START) - START;
         let (fast, slow) = (100 * MICROSECOND, Duration::from_secs(1));
         assert_eq!([wait(fast, Urgency::Now), wait(slow, Urgency::Now)], [fast, HOLD_MAX]);
-        assert_eq!([wait(fast, Urgency::Soon), wait(slow, Urgency::Soon)], [2 * fast, LAZY_MAX]);
-        assert_eq!([wait(fast, Urgency::Later), wait(slow, Urgency::Later)], [LAZY_MAX; 2]);
+        assert_eq!([wait(fast, Urgency::Soon), wait(slow, Urgency::Soon)], [2 * fast, HOLD_MAX]);
+        assert_eq!([wait(fast, Urgency::Later), wait(slow, Urgency::Later)], [LAZY_WAIT, HOLD_MAX]);
     }
 
     #[test]
