@@ -9,7 +9,7 @@ use std::time::Duration;
 use kore_control::{ROOT, ROOT_HASH_FILE, Token};
 use rcgen::{
     BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa,
-    Issuer, KeyPair, KeyUsagePurpose,
+    Issuer, KeyPair, KeyUsagePurpose, PKCS_ECDSA_P256_SHA256,
 };
 use time::OffsetDateTime;
 
@@ -41,7 +41,7 @@ impl Authority {
             params("Kore cluster authority", Vec::new(), CA_LIFETIME).map_err(failed)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
-        let key = KeyPair::generate().map_err(failed)?;
+        let key = new_key().map_err(failed)?;
         let certificate = params.self_signed(&key).map_err(failed)?;
         write(&key_path, &key.serialize_pem(), PRIVATE)?;
         write(&dir.join(CA_CERTIFICATE), &certificate.pem(), PUBLIC)?;
@@ -102,12 +102,17 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = KeyPair::generate().map_err(failed)?;
+        let key = new_key().map_err(failed)?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(failed)?;
         write(&dir.join(CA_CERTIFICATE), &self.certificates, PUBLIC)?;
         write(&dir.join(NODE_KEY), &key.serialize_pem(), PRIVATE)?;
         write(&dir.join(NODE_CERTIFICATE), &certificate.pem(), PUBLIC)
     }
+}
+
+/// As strong as the key exchange. `ring` has fast code for this curve, and none for P-384.
+fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)
 }
 
 /// The certificate is valid from long ago, so that a clock that is behind cannot refuse it.

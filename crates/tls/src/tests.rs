@@ -145,3 +145,13 @@ async fn keys_are_replaced_again_and_again_though_the_reader_never_writes() {
     drop(near);
     assert_eq!(far.read(&mut [0]).await.unwrap(), 0);
 }
+
+/// With P-384, the library's default, a client spent milliseconds on each handshake.
+#[test]
+fn every_key_is_on_the_curve_that_is_cheap_to_verify() {
+    let (dir, ..) = cluster();
+    for path in [dir.path().join(crate::CA_KEY), dir.path().join("node").join(NODE_KEY)] {
+        let key = rcgen::KeyPair::from_pem(&std::fs::read_to_string(path).unwrap()).unwrap();
+        assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+    }
+}
