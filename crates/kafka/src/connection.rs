@@ -92,12 +92,14 @@ impl<H: Host, W: AsyncWrite + Unpin> Connection<H, W> {
                 Some(produced) = self.producing.next() => self.acknowledge(produced).await?,
                 frame = frames.next(), if has_room => {
                     let Some((frame, mut claim)) = frame? else { return self.drain().await };
-                    self.broker.host.throttle(frame.len()).await;
+                    let frame_bytes = frame.len();
                     let request = Request::decode(frame)?;
                     let bytes = request.bytes.max(claim.bytes());
                     if bytes > SMALL_BYTES || self.producing.len() >= UNCOUNTED_MAX {
                         claim.set(bytes)?;
                     }
+                    // Only now, or the wait would count as the sender's stall.
+                    self.broker.host.throttle(frame_bytes).await;
                     self.handle(request, claim).await?;
                 }
             }

@@ -1,5 +1,8 @@
 //! A secured node's Kafka port: SASL over TLS, and then each request within its user's rights.
 
+use std::num::NonZero;
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::create_topics_request::CreatableTopic;
@@ -10,7 +13,7 @@ use kafka_protocol::messages::offset_commit_request::*;
 use kafka_protocol::messages::offset_delete_request::*;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, HeaderVersion, Request};
-use kore_client::{Start, Token, UserChange};
+use kore_client::{Quotas, Start, Token, UserChange};
 use kore_model::Offset;
 use kore_tls::Stream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -230,4 +233,55 @@ async fn a_user_cannot_disturb_another_by_taking_its_producer_id() {
         }
     }
     assert_eq!(kore.values(0).await, ["ann", "bob"]);
+}
+
+#[tokio::test]
+async fn connections_requests_and_fetched_bytes_are_held_to_their_quotas() {
+    let kore = Kore::secured(1).await;
+    let token = kore.create_user("app", "read,write:stream:*").await;
+    let quotas = Quotas {
+        connections: NonZero::new(1),
+        requests_per_second: NonZero::new(20),
+        bytes_per_second: None,
+    };
+    kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
+    let (mut wire, mut second) =
+        (SecureWire::log_in(&kore, &token).await, SecureWire::to(&kore).await);
+    // It is closed with no error, as a client would give up for good on one.
+    second.call(1, &SaslHandshakeRequest::default().with_mechanism(text("PLAIN"))).await;
+    let message = format!("\0app\0{}", token.expose());
+    second.send(2, &SaslAuthenticateRequest::default().with_auth_bytes(message.into())).await;
+    assert!(second.receive::<SaslAuthenticateRequest>(2).await.is_none());
+
+    // A second's worth and one more can come at once.
+    let began = Instant::now();
+    for _ in 0..41 {
+        assert_eq!(wire.call(0, &ApiVersionsRequest::default()).await.error_code, 0);
+    }
+    assert!(began.elapsed() >= Duration::from_secs(1));
+
+    let quotas = Quotas { bytes_per_second: NonZero::new(200_000), ..Quotas::default() };
+    kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
+    kore.client.append(STREAM, kore.event_on(0, "x".repeat(400_000))).await.unwrap();
+    let began = Instant::now();
+    for _ in 0..2 {
+        let fetched = wire.call(FETCH, &fetch(&[(0, 0)])).await;
+        assert_eq!(records(&fetched.responses[0].partitions[0]).len(), 1);
+    }
+    assert!(began.elapsed() >= Duration::from_secs(1));
+}
+
+/// The second request waits longer than a sender may stall.
+#[tokio::test]
+async fn a_producer_far_over_its_quota_is_slowed_down_and_not_cut_off() {
+    let kore = Kore::secured(1).await;
+    let token = kore.create_user("app", "write:stream:*").await;
+    let quotas = Quotas { bytes_per_second: NonZero::new(20_000), ..Quotas::default() };
+    kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
+    let (mut wire, began) = (SecureWire::log_in(&kore, &token).await, Instant::now());
+    let request = produce(0, batch(&events(["x".repeat(260_000)])));
+    for offset in 0..2 {
+        assert_eq!(appended(wire.call(PRODUCE, &request).await), Ok(offset));
+    }
+    assert!(began.elapsed() >= Duration::from_secs(12));
 }
