@@ -12,6 +12,7 @@ pub mod batches;
 pub mod files;
 mod hostile;
 pub mod kafka;
+pub mod logins;
 pub mod peers;
 pub mod records;
 pub mod requests;
@@ -36,7 +37,7 @@ macro_rules! targets {
 
 /// Each has a hook in `fuzz/targets`.
 pub const TARGETS: &[Target] =
-    targets![answers, batches, files, kafka, peers, records, requests, state, text];
+    targets![answers, batches, files, kafka, logins, peers, records, requests, state, text];
 
 /// Seeds for a target that reads its bytes as choices, so that any will do.
 fn noise(count: u64, len: usize) -> Vec<Vec<u8>> {
