@@ -8,7 +8,7 @@ use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::num::NonZero;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
@@ -178,8 +178,14 @@ fn append(path: &Path, entry: &Entry, must_sync: bool) {
             rotate(path)?;
         }
         let mut file = open(path)?;
-        let is_new = file.metadata()?.len() == 0;
-        file.write_all(format!("{line}\n").as_bytes())?;
+        let (len, mut last) = (file.metadata()?.len(), [b'\n']);
+        let is_new = len == 0;
+        if !is_new {
+            file.read_exact_at(&mut last, len - 1)?;
+        }
+        // A full disk or a crash may have cut the last line short.
+        let break_first = if last == [b'\n'] { "" } else { "\n" };
+        file.write_all(format!("{break_first}{line}\n").as_bytes())?;
         if must_sync {
             file.sync_data()?;
             if let Some(dir) = path.parent().filter(|_| is_new) {
@@ -202,9 +208,55 @@ fn rotate(path: &Path) -> io::Result<()> {
 }
 
 fn open(path: &Path) -> io::Result<File> {
-    OpenOptions::new().append(true).create(true).mode(0o600).open(path)
+    OpenOptions::new().read(true).append(true).create(true).mode(0o600).open(path)
 }
 
 fn json(entry: &Entry) -> String {
     serde_json::to_string(entry).expect("it is plain data")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    fn entry(action: impl Display) -> Entry {
+        Entry::claiming(None, ([127, 0, 0, 1], 1).into(), Protocol::Grpc).action(action)
+    }
+
+    #[tokio::test]
+    async fn a_full_file_is_rotated_and_three_old_ones_are_kept() {
+        let dir = tempfile::tempdir().unwrap();
+        let (log, path) = (AuditLog::start(dir.path()).unwrap(), dir.path().join("admin.log"));
+        for act in 0..6 {
+            if act > 0 {
+                open(&path).unwrap().set_len(FILE_BYTES_MAX).unwrap();
+            }
+            // Not `admin`, which would stop waiting for a slow disk.
+            let (sender, synced) = oneshot::channel();
+            assert!(log.queue.send(Line::Admin(entry(act), sender)).await.is_ok());
+            _ = synced.await;
+        }
+        assert_eq!(fs::read_dir(&dir).unwrap().count(), 4);
+        for (suffix, act) in [("", 5), (".1", 4), (".2", 3), (".3", 2)] {
+            let path = dir.path().join(format!("admin.log{suffix}"));
+            let text = fs::read_to_string(&path).unwrap();
+            let first: serde_json::Value =
+                serde_json::from_str(text.lines().next().unwrap()).unwrap();
+            assert_eq!(first["action"], act.to_string());
+            assert_eq!(path.metadata().unwrap().permissions().mode() & 0o077, 0);
+        }
+    }
+
+    #[test]
+    fn a_line_that_a_full_disk_cut_short_does_not_spoil_the_next() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("admin.log");
+        fs::write(&path, r#"{"time":"20"#).unwrap();
+        let entries = [entry("drop table a\n{}"), entry("drop table b")];
+        entries.iter().for_each(|entry| append(&path, entry, false));
+        let text = fs::read_to_string(&path).unwrap();
+        assert_eq!(text.lines().skip(1).collect::<Vec<_>>(), entries.each_ref().map(json));
+    }
 }
