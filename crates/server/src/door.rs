@@ -135,8 +135,10 @@ impl Door {
     async fn greet(&self, socket: TcpStream, from: SocketAddr) -> io::Result<()> {
         socket.set_nodelay(true)?;
         let mut pending = self.security.begin_login(from);
-        let opened = pending.run(timeout(SILENCE_MAX, self.open_stream(socket, from))).await;
-        let Some((socket, first)) = opened.ok_or(io::ErrorKind::TimedOut)??? else { return Ok(()) };
+        let opened = pending.run(timeout(SILENCE_MAX, self.open_stream(socket))).await;
+        let opened = opened.ok_or(io::ErrorKind::TimedOut)??;
+        let opened = opened.map_err(|it| self.security.audit_garbage(from, Protocol::Tls, it));
+        let Some((socket, first)) = opened? else { return Ok(()) };
         if first == handshake::MAGIC[0] {
             if self.security.is_on() && !socket.is_from_node() {
                 let why = "the caller has no node's certificate";
@@ -148,19 +150,16 @@ impl Door {
         }
         match self.running.get() {
             Some((_, clients)) if self.takes_client(socket.tcp())? => {
-                clients.admit(socket, first, from, pending).await
+                let admitted = clients.admit(socket, first, from, pending).await;
+                admitted.map_err(|it| self.security.audit_garbage(from, Protocol::Framed, it))
             }
             _ => Ok(()),
         }
     }
 
     /// Gets past TLS and the destination, to the first byte of the caller's protocol.
-    async fn open_stream(
-        &self,
-        socket: TcpStream,
-        from: SocketAddr,
-    ) -> io::Result<Option<(Stream, u8)>> {
-        let mut socket = self.security.accept_native(socket, from).await?;
+    async fn open_stream(&self, socket: TcpStream) -> io::Result<Option<(Stream, u8)>> {
+        let mut socket = self.security.accept_native(socket).await?;
         let mut first = socket.peek_byte().await?;
         if first == Some(Destination::FIRST_BYTE) {
             let Some(node) = self.node() else { return Ok(None) };

@@ -33,8 +33,9 @@ impl Api {
         let Subscription { stream: name, stream_id, from, role, .. } = subscription;
         let direct = role != Role::Any;
         let allowed = self.node.authorize(principal, Permission::stream(Right::Read, &name));
-        if let Err(why) = allowed.map_err(Into::into).and_then(|()| self.node.charge(principal, 0))
-        {
+        let charged = allowed.map_err(Into::into).and_then(|()| self.node.charge(principal, 0));
+        // Over gRPC, one connection could otherwise take a quarter of the node's tails.
+        if let Err(why) = charged.and_then(|()| self.node.count_connection(principal)) {
             return stream::iter([stop_all(&from, why)]).boxed();
         }
         let guard = principal.user().map(|_| (name.clone(), from.clone()));

@@ -107,8 +107,10 @@ impl Node {
     }
 
     /// Counts a connection against the user's quota, for as long as a clone of `principal` lives.
+    /// One login is counted only once.
     pub fn count_connection(&self, principal: &Principal) -> Result<(), Refusal> {
-        let Some((secured, login)) = self.checked(principal) else { return Ok(()) };
+        let uncounted = self.checked(principal).filter(|(_, it)| it.connection.get().is_none());
+        let Some((secured, login)) = uncounted else { return Ok(()) };
         let map = self.view.glance();
         if let Rights::User(user, usage) = secured.rights(&map, login)? {
             let slot = usage.connect(&user.quotas).inspect_err(|_| {
@@ -176,7 +178,7 @@ impl Node {
     /// Returns once the principal's token is no longer valid, which may be never.
     pub async fn revocation(&self, principal: &Principal) {
         loop {
-            let revised = self.security.revised.notified();
+            let revised = self.security.next_revision();
             if self.is_revoked(principal) {
                 return;
             }

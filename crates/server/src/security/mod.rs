@@ -8,6 +8,7 @@
 
 mod audit;
 mod checks;
+mod fair_queue;
 mod pending;
 mod principal;
 mod quota;
@@ -36,6 +37,7 @@ use tracing::{info, warn};
 
 use self::audit::AuditLog;
 pub use self::audit::describe;
+use self::fair_queue::FairQueue;
 pub use self::pending::PendingLogin;
 use self::pending::PendingLogins;
 pub use self::principal::{Principal, Protocol};
@@ -66,6 +68,7 @@ struct Secured {
     root: ArcSwapOption<TokenHash>,
     /// Handshakes cost much and anyone can ask for one, so they have threads of their own.
     handshakes: Handle,
+    handshake_queue: FairQueue,
     pending: Arc<PendingLogins>,
     /// Set once this node's map is known not to be an old one from its disk.
     has_current_users: SetOnce<()>,
@@ -87,6 +90,7 @@ impl Security {
             certificates: NodeCertificates::load(dir)?,
             root: ArcSwapOption::from_pointee(read_root(dir)?),
             handshakes: handshakes()?,
+            handshake_queue: FairQueue::new(),
             pending: Arc::new(PendingLogins::new(options.memory_limit)),
             has_current_users: SetOnce::new(),
             usage: Mutex::default(),
@@ -119,18 +123,18 @@ impl Security {
     }
 
     /// Likewise, for the port that serves gRPC among other things.
-    pub async fn accept_native(
-        self: &Arc<Self>,
-        socket: TcpStream,
-        from: SocketAddr,
-    ) -> io::Result<Stream> {
-        self.handshake(socket, true).await.map_err(|error| {
-            if error.kind() == io::ErrorKind::InvalidData {
-                self.audit_refusal(from, Protocol::Tls, &error);
-            }
-            // So that a stranger cannot fill the node's own log with warnings.
-            io::Error::other(error)
-        })
+    pub async fn accept_native(self: &Arc<Self>, socket: TcpStream) -> io::Result<Stream> {
+        self.handshake(socket, true).await
+    }
+
+    /// For an error before a login. What a stranger sends goes to the audit log, which samples it,
+    /// so that it cannot fill the node's own log with warnings.
+    pub fn audit_garbage(&self, from: SocketAddr, by: Protocol, error: io::Error) -> io::Error {
+        if !self.is_on() || error.kind() != io::ErrorKind::InvalidData {
+            return error;
+        }
+        self.audit_refusal(from, by, &error);
+        io::Error::other(error)
     }
 
     async fn handshake(
@@ -139,10 +143,11 @@ impl Security {
         serves_grpc: bool,
     ) -> io::Result<Stream> {
         let Some(secured) = &self.secured else { return Ok(Stream::plain(socket)) };
-        let security = self.clone();
+        let (security, from) = (self.clone(), socket.peer_addr()?.ip());
         let handshake = async move {
             let secured = security.secured.as_ref().expect("it never changes");
-            timeout(LOGIN_TIME_MAX, secured.certificates.accept(socket, serves_grpc)).await?
+            let accept = secured.certificates.accept(socket, serves_grpc);
+            timeout(LOGIN_TIME_MAX, secured.handshake_queue.run(from, accept)).await?
         };
         // So that a caller who gives up also closes the socket.
         let mut task = tokio::task::JoinSet::new();
@@ -171,6 +176,11 @@ impl Security {
     /// It rises whenever a token may have been revoked.
     pub fn revision(&self) -> u64 {
         self.revision.load(Acquire)
+    }
+
+    /// Ends when [`Self::revision`] first rises after this call.
+    pub fn next_revision(&self) -> impl Future<Output = ()> {
+        self.revised.notified()
     }
 
     fn revise(&self) {

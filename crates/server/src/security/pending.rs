@@ -4,7 +4,7 @@
 //! newest instead would let one stranger keep everybody out, peers included.
 
 use std::collections::{BTreeMap, HashMap};
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -52,7 +52,7 @@ impl PendingLogins {
     }
 
     pub fn enter(self: &Arc<Self>, address: IpAddr, time: Duration) -> PendingLogin {
-        let mut state = self.state.lock();
+        let (address, mut state) = (source(address), self.state.lock());
         if state.count >= self.most {
             let greediest = state.by_address.iter().max_by_key(|(_, theirs)| theirs.len());
             if let Some((address, oldest)) =
@@ -66,6 +66,14 @@ impl PendingLogins {
         state.by_address.entry(address).or_default().insert(serial, sender);
         let deadline = Instant::now() + time;
         PendingLogin(Some(Ticket { logins: self.clone(), address, serial, deadline, evicted }))
+    }
+}
+
+/// One IPv6 host can usually send from any address of its /64.
+pub fn source(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        v4 => v4,
     }
 }
 
@@ -112,5 +120,16 @@ mod tests {
         assert_eq!(all.each_mut().map(is_evicted), [false, true, true, false, false, false]);
         drop(all);
         assert_eq!(logins.state.lock().count, 0);
+    }
+
+    #[tokio::test]
+    async fn all_the_addresses_of_one_ipv6_network_count_as_one() {
+        let logins = Arc::new(PendingLogins { most: 5, state: Mutex::default() });
+        let enter = |host: &str| logins.enter(host.parse().unwrap(), Duration::from_secs(3600));
+        let mut users = ["::ffff:10.0.0.1"; 2].map(enter);
+        let _flood: Vec<_> = (1..20).map(|host| enter(&format!("2001:db8::{host}"))).collect();
+        let is_kept =
+            |it: &mut PendingLogin| it.run(std::future::pending::<()>()).now_or_never().is_none();
+        assert_eq!(users.each_mut().map(is_kept), [true; 2]);
     }
 }

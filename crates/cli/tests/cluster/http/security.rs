@@ -155,6 +155,44 @@ async fn a_revoked_token_ends_its_tail_and_its_open_connection() {
     }
 }
 
+/// The node has room for 64 connections, and its probes need one of them.
+#[tokio::test]
+async fn a_connection_keeps_its_place_only_while_it_has_a_valid_token() {
+    let kore = secured(1, &["--memory-limit", "256MiB"]).await;
+    let (good, gone) = (user(&kore, "good", &[]).await, user(&kore, "gone", &[]).await);
+    let list = async |http: &Http, connection: &mut _| {
+        let response = http.request(connection, "GET", "/v1/tables", None).await.ok()?;
+        Some(Answer::read(response).await.ok()?.status)
+    };
+    // The second request shows that the connection was kept.
+    let hold = async |http: &Http| {
+        let mut connection = http.connect().await.unwrap();
+        list(http, &mut connection).await;
+        (list(http, &mut connection).await == Some(200)).then_some(connection)
+    };
+    let (anonymous, good) = (kore.http(0), bearer(&kore.http(0), &good));
+
+    // Without a token it no longer counts against its user's quota either.
+    for is_revoked in [false, true] {
+        let (holder, mut held) = (bearer(&anonymous, &gone), Vec::new());
+        until("one user has every place", async || {
+            held.extend(hold(&holder).await);
+            held.len() == 64
+        })
+        .await;
+        assert!(hold(&good).await.is_none());
+        if is_revoked {
+            kore.revoke(&gone).await;
+        }
+        let http = if is_revoked { &holder } else { &anonymous };
+        until("another user finds a place", async || {
+            futures::future::join_all(held.iter_mut().map(|it| list(http, it))).await;
+            hold(&good).await.is_some()
+        })
+        .await;
+    }
+}
+
 #[tokio::test]
 async fn an_idempotency_key_is_private_to_its_user_on_every_node() {
     let kore = secured(3, &[]).await;

@@ -67,6 +67,28 @@ async fn a_stranger_can_neither_speak_to_a_node_as_a_peer_nor_join() {
     assert!(kore.audit("refusals.log").iter().any(|entry| entry["protocol"] == "peer"));
 }
 
+/// The audit log samples what it is given, and the node's own log does not.
+#[tokio::test]
+async fn a_strangers_garbage_goes_to_the_audit_log_and_not_to_the_nodes_own() {
+    let kore = Kore::secured(1).await;
+    let address = kore.nodes.address(0);
+    for garbage in [&b"\x03logout"[..], b"\x03login1\xff\xff"] {
+        let mut socket = kore.tls(address).await;
+        socket.write_all(garbage).await.unwrap();
+        until_closed(socket).await;
+    }
+    let socket = kore.tls(address).await;
+    socket.tcp().writable().await.unwrap();
+    socket.tcp().try_write(b"not a TLS record").unwrap();
+    until_closed(socket).await;
+
+    let warnings = || {
+        fs::read_to_string(kore.nodes.log_file(0)).unwrap().matches("closed a connection").count()
+    };
+    until("each is in a log", async || kore.audit("refusals.log").len() + warnings() == 3).await;
+    assert_eq!(warnings(), 0);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_authority_and_roots_token_are_replaced_under_load_and_nodes_fail_meanwhile() {
     let (mut kore, new) = (Kore::secured(3).await, tempfile::tempdir().unwrap());

@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use futures::StreamExt;
 use kore_client::{Quotas, Start, UserChange};
-use kore_model::{Offset, Refusal, Request, Response};
-use kore_wire::{Answer, Call, Options, framed, login, pb};
+use kore_model::{Offset, Refusal, Request, Response, StreamPartition};
+use kore_wire::{Answer, Call, Options, Position, Role, Subscription, framed, login, pb};
 use tokio::io::AsyncWriteExt;
 
 use crate::support::{Kore, PATIENCE, STREAM, key, soon, until};
@@ -67,4 +67,28 @@ async fn requests_and_bytes_are_held_to_their_rates() {
     let tail = client.tail(STREAM, Start::Offset(Offset(0))).await.unwrap();
     assert_eq!(soon(tail.take(8).map(Result::unwrap).count()).await, 8);
     assert!(began.elapsed().as_secs_f64() > 1.0);
+}
+
+/// A node has 4,096 tails for all its users, and one connection can carry a quarter of them.
+#[tokio::test]
+async fn each_tail_over_grpc_counts_as_a_connection() {
+    let kore = Kore::secured(1).await;
+    let token = kore.create_user("app", "read:stream:*").await;
+    let quotas = Quotas { connections: NonZero::new(3), ..Quotas::default() };
+    kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
+    let grpc = kore.grpc(0, &kore.settings(&token));
+    let open = async || {
+        let (stream, from) =
+            (STREAM.into(), vec![Position { partition: StreamPartition(0), start: Start::End }]);
+        let tail = Subscription { stream, stream_id: None, from, decoded: false, role: Role::Any };
+        let mut pushes = grpc.clone().tail(pb::TailRequest::from(tail)).await.unwrap().into_inner();
+        soon(pushes.message()).await.unwrap().unwrap().stops.is_empty().then_some(pushes)
+    };
+    let mut tails = Vec::new();
+    for _ in 0..10 {
+        tails.extend(open().await);
+    }
+    assert_eq!(tails.len(), 3);
+    tails.pop();
+    until("there is room again", async || open().await.is_some()).await;
 }

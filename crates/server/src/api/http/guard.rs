@@ -6,6 +6,7 @@
 //! a batch (that takes a JSON content type, and so a preflight), or pose as this one by its DNS.
 
 use std::net::{IpAddr, SocketAddr};
+use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Extension;
@@ -16,8 +17,9 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use futures::future::select;
 use kore_budget::Evictor;
-use kore_control::{Permission, Right};
+use kore_control::{Permission, Right, Token, TokenHash};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -40,9 +42,10 @@ const HEADERS: [(HeaderName, &str); 5] = [
 /// What the requests of one connection share.
 pub struct HttpConnection {
     from: SocketAddr,
-    /// The last valid token, and whose it is. That user's quota counts this connection.
-    login: Mutex<Option<(Option<String>, Principal)>>,
-    pub logged_in: Notify,
+    /// The last request's token, if it was valid, and whose it is. That user's quota counts this
+    /// connection. Hashes are compared, as a proxy sends many callers' tokens on one connection.
+    login: Mutex<Option<(TokenHash, Principal)>>,
+    login_changed: Notify,
     pub evictor: Evictor,
 }
 
@@ -51,8 +54,23 @@ impl HttpConnection {
         Self {
             from,
             login: Mutex::default(),
-            logged_in: Notify::new(),
+            login_changed: Notify::new(),
             evictor: Evictor::default(),
+        }
+    }
+
+    /// Returns once the connection has a valid token, or once it has none.
+    pub async fn until_logged_in_is(&self, wanted: bool, gateway: &HttpGateway) {
+        let is_valid = |(_, principal): &(_, Principal)| {
+            gateway.api().is_ok_and(|api| !api.node.is_revoked(principal))
+        };
+        loop {
+            let (changed, revised) =
+                (self.login_changed.notified(), gateway.security.next_revision());
+            if self.login.lock().as_ref().is_some_and(is_valid) == wanted {
+                return;
+            }
+            select(pin!(changed), pin!(revised)).await;
         }
     }
 }
@@ -111,17 +129,20 @@ async fn log_in(
         return Ok(Principal::UNCHECKED);
     }
     let (node, token) = (&gateway.api()?.node, token(headers));
-    let known = connection.login.lock().clone().filter(|(last, _)| *last == token);
+    let hash = Token::from(token.as_deref().unwrap_or_default()).hash();
+    let known = connection.login.lock().clone().filter(|(last, _)| *last == hash);
     if let Some((_, principal)) = known {
         node.check_token(&principal)?;
         return Ok(principal);
     }
     connection.login.lock().take();
-    let principal = node.authenticate(token.as_deref(), connection.from, Protocol::Http).await?;
-    node.count_connection(&principal)?;
-    *connection.login.lock() = Some((token, principal.clone()));
-    connection.logged_in.notify_one();
-    Ok(principal)
+    let principal = node.authenticate(token.as_deref(), connection.from, Protocol::Http).await;
+    let principal = principal.and_then(|it| node.count_connection(&it).and(Ok(it)));
+    *connection.login.lock() = principal.clone().ok().map(|it| (hash, it));
+    connection.login_changed.notify_waiters();
+    // So that a connection for which there is no slot is closed before its request runs.
+    tokio::task::yield_now().await;
+    Ok(principal?)
 }
 
 /// A bearer token, or the password of a basic login. A token names its user, so the name is unused.

@@ -3,12 +3,10 @@
 use std::io;
 use std::io::ErrorKind::{AddrInUse, TimedOut};
 use std::net::SocketAddr;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use futures::future::{Either, select};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -17,10 +15,10 @@ use tokio::sync::Semaphore;
 use tower::ServiceExt;
 use tracing::debug;
 
+use super::HttpGateway;
 use super::guard::HttpConnection;
 use crate::Error;
 use crate::door::{self, Door};
-use crate::security::Security;
 
 const USUAL_PORT: u16 = 7480;
 const CONNECTIONS_MIN: u64 = 64;
@@ -66,7 +64,7 @@ pub fn slots(memory_limit: u64) -> Arc<Semaphore> {
 pub async fn accept(
     listener: TcpListener,
     door: Arc<Door>,
-    security: Arc<Security>,
+    gateway: Arc<HttpGateway>,
     slots: Arc<Semaphore>,
     routes: Router,
 ) {
@@ -75,24 +73,25 @@ pub async fn accept(
         if !socket.set_nodelay(true).and_then(|()| door.takes_client(&socket)).unwrap_or(false) {
             continue;
         }
-        let (security, routes, slots) = (security.clone(), routes.clone(), slots.clone());
+        let (gateway, routes, slots) = (gateway.clone(), routes.clone(), slots.clone());
         tokio::spawn(async move {
-            if let Err(error) = serve(socket, caller, &security, routes, &slots).await {
+            if let Err(error) = serve(socket, caller, &gateway, routes, &slots).await {
                 debug!(%caller, %error, "lost an HTTP connection");
             }
         });
     }
 }
 
-/// On a secured node, a connection takes a slot only once it has shown a valid token, and has little
-/// time for that. So strangers cannot keep users out.
+/// On a secured node, a connection has a slot only while it has a valid token, and lasts only a short
+/// time without one. So neither strangers nor former users can keep users out.
 async fn serve(
     socket: TcpStream,
     caller: SocketAddr,
-    security: &Arc<Security>,
+    gateway: &HttpGateway,
     routes: Router,
     slots: &Semaphore,
 ) -> io::Result<()> {
+    let security = &gateway.security;
     let mut login = security.begin_login(caller);
     let socket = login.run(security.accept(socket)).await.ok_or(TimedOut)??;
     let connection = Arc::new(HttpConnection::new(caller));
@@ -104,19 +103,24 @@ async fn serve(
     server.timer(TokioTimer::new()).header_read_timeout(HEADERS_TIMEOUT);
     // Without a copy, so that an answer counts against the budget until it has been sent.
     server.max_buf_size(BUFFER_BYTES_MAX).writev(true);
-    let mut serving = pin!(server.serve_connection(TokioIo::new(socket), service));
-    if security.is_on() {
-        let logged_in = pin!(connection.logged_in.notified());
-        if let Either::Left((ended, _)) =
-            login.run(select(&mut serving, logged_in)).await.ok_or(TimedOut)?
-        {
-            return ended.map_err(io::Error::other);
+    let serving = server.serve_connection(TokioIo::new(socket), service);
+    let hold_slot = async {
+        if !security.is_on() {
+            let _slot = slots.try_acquire().map_err(io::Error::other)?;
+            return std::future::pending().await;
         }
-    }
-    drop(login);
-    let _slot = slots.try_acquire().map_err(io::Error::other)?;
+        loop {
+            login.run(connection.until_logged_in_is(true, gateway)).await.ok_or(TimedOut)?;
+            drop(login);
+            let _slot = slots.try_acquire().map_err(io::Error::other)?;
+            connection.until_logged_in_is(false, gateway).await;
+            login = security.begin_login(caller);
+        }
+    };
     tokio::select! {
-        served = serving => served.map_err(io::Error::other),
+        biased;
         why = connection.evictor.evicted() => Err(why.into()),
+        lost = hold_slot => lost,
+        served = serving => served.map_err(io::Error::other),
     }
 }

@@ -74,7 +74,7 @@ impl HttpGateway {
             console: ConsoleCache::default(),
         });
         let (slots, routes) = (listener::slots(options.memory_limit), routes(gateway.clone()));
-        tokio::spawn(listener::accept(listener, door, security, slots, routes));
+        tokio::spawn(listener::accept(listener, door, gateway.clone(), slots, routes));
         Ok(Some(gateway))
     }
 

@@ -1,0 +1,81 @@
+//! Shares the handshake threads between the addresses that connections come from.
+//!
+//! Replaying a `ClientHello` costs its sender nothing, and costs the node a key exchange and a
+//! signature. In one queue, thousands of those would hold a peer's handshake up beyond its timeout.
+
+use std::hash::{BuildHasher, RandomState};
+use std::net::IpAddr;
+use std::pin::pin;
+use std::task::Poll;
+
+use tokio::sync::Semaphore;
+
+use super::pending::source;
+
+/// Addresses are hashed to these, with a key that no stranger knows.
+const QUEUES: usize = 1024;
+/// How many steps of one address may be running or ready to run.
+const STEPS_MAX: usize = 4;
+
+/// One queue for each source address, of which only the first few are given to the runtime.
+pub struct FairQueue {
+    queues: Vec<Semaphore>,
+    hasher: RandomState,
+}
+
+impl FairQueue {
+    pub fn new() -> Self {
+        let queues = (0..QUEUES).map(|_| Semaphore::new(STEPS_MAX)).collect();
+        Self { queues, hasher: RandomState::new() }
+    }
+
+    /// Each poll of `work` waits its turn. A caller that is slow to send holds nobody up.
+    pub async fn run<T>(&self, from: IpAddr, work: impl Future<Output = T>) -> T {
+        let (queue, mut work) = (self.queue(from), pin!(work));
+        loop {
+            let turn = queue.acquire().await;
+            // Or the turn would be over before another task could find it taken.
+            tokio::task::yield_now().await;
+            if let Poll::Ready(done) = futures::poll!(&mut work) {
+                return done;
+            }
+            drop(turn);
+            futures::pending!();
+        }
+    }
+
+    fn queue(&self, from: IpAddr) -> &Semaphore {
+        &self.queues[self.hasher.hash_one(source(from)) as usize % QUEUES]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn neither_a_flood_nor_stalled_callers_hold_another_address_up() {
+        let (fair, done) = (Arc::new(FairQueue::new()), Arc::new(AtomicUsize::new(0)));
+        let mut hosts = (1..=255).map(|host| IpAddr::from([10, 0, 0, host]));
+        let stranger = hosts.next().unwrap();
+        let peer = hosts.find(|&it| !std::ptr::eq(fair.queue(it), fair.queue(stranger))).unwrap();
+        let spawn = |from, is_stalled| {
+            let (fair, done) = (fair.clone(), done.clone());
+            let work = async move {
+                if is_stalled {
+                    std::future::pending::<()>().await;
+                }
+                done.fetch_add(1, Relaxed)
+            };
+            tokio::spawn(async move { fair.run(from, work).await })
+        };
+        let _stalled: Vec<_> = (0..2 * STEPS_MAX).map(|_| spawn(peer, true)).collect();
+        let flood: Vec<_> = (0..2000).map(|_| spawn(stranger, false)).collect();
+        let ahead = spawn(peer, false).await.unwrap();
+        assert!(ahead < 200, "{ahead} went first");
+        futures::future::try_join_all(flood).await.unwrap();
+    }
+}
