@@ -60,18 +60,38 @@ fn value_of(response: Option<Response>) -> Option<Bytes> {
     Some(row.expect("the row is there").value)
 }
 
-/// A wakes alone, before it can notice. It would answer if it were its own quorum.
-fn wake_a_alone(world: &mut World) {
-    for other in world.cluster.hosts().filter(|&host| host != A) {
-        world.cluster.network.cut(A, other);
+/// Clients still reach it.
+fn cut_from_peers(world: &mut World, host: HostId) {
+    for other in world.cluster.hosts().filter(|&other| other != host) {
+        world.cluster.network.cut(host, other);
     }
+}
+
+/// No word of a later term waits for it when it wakes.
+fn freeze_a(world: &mut World) {
+    cut_from_peers(world, A);
+    world.cluster.pause(A);
+}
+
+/// A still believes that it leads, and these followers do not confirm what it reads.
+fn wake_a_unconfirmed(world: &mut World, followers: &[HostId]) -> Judgement {
     world.cluster.resume(A);
+    for _ in 0..3 {
+        assert_eq!(confirmed(world, A, followers)?, None);
+        assert!(world.cluster.leaders(P0).contains(&A), "A found out too soon");
+    }
+    Ok(())
+}
+
+fn term(world: &mut World, host: HostId) -> u64 {
+    let replica = world.cluster.status(host).into_iter().find(|it| it.group == P0);
+    replica.expect("every host has a replica").term
 }
 
 #[test]
 fn a_leader_needs_no_word_from_its_followers_but_its_client_does() -> Judgement {
     let (mut world, value) = start(3)?;
-    wake_a_alone(&mut world);
+    cut_from_peers(&mut world, A);
     assert_eq!(confirmed(&mut world, A, &[])?, None);
     assert_eq!(confirmed(&mut world, A, &[C])?, Some(value.clone()));
     assert_eq!(value_of(Some(world.call(get(), A_MOMENT)?)), Some(value));
@@ -81,10 +101,9 @@ fn a_leader_needs_no_word_from_its_followers_but_its_client_does() -> Judgement 
 #[test]
 fn a_frozen_leader_that_was_deposed_is_not_confirmed() -> Judgement {
     let (mut world, _) = start(3)?;
-    world.cluster.pause(A);
+    freeze_a(&mut world);
     let value = put_without_a(&mut world)?;
-    wake_a_alone(&mut world);
-    assert_eq!(confirmed(&mut world, A, &[B, C])?, None);
+    wake_a_unconfirmed(&mut world, &[B, C])?;
     // The library still believes in A too.
     assert_eq!(value_of(Some(world.call(get(), PATIENCE)?)), Some(value));
     world.settle()
@@ -93,14 +112,12 @@ fn a_frozen_leader_that_was_deposed_is_not_confirmed() -> Judgement {
 #[test]
 fn a_follower_that_missed_the_election_is_too_few_of_five() -> Judgement {
     let (mut world, _) = start(5)?;
-    world.cluster.pause(A);
-    world.cluster.pause(B);
+    freeze_a(&mut world);
+    cut_from_peers(&mut world, B);
     put_without_a(&mut world)?;
-    wake_a_alone(&mut world);
-    world.cluster.hosts().for_each(|other| world.cluster.network.cut(B, other));
-    world.cluster.resume(B);
+    assert_eq!(term(&mut world, B), term(&mut world, A));
     let all: Vec<_> = world.cluster.hosts().collect();
-    assert_eq!(confirmed(&mut world, A, &all)?, None);
+    wake_a_unconfirmed(&mut world, &all)?;
     world.settle()
 }
 
@@ -108,17 +125,16 @@ fn a_follower_that_missed_the_election_is_too_few_of_five() -> Judgement {
 fn a_follower_with_an_old_disk_reports_no_term() -> Judgement {
     let (mut world, _) = start(3)?;
     let old = world.cluster.copy_disk(B);
-    world.cluster.pause(A);
+    freeze_a(&mut world);
     put_without_a(&mut world)?;
     world.cluster.kill(C);
     world.cluster.put_back(B, &old);
     world.cluster.start(B);
     world.run_for(A_WHILE)?;
     // They accept each other's processes, and B still waits for C.
-    world.cluster.resume(A);
-    for _ in 0..6 {
-        assert_eq!(confirmed(&mut world, A, &[B])?, None);
-    }
+    world.cluster.network.heal();
+    assert_eq!(term(&mut world, B), term(&mut world, A));
+    wake_a_unconfirmed(&mut world, &[B])?;
     world.settle()
 }
 
@@ -126,7 +142,7 @@ fn a_follower_with_an_old_disk_reports_no_term() -> Judgement {
 #[test]
 fn a_fenced_leader_is_not_confirmed_by_a_follower_that_has_met_its_clone() -> Judgement {
     let (mut world, _) = start(3)?;
-    world.cluster.pause(A);
+    freeze_a(&mut world);
     let clone = world.cluster.start_clone(A);
     // With B and C apart there can be no election until the clone votes.
     world.cluster.network.cut(B, C);
@@ -138,8 +154,8 @@ fn a_fenced_leader_is_not_confirmed_by_a_follower_that_has_met_its_clone() -> Ju
     })?;
     world.cluster.network.cut(B, clone);
     put_without_a(&mut world)?;
-    wake_a_alone(&mut world);
-    assert_eq!(confirmed(&mut world, A, &[B])?, None);
+    assert_eq!(term(&mut world, B), term(&mut world, A));
+    wake_a_unconfirmed(&mut world, &[B])?;
     world.settle()
 }
 

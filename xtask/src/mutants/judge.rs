@@ -58,7 +58,8 @@ impl Judge {
             Self::Story(name) => protocol(format!("stories::{name}")),
             Self::Model(name) => protocol(format!("model::scenarios::{name}")),
             Self::Trap(name) => test(
-                "--release -p kore-sim --test old_disk --test catch_up --test groups --test clocks \
+                "--release -p kore-sim --test fast_gets \
+                 --test old_disk --test catch_up --test groups --test clocks \
                  --test trust_disk --test identity --test health --test late_votes \
                  --test slow_node",
                 name,
