@@ -116,3 +116,5 @@ the threads of 150 readers were held to one core for five seconds, and measured 
 - Kafka's fetches are paced and use the shelf, but not the boards. Their fan-out was not measured.
 - A tail leaves a frozen leader after 400 ms of silence, and one that is cut off when that steps down,
   even if the client has heard of a successor sooner.
+
+The pause and the referrals have since changed: see [consumers-on-a-wide-cluster.md](consumers-on-a-wide-cluster.md).
