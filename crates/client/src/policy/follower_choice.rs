@@ -17,9 +17,11 @@ const MEMORY: Duration = Duration::from_secs(30);
 /// What one tail remembers of the followers that have served it.
 #[derive(Debug, Default)]
 pub struct FollowerChoice {
-    last_silence: Option<(NodeId, Instant)>,
+    last_silence: Option<Instant>,
     /// As of that silence.
     doublings: u32,
+    /// And until when.
+    avoided: Option<(NodeId, Instant)>,
 }
 
 impl FollowerChoice {
@@ -31,7 +33,7 @@ impl FollowerChoice {
         named: Option<NodeId>,
         followers: &[NodeId],
     ) -> Option<NodeId> {
-        let avoided = self.last_silence.filter(|&(_, at)| now < at + MEMORY).map(|(node, _)| node);
+        let avoided = self.avoided.filter(|&(_, until)| now < until).map(|(node, _)| node);
         followers.iter().copied().min_by_key(|&it| (Some(it) == avoided, Some(it) != named))
     }
 
@@ -40,13 +42,17 @@ impl FollowerChoice {
         TIMEOUT_MIN * (1 << self.doublings(now))
     }
 
-    pub fn note_silence(&mut self, now: Instant, follower: NodeId) {
+    /// Where silences are usual, one says nothing of a follower that `had_pushed`. To avoid it would
+    /// only crowd the others.
+    pub fn note_silence(&mut self, now: Instant, follower: NodeId, had_pushed: bool) {
+        let is_usual = had_pushed && self.doublings(now) > 0;
+        self.avoided = (!is_usual).then_some((follower, now + MEMORY));
         self.doublings = (self.doublings(now) + 1).min(DOUBLINGS_MAX);
-        self.last_silence = Some((follower, now));
+        self.last_silence = Some(now);
     }
 
     fn doublings(&self, now: Instant) -> u32 {
-        let periods = |(_, at)| (now - at).div_duration_f64(MEMORY) as u32;
+        let periods = |at| (now - at).div_duration_f64(MEMORY) as u32;
         self.doublings.saturating_sub(self.last_silence.map_or(0, periods))
     }
 }
@@ -64,17 +70,27 @@ mod tests {
         let mut choice = FollowerChoice::default();
         assert_eq!(choice.choose(START, Some(B), &[A, B]), Some(B));
         assert_eq!(choice.choose(START, Some(B), &[A]), Some(A));
-        choice.note_silence(START, B);
+        choice.note_silence(START, B, true);
         assert_eq!(choice.choose(START, Some(B), &[A, B]), Some(A));
         assert_eq!(choice.choose(START, Some(B), &[B]), Some(B));
         assert_eq!(choice.choose(START + MEMORY, Some(B), &[A, B]), Some(B));
     }
 
     #[test]
+    fn where_silences_are_usual_only_a_follower_that_gave_nothing_is_avoided() {
+        let mut choice = FollowerChoice::default();
+        choice.note_silence(START, A, true);
+        choice.note_silence(START, B, true);
+        assert_eq!([A, B].map(|it| choice.choose(START, Some(it), &[A, B])), [A, B].map(Some));
+        choice.note_silence(START, B, false);
+        assert_eq!(choice.choose(START, Some(B), &[A, B]), Some(A));
+    }
+
+    #[test]
     fn the_timeout_grows_with_silences_and_shrinks_without_them() {
         let mut choice = FollowerChoice::default();
         assert_eq!(choice.timeout(START), TIMEOUT_MIN);
-        (0..9).for_each(|_| choice.note_silence(START, A));
+        (0..9).for_each(|_| choice.note_silence(START, A, true));
         let later = [0, 1, 3, 9].map(|periods| choice.timeout(START + periods * MEMORY));
         assert_eq!(later, [8, 4, 1, 1].map(|times| times * TIMEOUT_MIN));
     }

@@ -30,7 +30,9 @@ enum News {
     Push(Push),
     Silence,
     /// A follower has given all that it had, and then nothing for longer than a busy partition takes.
-    FollowerStalled,
+    FollowerStalled {
+        had_pushed: bool,
+    },
     End,
 }
 
@@ -108,8 +110,8 @@ impl Follower {
             News::Push(push) => return self.deliver(id, node, push, reader).await,
             News::Silence => self.subscriptions.fall_silent(id),
             // That is too little to suspect the node of anything, and so hold up calls to it.
-            News::FollowerStalled => {
-                self.choice.note_silence(self.client.driver.now(), node);
+            News::FollowerStalled { had_pushed } => {
+                self.choice.note_silence(self.client.driver.now(), node, had_pushed);
                 self.subscriptions.close(id);
                 self.next_assign = Some(Instant::now());
                 return Ok(());
@@ -200,19 +202,19 @@ async fn listen(
     let next = async |mut pushes: Pushes| Some((pushes.next().await, pushes));
     let subscribe = Pushes::open(target, request).map_ok(|pushes| stream::unfold(pushes, next));
     let (mut pushes, mut silence) = (pin!(subscribe.try_flatten_stream()), Duration::ZERO);
-    let mut is_replaying = false;
+    let (mut is_replaying, mut had_pushed) = (false, false);
     while silence < SILENCE_MAX {
         let stall = stall.filter(|&stall| !is_replaying && stall < SILENCE);
         let latest;
         (latest, silence) = match timeout(stall.unwrap_or(SILENCE), pushes.next()).await {
             Ok(push) => (News::Push(push?.ok()?), Duration::ZERO),
-            Err(_) if stall.is_some() => (News::FollowerStalled, Duration::ZERO),
+            Err(_) if stall.is_some() => (News::FollowerStalled { had_pushed }, Duration::ZERO),
             Err(_) => (News::Silence, silence + SILENCE),
         };
         if let News::Push(Push { pages, .. }) = &latest
             && let Some(last) = pages.last()
         {
-            is_replaying = last.next < last.end;
+            (is_replaying, had_pushed) = (last.next < last.end, true);
         }
         news.send((id, latest)).await.ok()?;
     }
