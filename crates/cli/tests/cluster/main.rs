@@ -34,4 +34,5 @@ mod request_ids;
 mod security;
 mod streams;
 mod tables;
+mod threads;
 mod undecided;

@@ -33,6 +33,8 @@ pub struct ThreadMetrics {
     pub elections_won: Counter,
     pub loops: Histogram,
     pub loop_inputs: Counter,
+    /// How many workers it runs now.
+    pub workers: Counter,
     /// As a [`kore_model::Instant`]. It stays 0 on a thread that runs no worker.
     pub last_loop: Counter,
     pub wal_bytes: Counter,

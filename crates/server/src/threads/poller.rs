@@ -58,7 +58,7 @@ impl Poller {
     /// reverse, so with `SeqCst` on both sides one of the two sees the other.
     pub fn wait(
         &mut self,
-        until: Instant,
+        until: Option<Instant>,
         due: Option<Instant>,
         has_work: impl Fn() -> bool,
     ) -> impl Iterator<Item = WorkerId> {
@@ -66,16 +66,16 @@ impl Poller {
             self.wakeup.is_asleep.store(true, SeqCst);
             !has_work()
         };
-        let until = due.map_or(until, |due| due.min(until));
-        let mut timeout = if may_sleep { until - Instant::now() } else { Duration::ZERO };
-        if due.is_some() && !timeout.is_zero() {
+        let left = until.into_iter().chain(due).min().map(|until| until - Instant::now());
+        let mut timeout = if may_sleep { left } else { Some(Duration::ZERO) };
+        if let Some(left) = timeout.filter(|left| due.is_some() && !left.is_zero()) {
             // `epoll_wait` rounds up to a millisecond, so wait for its descriptor instead.
-            let span = timeout.saturating_sub(clock::TIMER_SLACK).try_into().ok();
+            let span = left.saturating_sub(clock::TIMER_SLACK).try_into().ok();
             let epoll = &mut [PollFd::new(self.poll.registry(), PollFlags::IN)];
             _ = rustix::event::poll(epoll, span.as_ref());
-            timeout = Duration::ZERO;
+            timeout = Some(Duration::ZERO);
         }
-        if let Err(error) = self.poll.poll(&mut self.events, Some(timeout)) {
+        if let Err(error) = self.poll.poll(&mut self.events, timeout) {
             assert_eq!(error.kind(), io::ErrorKind::Interrupted, "cannot poll: {error}");
         }
         self.wakeup.is_asleep.store(false, SeqCst);

@@ -25,8 +25,6 @@ const ROUND_SLOW: Duration = Duration::from_millis(200);
 const IDLE_TICK: Duration = Duration::from_millis(100);
 /// A thread with no more workers than this sends its leaders' messages before its followers apply.
 const HURRY_TASKS: usize = 1;
-/// A thread with no workers goes round this often, which shows that it is not stuck.
-const PARKED_PERIOD: Duration = Duration::from_secs(5);
 
 /// One thread's workers, and all that they share.
 pub struct EventLoop {
@@ -75,6 +73,7 @@ impl EventLoop {
             }
             self.set_next_tick(is_tick);
             let took = began.elapsed();
+            metrics::local(|it| it.workers.set(self.tasks.len() as u64));
             metrics::looped(clock::instant(), inputs, took);
             if took > ROUND_SLOW {
                 warn!(thread = self.thread, inputs, ?took, "a round was slow");
@@ -107,7 +106,7 @@ impl EventLoop {
 
     fn wait(&mut self) {
         let Self { thread, pool, tasks, out, .. } = self;
-        let until = if tasks.is_empty() { self.next_tick + PARKED_PERIOD } else { self.next_tick };
+        let until = (!tasks.is_empty()).then_some(self.next_tick);
         let has_work = || {
             pool.has_arrivals(*thread)
                 || tasks
@@ -140,7 +139,7 @@ impl EventLoop {
         }
         for task in tasks.iter_mut().filter(|task| is_tick || task.inbox.has_mail()) {
             let (now, taken) = task.take_mail(out);
-            inputs += taken;
+            inputs += taken + usize::from(is_tick);
             if count <= HURRY_TASKS {
                 task.hurry(now, out);
                 out.hand_over();

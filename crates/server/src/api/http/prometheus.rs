@@ -131,6 +131,8 @@ fn threads(out: &mut Exposition) {
     for worker in &workers {
         out.labelled(&[("thread", &worker.name)], worker.loop_inputs.get());
     }
+    let in_use = workers.iter().filter(|it| it.name.contains("shard") && it.workers.get() > 0);
+    out.gauge("kore_shard_threads", "Threads that run shards now.").value(in_use.count() as u64);
     out.histogram("kore_worker_loop_duration_seconds", "Of one iteration, on any worker.")
         .distribution(&[], &total_distribution(|it| &it.loops));
 
