@@ -38,6 +38,12 @@ impl Seating {
         Self::share(&CORES, nodes, shards, gateways).unwrap_or_default()
     }
 
+    /// Leaves the nodes to share all but the gateways' cores as they see fit.
+    pub fn without_shards(self) -> Self {
+        let others = [self.shards.concat(), self.others].concat();
+        Self { shards: Vec::new(), gateways: self.gateways, others }
+    }
+
     /// For each node's `kore serve`.
     pub fn flags(&self) -> Vec<Vec<String>> {
         let flag = |name, cores: &[usize]| {

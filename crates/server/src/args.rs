@@ -79,6 +79,9 @@ pub struct ServeArgs {
     /// Keep each such thread on one of these cores, which should run nothing else
     #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
     pub shard_cores: Option<Vec<usize>>,
+    /// Leave every thread's core to the scheduler. By default a busy thread takes an idle core
+    #[arg(long, conflicts_with = "shard_cores")]
+    pub no_pinning: bool,
     /// Keep all other threads to these cores
     #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
     pub other_cores: Option<Vec<usize>>,
@@ -175,6 +178,8 @@ pub struct Options {
     pub data_dir: PathBuf,
     pub shards: usize,
     pub min_threads: usize,
+    /// Whether busy threads choose cores of their own.
+    pub claims_cores: bool,
     pub shard_cores: Vec<usize>,
     pub other_cores: Vec<usize>,
     pub log_bytes: u64,
@@ -244,6 +249,7 @@ impl ServeArgs {
             data_dir,
             shards,
             min_threads,
+            claims_cores: shard_cores.is_empty() && !self.no_pinning && !file.no_pinning,
             shard_cores,
             other_cores: self.other_cores.or(file.other_cores).unwrap_or_default(),
             log_bytes: self.log_size.or(file.log_size).unwrap_or(log_size).max(SIZE_MIN).as_u64(),

@@ -3,10 +3,12 @@
 use std::fs::{File, metadata, read_dir, read_to_string};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::fs::statvfs;
-use rustix::thread::{CpuSet, sched_setaffinity};
+use rustix::param::clock_ticks_per_second;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
+use rustix::time::{ClockId, clock_gettime};
 use tracing::warn;
 
 /// How long one thread has been ready to run with no core to run on. It reads zero if the kernel
@@ -36,6 +38,47 @@ impl RunQueueClock {
         let len = self.schedstat.as_ref()?.read_at(&mut line, 0).ok()?;
         str::from_utf8(&line[..len]).ok()?.split(' ').nth(1)?.parse().ok()
     }
+}
+
+/// How idle each core is.
+#[derive(Default)]
+pub struct IdleClock {
+    /// The last reading, in the kernel's ticks, by the core's number.
+    last: Option<(Instant, Vec<u64>)>,
+}
+
+impl IdleClock {
+    /// The share of the time since the last call that each core has been idle, by its number.
+    /// `None` at the first call, and if the kernel does not say.
+    pub fn lap(&mut self) -> Option<Vec<f64>> {
+        let (now, ticks) = (Instant::now(), idle_ticks(&read_to_string("/proc/stat").ok()?));
+        let (then, before) = self.last.replace((now, ticks.clone()))?;
+        let whole = (now - then).as_secs_f64() * clock_ticks_per_second() as f64;
+        let share = |(now, before): (&u64, u64)| now.saturating_sub(before) as f64 / whole;
+        ticks.iter().any(|&it| it > 0).then(|| ticks.iter().zip(before).map(share).collect())
+    }
+}
+
+/// With the time spent waiting for a disk, in which the core is free too.
+fn idle_ticks(stat: &str) -> Vec<u64> {
+    let mut ticks = Vec::new();
+    for (core, fields) in stat.lines().filter_map(|it| it.strip_prefix("cpu")?.split_once(' ')) {
+        let Ok(core) = core.parse::<usize>() else { continue };
+        ticks.resize(ticks.len().max(core + 1), 0);
+        ticks[core] = fields.split(' ').skip(3).take(2).flat_map(str::parse::<u64>).sum();
+    }
+    ticks
+}
+
+/// The CPU time that this thread has used.
+pub fn thread_cpu() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+/// The cores on which this thread may run.
+pub fn allowed_cores() -> Vec<usize> {
+    let allowed = sched_getaffinity(None).unwrap_or_default();
+    (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect()
 }
 
 /// Keeps this thread to these cores, if there are any, and so the threads that it starts.

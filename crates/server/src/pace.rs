@@ -15,7 +15,12 @@ use std::time::{Duration, Instant};
 use crate::clock;
 
 /// An update passes through a dozen rounds, one after another.
-const PERIOD_MAX: Duration = Duration::from_micros(300);
+const PERIOD_MAX: Duration = Duration::from_micros(200);
+/// Where threads wait for cores, those waits cost more than longer naps do.
+const STRETCH_WHEN_CROWDED: f64 = 2.0;
+/// On a slow network the period is longer still. All its naps then cost an update about one round trip.
+const PERIODS_PER_ROUND_TRIP: u32 = 8;
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(8);
 /// The cores that the shards use when the period begins to grow, and when it is at its longest.
 const LOAD_LIGHT: f64 = 0.35;
 const LOAD_HEAVY: f64 = 0.75;
@@ -31,9 +36,11 @@ const ROUND_LONG: Duration = Duration::from_micros(1500);
 /// A round that is longer than this met an accident, and says little of the next.
 const ROUND_USUAL_MAX: Duration = Duration::from_millis(5);
 
+static ROUND_TRIP_NANOS: AtomicU64 = AtomicU64::new(0);
 /// As a [`kore_model::Instant`].
 static IDLE_FROM: AtomicU64 = AtomicU64::new(0);
-/// The bits of two `f64`s: the cores that the shards use, and [`busyness`].
+/// The bits of three `f64`s: the factor for a crowded machine, the cores that the shards use, and [`busyness`].
+static STRETCH: AtomicU64 = AtomicU64::new(0);
 static LOAD: AtomicU64 = AtomicU64::new(0);
 static BUSYNESS: AtomicU64 = AtomicU64::new(0);
 
@@ -102,15 +109,26 @@ impl Pace {
 }
 
 /// The shards have used so many cores since the last call.
-pub fn note_load(latest: f64) {
+pub fn note_load(latest: f64, is_crowded: bool) {
+    let stretch = f64::from_bits(STRETCH.load(Relaxed)).max(1.0);
+    let wanted = if is_crowded { STRETCH_WHEN_CROWDED } else { 1.0 };
+    STRETCH.store((0.9 * stretch + 0.1 * wanted).to_bits(), Relaxed);
     let load = 0.8 * f64::from_bits(LOAD.load(Relaxed)) + 0.2 * latest;
     LOAD.store(load.to_bits(), Relaxed);
     let busyness = ((load - LOAD_LIGHT) / (LOAD_HEAVY - LOAD_LIGHT)).clamp(0.0, 1.0);
     BUSYNESS.store(busyness.to_bits(), Relaxed);
 }
 
+/// A peer has answered after this long.
+pub fn note_round_trip(latest: Duration) {
+    let (usual, latest) = (ROUND_TRIP_NANOS.load(Relaxed), latest.min(ROUND_TRIP_MAX));
+    ROUND_TRIP_NANOS.store((63 * usual + latest.as_nanos() as u64) / 64, Relaxed);
+}
+
 fn period() -> Duration {
-    PERIOD_MAX.mul_f64(busyness())
+    let usual = PERIOD_MAX.mul_f64(f64::from_bits(STRETCH.load(Relaxed)));
+    let round_trip = Duration::from_nanos(ROUND_TRIP_NANOS.load(Relaxed));
+    usual.max(round_trip / PERIODS_PER_ROUND_TRIP).mul_f64(busyness())
 }
 
 /// The threads around the shards, which nap whenever they run out of work. By the time that they

@@ -68,8 +68,8 @@ impl Testbed {
         let log_size = format!("--log-size={}", local.log_size.as_u64());
         let flags = local.flags.iter().cloned().chain([log_size]).collect();
         let hosts = if network::is_enclosed() { network::build(nodes)? } else { Vec::new() };
-        let seating =
-            if local.pins { Seating::new(nodes, shards, gateways) } else { Seating::default() };
+        let seating = Seating::new(nodes, shards.filter(|_| local.pins), gateways);
+        let seating = if local.pins { seating } else { seating.without_shards() };
         let (shards, mut own_flags) =
             (seating.shards.first().map(Vec::len).or(shards), seating.flags());
         if fault == Some(Fault::SlowDisk) {
@@ -93,7 +93,12 @@ impl Testbed {
             secure: local.secure,
             ..options
         };
-        Ok(Self { cluster: Mutex::new(Cluster::start(options)?), seating, sync_time, dir })
+        Ok(Self {
+            cluster: Mutex::new(seating.among_others(|| Cluster::start(options))?),
+            seating,
+            sync_time,
+            dir,
+        })
     }
 
     /// The node adds the time in this file to each sync, if the run's fault is a slow disk.

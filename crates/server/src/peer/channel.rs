@@ -157,7 +157,9 @@ impl Channel {
         let (now, mut state) = (clock::instant(), self.state.lock());
         state.to_echo = Some((probe.sent, now));
         if let Some(echo) = probe.echo {
-            state.coalescer.measure(now - echo + node.network_delay.round_trip);
+            let round_trip = now - echo + node.network_delay.round_trip;
+            state.coalescer.measure(round_trip);
+            crate::pace::note_round_trip(round_trip);
         }
     }
 

@@ -2,7 +2,7 @@
 //! waits for each.
 //!
 //! A shard on a busy thread that is behind first gives away clients' connections, which costs
-//! nothing. If that is not enough, and it has the thread to itself, it cedes partitions too. So a hot
+//! nothing. If that is not enough, it cedes partitions too. So a hot
 //! partition ends up alone. They are given back once there is time to spare.
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -59,11 +59,11 @@ impl Balance {
 
         // Against the usual thread, since among many one is always idle by chance.
         let mean = self.shards.iter().map(delay).sum::<u32>() / self.shards.len() as u32;
-        let is_far_behind = tasks == 1 && ours > mean.max(DELAY_EASY) * 5 / 4;
+        let is_far_behind = ours > mean.max(DELAY_EASY) * 5 / 4;
         self.pressure = self.pressure.saturating_add_signed(if is_far_behind { 1 } else { -1 });
         self.ticks += 1;
         let partition = if self.pressure >= PATIENCE {
-            self.pressure -= CEDING_GAP;
+            self.pressure = self.pressure.saturating_sub(CEDING_GAP * tasks as u32);
             Some(Input::Cede { to: idlest.worker, is_pressed: true })
         } else {
             let next = &self.shards[self.ticks % self.shards.len()];

@@ -134,11 +134,6 @@ impl Driver {
         count
     }
 
-    pub fn hurry(&mut self, now: Now, out: &mut Outgoing) {
-        self.worker.hurry(now, &mut self.effects);
-        self.carry_out_effects(out);
-    }
-
     pub fn finish(&mut self, now: Now, out: &mut Outgoing) {
         self.worker.finish(now, &mut self.effects);
         self.carry_out_effects(out);

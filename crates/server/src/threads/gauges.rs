@@ -10,9 +10,9 @@ use kore_model::Resource;
 use kore_node::{Input, WorkerId};
 use kore_wire::Gauge;
 use parking_lot::Mutex;
-use rustix::time::{ClockId, clock_gettime};
 use tracing::{info, warn};
 
+use crate::machine::thread_cpu;
 use crate::node::Node;
 use crate::pace;
 
@@ -82,10 +82,6 @@ pub fn watch(
         let least = if pace::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE_MIN };
         sleep(least.max((thread_cpu() - before) * PAUSE_PER_READING));
     }
-}
-
-fn thread_cpu() -> Duration {
-    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }
 
 fn record(node: &Node, resource: Resource, used: u64, excused: u64, limit: u64) {

@@ -4,6 +4,7 @@
 mod balance;
 mod checkpointer;
 mod chunks;
+mod cores;
 mod driver;
 mod flusher;
 mod gauges;
@@ -92,7 +93,7 @@ pub fn start(
     let mut audience = Audience::default();
     let pollers: io::Result<Vec<_>> = workers.iter().map(|_| Poller::new()).collect();
     let pollers = pollers.map_err(Error::Thread)?;
-    let pool = Arc::new(Pool::new(pollers.iter().map(Poller::wakeup), options.min_threads));
+    let pool = Arc::new(Pool::new(pollers.iter().map(Poller::wakeup), options));
     // Each worker replays on a thread of its own. The pool then gathers them on as few as will do.
     for ((id, worker), poller) in (0..).map(WorkerId).zip(workers).zip(pollers) {
         let name =

@@ -12,9 +12,9 @@ use tracing::{debug, warn};
 
 use super::outgoing::Outgoing;
 use super::poller::Poller;
-use super::pool::Pool;
+use super::pool::{Pool, ThreadReport};
 use super::task::WorkerTask;
-use crate::machine::RunQueueClock;
+use crate::machine::{RunQueueClock, thread_cpu};
 use crate::pace::{self, Pace};
 use crate::{Error, clock, halt, metrics};
 
@@ -23,8 +23,6 @@ const ROUND_SLOW: Duration = Duration::from_millis(200);
 /// Raft's timers count ticks of at least 50 ms, so on an idle node they run at half speed. Its
 /// heartbeats still come three times within a busy follower's election timeout.
 const IDLE_TICK: Duration = Duration::from_millis(100);
-/// A thread with no more workers than this sends its leaders' messages before its followers apply.
-const HURRY_TASKS: usize = 1;
 
 /// One thread's workers, and all that they share.
 pub struct EventLoop {
@@ -37,6 +35,9 @@ pub struct EventLoop {
     tasks: Vec<Box<WorkerTask>>,
     pace: Pace,
     run_queue: RunQueueClock,
+    /// The CPU time that it has reported, and the core that it keeps to.
+    cpu: Duration,
+    core: Option<usize>,
     next_tick: Instant,
     is_idle: bool,
     readable: Vec<WorkerId>,
@@ -55,6 +56,8 @@ impl EventLoop {
             tasks,
             pace,
             run_queue,
+            cpu: thread_cpu(),
+            core: None,
             next_tick,
             is_idle: false,
             readable,
@@ -140,10 +143,6 @@ impl EventLoop {
         for task in tasks.iter_mut().filter(|task| is_tick || task.inbox.has_mail()) {
             let (now, taken) = task.take_mail(out);
             inputs += taken + usize::from(is_tick);
-            if count <= HURRY_TASKS {
-                task.hurry(now, out);
-                out.hand_over();
-            }
             // After the mail, so that a thread that was held up hears its peers before it judges
             // their silence.
             if is_tick {
@@ -166,7 +165,11 @@ impl EventLoop {
         if self.is_stewards() {
             return self.pool.rescale();
         }
-        self.pool.report_thread(self.thread, self.pace.take_round_time(), self.run_queue.lap());
+        let (rounds, waited, cpu) =
+            (self.pace.take_round_time(), self.run_queue.lap(), thread_cpu());
+        let cpu = cpu - std::mem::replace(&mut self.cpu, cpu);
+        self.pool.report_thread(self.thread, ThreadReport { rounds, cpu, waited });
+        self.pool.follow_claim(self.thread, &mut self.core);
         for task in &mut self.tasks {
             self.pool.report_task(task.inbox.worker, std::mem::take(&mut task.spent));
         }

@@ -11,7 +11,7 @@ use std::time::Duration;
 /// How often [`Scaler::step`] is due.
 pub const PERIOD: Duration = Duration::from_millis(20);
 /// The weight of the latest period in a load.
-const SMOOTHING: f64 = 0.3;
+pub const SMOOTHING: f64 = 0.3;
 /// A thread with a higher load gets help, and one with a lower load than `LOW` may be given more.
 const HIGH: f64 = 0.85;
 const LOW: f64 = 0.65;
@@ -29,6 +29,28 @@ const CALM_PERIODS_MAX: u32 = 1500;
 /// Periods that the loads need to show what a move has done.
 const SETTLING: u32 = 3;
 
+/// A thread is falling behind once it has spent this much of its time in long rounds, over about a
+/// dozen periods. It then gets help even if no core is spare, since threads are also a claim to a
+/// fair share of a machine that others keep full.
+const BEHIND: f64 = 0.9;
+const BEHIND_SMOOTHING: f64 = 0.12;
+/// With no core to spare, threads are merged up to these loads. The peak is an overestimate, since
+/// merged shards share the cost of their rounds.
+const MEAN_WHEN_CROWDED: f64 = 0.78;
+const PEAK_WHEN_CROWDED: f64 = 1.0;
+
+/// What has happened in one period.
+pub struct Sample {
+    /// By thread: its load, without its waits for a core, and the share of its time in long rounds.
+    pub threads: Vec<f64>,
+    pub behind: Vec<f64>,
+    /// The share of a thread's time that went on each shard.
+    pub shards: Vec<f64>,
+    pub spare_cores: usize,
+    /// Some of the threads have cores of their own, and there are none for the rest.
+    pub is_short_of_cores: bool,
+}
+
 /// The assignment of shards to threads, both numbered from 0. There are as many of each.
 pub struct Scaler {
     min_threads: usize,
@@ -37,6 +59,9 @@ pub struct Scaler {
     weights: Vec<f64>,
     /// By thread.
     loads: Vec<f64>,
+    behind: Vec<f64>,
+    spare_cores: usize,
+    is_short_of_cores: bool,
     /// Periods in a row in which one thread fewer would have done, and how many it takes.
     calm: u32,
     calm_needed: u32,
@@ -52,6 +77,9 @@ impl Scaler {
             min_threads,
             homes,
             weights: zeroes.clone(),
+            behind: zeroes.clone(),
+            spare_cores: shards,
+            is_short_of_cores: false,
             loads: zeroes,
             calm: 0,
             calm_needed: CALM_PERIODS,
@@ -60,8 +88,13 @@ impl Scaler {
         }
     }
 
-    /// Takes the last period's loads of the threads and of the shards. Returns each shard's thread.
-    pub fn step(&mut self, threads: &[f64], shards: &[f64]) -> &[usize] {
+    /// Returns each shard's thread.
+    pub fn step(&mut self, sample: &Sample) -> &[usize] {
+        let Sample { threads, behind, shards, .. } = sample;
+        (self.spare_cores, self.is_short_of_cores) = (sample.spare_cores, sample.is_short_of_cores);
+        for (smoothed, latest) in self.behind.iter_mut().zip(behind) {
+            *smoothed += BEHIND_SMOOTHING * (latest.min(2.0) - *smoothed);
+        }
         let pairs = self.loads.iter_mut().zip(threads).chain(self.weights.iter_mut().zip(shards));
         // A thread reports a long round all at once.
         pairs.for_each(|(smoothed, latest)| *smoothed += SMOOTHING * (latest.min(1.5) - *smoothed));
@@ -70,13 +103,17 @@ impl Scaler {
         if self.since_shrinking.is_multiple_of(CALM_PERIODS_MAX) {
             self.calm_needed = (self.calm_needed / 2).max(CALM_PERIODS);
         }
-        let fewer = self.with_one_fewer();
+        let is_behind = |thread: usize| self.behind[thread] > BEHIND;
+        let fewer = self
+            .with_one_fewer()
+            .filter(|_| self.is_short_of_cores || !self.active().any(is_behind));
+        let calm_needed = if self.is_short_of_cores { SHRINK_GAP } else { self.calm_needed };
         self.calm = if fewer.is_some() { self.calm + 1 } else { 0 };
-        if let Some(fewer) = fewer.filter(|_| self.calm >= self.calm_needed) {
+        if let Some(fewer) = fewer.filter(|_| self.calm >= calm_needed) {
             (self.homes, self.loads) = fewer;
             // With little load there is no need to see how that went.
             let is_light = self.active().all(|thread| self.loads[thread] < LOW / 2.0);
-            self.calm -= if is_light { 1 } else { SHRINK_GAP };
+            self.calm = calm_needed - if is_light { 1 } else { SHRINK_GAP };
             self.since_shrinking = 0;
         } else if self.settling == 0 && self.relieve() {
             self.settling = SETTLING;
@@ -84,23 +121,24 @@ impl Scaler {
         &self.homes
     }
 
-    fn threads(&self) -> usize {
+    pub fn threads(&self) -> usize {
         self.active().count()
     }
 
     /// Moves shards off the busiest threads, to new ones if need be. Returns whether it moved any.
     fn relieve(&mut self) -> bool {
         let Some(busiest) = self.busiest_shared() else { return false };
-        if self.loads[busiest] < LOW {
-            return false;
-        }
         let load = self.loads[busiest];
-        if self.even_out() {
+        if load >= LOW && self.even_out() {
             return true;
-        } else if load < HIGH {
+        }
+        let wanted = if load > SATURATED { self.saturated() } else { usize::from(load > HIGH) };
+        let is_behind = |thread| self.behind[thread] > BEHIND && self.on(thread).nth(1).is_some();
+        let needs_help = !self.is_short_of_cores && self.active().any(is_behind);
+        let added = wanted.min(self.spare_cores).max(needs_help.into());
+        if added == 0 {
             return false;
         }
-        let added = if load > SATURATED { self.saturated() } else { 1 };
         for _ in 0..added {
             let Some(from) = self.busiest_shared() else { break };
             let to = (0..self.loads.len()).find(|&thread| self.on(thread).next().is_none());
@@ -111,6 +149,7 @@ impl Scaler {
             self.assign(shard.expect("it has several"), to);
         }
         self.even_out();
+        self.behind.fill(0.0);
         self.calm = 0;
         if std::mem::replace(&mut self.since_shrinking, REGRET) < REGRET {
             self.calm_needed = (2 * self.calm_needed).min(CALM_PERIODS_MAX);
@@ -150,11 +189,15 @@ impl Scaler {
         for shard in self.on(retired) {
             let to = least(others.iter().copied(), |thread| loads[thread])?;
             (homes[shard], loads[to]) = (to, loads[to] + self.load_of(shard));
-            if loads[to] > LOW {
+            if loads[to] > if self.spare_cores == 0 { PEAK_WHEN_CROWDED } else { LOW } {
                 return None;
             }
         }
         loads[retired] = 0.0;
+        let mean = others.iter().map(|&thread| loads[thread]).sum::<f64>() / others.len() as f64;
+        if self.spare_cores == 0 && mean > MEAN_WHEN_CROWDED {
+            return None;
+        }
         Some((homes, loads))
     }
 
@@ -205,14 +248,25 @@ mod tests {
 
     /// Offers each shard its load for so many periods. Returns how many moves there were.
     fn run(scaler: &mut Scaler, offered: &[f64], periods: u32) -> usize {
+        run_with(offered.len(), scaler, offered, periods)
+    }
+
+    fn run_with(spare: usize, scaler: &mut Scaler, offered: &[f64], periods: u32) -> usize {
         let mut moves = 0;
         for _ in 0..periods {
             let homes = scaler.homes.clone();
             let wanted = wanted(scaler, offered);
             let threads: Vec<_> = wanted.iter().map(|load| load.min(1.0)).collect();
+            let behind = wanted.iter().map(|&load| f64::from(load > 1.0)).collect();
             let served = |(load, &home): (&f64, &usize)| load / wanted[home].max(1.0);
             let shards: Vec<_> = offered.iter().zip(&homes).map(served).collect();
-            let now = scaler.step(&threads, &shards);
+            let now = scaler.step(&Sample {
+                threads,
+                behind,
+                shards,
+                spare_cores: spare,
+                is_short_of_cores: false,
+            });
             moves += now.iter().zip(&homes).filter(|(now, before)| now != before).count();
         }
         moves
@@ -266,6 +320,33 @@ mod tests {
             || run(&mut scaler, &[0.02; 7], 3 * SECOND) + run(&mut scaler, &[0.3; 7], SECOND);
         let moves: Vec<_> = (0..6).map(|_| cycle()).collect();
         assert!(moves[0] > 0 && moves[3..] == [0; 3], "{moves:?}");
+    }
+
+    #[test]
+    fn with_no_core_to_spare_only_a_thread_that_stays_behind_gets_help() {
+        let mut scaler = idle(7);
+        run_with(0, &mut scaler, &[0.13; 7], 5 * SECOND);
+        run_with(0, &mut scaler, &[0.3; 7], SECOND / 10);
+        assert_eq!(scaler.threads(), 1);
+        run_with(0, &mut scaler, &[0.3; 7], 3 * SECOND);
+        assert!(wanted(&scaler, &[0.3; 7]).iter().all(|&it| it <= 1.0));
+    }
+
+    #[test]
+    fn threads_that_find_no_core_are_soon_merged() {
+        let mut scaler = Scaler::new(19, 1);
+        for _ in 0..2 * SECOND {
+            let threads = wanted(&scaler, &[0.2; 19]);
+            let (behind, shards) = (vec![1.0; 19], vec![0.2; 19]);
+            scaler.step(&Sample {
+                threads,
+                behind,
+                shards,
+                spare_cores: 0,
+                is_short_of_cores: true,
+            });
+        }
+        assert_eq!(scaler.threads(), 6);
     }
 
     #[test]

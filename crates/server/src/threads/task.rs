@@ -120,10 +120,6 @@ impl WorkerTask {
         relief.partition.into_iter().for_each(|cede| self.driver.step(now, cede));
     }
 
-    pub fn hurry(&mut self, now: Now, out: &mut Outgoing) {
-        self.driver.hurry(now, out);
-    }
-
     pub fn finish(&mut self, now: Now, out: &mut Outgoing) {
         self.driver.finish(now, out);
     }
