@@ -15,9 +15,9 @@ use std::time::{Duration, Instant};
 use crate::clock;
 
 /// An update passes through a dozen rounds, one after another.
-const PERIOD_MAX: Duration = Duration::from_micros(200);
+const PERIOD_MAX: Duration = Duration::from_micros(300);
 /// Where threads wait for cores, those waits cost more than longer naps do.
-const STRETCH_WHEN_CROWDED: f64 = 2.0;
+const STRETCH_WHEN_CROWDED: f64 = 1.7;
 /// On a slow network the period is longer still. All its naps then cost an update about one round trip.
 const PERIODS_PER_ROUND_TRIP: u32 = 8;
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(8);
