@@ -101,7 +101,7 @@ fn floor(bottleneck: Bottleneck) -> u64 {
         Bottleneck::Disk => 20_000,
         Bottleneck::Link => 25_000,
         Bottleneck::Cpu => 30_000,
-        Bottleneck::Loss => 8_000,
+        Bottleneck::Loss => 4_000,
     }
 }
 
@@ -178,7 +178,7 @@ impl SlowNodeDetector {
             let limit = match bottleneck {
                 // Its queues would only move with its leaders. Sharing out load is the planner's job.
                 Bottleneck::Cpu if is_busier => return None,
-                Bottleneck::Disk | Bottleneck::Link if is_busier => 2 * limit,
+                _ if is_busier => 2 * limit,
                 _ => limit,
             };
             let severity = (100 * u64::from(measured) / limit) as u32;
