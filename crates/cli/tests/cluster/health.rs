@@ -53,3 +53,29 @@ async fn a_node_that_answers_from_a_hung_disk_is_not_healthy() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_node_with_a_slow_disk_is_named_and_leads_nothing_until_it_is_well() {
+    let dir = tempfile::tempdir().unwrap();
+    let delay = dir.path().join("delay");
+    let own_flags = vec![vec![format!("--fsync-delay-file={}", delay.display())], vec![], vec![]];
+    let mut kore = Kore::start_with(Options { own_flags, partitions: 12, ..Kore::options(3) }).await;
+    kore.settle().await;
+    let led = async || {
+        let leaders = kore.client.status().await.leaders();
+        leaders.values().filter(|leader| leader.0 == 1).count()
+    };
+
+    std::fs::write(&delay, "700ms").unwrap();
+    until("it is named, in the status and in its log, and leads nothing", async || {
+        let status = kore.run("cluster status --json").status();
+        let is_named = |it: &serde_json::Value| it["node"] == 1 && it["bottleneck"] == "disk";
+        status["problems"].as_array().unwrap().iter().any(is_named)
+            && read_to_string(kore.nodes.log_file(0)).unwrap().contains("Node 1 is slow: ")
+            && led().await == 0
+    })
+    .await;
+
+    std::fs::remove_file(&delay).unwrap();
+    until("it leads again", async || led().await > 0).await;
+}
