@@ -78,3 +78,7 @@ that in the simulator. Asking only whether the peer is alive would have left the
 that is at its disk limit or keeps crashing, so there is a deadline too. Dropping the rule would
 also be safe, since a replica saves all that it helped to commit before it skips. We kept it because
 two replicas that are restoring cannot elect a leader if the third then stops.
+
+## A backlog that is still in the log
+
+It is paced too, since sending it at once stalled the leaders: see [slow-nodes.md](slow-nodes.md).

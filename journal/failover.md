@@ -104,7 +104,21 @@ looked into further.
 
 - A consumer of the failed node's own partitions waits 400 ms if it froze, and 1.1 s if it was cut off,
   since it then leads on until Raft's own check.
-- Only a partition's replicas hear of its election at once. On a larger cluster other coordinators
-  still find out by their reminders, 100 ms or more later. No such cluster was measured.
+- Of a quiet partition's election, only its replicas hear at once. See below.
 - A gRPC pipeline carries no news.
 - A get that meets a roll call to a follower that has just stopped waits up to 20 ms.
+
+## On a wide cluster
+
+**A busy partition's new leader tells every node**, and they tell their coordinators and clients
+(`11f345d`). Before, only its replicas heard. In `sim/tests/wide_failover.rs` a batch whose participant's
+leader is killed then waited for a 100 ms timer in ten seeds of ten, and now does in none.
+
+We wanted to tell only the nodes that had lately sent to the partition. But only the old leader knew
+them, and to a partition under load nearly all do. So the test is whether its log has grown by three
+entries in the last second or two. An election then costs one small message for each node, and an idle
+cluster sends none. A partition that is only read counts as quiet.
+
+On ten VMs, killing a node raised p99 to 180 ms for one second, from about 115. In an earlier run it had
+been 328, from about 140, but other changes came between ([slow-nodes.md](slow-nodes.md)). Bystanders
+were not measured apart, nor was a cluster of forty.

@@ -62,6 +62,13 @@ With one partition at 75,000 requests a second, 511 at 340, and 30% noise, one a
 leader with nothing else to lead, and none follows in ten minutes. That is the planner alone, on
 made-up loads. What it gains on real nodes has not been measured.
 
+Three things changed once a hot home's batches had remote coordinators (`e54033f`). Its leader then does
+little more than its followers, who also serve its readers. So each replica counts for half of its
+partition's requests, on top of what the leader counts. The half is an estimate. A gap of 80% of the mean
+is acted on after two surveys, without the usual four seconds. And that now also happens while a node is
+down: before, a hot partition's new leader kept all its other leaders until the dead node was replaced.
+On made-up loads, the hot leader of 40 nodes is down to six partitions or fewer within six seconds.
+
 ## On real processes
 
 One run of each, on a machine whose 32 cores were oversubscribed, so the loads are light.
