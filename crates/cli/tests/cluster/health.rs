@@ -59,7 +59,8 @@ async fn a_node_with_a_slow_disk_is_named_and_leads_nothing_until_it_is_well() {
     let dir = tempfile::tempdir().unwrap();
     let delay = dir.path().join("delay");
     let own_flags = vec![vec![format!("--fsync-delay-file={}", delay.display())], vec![], vec![]];
-    let mut kore = Kore::start_with(Options { own_flags, partitions: 12, ..Kore::options(3) }).await;
+    let mut kore =
+        Kore::start_with(Options { own_flags, partitions: 12, ..Kore::options(3) }).await;
     kore.settle().await;
     let led = async || {
         let leaders = kore.client.status().await.leaders();
