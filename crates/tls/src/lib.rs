@@ -57,7 +57,10 @@ fn provider() -> Arc<CryptoProvider> {
         ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
         ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    // P-384 takes `ring` many times as long, and `rustls` chooses it if it can. Every client of
+    // TLS 1.3 must have P-256.
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
 fn read(path: &Path) -> Result<Vec<u8>, Error> {

@@ -146,6 +146,14 @@ async fn keys_are_replaced_again_and_again_though_the_reader_never_writes() {
     assert_eq!(far.read(&mut [0]).await.unwrap(), 0);
 }
 
+#[tokio::test]
+async fn the_key_exchange_is_the_cheapest() {
+    let (dir, _, node) = cluster();
+    let (near, _far) = connect(&client(dir.path()), &node, "127.0.0.1:1").await.unwrap();
+    let group = near.session.as_ref().unwrap().lock().connection.negotiated_key_exchange_group();
+    assert_eq!(group.unwrap().name(), rustls::NamedGroup::X25519);
+}
+
 /// With P-384, the library's default, a client spent milliseconds on each handshake.
 #[test]
 fn every_key_is_on_the_curve_that_is_cheap_to_verify() {
