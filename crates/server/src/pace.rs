@@ -18,8 +18,9 @@ use crate::clock;
 const PERIOD_MAX: Duration = Duration::from_micros(300);
 /// Where threads wait for cores, those waits cost more than longer naps do.
 const STRETCH_WHEN_CROWDED: f64 = 1.7;
-/// On a slow network the period is longer still. All its naps then cost an update about one round trip.
-const PERIODS_PER_ROUND_TRIP: u32 = 8;
+/// On a slow network the period is longer still. A wait is half a period on average, so a dozen
+/// cost an update one and a half round trips. Flushes are no closer together than that either.
+const PERIODS_PER_ROUND_TRIP: u32 = 4;
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(8);
 /// The cores that the shards use when the period begins to grow, and when it is at its longest.
 const LOAD_LIGHT: f64 = 0.35;
@@ -125,10 +126,18 @@ pub fn note_round_trip(latest: Duration) {
     ROUND_TRIP_NANOS.store((63 * usual + latest.as_nanos() as u64) / 64, Relaxed);
 }
 
+/// The least time from the start of one flush to the start of the next.
+pub fn flush_gap() -> Duration {
+    network_period().mul_f64(busyness())
+}
+
+fn network_period() -> Duration {
+    Duration::from_nanos(ROUND_TRIP_NANOS.load(Relaxed)) / PERIODS_PER_ROUND_TRIP
+}
+
 fn period() -> Duration {
     let usual = PERIOD_MAX.mul_f64(f64::from_bits(STRETCH.load(Relaxed)));
-    let round_trip = Duration::from_nanos(ROUND_TRIP_NANOS.load(Relaxed));
-    usual.max(round_trip / PERIODS_PER_ROUND_TRIP).mul_f64(busyness())
+    usual.max(network_period()).mul_f64(busyness())
 }
 
 /// The threads around the shards, which nap whenever they run out of work. By the time that they

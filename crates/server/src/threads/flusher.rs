@@ -23,7 +23,7 @@ use super::spawn;
 use super::upkeep::met_full_disk;
 use crate::args::Options;
 use crate::node::Node;
-use crate::pace::Servant;
+use crate::pace::{Servant, flush_gap};
 use crate::{halt, metrics};
 
 /// How many flushes may be under way at once.
@@ -120,9 +120,9 @@ impl Flusher {
     /// `None` if another flush must finish first.
     fn next_beginning(&self) -> Option<Instant> {
         match self.begun - self.finished {
-            0 => Some(self.last_began),
+            0 => Some(self.last_began + flush_gap()),
             under_way if under_way == SYNCERS || !self.wal.may_begin() => None,
-            _ => Some(self.last_began + self.usual_sync / SYNCERS as u32),
+            _ => Some(self.last_began + flush_gap().max(self.usual_sync / SYNCERS as u32)),
         }
     }
 
