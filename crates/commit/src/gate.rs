@@ -16,12 +16,12 @@ use kore_partition::{Attempt, Command, Decide, Ruling, SessionId, Unordered, rar
 use crate::{Context, Message};
 
 /// The batches that all remote coordinators together may run. At 75,000 a second that lets each
-/// take 200 ms, and under overload it is how long the queue at home can grow.
-const WINDOW_TOTAL: usize = 16_384;
+/// take 400 ms, and under overload it is how long the queue at home can grow.
+const WINDOW_TOTAL: usize = 32_768;
 const WINDOW_MIN: usize = 8;
 const WINDOW_MAX: usize = 2048;
 /// Windows are exceeded only while they shrink, or if there are thousands of sessions.
-const DECIDING_MAX: usize = 4 * WINDOW_TOTAL;
+const DECIDING_MAX: usize = 2 * WINDOW_TOTAL;
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct DecideGate {

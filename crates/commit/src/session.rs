@@ -20,8 +20,9 @@ use crate::{Action, Context, Message};
 const PROBE_PERIOD: Duration = Duration::from_millis(50);
 /// A queue that lasts longer than this is no backlog from a failover, but overload.
 const BACKLOG_LASTS: Duration = Duration::from_secs(3);
-/// Under overload, a batch that has waited this long is refused.
-const OVERLOAD_WAIT_MAX: Duration = Duration::from_millis(100);
+/// Under overload, a batch that has waited this long is refused. Waiting here holds no lock, so it
+/// is long enough that a slow network alone does not look like overload.
+const OVERLOAD_WAIT_MAX: Duration = Duration::from_millis(500);
 /// Overload is over when no batch has had to wait that long for this long.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
 
