@@ -39,10 +39,17 @@ the hold half of the rest. The longest hold did best, so the limit is 10 ms. We 
 factor, since these round trips reach the limit anyway and a healthy network should not pay twice. That
 exact pair of settings was not run on the VMs. The congestion control made no difference, and is left alone.
 
-The cost elsewhere is **not established**. Three local nodes ran old, new, new, old for 3 s each, on a machine with
-a load average of 70 on 32 cores. `transfers --swap` made 230, 244, 186 and 258 a second. With one client on two
-accounts, where every get follows a write, the median was 1.8, 2.1, 2.0 and 1.7 ms, which may be a real loss. Three
-nodes keep a connection for each shard, as before, but their capacity was not compared.
+## What it costs elsewhere
+
+Three local nodes, before and after, in alternate runs of 1 to 3 s on a shared 32-core machine. They keep a
+connection for each shard, as before.
+
+- At 100,000 updates a second, pinned, p50 was 7.0 and 15 ms before and 7.2 and 7.4 after. An update cost 138 and
+  145 µs before, and 143 and 147 after. Capacity was not compared.
+- `transfers --swap` made 230 and 258 a second before, and 244 and 186 after. The load average was 70, so that says little.
+- With one client on two accounts, where every get follows a write, we first lost about a tenth: a median of 880 to 990
+  a second became 760 to 880. With lazy waits off it made 900 to 1,290. So now nothing waits on a node that sends under
+  10,000 urgent envelopes a second. That threshold came after all the runs here.
 
 ## Why this rule
 

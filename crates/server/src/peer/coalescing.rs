@@ -19,6 +19,8 @@ const HOLD_MAX: Duration = Duration::from_millis(10);
 const LAZY_WAIT: Duration = Duration::from_millis(5);
 /// The urgent envelopes a second at which a node is fully busy: about 4,000 order updates.
 const BUSY_RATE: f64 = 50_000.0;
+/// Below this nothing waits: waking up to send would cost more than the packet that it saves.
+const LIGHT_RATE: f64 = 10_000.0;
 /// Short, so that the end of a burst is soon felt.
 pub const LOAD_WINDOW: Duration = Duration::from_millis(10);
 
@@ -57,7 +59,8 @@ impl SendLoad {
         self.envelopes += envelopes;
         let window = now - self.window_began;
         if window >= 2 * LOAD_WINDOW {
-            let share = (self.envelopes as f64 / window.as_secs_f64() / BUSY_RATE).min(1.0);
+            let rate = self.envelopes as f64 / window.as_secs_f64();
+            let share = ((rate - LIGHT_RATE) / (BUSY_RATE - LIGHT_RATE)).clamp(0.0, 1.0);
             *self = Self { window_began: now, envelopes: 0, share };
         }
         self.share
@@ -164,6 +167,6 @@ mod tests {
     fn the_load_falls_as_soon_as_a_burst_is_over() {
         let mut load = SendLoad { window_began: START, ..SendLoad::default() };
         assert_eq!(load.count(5_000, START + 2 * LOAD_WINDOW), 1.0);
-        assert!(load.count(1, START + Duration::from_secs(1)) < 0.001);
+        assert_eq!(load.count(1_000, START + Duration::from_secs(1)), 0.0);
     }
 }
