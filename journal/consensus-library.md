@@ -18,7 +18,7 @@ replicas, against 34 to 100 µs for `openraft` 0.10. We did not repeat them. We 
 
 ## What it took
 
-All of this is in `crates/node/src/replica`. It comes from those trials and from reading the
+All of this is in `crates/core/node/src/replica`. It comes from those trials and from reading the
 library's source.
 
 - **It draws election timeouts from the thread's generator.** We set our own before each tick.

@@ -2,7 +2,7 @@
 
 **Healthy means that every partition can commit and that any one node can be stopped now. It takes
 recent, positive evidence for every voter, which leaders and nodes keep as they go.** The rules are in
-`crates/health`, and [operating.md](../docs/operating.md#what-the-status-says) lists them.
+`crates/io/health`, and [operating.md](../docs/operating.md#what-the-status-says) lists them.
 
 ## The problem
 

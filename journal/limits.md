@@ -52,7 +52,7 @@ The gauge is resident memory, since that is what the kernel kills for. The guess
 would have to be told to collect. It did not: a node with a million records of 667 B went from 901 MiB
 to 216 MiB within four seconds of dropping the table, with no traffic (32 partitions, two shards; it
 had started at 34 MiB). Scattered deletes should do as well, because shelves close their holes. The
-test in `crates/cli/tests/cluster/limits.rs` deletes every key, and sees writes resume.
+test in `crates/tools/cli/tests/cluster/limits.rs` deletes every key, and sees writes resume.
 
 ## A wrong guess: how long to rest
 

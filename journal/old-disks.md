@@ -97,7 +97,7 @@ Reading these rules again as an enemy would, we found four holes. None had shown
 
 ## What the models say
 
-**Probation** is modelled apart from the code, in `crates/node/tests/probation_model.rs`. At 587abd8:
+**Probation** is modelled apart from the code, in `crates/core/node/tests/probation_model.rs`. At 587abd8:
 
 | replicas | elections | restarts | states | loss |
 |---|---|---|---|---|

@@ -36,7 +36,7 @@ Single profiles of 3 s at 100,000 a second. Shards' µs for each update:
 | fat, with the same | 102 | 15 |
 
 The gain is real only if somebody else takes the faults. So a *warmer* thread allocates a few large
-blocks ten times a second, touches them and frees them (`3e1c375`, `crates/heap`). The allocator then
+blocks ten times a second, touches them and frees them (`3e1c375`, `crates/io/heap`). The allocator then
 hands out memory that is already there. This leans on mimalloc using what it has had before it takes
 more, and on two options that its bindings do not name. A test checks the options.
 

@@ -17,7 +17,12 @@ pub fn install(sh: &Shell) -> Result<()> {
 }
 
 fn franz_go(sh: &Shell) -> Result<()> {
-    let built = tools::go_build(sh, "crates/drivers/go", ".", &Path::new(HOME).join("franz-go"));
+    let built = tools::go_build(
+        sh,
+        "crates/testing/kafka-clients/drivers/go",
+        ".",
+        &Path::new(HOME).join("franz-go"),
+    );
     built.map(drop).context("build franz-go's driver, which needs Go 1.26 or later")
 }
 
@@ -25,16 +30,25 @@ fn java(sh: &Shell) -> Result<()> {
     if cmd!(sh, "javac --version").ignore_stderr().read().is_err() {
         tools::debian(sh, &["default-jdk-headless"]).context("install Java 17 or later")?;
     }
-    let jars = tools::jars(sh, "crates/drivers/java", sh.current_dir().join(HOME).join("java"))?;
+    let jars = tools::jars(
+        sh,
+        "crates/testing/kafka-clients/drivers/java",
+        sh.current_dir().join(HOME).join("java"),
+    )?;
     let all = jars.join("*");
-    Ok(cmd!(sh, "javac -proc:none -cp {all} -d {jars} crates/drivers/java/Driver.java").run()?)
+    Ok(cmd!(
+        sh,
+        "javac -proc:none -cp {all} -d {jars} crates/testing/kafka-clients/drivers/java/Driver.java"
+    )
+    .run()?)
 }
 
 fn python(sh: &Shell) -> Result<()> {
     if cmd!(sh, "python3 -m pip --version").ignore_stderr().read().is_err() {
         tools::debian(sh, &["python3-pip"]).context("install Python 3 and pip")?;
     }
-    let (source, home) = (Path::new("crates/drivers/python"), Path::new(HOME).join("python"));
+    let (source, home) =
+        (Path::new("crates/testing/kafka-clients/drivers/python"), Path::new(HOME).join("python"));
     let requirements = source.join("requirements.txt");
     sh.remove_path(&home)?;
     cmd!(sh, "python3 -m pip install -qq --target {home} -r {requirements}").run()?;

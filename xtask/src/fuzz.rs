@@ -8,6 +8,7 @@ use xshell::{Shell, cmd};
 
 use crate::tools;
 
+const HOOKS: &str = "crates/testing/fuzz/targets";
 /// An input that takes longer counts as a crash.
 const LIMITS: [&str; 2] = ["-timeout=20", "-max_len=8192"];
 /// Kore has no unsafe code for a sanitizer to check.
@@ -19,14 +20,14 @@ pub struct Args {
     /// How long each target runs. They all run at once, on a core each
     #[arg(long, default_value_t = 60)]
     seconds: u32,
-    /// Names from `fuzz/targets` [default: all]
+    /// Names from `crates/testing/fuzz/targets` [default: all]
     targets: Vec<String>,
 }
 
 impl Args {
     pub fn run(self, sh: &Shell) -> Result<()> {
         tools::cargo_fuzz(sh)?;
-        let all = cmd!(sh, "cargo fuzz list").read()?;
+        let all = cmd!(sh, "cargo fuzz list --fuzz-dir {HOOKS}").read()?;
         let mut targets: Vec<&str> = self.targets.iter().map(String::as_str).collect();
         ensure!(
             targets.iter().all(|it| all.lines().any(|name| name == *it)),
@@ -36,9 +37,9 @@ impl Args {
             targets.extend(all.lines());
         }
         // So that what is fuzzed has the dependencies that are shipped.
-        sh.copy_file("Cargo.lock", "fuzz/Cargo.lock")?;
-        cmd!(sh, "cargo run --locked -p kore-fuzz -- fuzz/corpus").run()?;
-        cmd!(sh, "cargo +nightly fuzz build --release {BUILD...}").run()?;
+        sh.copy_file("Cargo.lock", Path::new(HOOKS).join("Cargo.lock"))?;
+        cmd!(sh, "cargo run --locked -p kore-fuzz -- {HOOKS}/corpus").run()?;
+        cmd!(sh, "cargo +nightly fuzz build --fuzz-dir {HOOKS} --release {BUILD...}").run()?;
 
         let root = &sh.current_dir();
         let failures = thread::scope(|scope| {
@@ -55,8 +56,10 @@ impl Args {
 fn fuzz(root: &Path, target: &str, seconds: u32) -> Result<()> {
     let (sh, time) = (Shell::new()?, format!("-max_total_time={seconds}"));
     sh.change_dir(root);
-    let run =
-        cmd!(sh, "cargo +nightly fuzz run --release {BUILD...} {target} -- {time} {LIMITS...}");
+    let run = cmd!(
+        sh,
+        "cargo +nightly fuzz run --fuzz-dir {HOOKS} --release {BUILD...} {target} -- {time} {LIMITS...}"
+    );
     let output = run.ignore_status().output()?;
     let log = String::from_utf8_lossy(&output.stderr);
     let news: Vec<_> = log.lines().filter(|line| !line.starts_with('#')).collect();

@@ -8,8 +8,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use xshell::Shell;
 
-const PURE_CRATES: [&str; 7] =
-    ["model", "control", "partition", "commit", "groups", "node", "health"];
+const PURE_CRATES: [&str; 7] = [
+    "core/model",
+    "core/control",
+    "core/partition",
+    "core/commit",
+    "core/groups",
+    "core/node",
+    "io/health",
+];
 
 /// The modules and types of `std` that reach outside. `kore_model` has an `Instant` of its own.
 const IMPURE_IN_STD: [&str; 7] = ["fs", "net", "thread", "process", "env", "Instant", "SystemTime"];

@@ -9,21 +9,21 @@ use xshell::{Shell, cmd};
 #[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Judge {
-    /// A file in `crates/commit/tests/stories`.
+    /// A file in `crates/core/commit/tests/stories`.
     Story(String),
     /// A scenario of the commit protocol's model.
     Model(String),
-    /// A script in `crates/sim/tests`.
+    /// A script in `crates/testing/sim/tests`.
     Trap(String),
-    /// A unit test of `crates/node`.
+    /// A unit test of `crates/core/node`.
     Unit(String),
     /// A unit test of another crate: the package, and the test.
     Lib(String, String),
-    /// A test in `crates/storage/tests/storage`.
+    /// A test in `crates/io/storage/tests/storage`.
     Storage(String),
-    /// A test on real processes, in `crates/cli/tests/cluster`.
+    /// A test on real processes, in `crates/tools/cli/tests/cluster`.
     Cluster(String),
-    /// A test of `crates/control`.
+    /// A test of `crates/core/control`.
     Control(String),
     /// The simulator, on this many seeds from the first.
     Seeds(u64),

@@ -35,7 +35,7 @@ macro_rules! targets {
     };
 }
 
-/// Each has a hook in `fuzz/targets`.
+/// Each has a hook in `targets/`.
 pub const TARGETS: &[Target] =
     targets![answers, batches, files, kafka, logins, peers, records, requests, state, text];
 

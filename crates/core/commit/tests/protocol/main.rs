@@ -8,4 +8,4 @@ mod model;
 mod notation;
 mod story;
 
-test_each_file::test_each_path! { in "crates/commit/tests/stories" as stories => story::tell }
+test_each_file::test_each_path! { in "crates/core/commit/tests/stories" as stories => story::tell }

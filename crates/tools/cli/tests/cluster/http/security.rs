@@ -16,7 +16,7 @@ use tonic::Code;
 use crate::support::http::{Answer, Http};
 use crate::support::{Kore, STREAM, TABLE, key, until};
 
-const OPENAPI: &str = include_str!("../../../../../proto/openapi.yaml");
+const OPENAPI: &str = include_str!("../../../../../../proto/openapi.yaml");
 
 /// They need `read:cluster`.
 const CLUSTER_ROUTES: [&str; 13] = [

@@ -38,7 +38,7 @@ use crate::args::Options;
 use crate::door::Door;
 use crate::security::Security;
 
-const OPENAPI: &str = include_str!("../../../../../proto/openapi.yaml");
+const OPENAPI: &str = include_str!("../../../../../../proto/openapi.yaml");
 
 /// What the HTTP routes share.
 pub struct HttpGateway {

@@ -12,11 +12,11 @@ use serde_json::Value;
 use crate::support::tool::Tool;
 use crate::support::{Kore, PATIENCE, STREAM, committed, key, until};
 
-const RULES: &str = include_str!("../../../../../deploy/alerts.yml");
-const CONFIG: &str = include_str!("../../../../../deploy/prometheus.yml");
-const DASHBOARD: &str = include_str!("../../../../../deploy/grafana.json");
-const GUIDE: &str = include_str!("../../../../../docs/monitoring.md");
-const RUNBOOKS: &str = include_str!("../../../../../docs/runbooks.md");
+const RULES: &str = include_str!("../../../../../../deploy/alerts.yml");
+const CONFIG: &str = include_str!("../../../../../../deploy/prometheus.yml");
+const DASHBOARD: &str = include_str!("../../../../../../deploy/grafana.json");
+const GUIDE: &str = include_str!("../../../../../../docs/monitoring.md");
+const RUNBOOKS: &str = include_str!("../../../../../../docs/runbooks.md");
 
 struct Prometheus {
     tool: Tool,

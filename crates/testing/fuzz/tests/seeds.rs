@@ -20,7 +20,7 @@ fn every_target_passes_on_its_seeds() {
 #[test]
 fn every_target_has_its_hook() {
     for name in TARGETS.iter().map(|target| target.name) {
-        let hook = std::fs::read_to_string(format!("../../fuzz/targets/{name}.rs")).unwrap();
+        let hook = std::fs::read_to_string(format!("targets/{name}.rs")).unwrap();
         assert!(hook.contains(&format!("kore_fuzzers::{name}::run")));
     }
 }

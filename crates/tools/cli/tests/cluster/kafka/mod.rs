@@ -1,0 +1,9 @@
+//! The Kafka protocol, request by request. Real clients are in `crates/testing/kafka-clients/conformance`.
+
+mod fetching;
+mod groups;
+mod hostility;
+mod producing;
+mod security;
+mod topics;
+pub mod wire;
