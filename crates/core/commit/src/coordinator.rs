@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::{Doubt, Instant, NodeId, PartitionId, Refusal, Response, Timestamp};
-use kore_partition::{
-    Attempt, IdShare, Priority, Record, Ruling, SessionId, Unordered, Vote, rare,
-};
+use kore_partition::{Attempt, IdShare, Priority, Record, Ruling, SessionId, Unordered, Vote, rare};
 use smallvec::SmallVec;
 
 use crate::run::{Next, Run, answer_to, send_home};

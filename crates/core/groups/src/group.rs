@@ -12,9 +12,7 @@ use crate::classic::Classic;
 use crate::native::Native;
 use crate::streams::LaneId;
 use crate::turn::{Estate, Turn};
-use crate::{
-    Answer, Caller, Credentials, Denial, Description, Lane, Request, State, Summary, limits,
-};
+use crate::{Answer, Caller, Credentials, Denial, Description, Lane, Request, State, Summary, limits};
 
 /// The value of a group's own row.
 #[derive(Debug, Default, Serialize, Deserialize)]

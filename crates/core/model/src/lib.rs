@@ -17,9 +17,7 @@ mod time;
 
 pub use batch::{Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, Write};
 pub use catalog::{Catalog, Collection, Name, PRODUCERS, Retention, Stream};
-pub use ids::{
-    Generation, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Version,
-};
+pub use ids::{Generation, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Version};
 pub use outcome::{
     Doubt, Found, Invalid, Outcome, Placed, Receipt, Refusal, Rejection, Resource, Row, Verdict,
     Written,

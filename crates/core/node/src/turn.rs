@@ -16,9 +16,7 @@ use crate::notice::News;
 use crate::replica::CatchUpBudget;
 use crate::steward::{Clocks, Trust};
 use crate::wal::{Location, Wal};
-use crate::{
-    Caller, Config, DiskState, Effect, Envelope, Input, Intake, Notice, Now, TICK, WorkerId,
-};
+use crate::{Caller, Config, DiskState, Effect, Envelope, Input, Intake, Notice, Now, TICK, WorkerId};
 
 /// A node that has been sent no old entries for half of this, or more, has caught up.
 const CATCH_UP_PAUSE: Duration = Duration::from_secs(1);

@@ -7,9 +7,7 @@ use crate::intent::{Intent, State, Turn};
 use crate::locks::Lock;
 use crate::output::Outputs;
 use crate::share::ShareRef;
-use crate::{
-    Ack, Attempt, Decision, Partition, Position, Priority, Results, Share, Vote, epoch, rare,
-};
+use crate::{Ack, Attempt, Decision, Partition, Position, Priority, Results, Share, Vote, epoch, rare};
 
 impl Partition {
     /// The vote that the attempt's intent stands for, if it has voted and is not yet applied.

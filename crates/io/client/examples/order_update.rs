@@ -11,9 +11,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use kore_client::{Client, Error, Start};
-use kore_model::{
-    Batch, Event, Expect, Found, Invalid, Key, Outcome, Refusal, Rejection, Retention,
-};
+use kore_model::{Batch, Event, Expect, Found, Invalid, Key, Outcome, Refusal, Rejection, Retention};
 
 const CLAIM_TTL: Duration = Duration::from_secs(24 * 3600);
 

@@ -4,9 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_control::{
-    Amendment, ClusterMap, Grant, GroupId, Proposal, Quotas, Token, User, UserChange,
-};
+use kore_control::{Amendment, ClusterMap, Grant, GroupId, Proposal, Quotas, Token, User, UserChange};
 use kore_model::{Invalid, Name, NodeId, Refusal, Response};
 use tokio::time::{sleep, timeout};
 

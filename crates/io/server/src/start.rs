@@ -8,9 +8,7 @@ use std::time::{Duration, Instant};
 use kore_budget::ClientMemory;
 use kore_control::DiskId;
 use kore_node::{Config, DiskState, Worker};
-use kore_storage::{
-    Checkpoints, Disk, EventStore, EventStoreConfig, Health, RealDisk, Wal, WalConfig,
-};
+use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, Health, RealDisk, Wal, WalConfig};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
@@ -28,9 +26,7 @@ use crate::pace::Servant;
 use crate::peer::Fence;
 use crate::security::Security;
 use crate::threads::{self, Runtimes};
-use crate::{
-    Error, ServeArgs, clock, joining, machine, outage_log, packet_loss, planning, stopping,
-};
+use crate::{Error, ServeArgs, clock, joining, machine, outage_log, packet_loss, planning, stopping};
 
 /// For all shards together: a second or so at full load. Less under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;

@@ -3,9 +3,7 @@
 
 use std::time::Duration;
 
-use kore_model::{
-    Invalid, Offset, PartitionId, Request, RequestId, Response, StreamPartition, limits,
-};
+use kore_model::{Invalid, Offset, PartitionId, Request, RequestId, Response, StreamPartition, limits};
 
 use crate::field::{required, short_millis};
 use crate::pb::{self, answer, call};

@@ -5,9 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{Amendment, ClusterId, ClusterMap, Condition, GroupId, Proposal};
-use kore_model::{
-    Bottleneck, ClockState, ClockStatus, Invalid, NodeId, Slowness, Timestamp, limits,
-};
+use kore_model::{Bottleneck, ClockState, ClockStatus, Invalid, NodeId, Slowness, Timestamp, limits};
 use prost::Message;
 use serde::Serialize;
 

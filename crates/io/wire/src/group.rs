@@ -10,9 +10,7 @@ use kore_model::{Generation, Invalid, Name, Offset, PartitionId, Saved, StreamPa
 
 use crate::Options;
 use crate::field::{each, required, short_millis, try_each};
-use crate::pb::{
-    self, Unit, denial, group_answer, group_description, group_request, group_summary,
-};
+use crate::pb::{self, Unit, denial, group_answer, group_description, group_request, group_summary};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupCall {

@@ -2,9 +2,7 @@
 
 use std::time::Duration;
 
-use kore_model::{
-    Invalid, Name, NodeId, Offset, Refusal, StreamId, StreamPartition, Timestamp, limits,
-};
+use kore_model::{Invalid, Name, NodeId, Offset, Refusal, StreamId, StreamPartition, Timestamp, limits};
 
 use crate::Page;
 use crate::field::{each, required, short_millis, try_each};

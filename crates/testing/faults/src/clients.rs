@@ -11,9 +11,7 @@ use anyhow::{Context, Result};
 use kore_check::record::{self, Answer, Call, Delivered, Delivery, Micros, Record, Terms};
 use kore_client::{Builder, Client, Error};
 use kore_control::ClusterMap;
-use kore_model::{
-    Doubt, Invalid, Key, Name, Refusal, Request, Response, Retention, StreamPartition,
-};
+use kore_model::{Doubt, Invalid, Key, Name, Refusal, Request, Response, Retention, StreamPartition};
 use kore_wire::Options;
 use parking_lot::Mutex;
 use rand::Rng;

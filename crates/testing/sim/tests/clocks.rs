@@ -5,9 +5,7 @@
 
 use std::time::Duration;
 
-use kore_model::{
-    Batch, ClockState, Key, MintedId, PartitionId, Refusal, Request, RequestId, Response,
-};
+use kore_model::{Batch, ClockState, Key, MintedId, PartitionId, Refusal, Request, RequestId, Response};
 use kore_sim::{Cluster, HostId, Judgement, PATIENCE, Shape, TABLE, World, wall_clock};
 
 const SECOND: Duration = Duration::from_secs(1);

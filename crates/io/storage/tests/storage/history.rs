@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{Offset, PartitionId, Retention, Timestamp};
-use kore_storage::{
-    Absent, BadSector, Disk, EventStore, EventStoreConfig, Hole, MemoryDisk, Result,
-};
+use kore_storage::{Absent, BadSector, Disk, EventStore, EventStoreConfig, Hole, MemoryDisk, Result};
 use proptest::collection::vec;
 use proptest::prelude::*;
 

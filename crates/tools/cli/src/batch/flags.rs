@@ -3,9 +3,7 @@
 use std::fmt::Display;
 use std::str::FromStr;
 
-use kore_model::{
-    Add, Batch, Condition, Event, Expect, Key, Name, Offset, StreamPartition, Version,
-};
+use kore_model::{Add, Batch, Condition, Event, Expect, Key, Name, Offset, StreamPartition, Version};
 
 use crate::data::Data;
 use crate::failure::Failure;
