@@ -5,14 +5,14 @@ use std::sync::Arc;
 use kore_control::{ClusterId, ClusterMap, DiskId, Member, Settings};
 use kore_model::{Instant, NodeId, Timestamp};
 
-use crate::turn::Setting;
+use crate::context::WorkerState;
 use crate::{Config, DiskState, Incarnation, Now, WorkerId};
 
 pub const SHARDS: usize = 2;
 pub const NOW: Now = Now { instant: Instant(0), wall: Timestamp(0) };
 
 /// A worker of node 3, which has a new disk, in a cluster of three nodes and one partition.
-pub fn worker_state(worker: WorkerId) -> Setting {
+pub fn worker_state(worker: WorkerId) -> WorkerState {
     let members = (1..=3).map(|disk| Member::new(DiskId(disk), "unused:1", "")).collect();
     let settings = Settings { partitions: 1, nodes: 3, ..Settings::default() };
     let config = Config {
@@ -31,5 +31,5 @@ pub fn worker_state(worker: WorkerId) -> Setting {
         hot_batches_per_second: u32::MAX,
         transfer_bytes_per_second: 1,
     };
-    Setting::new(&config, worker, Arc::new(ClusterMap::found(ClusterId(1), settings, members)))
+    WorkerState::new(&config, worker, Arc::new(ClusterMap::found(ClusterId(1), settings, members)))
 }

@@ -6,6 +6,7 @@
 //! trusted. The server gives each worker a thread; the simulator runs whole clusters in one.
 
 mod config;
+mod context;
 mod envelope;
 mod epochs;
 #[cfg(test)]
@@ -18,7 +19,6 @@ mod replica;
 mod shard;
 mod status;
 mod steward;
-mod turn;
 mod urgency;
 mod wal;
 mod worker;

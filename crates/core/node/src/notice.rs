@@ -44,7 +44,7 @@ pub(crate) enum News {
         sent: Instant,
         is_timed: bool,
     },
-    /// To the steward, with [`crate::turn::Setting::work`].
+    /// To the steward, with [`crate::context::WorkerState::work`].
     Probed {
         shard: WorkerId,
         sent: Instant,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kore_control::GroupId;
 use kore_model::{NodeId, Slowness};
 
-use crate::turn::Turn;
+use crate::context::Context;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
@@ -23,13 +23,13 @@ pub struct Status {
 }
 
 impl Status {
-    pub(crate) fn new(replicas: Vec<ReplicaStatus>, turn: &Turn) -> Self {
+    pub(crate) fn new(replicas: Vec<ReplicaStatus>, cx: &Context) -> Self {
         Self {
             replicas,
-            intake: turn.node.intake,
-            disk_is_hung: turn.is_stalled(),
-            disk_is_full: turn.node.disk_full,
-            is_stopping: turn.node.stopping,
+            intake: cx.state.intake,
+            disk_is_hung: cx.is_stalled(),
+            disk_is_full: cx.state.disk_full,
+            is_stopping: cx.state.stopping,
             silent_peers: Vec::new(),
             slowness: None,
         }

@@ -8,11 +8,11 @@ use kore_model::PartitionId;
 
 use crate::shard::Shard;
 use crate::steward::Steward;
-use crate::turn::{Setting, Turn};
+use crate::context::{WorkerState, Context};
 use crate::{Config, Corrupt, Effect, Input, Now, WorkerId};
 
 pub struct Worker {
-    node: Setting,
+    state: WorkerState,
     role: Role,
 }
 
@@ -31,7 +31,7 @@ impl Worker {
                 WorkerId::STEWARD => Role::Steward(Box::new(Steward::new(config, &map))),
                 _ => Role::Shard(Shard::new(map.settings.partitions, id, config.shards).into()),
             };
-            Self { node: Setting::new(config, id, Arc::clone(&map)), role }
+            Self { state: WorkerState::new(config, id, Arc::clone(&map)), role }
         };
         (0..=config.shards).map(WorkerId).map(worker).collect()
     }
@@ -45,7 +45,7 @@ impl Worker {
         effects: &mut Vec<Effect>,
     ) -> Result<(), Corrupt> {
         match &mut self.role {
-            Role::Shard(shard) => shard.load(partition, blocks, &self.node, effects),
+            Role::Shard(shard) => shard.load(partition, blocks, &self.state, effects),
             Role::Steward(_) => unreachable!("the steward has no partitions"),
         }
     }
@@ -58,12 +58,14 @@ impl Worker {
         chunk: &[u8],
         effects: &mut Vec<Effect>,
     ) -> Result<(), Corrupt> {
-        let (id, shards) = (self.node.worker, self.node.config.shards);
+        let (id, shards) = (self.state.worker, self.state.config.shards);
         let ours = |group| WorkerId::of(group, shards) == id;
-        for (group, record, location) in self.node.wal.replay(position, chunk, ours)? {
+        for (group, record, location) in self.state.wal.replay(position, chunk, ours)? {
             match &mut self.role {
                 Role::Steward(steward) => steward.replay(record, location)?,
-                Role::Shard(shard) => shard.replay(group, record, location, &self.node, effects)?,
+                Role::Shard(shard) => {
+                    shard.replay(group, record, location, &self.state, effects)?
+                }
             }
         }
         Ok(())
@@ -72,22 +74,22 @@ impl Worker {
     pub fn step(&mut self, now: Now, input: Input, effects: &mut Vec<Effect>) {
         match &input {
             // The groups have gone on without it, so whatever its disk holds is old.
-            Input::Peer { from, .. } if self.node.map.is_retired(*from) => return,
-            Input::Peer { .. } | Input::Job { .. } => self.node.inputs += 1,
-            Input::DiskFull(full) => self.node.disk_full = *full,
-            Input::AtDiskLimit(is_at) => self.node.at_disk_limit = *is_at,
+            Input::Peer { from, .. } if self.state.map.is_retired(*from) => return,
+            Input::Peer { .. } | Input::Job { .. } => self.state.inputs += 1,
+            Input::DiskFull(full) => self.state.disk_full = *full,
+            Input::AtDiskLimit(is_at) => self.state.at_disk_limit = *is_at,
             Input::AcceptedBefore(epoch) => {
-                self.node.missed_a_process |= Some(*epoch) > self.node.config.previous;
+                self.state.missed_a_process |= Some(*epoch) > self.state.config.previous;
             }
-            Input::Stopping => self.node.stopping = true,
-            Input::LogGrew { bytes, end } => self.node.wal.grew(*bytes, *end),
-            Input::Notice(notice) => self.node.learn(&notice.0),
+            Input::Stopping => self.state.stopping = true,
+            Input::LogGrew { bytes, end } => self.state.wal.grew(*bytes, *end),
+            Input::Notice(notice) => self.state.learn(&notice.0),
             _ => {}
         }
-        let turn = &mut Turn { now, node: &mut self.node, effects };
+        let cx = &mut Context { now, state: &mut self.state, effects };
         match &mut self.role {
-            Role::Steward(steward) => steward.step(input, turn),
-            Role::Shard(shard) => shard.step(input, turn),
+            Role::Steward(steward) => steward.step(input, cx),
+            Role::Shard(shard) => shard.step(input, cx),
         }
     }
 
@@ -95,17 +97,17 @@ impl Worker {
     /// followers' applying. A driver need not call it.
     pub fn hurry(&mut self, now: Now, effects: &mut Vec<Effect>) {
         if let Role::Shard(shard) = &mut self.role {
-            shard.hurry(&mut Turn { now, node: &mut self.node, effects });
+            shard.hurry(&mut Context { now, state: &mut self.state, effects });
         }
     }
 
     /// Ends a run of steps: proposes, replicates, applies, and asks for at most one write. The
     /// longer the run, the more shares each entry, message and flush.
     pub fn finish(&mut self, now: Now, effects: &mut Vec<Effect>) {
-        let turn = &mut Turn { now, node: &mut self.node, effects };
+        let cx = &mut Context { now, state: &mut self.state, effects };
         match &mut self.role {
-            Role::Steward(steward) => steward.finish(turn),
-            Role::Shard(shard) => shard.finish(turn),
+            Role::Steward(steward) => steward.finish(cx),
+            Role::Shard(shard) => shard.finish(cx),
         }
     }
 }

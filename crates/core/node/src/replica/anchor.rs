@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::lineage::Lineage;
 use super::{LogEntry, Replica, Roster, Tip};
-use crate::turn::Turn;
+use crate::context::Context;
 use crate::wal::{Chunk, Location, Record, STALE};
 
 /// The share of the log's budget for which entries that a checkpoint has are kept for laggards.
@@ -91,15 +91,15 @@ impl Replica {
     }
 
     /// How much of the log's budget has gone by since the first entry that is not yet saved.
-    pub fn unsaved_age(&self, turn: &Turn) -> f64 {
-        self.age(self.saved + 1, turn)
+    pub fn unsaved_age(&self, cx: &Context) -> f64 {
+        self.age(self.saved + 1, cx)
     }
 
     /// Moves the anchor up to the checkpoint, if that lets entries go.
-    pub fn follow_checkpoint(&mut self, turn: &mut Turn) {
+    pub fn follow_checkpoint(&mut self, cx: &mut Context) {
         let index = self.saved.min(self.applied());
         if index > self.anchor_index() {
-            self.drop_anchor(index, false, turn);
+            self.drop_anchor(index, false, cx);
         }
     }
 
@@ -109,36 +109,36 @@ impl Replica {
     }
 
     /// Readies it for another worker. All that it has written must be synced.
-    pub fn fix_locations(&mut self, turn: &Turn) {
-        self.raft.mut_store().locations_mut().for_each(|it| *it = turn.node.wal.fix(*it));
+    pub fn fix_locations(&mut self, cx: &Context) {
+        self.raft.mut_store().locations_mut().for_each(|it| *it = cx.state.wal.fix(*it));
     }
 
     /// Lets go of what has grown old, and writes again what is old but still needed.
-    pub(super) fn release_log(&mut self, turn: &mut Turn) {
+    pub(super) fn release_log(&mut self, cx: &mut Context) {
         let Some((_, anchor)) = self.raft.store().anchor else {
-            return self.needs_from = turn.node.wal.end();
+            return self.needs_from = cx.state.wal.end();
         };
         // Until the new anchor is synced, the old one is needed.
-        let Some(position) = turn.node.wal.position(anchor) else { return };
-        self.forget_old_entries(turn);
+        let Some(position) = cx.state.wal.position(anchor) else { return };
+        self.forget_old_entries(cx);
         let log = self.raft.store();
-        let first = log.location(log.first()).and_then(|first| turn.node.wal.position(first));
+        let first = log.location(log.first()).and_then(|first| cx.state.wal.position(first));
         self.needs_from = position.min(first.unwrap_or(u64::MAX));
         if self.is_settled() {
-            self.renew_anchor(anchor, turn);
+            self.renew_anchor(anchor, cx);
         }
     }
 
     /// Keeps the entries that wait for a transfer from pinning the log, while nobody serves it. Each
     /// time, more than their own size has gone by, so they cannot keep the disk busy themselves.
-    pub fn renew_backlog(&mut self, backlog: &VecDeque<LogEntry>, bytes: usize, turn: &mut Turn) {
+    pub fn renew_backlog(&mut self, backlog: &VecDeque<LogEntry>, bytes: usize, cx: &mut Context) {
         let (first, share) =
-            (self.anchor_index() + 1, bytes as f64 / turn.node.config.log_bytes as f64);
+            (self.anchor_index() + 1, bytes as f64 / cx.state.config.log_bytes as f64);
         let ends = backlog.front().zip(backlog.back());
         let is_all = ends.is_some_and(|(a, z)| (a.index, z.index) == (first, self.applied()));
-        if is_all && self.is_settled() && self.age(first, turn) > KEPT + 2.0 * share {
+        if is_all && self.is_settled() && self.age(first, cx) > KEPT + 2.0 * share {
             rare!("entries that wait for a transfer were written again");
-            self.write_again(backlog.iter().cloned().collect(), turn);
+            self.write_again(backlog.iter().cloned().collect(), cx);
         }
     }
 
@@ -166,8 +166,8 @@ impl Replica {
 
     /// A replica that has skipped cannot lead, so a majority of the voters should be left that can.
     /// That is only a precaution: whoever skips has first saved all that it helped to commit.
-    pub(super) fn may_skip(&self, follower: NodeId, turn: &Turn) -> bool {
-        let (voters, now) = (&self.roster().voters, turn.now.instant);
+    pub(super) fn may_skip(&self, follower: NodeId, cx: &Context) -> bool {
+        let (voters, now) = (&self.roster().voters, cx.now.instant);
         let may_finish_soon = |peer: &&RestoringPeer| {
             now - peer.last_heard < RESTORING_SILENCE_MAX && now - peer.since < RESTORING_WAIT_MAX
         };
@@ -178,47 +178,47 @@ impl Replica {
             || others < ((voters.len() - 1) / 2).max(1)
     }
 
-    pub(super) fn skip(&mut self, summary: Summary, turn: &mut Turn) -> Chunk {
+    pub(super) fn skip(&mut self, summary: Summary, cx: &mut Context) -> Chunk {
         rare!("a follower skipped entries that were gone");
         let log = self.raft.mut_store();
         log.restart(summary.applied);
         log.take_up(summary.clone());
-        self.write_anchor(Anchor { base: summary.applied, starts_over: true, summary }, turn)
+        self.write_anchor(Anchor { base: summary.applied, starts_over: true, summary }, cx)
     }
 
-    fn forget_old_entries(&mut self, turn: &Turn) {
+    fn forget_old_entries(&mut self, cx: &Context) {
         let anchored = self.raft.store().first()..=self.anchor_index();
-        if let Some(last) = anchored.take_while(|&index| self.age(index, turn) > KEPT).last() {
+        if let Some(last) = anchored.take_while(|&index| self.age(index, cx) > KEPT).last() {
             let base = self.committed_tip(last);
             self.raft.mut_store().forget(base);
         }
     }
 
-    fn renew_anchor(&mut self, anchor: Location, turn: &mut Turn) {
+    fn renew_anchor(&mut self, anchor: Location, cx: &mut Context) {
         let (anchored, covered) = (self.anchor_index(), self.saved.min(self.applied()));
-        let next_is_stale = self.age(anchored + 1, turn) > STALE;
+        let next_is_stale = self.age(anchored + 1, cx) > STALE;
         if next_is_stale && anchored == self.applied() {
             rare!("entries that cannot commit were written again");
-            self.write_again(Vec::new(), turn);
-        } else if (next_is_stale && covered > anchored) || turn.age(anchor) > STALE {
-            self.drop_anchor(anchored.max(covered), false, turn);
+            self.write_again(Vec::new(), cx);
+        } else if (next_is_stale && covered > anchored) || cx.age(anchor) > STALE {
+            self.drop_anchor(anchored.max(covered), false, cx);
         }
     }
 
     /// Writes anew all the entries after the anchor. Those that are `applied` have left memory.
-    fn write_again(&mut self, mut applied: Vec<LogEntry>, turn: &mut Turn) {
+    fn write_again(&mut self, mut applied: Vec<LogEntry>, cx: &mut Context) {
         let base = self.committed_tip(self.anchor_index());
-        self.drop_anchor(base.index, true, turn);
+        self.drop_anchor(base.index, true, cx);
         applied.extend(self.raft.store().unapplied().cloned());
         self.raft.mut_store().restart(base);
-        applied.into_iter().for_each(|entry| _ = self.write_entry(entry, turn));
+        applied.into_iter().for_each(|entry| _ = self.write_entry(entry, cx));
         // Replay goes by a ballot that follows the entries.
-        self.write_ballot(self.raft.store().ballot.clone(), turn);
+        self.write_ballot(self.raft.store().ballot.clone(), cx);
     }
 
     /// How much of the log's budget has gone by since the entry, if we have it.
-    fn age(&self, index: u64, turn: &Turn) -> f64 {
-        self.raft.store().location(index).map_or(0.0, |location| turn.age(location))
+    fn age(&self, index: u64, cx: &Context) -> f64 {
+        self.raft.store().location(index).map_or(0.0, |location| cx.age(location))
     }
 
     fn anchor_index(&self) -> u64 {
@@ -230,18 +230,18 @@ impl Replica {
         self.is_calm() && self.raft.raft_log.committed == self.applied()
     }
 
-    fn drop_anchor(&mut self, index: u64, starts_over: bool, turn: &mut Turn) {
+    fn drop_anchor(&mut self, index: u64, starts_over: bool, cx: &mut Context) {
         let log = self.raft.store();
         let base = self.committed_tip(index);
-        self.write_anchor(Anchor { base, starts_over, summary: log.summary() }, turn);
+        self.write_anchor(Anchor { base, starts_over, summary: log.summary() }, cx);
     }
 
     /// With the ballot, as the last one written may be trimmed along with the last anchor.
-    fn write_anchor(&mut self, anchor: Anchor, turn: &mut Turn) -> Chunk {
+    fn write_anchor(&mut self, anchor: Anchor, cx: &mut Context) -> Chunk {
         let index = anchor.base.index;
-        let location = turn.node.wal.append(self.group, &Record::Anchor(anchor.into()));
+        let location = cx.state.wal.append(self.group, &Record::Anchor(anchor.into()));
         self.raft.mut_store().anchor = Some((index, location));
         let commit = self.applied();
-        self.write_ballot(HardState { commit, ..self.raft.store().ballot.clone() }, turn)
+        self.write_ballot(HardState { commit, ..self.raft.store().ballot.clone() }, cx)
     }
 }

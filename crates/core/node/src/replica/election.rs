@@ -15,7 +15,7 @@ use raft::{INVALID_ID, StateRole};
 use rand::Rng;
 
 use super::{Fitness, Replica, Tip};
-use crate::turn::Turn;
+use crate::context::Context;
 
 /// Raft's unit of time.
 pub(crate) const RAFT_TICK: Duration = Duration::from_millis(50);
@@ -68,36 +68,36 @@ impl Election {
 
 impl Replica {
     /// The peer's process has ended. Returns whether it was our leader.
-    pub fn lose(&mut self, peer: NodeId, turn: &Turn) -> bool {
+    pub fn lose(&mut self, peer: NodeId, cx: &Context) -> bool {
         let led = self.leader() == Some(peer);
         if led {
             rare!("a follower saw its leader's process end");
             self.election.hurry = Some(Hurry::new(self.raft.term, Some(peer), true));
-            self.hurry(turn);
+            self.hurry(cx);
         }
         led
     }
 
     /// Due every [`crate::TICK`]. Returns whether there is anything to settle.
-    pub fn urge(&mut self, turn: &Turn) -> bool {
-        if !turn.node.silent.is_empty()
-            && self.leader().is_some_and(|leader| turn.node.silent.contains(&leader))
+    pub fn urge(&mut self, cx: &Context) -> bool {
+        if !cx.state.silent.is_empty()
+            && self.leader().is_some_and(|leader| cx.state.silent.contains(&leader))
             && self.raft.election_elapsed >= SILENT_NODE_TICKS
         {
             self.give_up_on_leader();
         }
-        self.hurry(turn)
+        self.hurry(cx)
     }
 
-    pub(super) fn tick_election(&mut self, turn: &mut Turn) {
+    pub(super) fn tick_election(&mut self, cx: &mut Context) {
         self.election.ticks += 1;
         if self.is_leader() {
             self.retry_skips();
             self.raft.tick();
-            self.make_way(turn);
+            self.make_way(cx);
             if self.election.ticks.is_multiple_of(CHECK_TICKS) && self.is_leader() {
-                self.check_preferred(turn);
-                self.follow_map(turn);
+                self.check_preferred(cx);
+                self.follow_map(cx);
                 self.election.benchmark = self.raft.raft_log.committed;
             }
             return;
@@ -106,10 +106,10 @@ impl Replica {
         if self.leader().is_some() && self.raft.election_elapsed >= ELECTION_TICKS.start {
             self.give_up_on_leader();
         }
-        let may_stand = self.may_stand(turn);
+        let may_stand = self.may_stand(cx);
         let raft = &mut self.raft;
         if raft.election_elapsed == 0 || self.election.timeout == 0 {
-            self.election.timeout = turn.node.rng.random_range(TIMEOUT_TICKS);
+            self.election.timeout = cx.state.rng.random_range(TIMEOUT_TICKS);
         }
         if may_stand {
             raft.set_randomized_election_timeout(self.election.timeout);
@@ -121,31 +121,31 @@ impl Replica {
     }
 
     /// Raft expects a new leader's log to be on its disk.
-    pub(super) fn may_stand(&self, turn: &Turn) -> bool {
+    pub(super) fn may_stand(&self, cx: &Context) -> bool {
         let log = &self.raft.raft_log;
         let is_synced = self.unsynced.is_empty() && log.persisted == log.last_index();
-        self.fitness(turn) >= Fitness::Spent && is_synced && self.raft.promotable()
+        self.fitness(cx) >= Fitness::Spent && is_synced && self.raft.promotable()
     }
 
     /// Who should lead, other things being equal. After the first, the order differs from group to
     /// group, or one node would get all that another leaves.
-    pub(super) fn succession(&self, turn: &Turn) -> Vec<NodeId> {
-        let mut nodes = turn.replicas(self.group).to_vec();
+    pub(super) fn succession(&self, cx: &Context) -> Vec<NodeId> {
+        let mut nodes = cx.replicas(self.group).to_vec();
         // Nodes lead partitions in turn, and this counts the turns.
         let lap = self.group.partition().map_or(0, |it| it.0 as usize / nodes.len().max(1));
         if let Some(heirs @ [_, ..]) = nodes.get_mut(1..) {
             heirs.rotate_left(lap % heirs.len());
         }
-        nodes.sort_by_key(|node| turn.node.slow.contains(node));
+        nodes.sort_by_key(|node| cx.state.slow.contains(node));
         nodes
     }
 
     /// Whether to ignore a rival's canvass, as we would do better. If not, we drop our own.
-    pub(super) fn outranks(&mut self, rival: NodeId, theirs: Tip, turn: &Turn) -> bool {
-        let succession = self.succession(turn);
+    pub(super) fn outranks(&mut self, rival: NodeId, theirs: Tip, cx: &Context) -> bool {
+        let succession = self.succession(cx);
         let place = |node| Reverse(succession.iter().take_while(|&&it| it != node).count());
-        let is_better = (self.tip(), place(turn.id())) > (theirs, place(rival))
-            && self.fitness(turn) >= Fitness::Spent
+        let is_better = (self.tip(), place(cx.id())) > (theirs, place(rival))
+            && self.fitness(cx) >= Fitness::Spent
             && self.raft.promotable();
         let is_on = |hurry: &&mut Hurry| hurry.lost.is_some() && hurry.term == self.raft.term;
         let Some(hurry) = self.election.hurry.as_mut().filter(is_on) else { return false };
@@ -166,7 +166,7 @@ impl Replica {
 
     /// Canvasses again and again, for the others may give up on the leader a moment after us.
     /// Returns whether the hurry is still on.
-    fn hurry(&mut self, turn: &Turn) -> bool {
+    fn hurry(&mut self, cx: &Context) -> bool {
         let Some(mut hurry) = self.election.hurry.take() else { return false };
         let leads_still =
             self.leader().is_some_and(|leader| !hurry.is_dead || Some(leader) != hurry.lost);
@@ -174,10 +174,10 @@ impl Replica {
             return false;
         }
         self.raft.leader_id = INVALID_ID;
-        let is_ours = hurry.lost.is_some() || turn.replicas(self.group).first() == Some(&turn.id());
+        let is_ours = hurry.lost.is_some() || cx.replicas(self.group).first() == Some(&cx.id());
         if is_ours
             && hurry.ticks >= hurry.due
-            && self.may_stand(turn)
+            && self.may_stand(cx)
             && self.raft.state != StateRole::Candidate
         {
             hurry.due = hurry.ticks + 1 + hurry.ticks / 8;

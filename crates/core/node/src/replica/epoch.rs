@@ -25,7 +25,7 @@ use tracing::warn;
 
 use super::lineage::Lineage;
 use super::{Log, Message, Replica, Summary, Tip};
-use crate::turn::Turn;
+use crate::context::Context;
 use crate::wal::Record;
 
 /// An epoch begins at a random one of its first terms, which leaves half of them for elections.
@@ -125,7 +125,7 @@ impl Replica {
 
     /// Discards all but the term and the vote. We have acknowledged nothing to a leader of the new
     /// epoch, so no promise to one is broken. `saved` is as for [`Self::new`].
-    pub fn start_over(&mut self, saved: u64, turn: &mut Turn) {
+    pub fn start_over(&mut self, saved: u64, cx: &mut Context) {
         rare!("a replica that had diverged started over");
         let gap = self.diverged.expect("only a replica that has diverged starts over");
         warn!(
@@ -133,22 +133,22 @@ impl Replica {
              entries, which are lost. It discards its copy, and fetches the new one",
             self.group, gap.after.index
         );
-        turn.node.wal.append(self.group, &Record::Diverged(gap));
+        cx.state.wal.append(self.group, &Record::Diverged(gap));
         let mut log = Log::after_divergence(gap);
         log.ballot = HardState { commit: 0, ..self.raft.hard_state() };
-        let old = std::mem::replace(self, Self::new(self.group, log, saved, turn));
+        let old = std::mem::replace(self, Self::new(self.group, log, saved, cx));
         (self.arrival, self.announced) = (old.arrival, old.announced);
         // A vote for a log that is as empty as ours could lose everything.
         let floor = old.probation.and_then(|it| it.floor).unwrap_or_default().max(gap.after);
         self.probation.as_mut().expect("a replica starts on probation").floor = Some(floor);
-        self.write_ballot(self.raft.hard_state(), turn);
+        self.write_ballot(self.raft.hard_state(), cx);
     }
 
     /// The epoch is the time in seconds, as this disk may also have forgotten an earlier one.
-    pub(super) fn begin_epoch(&mut self, turn: &Turn) {
+    pub(super) fn begin_epoch(&mut self, cx: &Context) {
         rare!("a replica began a new epoch");
-        let next = (epoch(self.raft.term) + 1).max(turn.now.wall.0 / 1000);
-        let offset = turn.node.config.incarnation.0 % FIRST_TERMS;
+        let next = (epoch(self.raft.term) + 1).max(cx.now.wall.0 / 1000);
+        let offset = cx.state.config.incarnation.0 % FIRST_TERMS;
         self.raft.become_follower(first_term(next) + offset, INVALID_ID);
     }
 
@@ -161,14 +161,14 @@ impl Replica {
     }
 
     /// Were we to lead from a shorter log, the state would pass over our new entries as applied.
-    pub(super) fn skip_to_state(&mut self, turn: &Turn) {
+    pub(super) fn skip_to_state(&mut self, cx: &Context) {
         let (state, log) = (self.state_tip, &self.raft.raft_log);
         if state.index <= log.committed || log.match_term(state.index, state.term) {
             return;
         }
         if self.is_leader() {
             // All who elected us have forgotten too. With one replica, that needs no operator.
-            self.begin_epoch(turn);
+            self.begin_epoch(cx);
         }
         if epoch(state.term) < epoch(self.raft.term)
             && epoch(state.term) >= epoch(self.tip().term)
@@ -179,7 +179,7 @@ impl Replica {
             let mut summary = Summary { applied: state, ..self.raft.store().summary() };
             summary.lineage.note(state);
             summary.roster = self.state_roster.clone().unwrap_or(summary.roster);
-            if self.salvage(&summary) && summary.roster.has_voter(turn.id()) {
+            if self.salvage(&summary) && summary.roster.has_voter(cx.id()) {
                 rare!("a log skipped forward to its own checkpoint");
                 self.raft.become_follower(self.raft.term, INVALID_ID);
                 self.raft.restore(summary.into());

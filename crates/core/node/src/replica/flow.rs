@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::{Fitness, LogEntry, Message, Replica, Tip, node_id};
-use crate::turn::Turn;
+use crate::context::Context;
 
 /// How often a follower heeds its leader's commit index, and any replica writes it down. Nobody
 /// waits for a follower to apply, and it is far cheaper to do that for many entries together.
@@ -48,10 +48,10 @@ impl Next {
 }
 
 impl Replica {
-    pub fn propose(&mut self, payload: Vec<u8>, turn: &mut Turn) {
+    pub fn propose(&mut self, payload: Vec<u8>, cx: &mut Context) {
         assert!(self.can_propose());
         let (id, last, payload) = (self.raft.id, self.tip(), Bytes::from(payload));
-        turn.node.catch_up.note_proposed(payload.len());
+        cx.state.catch_up.note_proposed(payload.len());
         if !self.is_calm() {
             return self.append(Entry { data: payload, ..Entry::default() });
         }
@@ -65,15 +65,15 @@ impl Replica {
                 && !progress.is_paused();
             if is_abreast {
                 progress.update_state(tip.index);
-                turn.send(node_id(follower), self.group, Message::Next(next.clone()).into());
+                cx.send(node_id(follower), self.group, Message::Next(next.clone()).into());
             } else {
                 behind.push(follower);
             }
         }
-        self.extend(next.into_entry(), turn);
+        self.extend(next.into_entry(), cx);
         behind.into_iter().for_each(|follower| self.raft.send_append(follower));
-        if self.commits.is_due(turn.now.instant, COMMIT_PERIOD) {
-            self.update_ballot(turn);
+        if self.commits.is_due(cx.now.instant, COMMIT_PERIOD) {
+            self.update_ballot(cx);
         }
     }
 
@@ -83,13 +83,13 @@ impl Replica {
         self.raft.bcast_append();
     }
 
-    pub(super) fn accept(&mut self, leader: NodeId, next: Next, turn: &mut Turn) {
+    pub(super) fn accept(&mut self, leader: NodeId, next: Next, cx: &mut Context) {
         let Next { tip, commit, .. } = next;
         let before = Tip { index: tip.index.saturating_sub(1), ..tip };
         let is_usual = self.raft.state == StateRole::Follower
             && (self.leader(), self.raft.term) == (Some(leader), tip.term)
             && self.is_proven()
-            && !turn.is_stalled()
+            && !cx.is_stalled()
             && self.is_calm()
             && self.tip() == before;
         if !is_usual {
@@ -101,24 +101,24 @@ impl Replica {
             let mut message = self.spell(MessageType::MsgAppend, leader, before);
             (message.log_term, message.commit) = (before.term, commit);
             message.entries.push(next.into_entry().into());
-            return self.step(message, turn);
+            return self.step(message, cx);
         }
         self.raft.election_elapsed = 0;
         self.unheeded_bytes += next.payload.len();
-        self.extend(next.into_entry(), turn).accepted = Some((leader, tip));
+        self.extend(next.into_entry(), cx).accepted = Some((leader, tip));
         let is_far_behind = self.unheeded_bytes > UNHEEDED_BYTES_MAX;
-        if is_far_behind || self.commits.is_due(turn.now.instant, COMMIT_PERIOD) {
+        if is_far_behind || self.commits.is_due(cx.now.instant, COMMIT_PERIOD) {
             self.unheeded_bytes = 0;
             self.raft.raft_log.commit_to(commit.min(tip.index));
-            self.update_ballot(turn);
+            self.update_ballot(cx);
         }
     }
 
-    pub(super) fn acknowledge(&self, leader: NodeId, tip: Tip, turn: &mut Turn) {
-        self.send(leader, Message::Accepted(Accepted { tip, fitness: self.fitness(turn) }), turn);
+    pub(super) fn acknowledge(&self, leader: NodeId, tip: Tip, cx: &mut Context) {
+        self.send(leader, Message::Accepted(Accepted { tip, fitness: self.fitness(cx) }), cx);
     }
 
-    pub(super) fn count(&mut self, follower: NodeId, accepted: Accepted, turn: &Turn) {
+    pub(super) fn count(&mut self, follower: NodeId, accepted: Accepted, cx: &Context) {
         let (Accepted { tip, fitness }, last) = (accepted, self.raft.raft_log.last_index());
         let is_usual = self.can_propose()
             && self.raft.term == tip.term
@@ -126,13 +126,13 @@ impl Replica {
             && self.restoring_peers.is_empty()
             && !self.raft.has_pending_conf()
             && self.is_proven()
-            && !turn.is_stalled();
+            && !cx.is_stalled();
         let progress = self.raft.mut_prs().get_mut(follower.0.into()).filter(|it| {
             it.state == ProgressState::Replicate && it.next_idx > last && !it.is_paused()
         });
         let Some(progress) = progress.filter(|_| is_usual) else {
-            self.hear(follower, fitness, turn);
-            return self.step(self.spell(MessageType::MsgAppendResponse, follower, tip), turn);
+            self.hear(follower, fitness, cx);
+            return self.step(self.spell(MessageType::MsgAppendResponse, follower, tip), cx);
         };
         progress.recent_active = true;
         if progress.maybe_update(tip.index) {
@@ -157,7 +157,7 @@ mod tests {
 
     use super::*;
     use crate::replica::Log;
-    use crate::turn::Setting;
+    use crate::context::WorkerState;
     use crate::{Config, DiskState, Incarnation, Now, WorkerId};
 
     /// It takes a lost append and a probe that cut nothing off, which the simulator seldom finds.
@@ -182,10 +182,10 @@ mod tests {
             transfer_bytes_per_second: 1,
         };
         let now = Now { instant: Default::default(), wall: Default::default() };
-        let node = &mut Setting::new(&config, WorkerId::STEWARD, map);
-        let turn = &mut Turn { now, node, effects: &mut Vec::new() };
-        let mut follower = Replica::new(GroupId::Control, Log::default(), 0, turn);
-        assert!(follower.advance(turn).is_none() && follower.is_proven());
+        let node = &mut WorkerState::new(&config, WorkerId::STEWARD, map);
+        let cx = &mut Context { now, state: node, effects: &mut Vec::new() };
+        let mut follower = Replica::new(GroupId::Control, Log::default(), 0, cx);
+        assert!(follower.advance(cx).is_none() && follower.is_proven());
 
         let stale = Tip { term: 1, index: 1 };
         let mut append =
@@ -194,11 +194,11 @@ mod tests {
         let heartbeat =
             follower.spell(MessageType::MsgHeartbeat, NodeId(2), Tip { term: 2, index: 0 });
         for message in [append, heartbeat] {
-            follower.step(message, turn);
-            follower.advance(turn);
+            follower.step(message, cx);
+            follower.advance(cx);
         }
         let next = Next { tip: Tip { term: 2, index: 2 }, commit: 2, payload: Bytes::new() };
-        follower.accept(NodeId(2), next, turn);
+        follower.accept(NodeId(2), next, cx);
         assert_eq!((follower.leader(), follower.tip()), (Some(NodeId(2)), stale));
     }
 }

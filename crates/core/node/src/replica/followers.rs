@@ -8,7 +8,7 @@ use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
 use super::{Replica, node_id};
 use crate::Effect;
-use crate::turn::Turn;
+use crate::context::Context;
 use crate::wal::{Record, read_record};
 
 /// Old entries go out in messages of about this size, two at a time for each group, so that
@@ -22,9 +22,9 @@ const ENTRY_BYTES: usize = 16;
 
 impl Replica {
     /// Sends followers the old entries that they need and that are still in memory.
-    pub(super) fn lend_to_laggards(&mut self, turn: &mut Turn) {
+    pub(super) fn lend_to_laggards(&mut self, cx: &mut Context) {
         while let Some((follower, next)) = self.laggard_in_memory()
-            && self.may_send_old_entries(turn)
+            && self.may_send_old_entries(cx)
         {
             rare!("old entries were paced to a follower");
             let (log, mut bytes) = (self.raft.store(), 0);
@@ -35,7 +35,7 @@ impl Replica {
                 fits
             });
             self.raft.mut_store().borrowed = Some(entries.cloned().map(Entry::from).collect());
-            turn.node.catch_up.spend(bytes);
+            cx.state.catch_up.spend(bytes);
             self.raft.send_append(follower);
             self.raft.mut_store().borrowed = None;
             if self.laggard_in_memory() == Some((follower, next)) {
@@ -59,7 +59,7 @@ impl Replica {
     }
 
     /// Asks the disk for entries that a follower needs and that have left memory.
-    pub(super) fn read_for_laggards(&mut self, turn: &mut Turn) {
+    pub(super) fn read_for_laggards(&mut self, cx: &mut Context) {
         let log = self.raft.store();
         for (&follower, progress) in self.raft.prs().iter() {
             let has_room = !progress.is_paused() && progress.ins.count() < READS_IN_FLIGHT;
@@ -70,13 +70,13 @@ impl Replica {
                 || follower == self.raft.id
                 || self.reading_for.contains_key(&follower)
                 || self.handover.is_spent(node_id(follower))
-                || !self.may_send_old_entries(turn)
+                || !self.may_send_old_entries(cx)
             {
                 continue;
             }
             let mut bytes = 0;
             let locations = on_disk.filter_map(|index| log.location(index));
-            let spans = locations.map_while(|location| turn.node.wal.span(location));
+            let spans = locations.map_while(|location| cx.state.wal.span(location));
             let spans = spans.take_while(|span| {
                 let fits = bytes < READ_BYTES;
                 bytes += span.len;
@@ -86,9 +86,9 @@ impl Replica {
             if spans.is_empty() {
                 continue;
             }
-            turn.node.catch_up.spend(spans.iter().map(|span| span.len as usize).sum());
+            cx.state.catch_up.spend(spans.iter().map(|span| span.len as usize).sum());
             self.reading_for.insert(follower, self.needs_from);
-            turn.effects.push(Effect::Read { group: self.group, ticket: follower, spans });
+            cx.effects.push(Effect::Read { group: self.group, ticket: follower, spans });
         }
     }
 
@@ -181,24 +181,24 @@ impl Replica {
     }
 
     /// The last index that no live follower still needs.
-    pub(super) fn replicated(&self, turn: &Turn) -> u64 {
+    pub(super) fn replicated(&self, cx: &Context) -> u64 {
         let followers = self.raft.prs().iter().filter(|_| self.is_leader());
-        let live = followers.filter(|(id, _)| !turn.node.map.is_retired(node_id(**id)));
+        let live = followers.filter(|(id, _)| !cx.state.map.is_retired(node_id(**id)));
         live.map(|(_, progress)| progress.matched).min().unwrap_or(u64::MAX)
     }
 
     /// Takes the next step towards the replicas that the map names.
-    pub(super) fn follow_map(&mut self, turn: &Turn) {
+    pub(super) fn follow_map(&mut self, cx: &Context) {
         let roster = self.roster();
         // A roster that names a node which we have not heard of comes from a newer map.
         let mut members = roster.voters.iter().chain(&roster.learners);
-        let is_current = members.all(|node| turn.node.map.members.contains_key(node));
+        let is_current = members.all(|node| cx.state.map.members.contains_key(node));
         if is_current
             && self.can_propose()
             && !self.raft.has_pending_conf()
-            && let Some(next) = roster.step(turn.replicas(self.group), |it| self.is_caught_up(it))
+            && let Some(next) = roster.step(cx.replicas(self.group), |it| self.is_caught_up(it))
             // A leader hands over first, and its heir takes the step that drops it.
-            && next.has_voter(turn.id())
+            && next.has_voter(cx.id())
         {
             rare!("a group changed its roster");
             let context = postcard::to_stdvec(&next).expect("memory has no limit").into();

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Replica;
 use super::election::CHECK_TICKS;
-use crate::turn::Turn;
+use crate::context::Context;
 
 /// After how many good checks in a row the replica that should lead gets to. The range keeps a
 /// returning node from getting all its groups at once.
@@ -104,18 +104,18 @@ impl Replica {
         }
     }
 
-    pub(super) fn fitness(&self, turn: &Turn) -> Fitness {
+    pub(super) fn fitness(&self, cx: &Context) -> Fitness {
         if self.is_restoring() {
             Fitness::Restoring
-        } else if !self.is_proven() || turn.is_stalled() || turn.node.stopping {
+        } else if !self.is_proven() || cx.is_stalled() || cx.state.stopping {
             Fitness::Unfit
-        } else if turn.node.at_disk_limit {
+        } else if cx.state.at_disk_limit {
             Fitness::Spent
-        } else if turn.node.disk_full || turn.is_short_of(turn.id(), Resource::Disk) {
+        } else if cx.state.disk_full || cx.is_short_of(cx.id(), Resource::Disk) {
             Fitness::Cramped
-        } else if turn.node.slow.contains(&turn.id()) {
+        } else if cx.state.slow.contains(&cx.id()) {
             Fitness::Slow
-        } else if turn.node.is_loading || turn.now.instant < turn.node.catching_up_until {
+        } else if cx.state.is_loading || cx.now.instant < cx.state.catching_up_until {
             Fitness::Loading
         } else {
             Fitness::Fit
@@ -123,16 +123,16 @@ impl Replica {
     }
 
     /// Hands over at once if we are leaving the group, or another replica is fitter.
-    pub(super) fn make_way(&mut self, turn: &Turn) {
+    pub(super) fn make_way(&mut self, cx: &Context) {
         self.handover.ticks += 1;
-        let (replicas, ours) = (turn.replicas(self.group), self.fitness(turn));
+        let (replicas, ours) = (cx.replicas(self.group), self.fitness(cx));
         // Halfway through a joint step the map may have changed its mind, but the step must end.
-        let voters = Some(&self.roster().voters).filter(|it| !it.contains(&turn.id()));
-        let is_leaving = !replicas.contains(&turn.id()) || voters.is_some();
+        let voters = Some(&self.roster().voters).filter(|it| !it.contains(&cx.id()));
+        let is_leaving = !replicas.contains(&cx.id()) || voters.is_some();
         if self.heir().is_some() || (ours >= Fitness::Loading && !is_leaving) {
             return;
         }
-        let heirs = self.succession(turn).into_iter().chain(voters.into_iter().flatten().copied());
+        let heirs = self.succession(cx).into_iter().chain(voters.into_iter().flatten().copied());
         let offers = heirs.filter_map(|node| Some((node, self.offer(node)?)));
         // Of equals, the first.
         let best = offers.rev().max_by_key(|&(_, fitness)| fitness);
@@ -143,13 +143,13 @@ impl Replica {
     }
 
     /// Due every [`CHECK_TICKS`].
-    pub(super) fn check_preferred(&mut self, turn: &mut Turn) {
-        let preferred = turn.replicas(self.group).first().copied();
+    pub(super) fn check_preferred(&mut self, cx: &mut Context) {
+        let preferred = cx.replicas(self.group).first().copied();
         let ready = preferred
-            .filter(|&node| self.offer(node) >= Some(self.fitness(turn)) && self.is_abreast(node));
+            .filter(|&node| self.offer(node) >= Some(self.fitness(cx)) && self.is_abreast(node));
         self.handover.good_checks = ready.map_or(0, |_| self.handover.good_checks + 1);
         if let Some(preferred) = ready
-            && self.handover.good_checks >= turn.node.rng.random_range(CHECKS_TO_HAND_OVER)
+            && self.handover.good_checks >= cx.state.rng.random_range(CHECKS_TO_HAND_OVER)
         {
             self.handover.good_checks = 0;
             self.bequeath(preferred, false);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use kore_model::{Instant, NodeId};
 
 use super::Replica;
-use crate::turn::{Metronome, Turn};
+use crate::context::{Interval, Context};
 
 /// Ten heartbeats, and longer than a follower waits before it calls an election.
 const WINDOW: Duration = Duration::from_secs(1);
@@ -21,7 +21,7 @@ pub(super) struct InSync {
     answered: BTreeMap<NodeId, Instant>,
     /// The end of our log at the last two samples, oldest first.
     log_ends: [u64; 2],
-    samples: Metronome,
+    samples: Interval,
 }
 
 impl InSync {
@@ -43,10 +43,10 @@ impl InSync {
 
 impl Replica {
     /// The voters that have not answered within the window. Empty unless we lead.
-    pub(super) fn silent_voters(&self, turn: &Turn) -> Vec<NodeId> {
-        let is_recent = |&answered: &Instant| turn.now.instant - answered <= WINDOW;
+    pub(super) fn silent_voters(&self, cx: &Context) -> Vec<NodeId> {
+        let is_recent = |&answered: &Instant| cx.now.instant - answered <= WINDOW;
         let is_silent = |voter: &NodeId| !self.in_sync.answered.get(voter).is_some_and(is_recent);
-        self.voters_led().filter(|&voter| voter != turn.id()).filter(is_silent).collect()
+        self.voters_led().filter(|&voter| voter != cx.id()).filter(is_silent).collect()
     }
 
     /// The voters that have yet to sync what our log held one to two windows ago. Empty unless we

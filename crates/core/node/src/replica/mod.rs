@@ -49,7 +49,7 @@ use self::roster::Roster;
 use self::writing::Unsynced;
 use crate::envelope::Body;
 use crate::notice::News;
-use crate::turn::{Metronome, Turn};
+use crate::context::{Interval, Context};
 use crate::wal::Chunk;
 use crate::{Effect, ReplicaStatus};
 
@@ -69,7 +69,7 @@ pub(crate) struct Replica {
     unsynced: VecDeque<Unsynced>,
     /// The one that a restart would bring back, until this chunk is synced.
     old_roster: Option<(Roster, Chunk)>,
-    commits: Metronome,
+    commits: Interval,
     /// Of the entries that we have accepted since we last heeded the commit index.
     unheeded_bytes: usize,
     /// The followers for which old entries are being read, and `needs_from` when that began.
@@ -106,12 +106,12 @@ fn node_id(raft_id: u64) -> NodeId {
 
 impl Replica {
     /// `saved` is the index that the group's checkpoint reaches.
-    pub fn new(group: GroupId, mut log: Log, saved: u64, turn: &Turn) -> Self {
-        let placement = turn.node.map.placement(group).expect("the group is placed");
+    pub fn new(group: GroupId, mut log: Log, saved: u64, cx: &Context) -> Self {
+        let placement = cx.state.map.placement(group).expect("the group is placed");
         let is_newcomer = log.end_replay() || (log.is_blank() && placement.moves > 0);
         log.roster.get_or_insert_with(|| Roster::of(&placement.founders));
         let config = raft::Config {
-            id: turn.id().0.into(),
+            id: cx.id().0.into(),
             applied: log.applied,
             heartbeat_tick: HEARTBEAT_TICKS,
             election_tick: ELECTION_TICKS.start,
@@ -128,7 +128,7 @@ impl Replica {
         Self {
             group,
             raft: Raft::new(&config, log, &logger).expect("the settings are valid"),
-            probation: Some(Probation::new(is_newcomer, turn)),
+            probation: Some(Probation::new(is_newcomer, cx)),
             parted_at: Tip::default(),
             arrival: None,
             election: Election::default(),
@@ -138,7 +138,7 @@ impl Replica {
             log_samples: LogSamples::default(),
             unsynced: VecDeque::new(),
             old_roster: None,
-            commits: Metronome::default(),
+            commits: Interval::default(),
             unheeded_bytes: 0,
             reading_for: BTreeMap::new(),
             readable_from: 0,
@@ -194,67 +194,67 @@ impl Replica {
         self.raft.store().in_memory(index)
     }
 
-    pub fn receive(&mut self, from: NodeId, message: Message, turn: &mut Turn) {
+    pub fn receive(&mut self, from: NodeId, message: Message, cx: &mut Context) {
         if self.check_divergence(&message) {
             return;
         }
         match message {
-            Message::Next(next) => self.accept(from, next, turn),
-            Message::Accepted(accepted) => self.count(from, accepted, turn),
+            Message::Next(next) => self.accept(from, next, cx),
+            Message::Accepted(accepted) => self.count(from, accepted, cx),
             Message::Raft(message) => {
-                self.hear(from, message.fitness, turn);
-                let message = message.into_raft(from, turn.id());
+                self.hear(from, message.fitness, cx);
+                let message = message.into_raft(from, cx.id());
                 let reach = message.index.saturating_add(message.entries.len() as u64);
                 if message.msg_type == MessageType::MsgAppend && reach < message.commit {
-                    turn.note_catching_up();
+                    cx.note_catching_up();
                 }
-                self.step(message, turn);
+                self.step(message, cx);
             }
-            Message::Poll(poll) => self.answer_poll(from, poll, turn),
-            Message::Report(report) => self.take_report(from, report, turn),
-            Message::RollCall(call) => self.answer_roll_call(from, call, turn),
+            Message::Poll(poll) => self.answer_poll(from, poll, cx),
+            Message::Report(report) => self.take_report(from, report, cx),
+            Message::RollCall(call) => self.answer_roll_call(from, call, cx),
             Message::Present(call) => self.note_present(from, call),
         }
     }
 
     /// Due every [`RAFT_TICK`]. When `crowded`, followers that lag are left to the disk.
-    pub fn tick(&mut self, crowded: bool, turn: &mut Turn) {
-        if turn.is_stalled() && self.is_leader() && self.roster().electors().count() > 1 {
+    pub fn tick(&mut self, crowded: bool, cx: &mut Context) {
+        if cx.is_stalled() && self.is_leader() && self.roster().electors().count() > 1 {
             rare!("a leader stood down for its hung disk");
             let term = self.raft.term;
             self.raft.become_follower(term, INVALID_ID);
         }
-        self.release_log(turn);
-        self.poll(turn);
+        self.release_log(cx);
+        self.poll(cx);
         self.handover.age(self.raft.lead_transferee.is_some());
-        self.tick_election(turn);
-        self.in_sync.tick(self.tip().index, turn.now.instant);
+        self.tick_election(cx);
+        self.in_sync.tick(self.tip().index, cx.now.instant);
         self.applied_by_last_tick = self.applied();
-        self.withhold_old_entries(turn);
-        self.evict(crowded, turn);
+        self.withhold_old_entries(cx);
+        self.evict(crowded, cx);
     }
 
     /// Frees the entries that have been applied, unless a follower still needs them. The sooner that
     /// is, the likelier their memory is still in the cache for the next.
-    pub fn evict(&mut self, crowded: bool, turn: &Turn) {
-        let unwanted = self.applied().min(if crowded { u64::MAX } else { self.replicated(turn) });
+    pub fn evict(&mut self, crowded: bool, cx: &Context) {
+        let unwanted = self.applied().min(if crowded { u64::MAX } else { self.replicated(cx) });
         while self.raft.mut_store().evict(unwanted).is_some() {}
     }
 
     /// Writes and sends what Raft has ready. Call it until it returns `None`.
-    pub fn advance(&mut self, turn: &mut Turn) -> Option<Harvest> {
-        self.weigh_evidence(turn);
-        self.skip_to_state(turn);
+    pub fn advance(&mut self, cx: &mut Context) -> Option<Harvest> {
+        self.weigh_evidence(cx);
+        self.skip_to_state(cx);
         if self.is_leader() {
-            self.lend_to_laggards(turn);
+            self.lend_to_laggards(cx);
         }
-        let skip = if self.is_calm() { None } else { self.write_and_send(turn) };
+        let skip = if self.is_calm() { None } else { self.write_and_send(cx) };
         let committed = self.applied() + 1..self.applicable() + 1;
         if skip.is_none() && committed.is_empty() {
             if self.is_leader() {
-                self.read_for_laggards(turn);
+                self.read_for_laggards(cx);
             }
-            self.announce(turn);
+            self.announce(cx);
             return None;
         }
         for index in committed.clone() {
@@ -263,7 +263,7 @@ impl Replica {
                 let old = self.roster().clone();
                 self.adopt(postcard::from_bytes(payload).expect("a leader wrote it"));
                 // Or a restart would bring back the old roster, whose majority may be gone by then.
-                let chunk = self.write_ballot(self.raft.hard_state(), turn);
+                let chunk = self.write_ballot(self.raft.hard_state(), cx);
                 self.remember_roster(old, chunk);
             }
             self.raft.mut_store().note_applied(Tip { term, index });
@@ -273,7 +273,7 @@ impl Replica {
     }
 
     /// All but what the group's entries mean.
-    pub fn status(&self, turn: &Turn) -> ReplicaStatus {
+    pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let (voters, learners) = self.lasting_roster().outline();
         ReplicaStatus {
             group: self.group,
@@ -283,11 +283,11 @@ impl Replica {
             applied_index: self.applied(),
             voters,
             learners,
-            waiting_for: self.waiting_for(turn),
+            waiting_for: self.waiting_for(cx),
             restoring: self.is_restoring(),
             on_probation: !self.is_proven(),
             serving: self.established_term().is_some(),
-            silent_voters: self.silent_voters(turn),
+            silent_voters: self.silent_voters(cx),
             lagging_voters: self.lagging_voters(),
             bytes: 0,
             keys: 0,
@@ -295,21 +295,21 @@ impl Replica {
             intents: 0,
             oldest_intent: None,
             records: 0,
-            moves: turn.node.map.placement(self.group).map_or(0, |placement| placement.moves),
+            moves: cx.state.map.placement(self.group).map_or(0, |placement| placement.moves),
             requests: 0,
         }
     }
 
-    fn step(&mut self, mut message: eraftpb::Message, turn: &Turn) {
+    fn step(&mut self, mut message: eraftpb::Message, cx: &Context) {
         let from = node_id(message.from);
         let floor = self.probation.as_ref().map(|probation| probation.floor);
-        if floor == Some(None) || turn.is_stalled() {
+        if floor == Some(None) || cx.is_stalled() {
             return;
         }
         if let MessageType::MsgHeartbeatResponse | MessageType::MsgAppendResponse = message.msg_type
             && message.term == self.raft.term
         {
-            self.in_sync.note_answer(from, turn.now.instant);
+            self.in_sync.note_answer(from, cx.now.instant);
         }
         let is_canvass = matches!(
             message.msg_type,
@@ -321,7 +321,7 @@ impl Replica {
             return;
         }
         let tip = Tip { term: message.log_term, index: message.index };
-        if message.msg_type == MessageType::MsgRequestPreVote && self.outranks(from, tip, turn) {
+        if message.msg_type == MessageType::MsgRequestPreVote && self.outranks(from, tip, cx) {
             return;
         }
         match message.msg_type {
@@ -329,7 +329,7 @@ impl Replica {
                 return rare!("a replica on probation denied a short log its vote");
             }
             MessageType::MsgTimeoutNow
-                if self.fitness(turn) < Fitness::Spent || self.is_ahead_of_disk() =>
+                if self.fitness(cx) < Fitness::Spent || self.is_ahead_of_disk() =>
             {
                 return;
             }
@@ -368,8 +368,8 @@ impl Replica {
         self.raft.step(message).expect("only a proposal can fail");
     }
 
-    fn hear(&mut self, peer: NodeId, fitness: Fitness, turn: &Turn) {
-        let (now, earlier) = (turn.now.instant, self.restoring_peers.remove(&peer));
+    fn hear(&mut self, peer: NodeId, fitness: Fitness, cx: &Context) {
+        let (now, earlier) = (cx.now.instant, self.restoring_peers.remove(&peer));
         if fitness == Fitness::Restoring {
             let since = earlier.map_or(now, |it| it.since);
             self.restoring_peers.insert(peer, RestoringPeer { since, last_heard: now });
@@ -396,40 +396,40 @@ impl Replica {
         }
     }
 
-    fn announce(&mut self, turn: &mut Turn) {
+    fn announce(&mut self, cx: &mut Context) {
         // Clients take the control leader's map for the latest, so it must first have caught up.
         let is_early =
             self.group == GroupId::Control && self.is_leader() && self.established_term().is_none();
         let (leader, term) = (self.leader().filter(|_| !is_early), self.raft.term);
         if std::mem::replace(&mut self.announced, (leader, term)) != (leader, term) {
-            turn.effects.push(Effect::Leader { group: self.group, leader, term });
+            cx.effects.push(Effect::Leader { group: self.group, leader, term });
             if let Some((partition, leader)) = self.group.partition().zip(leader) {
                 self.handover.conclude();
-                if leader == turn.id() && self.in_sync.is_busy(self.tip().index) {
-                    self.broadcast_election(turn);
+                if leader == cx.id() && self.in_sync.is_busy(self.tip().index) {
+                    self.broadcast_election(cx);
                 }
-                turn.tell_shards(&News::Elected(partition, leader));
+                cx.tell_shards(&News::Elected(partition, leader));
             } else if let Some(partition) = self.group.partition() {
-                turn.tell_shards(&News::Leaderless(partition));
+                cx.tell_shards(&News::Leaderless(partition));
             }
         }
     }
 
     /// Tells the nodes without a replica, whose coordinators and clients would otherwise wait for
     /// their timers. Only the old leader knew who was sending, but to a busy partition nearly all do.
-    fn broadcast_election(&self, turn: &mut Turn) {
+    fn broadcast_election(&self, cx: &mut Context) {
         rare!("a new leader told the whole cluster");
-        let nodes = turn.node.map.nodes().map(|(node, _)| node);
-        let others: Vec<_> = nodes.filter(|&node| !turn.is_holder(node, self.group)).collect();
+        let nodes = cx.state.map.nodes().map(|(node, _)| node);
+        let others: Vec<_> = nodes.filter(|&node| !cx.is_holder(node, self.group)).collect();
         for node in others {
-            turn.send(node, self.group, Body::Elected { term: self.raft.term });
+            cx.send(node, self.group, Body::Elected { term: self.raft.term });
         }
     }
 
-    fn send_raft(&self, messages: impl IntoIterator<Item = eraftpb::Message>, turn: &mut Turn) {
+    fn send_raft(&self, messages: impl IntoIterator<Item = eraftpb::Message>, cx: &mut Context) {
         for message in messages {
             if message.msg_type == MessageType::MsgSnapshot
-                && !self.may_skip(node_id(message.to), turn)
+                && !self.may_skip(node_id(message.to), cx)
             {
                 continue;
             }
@@ -439,13 +439,13 @@ impl Replica {
             );
             let to = node_id(message.to);
             let term_history = if as_leader { self.term_history() } else { Default::default() };
-            let message = RaftMessage::new(message, self.fitness(turn), term_history);
-            self.send(to, Message::Raft(message.into()), turn);
+            let message = RaftMessage::new(message, self.fitness(cx), term_history);
+            self.send(to, Message::Raft(message.into()), cx);
         }
     }
 
-    fn send(&self, to: NodeId, message: Message, turn: &mut Turn) {
-        turn.send(to, self.group, message.into());
+    fn send(&self, to: NodeId, message: Message, cx: &mut Context) {
+        cx.send(to, self.group, message.into());
     }
 }
 
@@ -458,9 +458,9 @@ mod tests {
     /// Whether a voter of nodes 1 to 3, which has applied nothing, votes for the candidate.
     fn votes_for(candidate: u64, commit: u64) -> bool {
         let node = &mut worker_state(WorkerId::STEWARD);
-        let turn = &mut Turn { now: NOW, node, effects: &mut Vec::new() };
-        let mut voter = Replica::new(GroupId::Control, Log::default(), 0, turn);
-        assert!(voter.advance(turn).is_none() && voter.is_proven());
+        let cx = &mut Context { now: NOW, state: node, effects: &mut Vec::new() };
+        let mut voter = Replica::new(GroupId::Control, Log::default(), 0, cx);
+        assert!(voter.advance(cx).is_none() && voter.is_proven());
         let request = eraftpb::Message {
             msg_type: MessageType::MsgRequestVote,
             from: candidate,
@@ -471,7 +471,7 @@ mod tests {
             commit,
             ..Default::default()
         };
-        voter.step(request, turn);
+        voter.step(request, cx);
         voter.raft.vote == candidate
     }
 

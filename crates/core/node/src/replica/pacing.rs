@@ -11,7 +11,7 @@ use kore_model::Instant;
 
 use super::Replica;
 use crate::Config;
-use crate::turn::{Metronome, Turn};
+use crate::context::{Interval, Context};
 
 /// An entry is old once it has been applied for one to two of these. A follower with a slow disk
 /// is then still sent its entries at once.
@@ -37,7 +37,7 @@ pub(super) struct LogSamples {
     /// Oldest first.
     applied: [u64; 2],
     last: [u64; 2],
-    samples: Metronome,
+    samples: Interval,
 }
 
 impl CatchUpBudget {
@@ -60,17 +60,17 @@ impl CatchUpBudget {
 
 impl Replica {
     /// Due every Raft tick.
-    pub(super) fn withhold_old_entries(&mut self, turn: &Turn) {
+    pub(super) fn withhold_old_entries(&mut self, cx: &Context) {
         let (applied, last, log) = (self.applied(), self.tip().index, &mut self.log_samples);
-        if log.samples.is_due(turn.now.instant, SAMPLE_PERIOD) {
+        if log.samples.is_due(cx.now.instant, SAMPLE_PERIOD) {
             (log.applied, log.last) = ([log.applied[1], applied], [log.last[1], last]);
         }
         self.raft.mut_store().withheld_through = self.log_samples.applied[0];
     }
 
     /// Whether more old entries may go now. If commits are waiting for a follower, they always may.
-    pub(super) fn may_send_old_entries(&self, turn: &mut Turn) -> bool {
+    pub(super) fn may_send_old_entries(&self, cx: &mut Context) -> bool {
         self.raft.raft_log.committed < self.log_samples.last[0].min(self.tip().index)
-            || turn.node.catch_up.has_room(&turn.node.config, turn.now.instant)
+            || cx.state.catch_up.has_room(&cx.state.config, cx.now.instant)
     }
 }

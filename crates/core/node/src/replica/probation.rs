@@ -28,7 +28,7 @@ use super::inquiry::{Inquiry, Report, Round};
 use super::{Message, Replica};
 use crate::DiskState;
 use crate::steward::Trust;
-use crate::turn::{Metronome, Turn};
+use crate::context::{Interval, Context};
 
 const POLL_PERIOD: Duration = Duration::from_millis(100);
 /// A floor may be an entry that never commits and is lost, so it is measured again this often.
@@ -53,16 +53,16 @@ pub(super) struct Probation {
     /// `None` in the first stage.
     pub floor: Option<Tip>,
     polled: Option<Round>,
-    polls: Metronome,
-    rounds: Metronome,
+    polls: Interval,
+    rounds: Interval,
     /// This node may have had a log of the group and dropped it, so a sound disk proves nothing.
     is_newcomer: bool,
 }
 
 impl Probation {
-    pub fn new(is_newcomer: bool, turn: &Turn) -> Self {
+    pub fn new(is_newcomer: bool, cx: &Context) -> Self {
         let (inquiry, (polls, rounds)) =
-            (Inquiry::new(turn.node.config.incarnation), Default::default());
+            (Inquiry::new(cx.state.config.incarnation), Default::default());
         Self { inquiry, floor: None, polled: None, polls, rounds, is_newcomer }
     }
 }
@@ -84,20 +84,20 @@ impl Replica {
     }
 
     /// The nodes that must be heard from before this replica can take part.
-    pub(super) fn waiting_for(&self, turn: &Turn) -> Vec<NodeId> {
+    pub(super) fn waiting_for(&self, cx: &Context) -> Vec<NodeId> {
         let Some(probation) = self.probation.as_ref().filter(|it| it.floor.is_none()) else {
             return Vec::new();
         };
-        let mut unheard = fellows(self.group, self.arrival, turn);
+        let mut unheard = fellows(self.group, self.arrival, cx);
         unheard.retain(|node| !probation.inquiry.reports.contains_key(node));
-        let reasons = [unheard, self.forgetful(probation, turn), turn.node.unaware.clone()];
+        let reasons = [unheard, self.forgetful(probation, cx), cx.state.unaware.clone()];
         reasons.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default()
     }
 
-    pub(super) fn poll(&mut self, turn: &mut Turn) {
-        let (now, tip) = (turn.now.instant, self.tip());
+    pub(super) fn poll(&mut self, cx: &mut Context) {
+        let (now, tip) = (cx.now.instant, self.tip());
         let Some(probation) = &mut self.probation else { return };
-        probation.inquiry.ask(fellows(self.group, self.arrival, turn));
+        probation.inquiry.ask(fellows(self.group, self.arrival, cx));
         if probation.floor.is_some() && probation.rounds.is_due(now, ROUND_PERIOD) {
             probation.inquiry.begin_round();
         }
@@ -105,49 +105,49 @@ impl Replica {
         let is_new = probation.polled.replace(round) != Some(round);
         if probation.polls.is_due(now, POLL_PERIOD) || is_new {
             let poll = Poll { round, tip };
-            let others = fellows(self.group, self.arrival, turn);
-            others.into_iter().for_each(|peer| self.send(peer, Message::Poll(poll), turn));
+            let others = fellows(self.group, self.arrival, cx);
+            others.into_iter().for_each(|peer| self.send(peer, Message::Poll(poll), cx));
         }
     }
 
-    pub(super) fn answer_poll(&mut self, from: NodeId, poll: Poll, turn: &mut Turn) {
+    pub(super) fn answer_poll(&mut self, from: NodeId, poll: Poll, cx: &mut Context) {
         if self.can_propose() && self.tip() == self.parted_at {
-            self.propose(Vec::new(), turn);
+            self.propose(Vec::new(), cx);
         }
         let shared = self.raft.raft_log.match_term(poll.tip.index, poll.tip.term);
         self.doubt_progress(from, if shared { poll.tip.index } else { 0 });
         let report = Report {
             round: poll.round,
-            run: turn.node.config.incarnation,
+            run: cx.state.config.incarnation,
             term: self.raft.term,
             knows_its_term: self.knows_its_term(),
             // A learner helps to commit nothing, and cannot stand: a floor that only it reaches
             // would leave nobody to elect.
-            tip: if self.is_voter(turn) { self.tip() } else { Tip::default() },
-            map_version: turn.node.map.version,
-            incomplete: self.is_incomplete(turn),
+            tip: if self.is_voter(cx) { self.tip() } else { Tip::default() },
+            map_version: cx.state.map.version,
+            incomplete: self.is_incomplete(cx),
             roster: (self.applied(), self.roster().clone().into()),
             presides: self.presides_without(from),
             arrival: self.arrival,
         };
-        self.send(from, Message::Report(report), turn);
+        self.send(from, Message::Report(report), cx);
     }
 
-    pub(super) fn take_report(&mut self, from: NodeId, report: Report, turn: &Turn) {
+    pub(super) fn take_report(&mut self, from: NodeId, report: Report, cx: &Context) {
         self.note_arrival(report.arrival);
         if let Some(probation) = &mut self.probation
-            && report.map_version <= turn.node.map.version
+            && report.map_version <= cx.state.map.version
         {
             probation.inquiry.take(from, report);
         }
     }
 
     /// Moves probation along, as far as the evidence allows.
-    pub(super) fn weigh_evidence(&mut self, turn: &Turn) {
+    pub(super) fn weigh_evidence(&mut self, cx: &Context) {
         let Some(mut probation) = self.probation.take() else { return };
         let least_floor = self.raft.store().least_floor;
-        probation.inquiry.ask(fellows(self.group, self.arrival, turn));
-        if turn.node.unaware.is_empty() && self.has_evidence(&probation, turn) {
+        probation.inquiry.ask(fellows(self.group, self.arrival, cx));
+        if cx.state.unaware.is_empty() && self.has_evidence(&probation, cx) {
             let reports = || probation.inquiry.reports.values();
             let longest = reports().map(|report| report.tip).max().unwrap_or(self.tip());
             if probation.floor.is_none() {
@@ -158,20 +158,20 @@ impl Replica {
             probation.floor = Some(probation.floor.map_or(longest, |floor| floor.min(longest)));
         }
         // Without its log it does not know the roster, unless that has never changed.
-        let has_moved = turn.node.map.placement(self.group).is_none_or(|it| it.moves > 0);
+        let has_moved = cx.state.map.placement(self.group).is_none_or(|it| it.moves > 0);
         // A witness that has not seen this run could vouch for a copy from before it.
-        let is_exposed = turn.node.unaware.is_empty() || turn.node.config.disk == DiskState::New;
-        let is_trusted = turn.node.trust == Trust::Whole
+        let is_exposed = cx.state.unaware.is_empty() || cx.state.config.disk == DiskState::New;
+        let is_trusted = cx.state.trust == Trust::Whole
             && is_exposed
             && !(probation.is_newcomer && has_moved)
             && self.tip() >= least_floor;
         let has_reached_floor = probation.floor.is_some_and(|floor| self.tip() >= floor);
         let is_unchecked = match has_reached_floor {
-            true => !probation.is_newcomer && self.is_lone_control_voter(turn),
+            true => !probation.is_newcomer && self.is_lone_control_voter(cx),
             false => is_trusted,
         };
-        if is_unchecked && turn.node.config.disk != DiskState::New {
-            self.begin_epoch(turn);
+        if is_unchecked && cx.state.config.disk != DiskState::New {
+            self.begin_epoch(cx);
         }
         if is_trusted || has_reached_floor {
             self.election.hurry_if_preferred(self.raft.term);
@@ -181,24 +181,24 @@ impl Replica {
     }
 
     /// Nobody can show it that its disk is old, yet other nodes may hold maps that it has forgotten.
-    fn is_lone_control_voter(&self, turn: &Turn) -> bool {
-        let map = &turn.node.map;
+    fn is_lone_control_voter(&self, cx: &Context) -> bool {
+        let map = &cx.state.map;
         self.group == GroupId::Control
-            && self.roster().electors().eq([turn.id()])
-            && map.nodes().any(|(node, _)| node != turn.id())
+            && self.roster().electors().eq([cx.id()])
+            && map.nodes().any(|(node, _)| node != cx.id())
     }
 
-    fn has_evidence(&self, probation: &Probation, turn: &Turn) -> bool {
+    fn has_evidence(&self, probation: &Probation, cx: &Context) -> bool {
         let inquiry = &probation.inquiry;
         let votes = |(node, report): &(&NodeId, &Report)| report.roster.1.has_voter(**node);
-        let is_excused = turn.node.trust == Trust::Witnessed
-            && !turn.node.missed_a_process
+        let is_excused = cx.state.trust == Trust::Witnessed
+            && !cx.state.missed_a_process
             && !probation.is_newcomer
             && probation.floor.is_none()
-            && inquiry.reports.iter().filter(votes).count() >= turn.replicas(self.group).len() / 2;
+            && inquiry.reports.iter().filter(votes).count() >= cx.replicas(self.group).len() / 2;
         let has_heard_enough = is_excused || inquiry.unheard().next().is_none();
-        inquiry.has_found_latest_leader(turn.id())
-            || (has_heard_enough && self.forgetful(probation, turn).is_empty())
+        inquiry.has_found_latest_leader(cx.id())
+            || (has_heard_enough && self.forgetful(probation, cx).is_empty())
     }
 
     /// A voter that has left may still stand, with a vote that `asker` has forgotten giving it.
@@ -229,11 +229,11 @@ impl Replica {
     }
 
     /// The voters that are known to have lost some of their log, if they are a majority.
-    fn forgetful(&self, probation: &Probation, turn: &Turn) -> Vec<NodeId> {
+    fn forgetful(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
         let has_lost = |node: &NodeId| match probation.inquiry.reports.get(node) {
             Some(report) => report.incomplete,
-            None if *node == turn.id() => turn.node.config.disk == DiskState::Damaged,
-            None => turn.node.blank.contains(node) || turn.node.map.is_retired(*node),
+            None if *node == cx.id() => cx.state.config.disk == DiskState::Damaged,
+            None => cx.state.blank.contains(node) || cx.state.map.is_retired(*node),
         };
         let reported = probation.inquiry.reports.values().map(|it| (it.roster.0, &*it.roster.1));
         let newer = reported.filter(|&(index, _)| index > self.applied());
@@ -242,14 +242,14 @@ impl Replica {
     }
 
     /// A newcomer is made a voter only once it has some of the log.
-    fn is_incomplete(&self, turn: &Turn) -> bool {
-        let is_blank = self.tip() == Tip::default() && !self.is_voter(turn);
-        is_blank || (turn.node.config.disk == DiskState::Damaged && !self.is_proven())
+    fn is_incomplete(&self, cx: &Context) -> bool {
+        let is_blank = self.tip() == Tip::default() && !self.is_voter(cx);
+        is_blank || (cx.state.config.disk == DiskState::Damaged && !self.is_proven())
     }
 
     /// One that is on its way out helps to commit until the joint step is over.
-    fn is_voter(&self, turn: &Turn) -> bool {
-        self.roster().has_voter(turn.id())
+    fn is_voter(&self, cx: &Context) -> bool {
+        self.roster().has_voter(cx.id())
     }
 
     pub(super) fn tip(&self) -> Tip {
@@ -259,9 +259,9 @@ impl Replica {
 }
 
 /// Who must report. Those who are leaving a group that has arrived may have been switched off.
-fn fellows(group: GroupId, arrival: Option<u32>, turn: &Turn) -> Vec<NodeId> {
-    let mut fellows = turn.fellows(group);
-    if let Some(arrived) = turn.node.map.placement(group).filter(|it| Some(it.moves) == arrival) {
+fn fellows(group: GroupId, arrival: Option<u32>, cx: &Context) -> Vec<NodeId> {
+    let mut fellows = cx.fellows(group);
+    if let Some(arrived) = cx.state.map.placement(group).filter(|it| Some(it.moves) == arrival) {
         fellows.retain(|node| arrived.replicas.contains(node));
     }
     fellows

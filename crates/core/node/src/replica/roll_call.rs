@@ -12,7 +12,7 @@ use kore_partition::rare;
 use serde::{Deserialize, Serialize};
 
 use super::{Message, Replica};
-use crate::turn::Turn;
+use crate::context::Context;
 
 /// After this long, everybody is asked. Whoever answers is then the one asked first.
 const PATIENCE: Duration = Duration::from_millis(10);
@@ -38,25 +38,25 @@ pub(super) struct RollCall {
 
 impl Replica {
     /// Begins a roll call, in place of any that is under way.
-    pub fn call_roll(&mut self, turn: &mut Turn) {
+    pub fn call_roll(&mut self, cx: &mut Context) {
         let term = self.established_term().expect("only an established leader has reads");
         let were_enough = self.roster().has_quorum(&self.roll_call.present);
         let mut asked = std::mem::take(&mut self.roll_call.present);
         if !were_enough || self.roll_call.is_wary {
             asked = self.roster().electors().collect();
         }
-        if asked.iter().any(|node| *node != turn.id() && turn.node.slow.contains(node)) {
+        if asked.iter().any(|node| *node != cx.id() && cx.state.slow.contains(node)) {
             // A slow node may have answered first by luck. It is asked again if the others fail to.
-            let quick = self.roster().electors().filter(|it| !turn.node.slow.contains(it));
+            let quick = self.roster().electors().filter(|it| !cx.state.slow.contains(it));
             let quick: Vec<_> = quick.collect();
             if self.roster().has_quorum(&quick) {
                 asked = quick;
             }
         }
         let call = Call { term, round: self.roll_call.call.round + 1 };
-        self.ask(call, asked.drain(..), turn);
-        asked.push(turn.id());
-        let (index, repeat_at) = (self.raft.raft_log.committed, turn.now.instant + PATIENCE);
+        self.ask(call, asked.drain(..), cx);
+        asked.push(cx.id());
+        let (index, repeat_at) = (self.raft.raft_log.committed, cx.now.instant + PATIENCE);
         self.roll_call =
             RollCall { call, index: Some(index), present: asked, repeat_at, is_wary: false };
     }
@@ -68,41 +68,41 @@ impl Replica {
         self.roll_call.index.take()
     }
 
-    pub fn repeat_roll_call(&mut self, turn: &mut Turn) {
+    pub fn repeat_roll_call(&mut self, cx: &mut Context) {
         let RollCall { call, index, repeat_at, .. } = self.roll_call;
         if index.is_some()
-            && turn.now.instant >= repeat_at
+            && cx.now.instant >= repeat_at
             && self.established_term() == Some(call.term)
         {
             rare!("a roll call had to ask everybody");
-            self.roll_call.repeat_at = turn.now.instant + REPEAT_PERIOD;
-            self.ask(call, self.roster().electors(), turn);
+            self.roll_call.repeat_at = cx.now.instant + REPEAT_PERIOD;
+            self.ask(call, self.roster().electors(), cx);
         }
     }
 
     /// A replica that has yet to learn which terms it may have forgotten says nothing.
-    pub fn answer_roll_call(&self, leader: NodeId, call: Call, turn: &mut Turn) {
+    pub fn answer_roll_call(&self, leader: NodeId, call: Call, cx: &mut Context) {
         if self.knows_its_term() && self.raft.term <= call.term {
-            self.send(leader, Message::Present(call), turn);
+            self.send(leader, Message::Present(call), cx);
         }
     }
 
     /// The same for a client that confirms a get.
-    pub fn report_term(&self, turn: &Turn) -> Option<TermReport> {
+    pub fn report_term(&self, cx: &Context) -> Option<TermReport> {
         if !self.knows_its_term() {
             return None;
         }
-        Some(TermReport::new(turn.id(), self.raft.term, self.roster().electors()))
+        Some(TermReport::new(cx.id(), self.raft.term, self.roster().electors()))
     }
 
     /// A row that this leader has read, with what a client needs to confirm it.
-    pub fn unconfirmed_read(&self, row: Option<Row>, turn: &Turn) -> UnconfirmedRead {
+    pub fn unconfirmed_read(&self, row: Option<Row>, cx: &Context) -> UnconfirmedRead {
         let term = self.established_term().expect("only an established leader has reads");
         rare!("a get was left to its client to confirm");
         let roster = self.roster();
         UnconfirmedRead {
             row,
-            leader: TermReport::new(turn.id(), term, roster.electors()),
+            leader: TermReport::new(cx.id(), term, roster.electors()),
             voters: roster.voters.iter().copied().collect(),
             outgoing: roster.outgoing.iter().copied().collect(),
         }
@@ -120,10 +120,8 @@ impl Replica {
         }
     }
 
-    fn ask(&self, call: Call, nodes: impl Iterator<Item = NodeId>, turn: &mut Turn) {
-        let id = turn.id();
-        nodes
-            .filter(|&node| node != id)
-            .for_each(|it| self.send(it, Message::RollCall(call), turn));
+    fn ask(&self, call: Call, nodes: impl Iterator<Item = NodeId>, cx: &mut Context) {
+        let id = cx.id();
+        nodes.filter(|&node| node != id).for_each(|it| self.send(it, Message::RollCall(call), cx));
     }
 }

@@ -13,7 +13,7 @@ use kore_partition::rare;
 use raft::eraftpb::{HardState, Message, MessageType};
 
 use super::{LogEntry, Replica, Roster, Summary, Tip};
-use crate::turn::Turn;
+use crate::context::Context;
 use crate::wal::{Chunk, Record};
 
 /// What waits for a chunk of the write-ahead log.
@@ -29,7 +29,7 @@ pub(super) struct Unsynced {
 }
 
 impl Replica {
-    pub fn synced(&mut self, chunk: Chunk, turn: &mut Turn) {
+    pub fn synced(&mut self, chunk: Chunk, cx: &mut Context) {
         self.old_roster.take_if(|(_, until)| *until <= chunk);
         while self.unsynced.front().is_some_and(|waiting| waiting.chunk <= chunk) {
             let Unsynced { skip, tip, accepted, messages, .. } =
@@ -42,9 +42,9 @@ impl Replica {
                 self.raft.on_persist_entries(index, term);
                 self.report_applied();
             }
-            self.send_raft(messages, turn);
+            self.send_raft(messages, cx);
             if let Some((leader, tip)) = accepted {
-                self.acknowledge(leader, tip, turn);
+                self.acknowledge(leader, tip, cx);
             }
         }
     }
@@ -52,9 +52,8 @@ impl Replica {
     /// Whether to take entries from a leader that has got to `commit`. At its disk's limit a
     /// follower falls behind. But if it has kept up with a group that refuses new data, what comes
     /// is deletes and elections, and they may need it.
-    pub fn has_room(&self, commit: u64, turn: &Turn) -> bool {
-        !turn.node.at_disk_limit
-            || (turn.shortage(self.group).is_some() && commit <= self.tip().index)
+    pub fn has_room(&self, commit: u64, cx: &Context) -> bool {
+        !cx.state.at_disk_limit || (cx.shortage(self.group).is_some() && commit <= self.tip().index)
     }
 
     /// Whether Raft has nothing to write or to send, so that the log that we store is its whole log.
@@ -67,12 +66,12 @@ impl Replica {
     }
 
     /// Makes Raft calm. Returns what the log has skipped to, if it has.
-    pub(super) fn write_and_send(&mut self, turn: &mut Turn) -> Option<Summary> {
+    pub(super) fn write_and_send(&mut self, cx: &mut Context) -> Option<Summary> {
         let skip = self.raft.snap().map(Summary::from);
         if let Some(summary) = skip.clone() {
             let index = summary.applied.index;
             let old = self.roster().clone();
-            let chunk = self.skip(summary, turn);
+            let chunk = self.skip(summary, cx);
             self.remember_roster(old, chunk);
             let waiting = self.wait_for(chunk);
             (waiting.skip, waiting.tip) = (Some(index), None);
@@ -80,9 +79,9 @@ impl Replica {
         }
         let entries = take(&mut self.raft.raft_log.unstable.entries);
         let has_written = skip.is_some() || !entries.is_empty();
-        entries.into_iter().for_each(|entry| _ = self.extend(entry.into(), turn));
+        entries.into_iter().for_each(|entry| _ = self.extend(entry.into(), cx));
         if has_written || self.has_new_ballot() {
-            self.update_ballot(turn);
+            self.update_ballot(cx);
         }
         // A leader's messages promise nothing about its disk, nor does the answer to a heartbeat.
         let (mut messages, is_leader) = (take(&mut self.raft.msgs), self.is_leader());
@@ -90,14 +89,14 @@ impl Replica {
             let is_promise = |it: &mut Message| it.msg_type != MessageType::MsgHeartbeatResponse;
             waiting.messages.extend(messages.extract_if(.., is_promise));
         }
-        self.send_raft(messages, turn);
+        self.send_raft(messages, cx);
         skip
     }
 
     /// Makes the entry the last of the log, both ours and Raft's.
-    pub(super) fn extend(&mut self, entry: LogEntry, turn: &mut Turn) -> &mut Unsynced {
+    pub(super) fn extend(&mut self, entry: LogEntry, cx: &mut Context) -> &mut Unsynced {
         let tip = Tip { term: entry.term, index: entry.index };
-        let chunk = self.write_entry(entry, turn);
+        let chunk = self.write_entry(entry, cx);
         let unstable = &mut self.raft.raft_log.unstable;
         (unstable.offset, unstable.entries_size) = (tip.index + 1, 0);
         let waiting = self.wait_for(chunk);
@@ -105,27 +104,27 @@ impl Replica {
         waiting
     }
 
-    pub(super) fn update_ballot(&mut self, turn: &mut Turn) {
+    pub(super) fn update_ballot(&mut self, cx: &mut Context) {
         let ballot = self.raft.hard_state();
         if ballot != self.raft.store().ballot {
-            let chunk = self.write_ballot(ballot, turn);
+            let chunk = self.write_ballot(ballot, cx);
             self.wait_for(chunk);
         }
     }
 
-    pub(super) fn write_entry(&mut self, entry: LogEntry, turn: &mut Turn) -> Chunk {
+    pub(super) fn write_entry(&mut self, entry: LogEntry, cx: &mut Context) -> Chunk {
         let record = Record::Entry(entry);
-        let location = turn.node.wal.append(self.group, &record);
+        let location = cx.state.wal.append(self.group, &record);
         let Record::Entry(entry) = record else { unreachable!("it was made just above") };
         self.raft.mut_store().append(entry, location);
-        turn.node.wal.open_chunk()
+        cx.state.wal.open_chunk()
     }
 
-    pub(super) fn write_ballot(&mut self, ballot: HardState, turn: &mut Turn) -> Chunk {
+    pub(super) fn write_ballot(&mut self, ballot: HardState, cx: &mut Context) -> Chunk {
         let HardState { term, vote, commit, .. } = ballot;
-        let location = turn.node.wal.append(self.group, &Record::Ballot { term, vote, commit });
+        let location = cx.state.wal.append(self.group, &Record::Ballot { term, vote, commit });
         self.raft.mut_store().set_ballot(ballot, location);
-        turn.node.wal.open_chunk()
+        cx.state.wal.open_chunk()
     }
 
     /// The roster that we would have after a restart. Others are let go on the strength of it.

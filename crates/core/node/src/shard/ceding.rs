@@ -17,7 +17,7 @@ use super::Shard;
 use super::host::Host;
 use super::hosts::Place;
 use crate::notice::News;
-use crate::turn::Turn;
+use crate::context::Context;
 use crate::{Effect, ReplicaStatus, WorkerId};
 
 /// A host on its way from one shard to another.
@@ -37,54 +37,54 @@ pub(super) struct Ceded {
 impl Shard {
     /// What began as `to`'s goes first, since the other nodes have it on that shard too. After that
     /// it is whichever relieves us most, but for the busiest, which would only take the trouble along.
-    pub(super) fn cede(&mut self, to: WorkerId, is_pressed: bool, turn: &mut Turn) {
+    pub(super) fn cede(&mut self, to: WorkerId, is_pressed: bool, cx: &mut Context) {
         let weight = |host: &Host| host.load;
         let busiest = self.hosts.iter().max_by_key(|host| weight(host)).map(Host::id);
-        let is_theirs = |id: PartitionId| WorkerId::of(id.into(), turn.node.config.shards) == to;
+        let is_theirs = |id: PartitionId| WorkerId::of(id.into(), cx.state.config.shards) == to;
         let chosen = (self.hosts.iter())
             .filter(|host| is_theirs(host.id()) || (is_pressed && Some(host.id()) != busiest))
-            .filter(|host| host.can_move(turn))
+            .filter(|host| host.can_move(cx))
             .max_by_key(|host| (is_theirs(host.id()), host.replica.is_leader(), weight(host)));
-        let Some(id) = chosen.map(Host::id).filter(|_| to != turn.node.worker) else { return };
+        let Some(id) = chosen.map(Host::id).filter(|_| to != cx.state.worker) else { return };
 
         rare!("a partition went to another shard");
         let mut host = self.hosts.remove(id, Place::Elsewhere(to)).expect("it was just chosen");
-        let ceded = Ceded { needs_from: host.replica.needs_from(), status: host.status(turn) };
+        let ceded = Ceded { needs_from: host.replica.needs_from(), status: host.status(cx) };
         self.ceded.insert(id, ceded);
-        host.replica.fix_locations(turn);
-        turn.effects.push(Effect::Cede { partition: id, to, parcel: Parcel::new(host, turn) });
+        host.replica.fix_locations(cx);
+        cx.effects.push(Effect::Cede { partition: id, to, parcel: Parcel::new(host, cx) });
     }
 
-    pub(super) fn adopt(&mut self, parcel: Parcel, turn: &mut Turn) {
+    pub(super) fn adopt(&mut self, parcel: Parcel, cx: &mut Context) {
         let (id, from) = (parcel.host.id(), parcel.from);
-        let lacks_time = parcel.knows_time && turn.node.clock.is_none();
-        if turn.node.map.version < parcel.map_version || lacks_time {
-            let parcel = Parcel { from: turn.node.worker, ..parcel };
-            return turn.effects.push(Effect::Cede { partition: id, to: from, parcel });
+        let lacks_time = parcel.knows_time && cx.state.clock.is_none();
+        if cx.state.map.version < parcel.map_version || lacks_time {
+            let parcel = Parcel { from: cx.state.worker, ..parcel };
+            return cx.effects.push(Effect::Cede { partition: id, to: from, parcel });
         }
         let Parcel { host, .. } = parcel;
         self.ceded.remove(&id);
-        turn.node.wal.keep_from(host.replica.needs_from(), turn.effects);
-        turn.tell(from, News::Adopted(id));
+        cx.state.wal.keep_from(host.replica.needs_from(), cx.effects);
+        cx.tell(from, News::Adopted(id));
         self.hosts.insert(host);
         // A map may have come while it was on its way.
-        self.place(id, turn);
+        self.place(id, cx);
     }
 }
 
 impl Parcel {
-    fn new(host: Box<Host>, turn: &Turn) -> Self {
-        let (map_version, knows_time) = (turn.node.map.version, turn.node.clock.is_some());
-        Self { host, from: turn.node.worker, map_version, knows_time }
+    fn new(host: Box<Host>, cx: &Context) -> Self {
+        let (map_version, knows_time) = (cx.state.map.version, cx.state.clock.is_some());
+        Self { host, from: cx.state.worker, map_version, knows_time }
     }
 }
 
 impl Host {
-    fn can_move(&self, turn: &Turn) -> bool {
+    fn can_move(&self, cx: &Context) -> bool {
         self.replica.is_proven()
             && self.transfer.is_none()
             && !self.saver.is_busy()
-            && turn.node.wal.has_synced(self.id().into())
+            && cx.state.wal.has_synced(self.id().into())
     }
 }
 
@@ -105,20 +105,20 @@ mod tests {
     fn a_shard_keeps_the_log_for_a_partition_before_it_says_that_it_has_adopted_it() {
         let (from, to) = (WorkerId(1), WorkerId(2));
         let (node, mut effects) = (&mut worker_state(from), Vec::new());
-        let turn = &mut Turn { now: NOW, node, effects: &mut effects };
+        let cx = &mut Context { now: NOW, state: node, effects: &mut effects };
         let mut shard = Shard::new(1, from, SHARDS);
-        shard.follow_map(turn);
-        shard.finish(turn);
+        shard.follow_map(cx);
+        shard.finish(cx);
         let host = shard.hosts.remove(PartitionId(0), Place::Elsewhere(to)).expect("it is hosted");
         let needed = host.replica.needs_from();
-        let parcel = Parcel::new(host, turn);
+        let parcel = Parcel::new(host, cx);
 
         let (node, mut effects) = (&mut worker_state(to), Vec::new());
-        let turn = &mut Turn { now: NOW, node, effects: &mut effects };
+        let cx = &mut Context { now: NOW, state: node, effects: &mut effects };
         let mut shard = Shard::new(1, to, SHARDS);
-        turn.node.wal.grew(4096, needed + 4096);
-        shard.review(turn);
-        shard.adopt(parcel, turn);
+        cx.state.wal.grew(4096, needed + 4096);
+        shard.review(cx);
+        shard.adopt(parcel, cx);
 
         let until_told = effects.iter().take_while(|it| !matches!(it, Effect::Tell { .. }));
         let trims: Vec<_> = until_told
@@ -133,16 +133,16 @@ mod tests {
         let (from, to) = (WorkerId(1), WorkerId(2));
         let (node, mut effects) = (&mut worker_state(from), Vec::new());
         node.clock = Some(Clocks::at(NOW));
-        let turn = &mut Turn { now: NOW, node, effects: &mut effects };
+        let cx = &mut Context { now: NOW, state: node, effects: &mut effects };
         let mut shard = Shard::new(1, from, SHARDS);
-        shard.follow_map(turn);
-        shard.finish(turn);
+        shard.follow_map(cx);
+        shard.finish(cx);
         let host = shard.hosts.remove(PartitionId(0), Place::Elsewhere(to)).expect("it is hosted");
-        let parcel = Parcel::new(host, turn);
+        let parcel = Parcel::new(host, cx);
 
         let (node, mut effects) = (&mut worker_state(to), Vec::new());
         Shard::new(1, to, SHARDS)
-            .adopt(parcel, &mut Turn { now: NOW, node, effects: &mut effects });
+            .adopt(parcel, &mut Context { now: NOW, state: node, effects: &mut effects });
         assert!(matches!(effects[..], [Effect::Cede { to, .. }] if to == from), "{effects:?}");
     }
 }

@@ -16,7 +16,7 @@ use super::upkeep::Allowance;
 use crate::envelope::{Body, Letter};
 use crate::job::Work;
 use crate::replica::{self, RAFT_TICK, Replica};
-use crate::turn::{Metronome, Turn};
+use crate::context::{Interval, Context};
 use crate::{Caller, Effect, ReplicaStatus};
 
 /// What arrives between two tenures is held for about as long as an election takes.
@@ -35,7 +35,7 @@ pub(super) struct Host {
     requests: u64,
     /// Bytes applied of late.
     pub load: usize,
-    pub raft_ticks: Metronome,
+    pub raft_ticks: Interval,
     /// Whether the shard is to call [`Self::settle`] at the end of the turn.
     pub stirred: bool,
 }
@@ -47,22 +47,22 @@ pub(super) enum Arrival {
 }
 
 impl Host {
-    pub fn new(Replayed { ledger, log, checkpoint }: Replayed, turn: &mut Turn) -> Self {
+    pub fn new(Replayed { ledger, log, checkpoint }: Replayed, cx: &mut Context) -> Self {
         let id = ledger.partition.id();
         let saved = checkpoint.map_or(0, |(index, _)| index);
-        let mut replica = Replica::new(id.into(), log, saved, turn);
+        let mut replica = Replica::new(id.into(), log, saved, cx);
         replica.set_state_roster(ledger.partition.membership());
         Self {
             replica,
             ledger,
-            saver: Saver::new(checkpoint.map(|(_, bytes)| bytes), turn),
+            saver: Saver::new(checkpoint.map(|(_, bytes)| bytes), cx),
             transfer: None,
             is_saving_empty: false,
             tenure: None,
             held: VecDeque::new(),
             requests: 0,
             load: 0,
-            raft_ticks: Metronome::staggered(id, turn.now.instant, RAFT_TICK),
+            raft_ticks: Interval::staggered(id, cx.now.instant, RAFT_TICK),
             stirred: false,
         }
     }
@@ -76,20 +76,20 @@ impl Host {
         from: NodeId,
         message: replica::Message,
         allowance: &mut Allowance,
-        turn: &mut Turn,
+        cx: &mut Context,
     ) {
         self.replica.set_state_tip(self.ledger.tip());
         if self.replica.check_divergence(&message) {
             return;
         }
         let must_wait = match message.skip() {
-            Some(summary) => !self.prepare_to_skip(summary, allowance, turn),
+            Some(summary) => !self.prepare_to_skip(summary, allowance, cx),
             None => message.append_commit().is_some_and(|commit| {
-                self.ledger.is_swamped() || !self.replica.has_room(commit, turn)
+                self.ledger.is_swamped() || !self.replica.has_room(commit, cx)
             }),
         };
         if !must_wait {
-            self.replica.receive(from, message, turn);
+            self.replica.receive(from, message, cx);
         }
     }
 
@@ -98,18 +98,18 @@ impl Host {
         self.tenure.as_ref().map(|tenure| tenure.bytes_in_flight())
     }
 
-    pub fn admit(&mut self, arrival: Arrival, turn: &mut Turn) {
-        let now = turn.now.instant;
+    pub fn admit(&mut self, arrival: Arrival, cx: &mut Context) {
+        let now = cx.now.instant;
         let (id, leader) = (self.ledger.partition.id(), self.replica.leader());
         let is_open = self.replica.is_leader() && self.replica.heir().is_none();
         let tenure = self.tenure.as_mut().filter(|_| is_open);
         self.requests += u64::from(tenure.is_some());
-        match (arrival, tenure, leader.filter(|leader| *leader != turn.id())) {
+        match (arrival, tenure, leader.filter(|leader| *leader != cx.id())) {
             (Arrival::Job { caller, deadline, .. }, ..) if deadline <= now => {
-                turn.refuse(caller, BUSY);
+                cx.refuse(caller, BUSY);
             }
             (Arrival::Job { caller, work, deadline }, Some(tenure), _) => {
-                tenure.submit(caller, work, deadline, &self.ledger.partition, turn);
+                tenure.submit(caller, work, deadline, &self.ledger.partition, cx);
             }
             (Arrival::Letter(letter), Some(tenure), _) => {
                 tenure.receive(letter.from, letter.message, &self.ledger.partition, now);
@@ -118,26 +118,26 @@ impl Host {
                 if !self.replica.is_leader() && !self.replica.is_candidate() =>
             {
                 let leader = leader.or(self.replica.heir());
-                turn.refuse(caller, Refusal::NotLeader { partition: Some(id), leader });
+                cx.refuse(caller, Refusal::NotLeader { partition: Some(id), leader });
             }
             (Arrival::Letter(letter), _, Some(leader)) => {
                 if !letter.relayed {
-                    turn.send(leader, id.into(), Body::Commit(Letter { relayed: true, ..letter }));
+                    cx.send(leader, id.into(), Body::Commit(Letter { relayed: true, ..letter }));
                 }
             }
             (arrival, ..) if self.held.len() < HELD_MAX => self.held.push_back((now, arrival)),
-            (arrival, ..) => arrival.turn_away(turn),
+            (arrival, ..) => arrival.turn_away(cx),
         }
     }
 
     /// Returns whether there is now anything to settle.
-    pub fn tick(&mut self, turn: &mut Turn) -> bool {
-        while self.held.front().is_some_and(|(since, _)| turn.now.instant - *since > HOLD) {
-            self.held.pop_front().expect("it is there").1.turn_away(turn);
+    pub fn tick(&mut self, cx: &mut Context) -> bool {
+        while self.held.front().is_some_and(|(since, _)| cx.now.instant - *since > HOLD) {
+            self.held.pop_front().expect("it is there").1.turn_away(cx);
         }
-        self.replica.repeat_roll_call(turn);
-        self.replica.urge(turn)
-            | self.tenure.as_mut().is_some_and(|tenure| tenure.tick(&self.ledger.partition, turn))
+        self.replica.repeat_roll_call(cx);
+        self.replica.urge(cx)
+            | self.tenure.as_mut().is_some_and(|tenure| tenure.tick(&self.ledger.partition, cx))
     }
 
     /// These partitions have new leaders. Returns whether there may now be anything to settle.
@@ -146,25 +146,25 @@ impl Host {
     }
 
     /// Goes round from proposing to applying until nothing more can happen without an input.
-    pub fn settle(&mut self, routes: &mut Routes, turn: &mut Turn) {
-        if self.replica.has_diverged() && !self.start_over(routes, turn) {
+    pub fn settle(&mut self, routes: &mut Routes, cx: &mut Context) {
+        if self.replica.has_diverged() && !self.start_over(routes, cx) {
             return;
         }
         loop {
-            self.review_tenure(routes, turn);
+            self.review_tenure(routes, cx);
             if let Some(tenure) = &mut self.tenure {
                 let partition = &self.ledger.partition;
-                tenure.reads.call_roll(&mut self.replica, turn);
-                tenure.serve_reads(partition, &self.replica, turn);
+                tenure.reads.call_roll(&mut self.replica, cx);
+                tenure.serve_reads(partition, &self.replica, cx);
                 let is_ending = self.replica.heir().is_some();
                 if is_ending {
-                    tenure.wind_down(partition, routes, turn);
+                    tenure.wind_down(partition, routes, cx);
                 }
-                tenure.carry_out(partition.id(), routes, turn);
+                tenure.carry_out(partition.id(), routes, cx);
                 while self.replica.can_propose()
-                    && let Some(entry) = tenure.next_entry(partition, turn)
+                    && let Some(entry) = tenure.next_entry(partition, cx)
                 {
-                    self.replica.propose(entry, turn);
+                    self.replica.propose(entry, cx);
                 }
                 if is_ending {
                     self.replica.hand_over(tenure.reads.are_confirmed());
@@ -173,8 +173,8 @@ impl Host {
                 self.replica.hand_over(true);
             }
             self.replica.set_state_tip(self.ledger.tip());
-            let Some(harvest) = self.replica.advance(turn) else { return };
-            let now = turn.now.instant;
+            let Some(harvest) = self.replica.advance(cx) else { return };
+            let now = cx.now.instant;
             if let Some((index, _)) = harvest.skipped {
                 self.ledger.pass_over(index);
             }
@@ -185,15 +185,15 @@ impl Host {
                         tenure.observe(output, partition, now);
                     }
                 };
-                self.ledger.feed(entry, turn.effects, observe).expect("a leader wrote it");
+                self.ledger.feed(entry, cx.effects, observe).expect("a leader wrote it");
             }
-            self.replica.evict(false, turn);
+            self.replica.evict(false, cx);
         }
     }
 
-    pub fn status(&self, turn: &Turn) -> ReplicaStatus {
+    pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let census = self.ledger.partition.census();
-        let now = turn.stamp().map(|stamp| stamp.earliest);
+        let now = cx.stamp().map(|stamp| stamp.earliest);
         ReplicaStatus {
             bytes: census.bytes as u64,
             keys: census.keys as u64,
@@ -203,16 +203,16 @@ impl Host {
             records: census.records as u64,
             requests: self.requests,
             serving: self.tenure.is_some(),
-            ..self.replica.status(turn)
+            ..self.replica.status(cx)
         }
     }
 
     /// Answers all who wait, before the host is dropped.
-    pub fn close(self, routes: &mut Routes, turn: &mut Turn) {
+    pub fn close(self, routes: &mut Routes, cx: &mut Context) {
         if let Some(tenure) = self.tenure {
-            tenure.end(None, &self.ledger.partition, routes, turn);
+            tenure.end(None, &self.ledger.partition, routes, cx);
         }
-        self.held.into_iter().for_each(|(_, arrival)| arrival.turn_away(turn));
+        self.held.into_iter().for_each(|(_, arrival)| arrival.turn_away(cx));
     }
 
     /// Discards the state, the checkpoint, the log and the events of a replica that has diverged.
@@ -220,50 +220,49 @@ impl Host {
     ///
     /// The checkpoint is first replaced with an empty one, and synced. If a crash could bring it back
     /// beside the new log, replay would apply new entries to it.
-    fn start_over(&mut self, routes: &mut Routes, turn: &mut Turn) -> bool {
-        self.review_tenure(routes, turn);
+    fn start_over(&mut self, routes: &mut Routes, cx: &mut Context) -> bool {
+        self.review_tenure(routes, cx);
         if self.saver.is_busy() {
             return false;
         }
-        (self.saver, self.transfer) = (Saver::new(None, turn), None);
+        (self.saver, self.transfer) = (Saver::new(None, cx), None);
         self.is_saving_empty = !self.is_saving_empty;
         if self.is_saving_empty {
-            self.ledger = Replayed::empty(self.id(), turn.node).ledger;
-            self.saver.begin(&mut self.ledger.partition, turn);
+            self.ledger = Replayed::empty(self.id(), cx.state).ledger;
+            self.saver.begin(&mut self.ledger.partition, cx);
             return false;
         }
-        self.replica.start_over(0, turn);
-        turn.effects.push(Effect::Discard { partition: self.id() });
+        self.replica.start_over(0, cx);
+        cx.effects.push(Effect::Discard { partition: self.id() });
         true
     }
 
-    fn review_tenure(&mut self, routes: &mut Routes, turn: &mut Turn) {
+    fn review_tenure(&mut self, routes: &mut Routes, cx: &mut Context) {
         // A leader that cannot tell the time must not stamp entries.
-        let term = self.replica.established_term().filter(|_| turn.node.clock.is_some());
+        let term = self.replica.established_term().filter(|_| cx.state.clock.is_some());
         if let Some(ended) = self.tenure.take_if(|tenure| Some(tenure.term) != term) {
             let successor = self.replica.leader().or(self.replica.heir());
-            ended.end(successor, &self.ledger.partition, routes, turn);
+            ended.end(successor, &self.ledger.partition, routes, cx);
         }
         if let (None, Some(term)) = (&self.tenure, term) {
-            if turn.fellows(self.id().into()).is_empty() {
+            if cx.fellows(self.id().into()).is_empty() {
                 // Nobody could have told a lone replica that its log lost its end.
-                self.ledger.truncate_events(turn.effects);
+                self.ledger.truncate_events(cx.effects);
             }
-            self.tenure =
-                Some(Box::new(Tenure::new(term, &self.ledger.partition, turn.now.instant)));
+            self.tenure = Some(Box::new(Tenure::new(term, &self.ledger.partition, cx.now.instant)));
         }
         let is_led = self.replica.leader().is_some() && !self.replica.is_leader();
         if is_led || (self.tenure.is_some() && self.replica.heir().is_none()) {
-            std::mem::take(&mut self.held).into_iter().for_each(|(_, it)| self.admit(it, turn));
+            std::mem::take(&mut self.held).into_iter().for_each(|(_, it)| self.admit(it, cx));
         }
     }
 }
 
 impl Arrival {
     /// A letter's author will write again.
-    fn turn_away(self, turn: &mut Turn) {
+    fn turn_away(self, cx: &mut Context) {
         if let Self::Job { caller, .. } = self {
-            turn.refuse(caller, BUSY);
+            cx.refuse(caller, BUSY);
         }
     }
 }

@@ -21,7 +21,7 @@ use kore_partition::rare;
 use super::tenure::BUSY;
 use crate::Caller;
 use crate::job::Work;
-use crate::turn::Turn;
+use crate::context::Context;
 
 /// A job that has waited this long is part of a crowd. It is well short of the silence at which a
 /// client doubts a node.
@@ -60,31 +60,36 @@ pub(super) struct Visitor {
 
 impl Lobby {
     /// Gives the visitor back if it may start at once.
-    pub fn enter(&mut self, to: PartitionId, visitor: Visitor, turn: &mut Turn) -> Option<Visitor> {
+    pub fn enter(
+        &mut self,
+        to: PartitionId,
+        visitor: Visitor,
+        cx: &mut Context,
+    ) -> Option<Visitor> {
         let line = Line {
             partition: to,
             is_read: matches!(visitor.work, Work::Read(_) | Work::UnconfirmedRead(_)),
         };
-        if self.lines.is_empty() && self.has_room(turn) && line.can_move(turn) {
+        if self.lines.is_empty() && self.has_room(cx) && line.can_move(cx) {
             self.started += 1;
             return Some(visitor);
         }
         // A quarter is kept for those who have nobody ahead of them.
-        let most = turn.node.config.queued_bytes;
+        let most = cx.state.config.queued_bytes;
         let room = if self.lines.contains_key(&line) { most / 4 * 3 } else { most };
         if self.bytes < room {
             rare!("a job waited in the lobby");
             self.bytes += visitor.work.bytes();
-            self.lines.entry(line).or_default().push_back((turn.now.instant, visitor));
+            self.lines.entry(line).or_default().push_back((cx.now.instant, visitor));
         } else {
-            turn.refuse(visitor.caller, BUSY);
+            cx.refuse(visitor.caller, BUSY);
         }
         None
     }
 
     /// The next visitor that may start. Call it at the end of each turn, until there is none.
-    pub fn call_next(&mut self, turn: &Turn) -> Option<(PartitionId, Visitor)> {
-        let Some(line) = self.next_line(turn) else {
+    pub fn call_next(&mut self, cx: &Context) -> Option<(PartitionId, Visitor)> {
+        let Some(line) = self.next_line(cx) else {
             self.started = 0;
             return None;
         };
@@ -99,8 +104,8 @@ impl Lobby {
     }
 
     /// Refuses those who are out of time, and under overload those who have waited long.
-    pub fn tick(&mut self, turn: &mut Turn) {
-        let now = turn.now.instant;
+    pub fn tick(&mut self, cx: &mut Context) {
+        let now = cx.now.instant;
         let has_waited = |since: Instant| now - since > LONG_WAIT;
         self.crowd.take_if(|crowd| now - crowd.end > LULL);
         if self.lines.values().any(|visitors| has_waited(visitors[0].0)) {
@@ -114,7 +119,7 @@ impl Lobby {
                 if must_go {
                     rare!("a job was turned out of the lobby");
                     self.bytes -= visitor.work.bytes();
-                    turn.refuse(visitor.caller, BUSY);
+                    cx.refuse(visitor.caller, BUSY);
                 }
                 !must_go
             });
@@ -122,20 +127,20 @@ impl Lobby {
         });
     }
 
-    fn next_line(&self, turn: &Turn) -> Option<Line> {
-        self.has_room(turn).then_some(())?;
+    fn next_line(&self, cx: &Context) -> Option<Line> {
+        self.has_room(cx).then_some(())?;
         let after = self.lines.range((Excluded(self.last_served), Unbounded));
         let lines = after.chain(self.lines.range(..=self.last_served));
-        lines.map(|(&line, _)| line).find(|line| line.can_move(turn))
+        lines.map(|(&line, _)| line).find(|line| line.can_move(cx))
     }
 
-    fn has_room(&self, turn: &Turn) -> bool {
-        self.started < turn.node.config.jobs_per_turn
+    fn has_room(&self, cx: &Context) -> bool {
+        self.started < cx.state.config.jobs_per_turn
     }
 }
 
 impl Line {
-    fn can_move(self, turn: &Turn) -> bool {
-        self.is_read || turn.node.wal.backlog(turn.now.instant) <= SYNC_MAX
+    fn can_move(self, cx: &Context) -> bool {
+        self.is_read || cx.state.wal.backlog(cx.now.instant) <= SYNC_MAX
     }
 }

@@ -38,7 +38,7 @@ use crate::envelope::Body;
 use crate::job::Work;
 use crate::notice::News;
 use crate::replica::{self, Log, RAFT_TICK};
-use crate::turn::{Metronome, Setting, Turn};
+use crate::context::{Interval, WorkerState, Context};
 use crate::wal::{Location, Record};
 use crate::{Corrupt, Effect, Envelope, Input, Job, Status, WorkerId};
 
@@ -57,7 +57,7 @@ pub(crate) struct Shard {
     routes: Routes,
     allowance: Allowance,
     pace: Pace,
-    reviews: Metronome,
+    reviews: Interval,
     /// The bytes of entries that each host may keep in memory, while they keep too many in all.
     cache_share: Option<usize>,
     /// The version of a map by which we have yet to tell the steward that all is proven.
@@ -72,7 +72,7 @@ struct Replayed {
 }
 
 impl Replayed {
-    fn empty(id: PartitionId, node: &Setting) -> Self {
+    fn empty(id: PartitionId, node: &WorkerState) -> Self {
         let ledger = Ledger::new(Partition::new(id, node.map.settings.id_window));
         Self { ledger, log: Log::default(), checkpoint: None }
     }
@@ -87,7 +87,7 @@ impl Shard {
         &mut self,
         id: PartitionId,
         blocks: impl Iterator<Item = Bytes>,
-        node: &Setting,
+        node: &WorkerState,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Corrupt> {
         let (mut loader, mut bytes) = (Loader::new(id, node.map.settings.id_window), 0);
@@ -108,7 +108,7 @@ impl Shard {
         group: GroupId,
         record: Record,
         location: Location,
-        node: &Setting,
+        node: &WorkerState,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Corrupt> {
         let id = group.partition().expect("a shard replays only partitions");
@@ -131,57 +131,57 @@ impl Shard {
         Ok(())
     }
 
-    pub fn step(&mut self, input: Input, turn: &mut Turn) {
+    pub fn step(&mut self, input: Input, cx: &mut Context) {
         if let Some(Place::Elsewhere(to)) = input.partition().map(|id| self.hosts.place(id)) {
-            return turn.pass(to, input);
+            return cx.pass(to, input);
         }
         match input {
-            Input::Tick => self.tick(turn),
+            Input::Tick => self.tick(cx),
             Input::Job { caller, job, deadline } => {
                 let id = job.group().partition().expect("a shard's jobs are for partitions");
                 if let Work::Term = job.work {
-                    let report = self.hosts.get(id).and_then(|host| host.replica.report_term(turn));
+                    let report = self.hosts.get(id).and_then(|host| host.replica.report_term(cx));
                     // Clients then ask other followers, or leave it to the leader.
-                    let report = report.filter(|_| !turn.node.slow.contains(&turn.id()));
+                    let report = report.filter(|_| !cx.state.slow.contains(&cx.id()));
                     return match report {
-                        Some(report) => turn.reply(caller, Response::Term(report.into())),
-                        None => turn.refuse(caller, Refusal::Unavailable { partition: Some(id) }),
+                        Some(report) => cx.reply(caller, Response::Term(report.into())),
+                        None => cx.refuse(caller, Refusal::Unavailable { partition: Some(id) }),
                     };
                 }
                 let visitor = Visitor { caller, work: job.work, deadline };
                 // Whoever has come to the wrong node is told so at once.
                 let leads = self.hosts.get(id).is_some_and(|host| host.replica.is_leader());
-                let due = if leads { self.lobby.enter(id, visitor, turn) } else { Some(visitor) };
-                due.into_iter().for_each(|visitor| self.start(id, visitor, turn));
+                let due = if leads { self.lobby.enter(id, visitor, cx) } else { Some(visitor) };
+                due.into_iter().for_each(|visitor| self.start(id, visitor, cx));
             }
-            Input::Peer { from, envelope } => self.receive(from, envelope, turn),
+            Input::Peer { from, envelope } => self.receive(from, envelope, cx),
             Input::Written { position } => {
-                let (chunk, groups) = turn.node.wal.synced(position);
+                let (chunk, groups) = cx.state.wal.synced(position);
                 for group in groups {
-                    self.with_host(group, |host| host.replica.synced(chunk, turn));
+                    self.with_host(group, |host| host.replica.synced(chunk, cx));
                 }
             }
             Input::Read { group, ticket, spans } => {
                 self.with_host(group, |host| host.replica.send_old_entries(ticket, &spans));
             }
-            Input::Saved { partition } if self.closing.remove(&partition) => self.follow_map(turn),
-            Input::Saved { partition } => self.with_host(partition.into(), |it| it.saved(turn)),
+            Input::Saved { partition } if self.closing.remove(&partition) => self.follow_map(cx),
+            Input::Saved { partition } => self.with_host(partition.into(), |it| it.saved(cx)),
             Input::CheckpointRead { partition, to, from, piece } => {
-                self.with_host(partition.into(), |host| host.send_piece(to, from, piece, turn));
+                self.with_host(partition.into(), |host| host.send_piece(to, from, piece, cx));
             }
             Input::CheckpointLost { partition } => {
                 self.with_host(partition.into(), Host::lose_checkpoint);
             }
             Input::Status { caller } => {
-                let hosted = self.hosts.iter().map(|host| host.status(turn));
+                let hosted = self.hosts.iter().map(|host| host.status(cx));
                 let replicas =
                     hosted.chain(self.ceded.values().map(|it| it.status.clone())).collect();
-                let status = Status::new(replicas, turn);
-                turn.effects.push(Effect::Status { caller, status });
+                let status = Status::new(replicas, cx);
+                cx.effects.push(Effect::Status { caller, status });
             }
-            Input::Cede { to, is_pressed } => self.cede(to, is_pressed, turn),
-            Input::Adopt(parcel) => self.adopt(parcel, turn),
-            Input::Notice(notice) => self.hear(notice.0, turn),
+            Input::Cede { to, is_pressed } => self.cede(to, is_pressed, cx),
+            Input::Adopt(parcel) => self.adopt(parcel, cx),
+            Input::Notice(notice) => self.hear(notice.0, cx),
             Input::Start
             | Input::Link { .. }
             | Input::LogGrew { .. }
@@ -196,67 +196,67 @@ impl Shard {
         }
     }
 
-    pub fn hurry(&mut self, turn: &mut Turn) {
-        self.hosts.settle(|host| host.replica.is_leader(), |it| it.settle(&mut self.routes, turn));
-        turn.node.wal.seal(turn.now.instant, turn.effects);
+    pub fn hurry(&mut self, cx: &mut Context) {
+        self.hosts.settle(|host| host.replica.is_leader(), |it| it.settle(&mut self.routes, cx));
+        cx.state.wal.seal(cx.now.instant, cx.effects);
     }
 
-    pub fn finish(&mut self, turn: &mut Turn) {
-        while let Some((id, visitor)) = self.lobby.call_next(turn) {
-            self.start(id, visitor, turn);
+    pub fn finish(&mut self, cx: &mut Context) {
+        while let Some((id, visitor)) = self.lobby.call_next(cx) {
+            self.start(id, visitor, cx);
         }
         if !self.moved.is_empty() {
             let moved = std::mem::take(&mut self.moved);
-            self.hosts.visit_all(|host| host.follow(&moved, turn.now.instant));
+            self.hosts.visit_all(|host| host.follow(&moved, cx.now.instant));
         }
-        self.hosts.settle(|_| true, |host| host.settle(&mut self.routes, turn));
-        turn.node.wal.seal(turn.now.instant, turn.effects);
+        self.hosts.settle(|_| true, |host| host.settle(&mut self.routes, cx));
+        cx.state.wal.seal(cx.now.instant, cx.effects);
         // After the write, so that the steward's next mark covers it.
         let all_proven = |_: &mut u64| self.hosts.iter().all(|host| host.replica.is_proven());
         if let Some(map_version) = self.unreported.take_if(all_proven) {
-            turn.tell(WorkerId::STEWARD, News::Proven { shard: turn.node.worker, map_version });
+            cx.tell(WorkerId::STEWARD, News::Proven { shard: cx.state.worker, map_version });
         }
     }
 
-    fn start(&mut self, id: PartitionId, visitor: Visitor, turn: &mut Turn) {
+    fn start(&mut self, id: PartitionId, visitor: Visitor, cx: &mut Context) {
         let Visitor { caller, work, deadline } = visitor;
         if let Place::Elsewhere(to) = self.hosts.place(id) {
             let job = Job { group: id.into(), work, is_coordinators: false };
-            return turn.pass(to, Input::Job { caller, job, deadline });
+            return cx.pass(to, Input::Job { caller, job, deadline });
         }
-        let budget = turn.node.config.queued_bytes;
+        let budget = cx.state.config.queued_bytes;
         if let (Work::Batch(plan), Some(host)) = (&work, self.hosts.get(id))
             && !self.in_flight.admit(host, plan.bytes(), &self.hosts, budget)
         {
-            return turn.refuse(caller, tenure::BUSY);
+            return cx.refuse(caller, tenure::BUSY);
         }
         let Some(host) = self.hosts.stir(id) else {
-            let leader = self.routes.choose(id, false, turn).filter(|leader| *leader != turn.id());
-            return turn.refuse(caller, Refusal::NotLeader { partition: Some(id), leader });
+            let leader = self.routes.choose(id, false, cx).filter(|leader| *leader != cx.id());
+            return cx.refuse(caller, Refusal::NotLeader { partition: Some(id), leader });
         };
-        host.admit(Arrival::Job { caller, work, deadline }, turn);
+        host.admit(Arrival::Job { caller, work, deadline }, cx);
     }
 
-    fn receive(&mut self, from: NodeId, Envelope { group, body }: Envelope, turn: &mut Turn) {
+    fn receive(&mut self, from: NodeId, Envelope { group, body }: Envelope, cx: &mut Context) {
         if let Body::Commit(letter) = &body {
-            self.routes.confirm(letter, from, turn);
+            self.routes.confirm(letter, from, cx);
         }
         if let (Body::Elected { term }, Some(partition)) = (&body, group.partition())
-            && !turn.holds(group)
+            && !cx.holds(group)
         {
-            turn.effects.push(Effect::LeaderElsewhere { partition, leader: from, term: *term });
-            return turn.tell_shards(&News::Elected(partition, from));
+            cx.effects.push(Effect::LeaderElsewhere { partition, leader: from, term: *term });
+            return cx.tell_shards(&News::Elected(partition, from));
         }
         // It changes nothing, so there is no need to stir the host.
         if let Body::Replica(replica::Message::RollCall(call)) = body {
             let host = group.partition().and_then(|id| self.hosts.get(id));
-            return host.into_iter().for_each(|it| it.replica.answer_roll_call(from, call, turn));
+            return host.into_iter().for_each(|it| it.replica.answer_roll_call(from, call, cx));
         }
         let Some(host) = group.partition().and_then(|id| self.hosts.stir(id)) else { return };
         match body {
-            Body::Replica(message) => host.receive(from, message, &mut self.allowance, turn),
-            Body::Commit(letter) => host.admit(Arrival::Letter(letter), turn),
-            Body::Transfer(message) => host.receive_transfer(from, message, &mut self.pace, turn),
+            Body::Replica(message) => host.receive(from, message, &mut self.allowance, cx),
+            Body::Commit(letter) => host.admit(Arrival::Letter(letter), cx),
+            Body::Transfer(message) => host.receive_transfer(from, message, &mut self.pace, cx),
             Body::Heartbeat(_)
             | Body::Flushed(_)
             | Body::Probe(_)
@@ -269,27 +269,27 @@ impl Shard {
         }
     }
 
-    fn hear(&mut self, news: News, turn: &mut Turn) {
+    fn hear(&mut self, news: News, cx: &mut Context) {
         match news {
             News::Map(map) => {
-                self.follow_map(turn);
+                self.follow_map(cx);
                 self.unreported = Some(map.version);
             }
             News::Down(peer) => {
-                self.routes.lose(peer, turn.now.instant);
-                self.hosts.visit_all(|host| host.replica.lose(peer, turn));
+                self.routes.lose(peer, cx.now.instant);
+                self.hosts.visit_all(|host| host.replica.lose(peer, cx));
             }
-            News::Silent(peer) => self.routes.lose(peer, turn.now.instant),
+            News::Silent(peer) => self.routes.lose(peer, cx.now.instant),
             News::Elected(partition, leader) => {
-                self.routes.learn(partition, leader, turn);
+                self.routes.learn(partition, leader, cx);
                 self.moved.insert(partition);
             }
             News::Leaderless(partition) => self.routes.note_leaderless(partition),
             News::Adopted(partition) => _ = self.ceded.remove(&partition),
             News::Probe { sent, .. } => {
-                let logged_bytes = turn.node.wal.written();
-                let (shard, work) = (turn.node.worker, turn.node.work());
-                turn.tell(WorkerId::STEWARD, News::Probed { shard, sent, work, logged_bytes });
+                let logged_bytes = cx.state.wal.written();
+                let (shard, work) = (cx.state.worker, cx.state.work());
+                cx.tell(WorkerId::STEWARD, News::Probed { shard, sent, work, logged_bytes });
             }
             // Every host is stirred at its next Raft tick, and acts on these then.
             News::Clock(_)
@@ -305,72 +305,72 @@ impl Shard {
         }
     }
 
-    fn tick(&mut self, turn: &mut Turn) {
-        self.lobby.tick(turn);
-        if self.reviews.is_due(turn.now.instant, RAFT_TICK) {
-            self.review(turn);
+    fn tick(&mut self, cx: &mut Context) {
+        self.lobby.tick(cx);
+        if self.reviews.is_due(cx.now.instant, RAFT_TICK) {
+            self.review(cx);
         }
-        self.hosts.iter_mut().for_each(|host| host.pursue_transfer(&self.pace, turn));
+        self.hosts.iter_mut().for_each(|host| host.pursue_transfer(&self.pace, cx));
         let cache_share = self.cache_share;
         self.hosts.visit_all(|host| {
-            let is_due = host.raft_ticks.is_due(turn.now.instant, RAFT_TICK);
+            let is_due = host.raft_ticks.is_due(cx.now.instant, RAFT_TICK);
             if is_due {
                 let crowded = cache_share.is_some_and(|it| host.replica.bytes_in_memory() > it);
-                host.replica.tick(crowded, turn);
+                host.replica.tick(crowded, cx);
                 host.load /= 2;
             }
-            host.tick(turn) || is_due
+            host.tick(cx) || is_due
         });
     }
 
     /// Shares out memory and the disk's time, and gives up the log that no host needs.
-    fn review(&mut self, turn: &mut Turn) {
-        let budget = turn.node.config.log_cache_bytes;
+    fn review(&mut self, cx: &mut Context) {
+        let budget = cx.state.config.log_cache_bytes;
         let bytes: usize = self.hosts.iter().map(|host| host.replica.bytes_in_memory()).sum();
         self.cache_share = (bytes > budget).then(|| budget / self.hosts.iter().len());
         let mut allowance = Allowance::left(self.hosts.iter());
         // From a different host each time, or the last would never get a turn.
         let mut hosts: Vec<_> = self.hosts.iter_mut().collect();
-        let first = turn.node.rng.random_range(0..hosts.len().max(1));
+        let first = cx.state.rng.random_range(0..hosts.len().max(1));
         hosts.rotate_left(first);
-        hosts.into_iter().for_each(|host| host.start_upkeep(&mut allowance, turn));
+        hosts.into_iter().for_each(|host| host.start_upkeep(&mut allowance, cx));
         self.allowance = allowance;
-        turn.node.is_loading = self.hosts.iter().any(|host| host.is_loading());
+        cx.state.is_loading = self.hosts.iter().any(|host| host.is_loading());
         let needs = self.hosts.iter().map(|host| host.replica.needs_from());
         let needs = needs.chain(self.ceded.values().map(|ceded| ceded.needs_from));
-        turn.node.wal.trim(needs.chain((!self.replayed.is_empty()).then_some(0)), turn.effects);
+        cx.state.wal.trim(needs.chain((!self.replayed.is_empty()).then_some(0)), cx.effects);
     }
 
-    fn follow_map(&mut self, turn: &mut Turn) {
-        (0..turn.node.map.partitions.len() as u32).for_each(|id| self.place(PartitionId(id), turn));
+    fn follow_map(&mut self, cx: &mut Context) {
+        (0..cx.state.map.partitions.len() as u32).for_each(|id| self.place(PartitionId(id), cx));
     }
 
     /// Opens the partition if it has come to this node, and discards it if it has left.
-    fn place(&mut self, id: PartitionId, turn: &mut Turn) {
+    fn place(&mut self, id: PartitionId, cx: &mut Context) {
         let replayed = self.replayed.remove(&id);
-        match (turn.holds(id.into()), self.hosts.place(id)) {
+        match (cx.holds(id.into()), self.hosts.place(id)) {
             (_, Place::Elsewhere(_)) | (true, Place::Hosted(_)) => {}
             // A save that is under way must be answered before the partition comes back.
             (true, Place::Vacant) if self.closing.contains(&id) => {}
             (true, Place::Vacant) => {
-                let replayed = replayed.unwrap_or_else(|| Replayed::empty(id, turn.node));
-                self.hosts.insert(Box::new(Host::new(replayed, turn)));
+                let replayed = replayed.unwrap_or_else(|| Replayed::empty(id, cx.state));
+                self.hosts.insert(Box::new(Host::new(replayed, cx)));
             }
             (false, Place::Vacant) if replayed.is_none() => {}
-            (false, _) => self.discard(id, turn),
+            (false, _) => self.discard(id, cx),
         }
     }
 
-    fn discard(&mut self, id: PartitionId, turn: &mut Turn) {
+    fn discard(&mut self, id: PartitionId, cx: &mut Context) {
         rare!("a replica was discarded");
         if let Some(host) = self.hosts.remove(id, Place::Vacant) {
             self.closing.extend(host.saver.is_busy().then_some(id));
-            host.close(&mut self.routes, turn);
+            host.close(&mut self.routes, cx);
         }
-        turn.node.wal.append(id.into(), &Record::Discard);
-        turn.effects.push(Effect::Discard { partition: id });
-        turn.tell_shards(&News::Leaderless(id));
-        turn.effects.push(Effect::Leader { group: id.into(), leader: None, term: 0 });
+        cx.state.wal.append(id.into(), &Record::Discard);
+        cx.effects.push(Effect::Discard { partition: id });
+        cx.tell_shards(&News::Leaderless(id));
+        cx.effects.push(Effect::Leader { group: id.into(), leader: None, term: 0 });
     }
 
     fn with_host(&mut self, group: GroupId, act: impl FnOnce(&mut Host)) {

@@ -18,7 +18,7 @@ use super::tenure::BUSY;
 use crate::Caller;
 use crate::job::Query;
 use crate::replica::Replica;
-use crate::turn::Turn;
+use crate::context::Context;
 
 /// Far more than one round gathers, unless the majority is gone or the key is stuck.
 const READS_MAX: usize = 16_384;
@@ -63,7 +63,7 @@ impl Reads {
     }
 
     /// Ends the round that is open if a majority has answered, and opens the next.
-    pub fn call_roll(&mut self, replica: &mut Replica, turn: &mut Turn) {
+    pub fn call_roll(&mut self, replica: &mut Replica, cx: &mut Context) {
         let unconfirmed: Vec<_> = self.gathering.extract_if(.., |it| it.is_unconfirmed).collect();
         if !unconfirmed.is_empty() {
             self.confirmed.push_back((replica.commit_index(), unconfirmed));
@@ -78,7 +78,7 @@ impl Reads {
                 return;
             }
             self.confirming = take(&mut self.gathering);
-            replica.call_roll(turn);
+            replica.call_roll(cx);
         }
     }
 
@@ -87,7 +87,7 @@ impl Reads {
         &mut self,
         partition: &Partition,
         replica: &Replica,
-        turn: &mut Turn,
+        cx: &mut Context,
     ) -> Vec<(Caller, Plan, Instant)> {
         while self.confirmed.front().is_some_and(|(index, _)| *index <= replica.applied()) {
             let (_, reads) = self.confirmed.pop_front().expect("it is there");
@@ -106,14 +106,14 @@ impl Reads {
             };
             match (lookup, query) {
                 (Lookup::Found(Response::Row(row)), _) if *is_unconfirmed => {
-                    turn.reply(
+                    cx.reply(
                         *caller,
-                        Response::Unconfirmed(replica.unconfirmed_read(row, turn).into()),
+                        Response::Unconfirmed(replica.unconfirmed_read(row, cx).into()),
                     );
                 }
-                (Lookup::Found(response), _) => turn.reply(*caller, response),
+                (Lookup::Found(response), _) => cx.reply(*caller, response),
                 (Lookup::Dropped, Query::Row(name, _) | Query::EndOffset(name, _)) => {
-                    turn.refuse(*caller, dropped(name.clone()).into());
+                    cx.refuse(*caller, dropped(name.clone()).into());
                 }
                 (Lookup::Lock, Query::Row(_, key)) => {
                     rare!("a get met pending adds, and locked");
@@ -121,7 +121,7 @@ impl Reads {
                 }
                 // Or one key that an outage holds would leave no room to read the others.
                 (Lookup::Wait | Lookup::Lock, _) if blocked == READS_MAX / 4 => {
-                    turn.refuse(*caller, BUSY);
+                    cx.refuse(*caller, BUSY);
                 }
                 (Lookup::Wait | Lookup::Lock, _) => {
                     rare!("a read waited for an intent");
@@ -135,10 +135,10 @@ impl Reads {
     }
 
     /// Refuses the reads whose deadlines are at or before `time`.
-    pub fn refuse(&mut self, time: Instant, refusal: &Refusal, turn: &mut Turn) {
+    pub fn refuse(&mut self, time: Instant, refusal: &Refusal, cx: &mut Context) {
         let mut keep = |read: &Read| {
             if read.deadline <= time {
-                turn.refuse(read.caller, refusal.clone());
+                cx.refuse(read.caller, refusal.clone());
             }
             read.deadline > time
         };

@@ -11,7 +11,7 @@ use kore_model::{Instant, NodeId, PartitionId};
 use rand::seq::IndexedRandom;
 
 use crate::envelope::Letter;
-use crate::turn::Turn;
+use crate::context::Context;
 
 /// A guess that is younger than this is kept, however many letters go unanswered.
 const GRACE: Duration = Duration::from_millis(100);
@@ -40,15 +40,15 @@ struct Route {
 
 impl Routes {
     /// Learns from a letter, which `carrier` brought.
-    pub fn confirm(&mut self, letter: &Letter, carrier: NodeId, turn: &Turn) {
-        let (&Letter { from, author, relayed, .. }, now) = (letter, turn.now.instant);
+    pub fn confirm(&mut self, letter: &Letter, carrier: NodeId, cx: &Context) {
+        let (&Letter { from, author, relayed, .. }, now) = (letter, cx.now.instant);
         let route = self.routes.entry(from).or_insert(Route::new(author, now));
         (route.guess, route.since) = (author, now);
         if !relayed {
             (route.heard, route.detour) = (Some(now), None);
         } else if route.heard.is_none_or(|heard| now - heard >= GRACE) {
-            let replicas = turn.replicas(from.into()).iter().copied();
-            let followers = replicas.filter(|&node| node != author && node != turn.id());
+            let replicas = cx.replicas(from.into()).iter().copied();
+            let followers = replicas.filter(|&node| node != author && node != cx.id());
             route.detour = followers.max_by_key(|&node| node == carrier).or(route.detour);
         }
     }
@@ -58,10 +58,10 @@ impl Routes {
         self.routes.get(&to)?.detour
     }
 
-    pub fn learn(&mut self, partition: PartitionId, leader: NodeId, turn: &Turn) {
-        self.routes.insert(partition, Route::new(leader, turn.now.instant));
+    pub fn learn(&mut self, partition: PartitionId, leader: NodeId, cx: &Context) {
+        self.routes.insert(partition, Route::new(leader, cx.now.instant));
         // Without a replica we would never hear that it has lost its leader again.
-        if turn.holds(partition.into()) {
+        if cx.holds(partition.into()) {
             self.led.insert(partition);
         }
     }
@@ -82,24 +82,24 @@ impl Routes {
 
     /// For a letter that may rightly get no answer. It must find a new leader in the end, but
     /// must not lead other letters away from one that is well.
-    pub fn sound_out(&mut self, to: PartitionId, turn: &mut Turn) -> Option<NodeId> {
-        let guess = self.choose(to, false, turn)?;
-        if turn.now.instant - self.routes[&to].since < GRACE {
+    pub fn sound_out(&mut self, to: PartitionId, cx: &mut Context) -> Option<NodeId> {
+        let guess = self.choose(to, false, cx)?;
+        if cx.now.instant - self.routes[&to].since < GRACE {
             return Some(guess);
         }
-        let replicas = &turn.node.map.placement(to.into())?.replicas;
-        replicas.choose(&mut turn.node.rng).copied()
+        let replicas = &cx.state.map.placement(to.into())?.replicas;
+        replicas.choose(&mut cx.state.rng).copied()
     }
 
     /// Moves on to the next replica if the last letter went unanswered, or the node is gone.
-    pub fn choose(&mut self, to: PartitionId, unanswered: bool, turn: &Turn) -> Option<NodeId> {
-        let (now, replicas) = (turn.now.instant, || turn.replicas(to.into()));
+    pub fn choose(&mut self, to: PartitionId, unanswered: bool, cx: &Context) -> Option<NodeId> {
+        let (now, replicas) = (cx.now.instant, || cx.replicas(to.into()));
         let Route { guess, since, .. } = match self.routes.entry(to) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(unknown) => unknown.insert(Route::new(*replicas().first()?, now)),
         };
         let has_died = self.down.get(guess).is_some_and(|down| down >= since);
-        let is_doubtful = || unanswered || !turn.is_holder(*guess, to.into());
+        let is_doubtful = || unanswered || !cx.is_holder(*guess, to.into());
         if has_died || (now - *since >= GRACE && is_doubtful()) {
             let next = replicas().iter().position(|node| node == guess).map_or(0, |at| at + 1);
             (*guess, *since) = (replicas()[next % replicas().len()], now);

@@ -13,7 +13,7 @@ use rand::Rng;
 
 use crate::Effect;
 use crate::replica::Replica;
-use crate::turn::Turn;
+use crate::context::Context;
 
 /// A checkpoint is due when its first unsaved entry is this far through the log's budget, or
 /// after this long. Both are drawn anew each time, so that partitions do not fall due together.
@@ -47,14 +47,14 @@ struct Pass {
 }
 
 impl Saver {
-    pub fn new(file_bytes: Option<usize>, turn: &mut Turn) -> Self {
+    pub fn new(file_bytes: Option<usize>, cx: &mut Context) -> Self {
         Self {
             file_bytes: file_bytes.unwrap_or(0),
-            growth_max: turn.node.rng.random_range(GROWTH_MAX),
+            growth_max: cx.state.rng.random_range(GROWTH_MAX),
             is_void: file_bytes.is_none(),
             pass: None,
-            due_age: turn.node.rng.random_range(DUE_AGE),
-            due_at: turn.now.instant + turn.node.rng.random_range(DUE_AFTER),
+            due_age: cx.state.rng.random_range(DUE_AGE),
+            due_at: cx.now.instant + cx.state.rng.random_range(DUE_AFTER),
             lent_until: Instant::default(),
         }
     }
@@ -77,38 +77,38 @@ impl Saver {
         !self.is_void && self.pass.as_ref().is_none_or(|pass| !pass.is_fresh)
     }
 
-    pub fn is_due(&self, partition: &Partition, replica: &Replica, turn: &Turn) -> bool {
-        let is_urgent = replica.is_restoring() || turn.now.instant >= self.due_at;
+    pub fn is_due(&self, partition: &Partition, replica: &Replica, cx: &Context) -> bool {
+        let is_urgent = replica.is_restoring() || cx.now.instant >= self.due_at;
         !self.is_busy()
             && partition.index() > replica.saved()
-            && (is_urgent || replica.unsaved_age(turn) > self.due_age)
+            && (is_urgent || replica.unsaved_age(cx) > self.due_age)
     }
 
-    pub fn begin(&mut self, partition: &mut Partition, turn: &mut Turn) {
-        let slice = turn.node.config.slice_bytes;
+    pub fn begin(&mut self, partition: &mut Partition, cx: &mut Context) {
+        let slice = cx.state.config.slice_bytes;
         let bytes_max = (self.growth_max * partition.census().bytes as f64) as usize + slice;
-        self.is_void |= self.file_bytes > bytes_max && turn.now.instant >= self.lent_until;
+        self.is_void |= self.file_bytes > bytes_max && cx.now.instant >= self.lent_until;
         self.write(
             Pass { is_fresh: false, budget: slice, unsaved: usize::MAX, sealed: None },
             partition,
-            turn,
+            cx,
         );
     }
 
     /// The disk has taken the last slice.
-    pub fn written(&mut self, partition: &mut Partition, replica: &mut Replica, turn: &mut Turn) {
+    pub fn written(&mut self, partition: &mut Partition, replica: &mut Replica, cx: &mut Context) {
         let pass = self.pass.take().expect("a slice was at the disk");
         let Some(index) = pass.sealed.filter(|_| !self.is_void) else {
-            return self.write(pass, partition, turn);
+            return self.write(pass, partition, cx);
         };
-        let next = Self::new(Some(self.file_bytes), turn);
+        let next = Self::new(Some(self.file_bytes), cx);
         let growth_max = if pass.is_fresh { next.growth_max } else { self.growth_max };
         *self = Self { lent_until: self.lent_until, growth_max, ..next };
         replica.set_saved(index);
-        replica.follow_checkpoint(turn);
+        replica.follow_checkpoint(cx);
     }
 
-    fn write(&mut self, mut pass: Pass, partition: &mut Partition, turn: &mut Turn) {
+    fn write(&mut self, mut pass: Pass, partition: &mut Partition, cx: &mut Context) {
         let fresh = std::mem::take(&mut self.is_void);
         if fresh {
             partition.unsave();
@@ -123,7 +123,7 @@ impl Saver {
         let sealed = slice.is_sealed.then(|| partition.index());
         self.pass = Some(Pass { unsaved, sealed, ..pass });
         self.file_bytes += slice.blocks.iter().map(Vec::len).sum::<usize>();
-        turn.effects.push(Effect::Save {
+        cx.effects.push(Effect::Save {
             partition: partition.id(),
             fresh,
             blocks: slice.blocks.into_iter().map(Bytes::from).collect(),

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kore_commit::{Action, Context, Leader, Message, Plan};
+use kore_commit::{Action, Leader, Message, Plan};
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, PartitionId, Refusal, Response};
 use kore_partition::{Collection, Command, IdLifetime, Output, Partition, Stamp};
@@ -16,7 +16,7 @@ use super::routes::Routes;
 use crate::envelope::{Body, Letter};
 use crate::job::Work;
 use crate::replica::Replica;
-use crate::turn::{Metronome, Turn};
+use crate::context::{Interval, Context};
 use crate::{Caller, Effect};
 
 /// How late an expiry may be. Each sweep that finds something to do costs a command.
@@ -31,8 +31,8 @@ pub(super) struct Tenure {
     pub reads: Reads,
     leader: Leader<Asker>,
     actions: Vec<Action<Asker>>,
-    sweeps: Metronome,
-    reports: Metronome,
+    sweeps: Interval,
+    reports: Interval,
     heat: HeatGauge,
 }
 
@@ -46,8 +46,9 @@ enum Asker {
 impl Tenure {
     pub fn new(term: u64, partition: &Partition, now: Instant) -> Self {
         let mut actions = Vec::new();
-        let leader = Leader::new(term, &mut Context { now, partition, actions: &mut actions });
-        let sweeps = Metronome::staggered(partition.id(), now, SWEEP_PERIOD);
+        let leader =
+            Leader::new(term, &mut kore_commit::Context { now, partition, actions: &mut actions });
+        let sweeps = Interval::staggered(partition.id(), now, SWEEP_PERIOD);
         let (drafts, reads, reports) = Default::default();
         Self { term, drafts, reads, leader, actions, sweeps, reports, heat: HeatGauge::default() }
     }
@@ -58,25 +59,25 @@ impl Tenure {
         work: Work,
         deadline: Instant,
         partition: &Partition,
-        turn: &mut Turn,
+        cx: &mut Context,
     ) {
         match work {
             // It must not run, since its verdict would have to be kept until then. But it may have
             // run while the clocks were ahead, and a refusal would then be false.
-            Work::Batch(plan) if is_from_future(&plan, turn) => {
+            Work::Batch(plan) if is_from_future(&plan, cx) => {
                 if plan.home() == partition.id() {
-                    self.coordinate(Asker::Batch(caller), plan.lookup(), deadline, partition, turn);
+                    self.coordinate(Asker::Batch(caller), plan.lookup(), deadline, partition, cx);
                 } else {
                     let home = Some(plan.home());
-                    turn.refuse(caller, Refusal::NotLeader { partition: home, leader: None });
+                    cx.refuse(caller, Refusal::NotLeader { partition: home, leader: None });
                 }
             }
-            Work::Batch(plan) => match turn.lack_of_room(&plan) {
-                Some(refusal) => turn.refuse(caller, refusal),
-                None => self.coordinate(Asker::Batch(caller), plan, deadline, partition, turn),
+            Work::Batch(plan) => match cx.lack_of_room(&plan) {
+                Some(refusal) => cx.refuse(caller, refusal),
+                None => self.coordinate(Asker::Batch(caller), plan, deadline, partition, cx),
             },
             Work::Read(_) | Work::UnconfirmedRead(_) if self.reads.is_full() => {
-                turn.refuse(caller, BUSY)
+                cx.refuse(caller, BUSY)
             }
             Work::Read(query) => {
                 self.reads.push(Read { caller, query, deadline, is_unconfirmed: false })
@@ -100,12 +101,15 @@ impl Tenure {
         partition: &Partition,
         now: Instant,
     ) {
-        let cx = &mut Context { now, partition, actions: &mut self.actions };
-        self.leader.receive(from, message, cx);
+        let commit_cx = &mut kore_commit::Context { now, partition, actions: &mut self.actions };
+        self.leader.receive(from, message, commit_cx);
     }
 
     pub fn observe(&mut self, output: Output, partition: &Partition, now: Instant) {
-        self.leader.observe(output, &mut Context { now, partition, actions: &mut self.actions });
+        self.leader.observe(
+            output,
+            &mut kore_commit::Context { now, partition, actions: &mut self.actions },
+        );
     }
 
     /// Returns whether there is now anything to carry out.
@@ -115,47 +119,46 @@ impl Tenure {
         partition: &Partition,
         now: Instant,
     ) -> bool {
-        self.leader.follow(moved, &mut Context { now, partition, actions: &mut self.actions });
+        self.leader.follow(
+            moved,
+            &mut kore_commit::Context { now, partition, actions: &mut self.actions },
+        );
         !self.actions.is_empty()
     }
 
     /// Makes due at once all that could wait, as the term is about to end.
-    pub fn wind_down(&mut self, partition: &Partition, routes: &mut Routes, turn: &mut Turn) {
-        let now = turn.now.instant;
-        self.leader.tidy(&mut Context { now, partition, actions: &mut self.actions });
-        self.carry_out(partition.id(), routes, turn);
+    pub fn wind_down(&mut self, partition: &Partition, routes: &mut Routes, cx: &mut Context) {
+        let now = cx.now.instant;
+        self.leader.tidy(&mut kore_commit::Context { now, partition, actions: &mut self.actions });
+        self.carry_out(partition.id(), routes, cx);
         self.drafts.hasten(now);
     }
 
-    pub fn serve_reads(&mut self, partition: &Partition, replica: &Replica, turn: &mut Turn) {
-        for (caller, plan, deadline) in self.reads.serve(partition, replica, turn) {
-            self.coordinate(Asker::Get(caller), plan, deadline, partition, turn);
+    pub fn serve_reads(&mut self, partition: &Partition, replica: &Replica, cx: &mut Context) {
+        for (caller, plan, deadline) in self.reads.serve(partition, replica, cx) {
+            self.coordinate(Asker::Get(caller), plan, deadline, partition, cx);
         }
     }
 
     /// Returns whether there is now anything to carry out.
-    pub fn tick(&mut self, partition: &Partition, turn: &mut Turn) -> bool {
-        let now = turn.now.instant;
-        self.leader.tick(&mut Context { now, partition, actions: &mut self.actions });
-        self.reads.refuse(now, &Refusal::Unavailable { partition: Some(partition.id()) }, turn);
-        if self.heat.is_due(now, turn.node.config.hot_batches_per_second) {
-            turn.effects.push(Effect::Hot(partition.id()));
+    pub fn tick(&mut self, partition: &Partition, cx: &mut Context) -> bool {
+        let now = cx.now.instant;
+        self.leader.tick(&mut kore_commit::Context { now, partition, actions: &mut self.actions });
+        self.reads.refuse(now, &Refusal::Unavailable { partition: Some(partition.id()) }, cx);
+        if self.heat.is_due(now, cx.state.config.hot_batches_per_second) {
+            cx.effects.push(Effect::Hot(partition.id()));
         }
         if self.sweeps.is_due(now, SWEEP_PERIOD) {
-            let expire = partition.has_expired(stamp(turn).earliest).then_some(Command::Expire);
-            let dropped = partition.collections().filter(|it| is_dropped(*it, &turn.node.map));
+            let expire = partition.has_expired(stamp(cx).earliest).then_some(Command::Expire);
+            let dropped = partition.collections().filter(|it| is_dropped(*it, &cx.state.map));
             // Even what holds nothing here must be dropped, so that it never will.
             let (logged, unlogged): (Vec<_>, Vec<_>) =
-                turn.node.map.dropping.keys().partition(|it| partition.has_dropped(**it));
+                cx.state.map.dropping.keys().partition(|it| partition.has_dropped(**it));
             let commands = expire.into_iter().chain(dropped.chain(unlogged).map(Command::Drop));
             self.actions.extend(commands.map(Action::Propose));
             if !logged.is_empty() && self.reports.is_due(now, REPORT_PERIOD) {
-                for node in turn.replicas(GroupId::Control).to_vec() {
-                    turn.send(
-                        node,
-                        GroupId::Control,
-                        Body::Dropped(partition.id(), logged.clone()),
-                    );
+                for node in cx.replicas(GroupId::Control).to_vec() {
+                    cx.send(node, GroupId::Control, Body::Dropped(partition.id(), logged.clone()));
                 }
             }
         }
@@ -163,22 +166,22 @@ impl Tenure {
     }
 
     /// A Resolve that is lingering goes at once if a read or a batch turns out to wait for it.
-    pub fn next_entry(&mut self, partition: &Partition, turn: &Turn) -> Option<Vec<u8>> {
+    pub fn next_entry(&mut self, partition: &Partition, cx: &Context) -> Option<Vec<u8>> {
         let is_wanted = !self.drafts.is_empty()
-            && (self.drafts.is_due(turn.now.instant)
+            && (self.drafts.is_due(cx.now.instant)
                 || self.reads.is_waiting()
                 || partition.has_queue());
-        is_wanted.then(|| self.drafts.pop(stamp(turn)))?
+        is_wanted.then(|| self.drafts.pop(stamp(cx)))?
     }
 
     /// Does what the leader has asked for since the last call.
-    pub fn carry_out(&mut self, from: PartitionId, routes: &mut Routes, turn: &mut Turn) {
+    pub fn carry_out(&mut self, from: PartitionId, routes: &mut Routes, cx: &mut Context) {
         for action in self.actions.drain(..) {
             if matches!(&action, Action::Propose(Command::Decide(it)) if !it.participants.is_empty())
             {
                 self.heat.count();
             }
-            carry_out(action, from, &mut self.drafts, routes, turn);
+            carry_out(action, from, &mut self.drafts, routes, cx);
         }
     }
 
@@ -187,15 +190,18 @@ impl Tenure {
         leader: Option<NodeId>,
         partition: &Partition,
         routes: &mut Routes,
-        turn: &mut Turn,
+        cx: &mut Context,
     ) {
-        let (now, id) = (turn.now.instant, partition.id());
-        self.leader.resign(leader, &mut Context { now, partition, actions: &mut self.actions });
+        let (now, id) = (cx.now.instant, partition.id());
+        self.leader.resign(
+            leader,
+            &mut kore_commit::Context { now, partition, actions: &mut self.actions },
+        );
         for action in self.actions {
-            carry_out(action, id, &mut self.drafts, routes, turn);
+            carry_out(action, id, &mut self.drafts, routes, cx);
         }
         let refusal = Refusal::NotLeader { partition: Some(id), leader };
-        self.reads.refuse(Instant(u64::MAX), &refusal, turn);
+        self.reads.refuse(Instant(u64::MAX), &refusal, cx);
     }
 
     fn coordinate(
@@ -204,10 +210,14 @@ impl Tenure {
         plan: Plan,
         deadline: Instant,
         partition: &Partition,
-        turn: &Turn,
+        cx: &Context,
     ) {
-        let cx = &mut Context { now: turn.now.instant, partition, actions: &mut self.actions };
-        self.leader.submit(asker, plan, stamp(turn).latest, deadline, cx);
+        let commit_cx = &mut kore_commit::Context {
+            now: cx.now.instant,
+            partition,
+            actions: &mut self.actions,
+        };
+        self.leader.submit(asker, plan, stamp(cx).latest, deadline, commit_cx);
     }
 }
 
@@ -216,32 +226,32 @@ fn carry_out(
     from: PartitionId,
     drafts: &mut Drafts,
     routes: &mut Routes,
-    turn: &mut Turn,
+    cx: &mut Context,
 ) {
     match action {
-        Action::Propose(command) => drafts.push(&command, turn.now.instant),
+        Action::Propose(command) => drafts.push(&command, cx.now.instant),
         Action::Send { to, message, again } => {
             let node = match message {
-                _ if to == from => Some(turn.id()),
-                Message::Inquire { .. } if again => routes.sound_out(to, turn),
-                _ => routes.choose(to, again, turn),
+                _ if to == from => Some(cx.id()),
+                Message::Inquire { .. } if again => routes.sound_out(to, cx),
+                _ => routes.choose(to, again, cx),
             };
-            let letter = Letter { from, author: turn.id(), relayed: false, message };
+            let letter = Letter { from, author: cx.id(), relayed: false, message };
             if let Some(detour) = routes.detour(to).filter(|&detour| Some(detour) != node) {
-                turn.send(detour, to.into(), Body::Commit(letter.clone()));
+                cx.send(detour, to.into(), Body::Commit(letter.clone()));
             }
             if let Some(node) = node {
-                turn.send(node, to.into(), Body::Commit(letter));
+                cx.send(node, to.into(), Body::Commit(letter));
             }
         }
         Action::Refuse { caller: Asker::Batch(caller) | Asker::Get(caller), late } => {
-            let is_led = routes.is_led(late, turn.now.instant);
-            turn.refuse(
+            let is_led = routes.is_led(late, cx.now.instant);
+            cx.refuse(
                 caller,
                 if is_led { BUSY } else { Refusal::Unavailable { partition: Some(late) } },
             );
         }
-        Action::Reply { caller: Asker::Batch(caller), response } => turn.reply(caller, response),
+        Action::Reply { caller: Asker::Batch(caller), response } => cx.reply(caller, response),
         Action::Reply { caller: Asker::Get(caller), response } => {
             let response = match response {
                 Response::Verdict(Ok(mut receipt)) => Response::Row(receipt.reads.remove(0)),
@@ -249,18 +259,18 @@ fn carry_out(
                 // A get changes nothing, so it is never in doubt.
                 _ => Response::Refused(Refusal::Unavailable { partition: Some(from) }),
             };
-            turn.reply(caller, response);
+            cx.reply(caller, response);
         }
     }
 }
 
-fn stamp(turn: &Turn) -> Stamp {
-    turn.stamp().expect("a tenure begins once the time is known")
+fn stamp(cx: &Context) -> Stamp {
+    cx.stamp().expect("a tenure begins once the time is known")
 }
 
-fn is_from_future(plan: &Plan, turn: &Turn) -> bool {
-    let now = turn.latest_client_time().expect("a tenure begins once the time is known");
-    let horizon = now + turn.node.map.settings.id_window;
+fn is_from_future(plan: &Plan, cx: &Context) -> bool {
+    let now = cx.latest_client_time().expect("a tenure begins once the time is known");
+    let horizon = now + cx.state.map.settings.id_window;
     let lifetime = plan.id().map(|id| id.lifetime);
     matches!(lifetime, Some(IdLifetime::Minted { created }) if created > horizon)
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::envelope::Body;
 use crate::replica::Tip;
-use crate::turn::Turn;
+use crate::context::Context;
 use crate::{Cursor, Incarnation};
 
 const ASK_AGAIN: Duration = Duration::from_millis(400);
@@ -67,18 +67,18 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    fn charge(&mut self, bytes: usize, turn: &Turn) {
-        let config = &turn.node.config;
+    fn charge(&mut self, bytes: usize, cx: &Context) {
+        let config = &cx.state.config;
         let seconds = (bytes * config.shards) as f64 / config.transfer_bytes_per_second as f64;
         // Asking waits for a tick, so a tick or two of credit is kept.
-        let credit = Instant(turn.now.instant.0.saturating_sub(20_000));
+        let credit = Instant(cx.now.instant.0.saturating_sub(20_000));
         self.clear_at = self.clear_at.max(credit) + Duration::from_secs_f64(seconds);
     }
 }
 
 impl Transfer {
-    pub fn new(id: PartitionId, turn: &Turn) -> Self {
-        let (now, loader) = (turn.now.instant, Loader::new(id, turn.node.map.settings.id_window));
+    pub fn new(id: PartitionId, cx: &Context) -> Self {
+        let (now, loader) = (cx.now.instant, Loader::new(id, cx.state.map.settings.id_window));
         Self { id, loader, tries: 0, sender: None, bookmark: None, heard: now, ask_at: now }
     }
 
@@ -88,25 +88,25 @@ impl Transfer {
     }
 
     /// Asks for the next piece, if it is time.
-    pub fn ask(&mut self, reach: Tip, leader: Option<NodeId>, pace: &Pace, turn: &mut Turn) {
-        let now = turn.now.instant;
-        if now < pace.clear_at || turn.node.at_disk_limit {
+    pub fn ask(&mut self, reach: Tip, leader: Option<NodeId>, pace: &Pace, cx: &mut Context) {
+        let now = cx.now.instant;
+        if now < pace.clear_at || cx.state.at_disk_limit {
             // The silence is ours.
             return self.heard = now;
         }
         if now - self.heard > SILENCE {
             rare!("a transfer's sender fell silent");
-            self.try_another(turn);
+            self.try_another(cx);
         }
         if self.sender.is_none() {
-            let mut peers = turn.fellows(self.id.into());
+            let mut peers = cx.fellows(self.id.into());
             peers.sort_by_key(|&peer| Some(peer) == leader);
             self.sender = peers.into_iter().cycle().nth(self.tries);
         }
         if let Some(sender) = self.sender.filter(|_| now >= self.ask_at) {
             self.ask_at = now + ASK_AGAIN;
             let want = Message::Want { reach, from: self.bookmark };
-            turn.send(sender, self.id.into(), Body::Transfer(want));
+            cx.send(sender, self.id.into(), Body::Transfer(want));
         }
     }
 
@@ -117,20 +117,20 @@ impl Transfer {
         message: Message,
         index: u64,
         pace: &mut Pace,
-        turn: &mut Turn,
+        cx: &mut Context,
     ) -> Option<Partition> {
-        let now = turn.now.instant;
+        let now = cx.now.instant;
         match message {
             _ if self.sender != Some(sender) => {}
             Message::Piece { from, blocks, next } if from == self.bookmark => {
                 (self.bookmark, self.heard, self.ask_at) = (Some(next), now, now);
                 for block in blocks {
-                    pace.charge(block.len(), turn);
-                    turn.node.intake.bytes += block.len() as u64;
+                    pace.charge(block.len(), cx);
+                    cx.state.intake.bytes += block.len() as u64;
                     self.loader.load(&block).expect("a peer saved it, and checked it");
                     if self.loader.index() >= Some(index) {
-                        turn.node.intake.finished += 1;
-                        let next = Self { tries: self.tries, ..Self::new(self.id, turn) };
+                        cx.state.intake.finished += 1;
+                        let next = Self { tries: self.tries, ..Self::new(self.id, cx) };
                         return std::mem::replace(self, next).loader.finish();
                     }
                 }
@@ -138,23 +138,23 @@ impl Transfer {
             Message::Wait => (self.heard, self.ask_at) = (now, now + ASK_SOON),
             Message::Gone(bookmark) if Some(bookmark) == self.bookmark => {
                 rare!("a transfer had to start again");
-                self.start_again(turn);
+                self.start_again(cx);
             }
             // A follower is often a heartbeat behind, so it gets a moment.
-            Message::Behind if now - self.heard > ASK_AGAIN => self.try_another(turn),
+            Message::Behind if now - self.heard > ASK_AGAIN => self.try_another(cx),
             Message::Behind => self.ask_at = now + ASK_SOON,
             Message::Want { .. } | Message::Piece { .. } | Message::Gone(_) => {}
         }
         None
     }
 
-    pub fn try_another(&mut self, turn: &mut Turn) {
+    pub fn try_another(&mut self, cx: &mut Context) {
         self.tries += 1;
-        self.start_again(turn);
+        self.start_again(cx);
     }
 
-    fn start_again(&mut self, turn: &mut Turn) {
-        turn.node.intake.restarted += u64::from(self.bookmark.is_some());
-        *self = Self { tries: self.tries, ..Self::new(self.id, turn) };
+    fn start_again(&mut self, cx: &mut Context) {
+        cx.state.intake.restarted += u64::from(self.bookmark.is_some());
+        *self = Self { tries: self.tries, ..Self::new(self.id, cx) };
     }
 }

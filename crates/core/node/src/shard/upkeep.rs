@@ -8,7 +8,7 @@ use super::ledger::Ledger;
 use super::transfer::{Bookmark, Message, Pace, Transfer};
 use crate::envelope::Body;
 use crate::replica::Summary;
-use crate::turn::Turn;
+use crate::context::Context;
 use crate::{Cursor, Effect, Piece};
 
 /// How many more of each a shard may start. Each holds a slice or a backlog in memory.
@@ -35,24 +35,24 @@ impl Host {
         self.transfer.as_ref().is_some_and(|transfer| !transfer.is_stranded())
     }
 
-    pub fn start_upkeep(&mut self, allowance: &mut Allowance, turn: &mut Turn) {
+    pub fn start_upkeep(&mut self, allowance: &mut Allowance, cx: &mut Context) {
         if self.replica.has_diverged() {
             return;
         }
         if self.gap().is_some() {
-            self.start_transfer(allowance, turn);
+            self.start_transfer(allowance, cx);
         } else {
             self.transfer = None;
         }
         if self.transfer.as_ref().is_some_and(|transfer| transfer.is_stranded()) {
-            self.replica.renew_backlog(&self.ledger.backlog, self.ledger.backlog_bytes, turn);
+            self.replica.renew_backlog(&self.ledger.backlog, self.ledger.backlog_bytes, cx);
         }
         let partition = &mut self.ledger.partition;
-        let is_due = allowance.saves > 0 && self.saver.is_due(partition, &self.replica, turn);
+        let is_due = allowance.saves > 0 && self.saver.is_due(partition, &self.replica, cx);
         self.replica.apply_only_synced(is_due || self.saver.is_busy());
         if is_due && !self.replica.is_state_ahead_of_disk(partition.index()) {
             allowance.saves -= 1;
-            self.saver.begin(partition, turn);
+            self.saver.begin(partition, cx);
         }
     }
 
@@ -63,10 +63,10 @@ impl Host {
         &mut self,
         summary: &Summary,
         allowance: &mut Allowance,
-        turn: &Turn,
+        cx: &Context,
     ) -> bool {
         let has_backlog = self.gap().is_some_and(|index| index < self.replica.applied());
-        if !self.replica.salvage(summary) || has_backlog || turn.node.at_disk_limit {
+        if !self.replica.salvage(summary) || has_backlog || cx.state.at_disk_limit {
             return false;
         }
         if self.replica.saved() < self.ledger.partition.index() {
@@ -74,32 +74,32 @@ impl Host {
             return false;
         }
         // The tail piles up until the transfer is done, so there must be room for one.
-        self.start_transfer(allowance, turn)
+        self.start_transfer(allowance, cx)
     }
 
     /// Returns whether we have one now.
-    fn start_transfer(&mut self, allowance: &mut Allowance, turn: &Turn) -> bool {
+    fn start_transfer(&mut self, allowance: &mut Allowance, cx: &Context) -> bool {
         if self.transfer.is_none() && allowance.transfers > 0 {
             allowance.transfers -= 1;
-            self.transfer = Some(Transfer::new(self.ledger.partition.id(), turn).into());
+            self.transfer = Some(Transfer::new(self.ledger.partition.id(), cx).into());
         }
         self.transfer.is_some()
     }
 
-    pub fn pursue_transfer(&mut self, pace: &Pace, turn: &mut Turn) {
+    pub fn pursue_transfer(&mut self, pace: &Pace, cx: &mut Context) {
         let gap = self.transfer.as_ref().and_then(|_| self.gap());
         if let Some((transfer, index)) = self.transfer.as_mut().zip(gap) {
-            transfer.ask(self.replica.committed_tip(index), self.replica.leader(), pace, turn);
+            transfer.ask(self.replica.committed_tip(index), self.replica.leader(), pace, cx);
         }
     }
 
-    pub fn saved(&mut self, turn: &mut Turn) {
+    pub fn saved(&mut self, cx: &mut Context) {
         let is_ahead = self.replica.is_state_ahead_of_disk(self.ledger.partition.index());
         assert!(
             !is_ahead || self.replica.has_diverged() || !self.replica.is_leader(),
             "a leader's checkpoint is ahead of its log"
         );
-        self.saver.written(&mut self.ledger.partition, &mut self.replica, turn);
+        self.saver.written(&mut self.ledger.partition, &mut self.replica, cx);
     }
 
     /// Memory still has all that the file had.
@@ -115,31 +115,31 @@ impl Host {
         peer: NodeId,
         message: Message,
         pace: &mut Pace,
-        turn: &mut Turn,
+        cx: &mut Context,
     ) {
         if self.replica.has_diverged() {
             return;
         }
         if let Message::Want { reach, from } = message {
             self.replica.learn_committed(reach);
-            return self.lend(peer, reach.index, from, turn);
+            return self.lend(peer, reach.index, from, cx);
         }
         let gap = self.gap();
         let Some((transfer, index)) = self.transfer.as_mut().zip(gap) else { return };
-        match transfer.receive(peer, message, index, pace, turn) {
+        match transfer.receive(peer, message, index, pace, cx) {
             Some(partition) if !self.replica.can_follow_from(Ledger::tip_of(&partition)) => {
                 rare!("a peer's checkpoint was of another history");
-                transfer.try_another(turn);
+                transfer.try_another(cx);
             }
             Some(partition) => {
                 rare!("a partition was restored from a peer");
                 self.transfer = None;
                 self.replica.set_state_roster(partition.membership());
-                self.ledger.enter_term(partition.term(), turn.effects);
-                self.ledger.replace(partition, turn.effects);
+                self.ledger.enter_term(partition.term(), cx.effects);
+                self.ledger.replace(partition, cx.effects);
                 self.saver.void();
             }
-            None => self.pursue_transfer(pace, turn),
+            None => self.pursue_transfer(pace, cx),
         }
     }
 
@@ -148,9 +148,9 @@ impl Host {
         to: NodeId,
         from: Option<Cursor>,
         piece: Option<Piece>,
-        turn: &mut Turn,
+        cx: &mut Context,
     ) {
-        let incarnation = turn.node.config.incarnation;
+        let incarnation = cx.state.config.incarnation;
         let bookmark = |cursor| Bookmark { incarnation, cursor };
         let message = match (piece, from.map(bookmark)) {
             (Some(Piece { blocks, next }), from) if !blocks.is_empty() => {
@@ -159,24 +159,24 @@ impl Host {
             (None, Some(from)) => Message::Gone(from),
             _ => Message::Wait,
         };
-        turn.send(to, self.ledger.partition.id().into(), Body::Transfer(message));
+        cx.send(to, self.ledger.partition.id().into(), Body::Transfer(message));
     }
 
-    fn lend(&mut self, to: NodeId, index: u64, from: Option<Bookmark>, turn: &mut Turn) {
+    fn lend(&mut self, to: NodeId, index: u64, from: Option<Bookmark>, cx: &mut Context) {
         let partition = self.ledger.partition.id();
-        let stale = from.filter(|from| from.incarnation != turn.node.config.incarnation);
+        let stale = from.filter(|from| from.incarnation != cx.state.config.incarnation);
         let answer = if let Some(bookmark) = stale {
             Message::Gone(bookmark)
         } else if self.ledger.partition.index() < index {
             Message::Behind
-        } else if self.saver.lend(turn.now.instant) && self.replica.saved() >= index {
-            let (from, max_bytes) = (from.map(|it| it.cursor), turn.node.config.slice_bytes);
-            return turn.effects.push(Effect::ReadCheckpoint { partition, to, from, max_bytes });
+        } else if self.saver.lend(cx.now.instant) && self.replica.saved() >= index {
+            let (from, max_bytes) = (from.map(|it| it.cursor), cx.state.config.slice_bytes);
+            return cx.effects.push(Effect::ReadCheckpoint { partition, to, from, max_bytes });
         } else {
             self.saver.hurry();
             Message::Wait
         };
-        turn.send(to, partition.into(), Body::Transfer(answer));
+        cx.send(to, partition.into(), Body::Transfer(answer));
     }
 
     fn gap(&self) -> Option<u64> {

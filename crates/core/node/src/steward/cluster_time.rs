@@ -20,7 +20,7 @@ use kore_partition::rare;
 use serde::{Deserialize, Serialize};
 
 use super::clock::{Clock, Reading};
-use crate::turn::Metronome;
+use crate::context::Interval;
 use crate::{Boot, Now};
 
 /// Wall clocks that are further than this from cluster time are not followed.
@@ -49,7 +49,7 @@ pub(super) struct ClusterTime {
     began: Option<Instant>,
     /// Where the wall clocks stand, and since when, while the time is unconfirmed.
     steady: Option<(Instant, Clock)>,
-    slews: Metronome,
+    slews: Interval,
     reported: ClockStatus,
 }
 

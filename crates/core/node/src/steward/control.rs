@@ -9,7 +9,7 @@ use kore_partition::epoch;
 use rand::Rng;
 
 use crate::replica::{Log, LogEntry, Replica};
-use crate::turn::Turn;
+use crate::context::Context;
 use crate::wal::{Location, Record};
 use crate::{Caller, Corrupt, Effect};
 
@@ -62,13 +62,13 @@ impl Control {
     }
 
     /// Opens or discards the replica.
-    pub fn follow_map(&mut self, turn: &mut Turn) {
-        match (turn.holds(GroupId::Control), &self.replica) {
+    pub fn follow_map(&mut self, cx: &mut Context) {
+        match (cx.holds(GroupId::Control), &self.replica) {
             (true, None) => {
                 let log = std::mem::take(&mut self.replayed);
                 let arrival = log.unapplied().filter_map(arrival).max();
                 let replica =
-                    self.replica.insert(Replica::new(GroupId::Control, log, u64::MAX, turn));
+                    self.replica.insert(Replica::new(GroupId::Control, log, u64::MAX, cx));
                 replica.note_arrival(arrival);
                 // Damage may have left a log that starts over.
                 if replica.applied() != self.index {
@@ -79,12 +79,8 @@ impl Control {
             (false, replica) if replica.is_some() || !self.replayed.is_blank() => {
                 let waiting = std::mem::take(&mut self.waiting);
                 *self = Self { waiting, ..Self::new(self.map.first()) };
-                turn.node.wal.append(GroupId::Control, &Record::Discard);
-                turn.effects.push(Effect::Leader {
-                    group: GroupId::Control,
-                    leader: None,
-                    term: 0,
-                });
+                cx.state.wal.append(GroupId::Control, &Record::Discard);
+                cx.effects.push(Effect::Leader { group: GroupId::Control, leader: None, term: 0 });
             }
             _ => {}
         }
@@ -95,12 +91,12 @@ impl Control {
         caller: Caller,
         proposal: Proposal,
         deadline: Instant,
-        turn: &mut Turn,
+        cx: &mut Context,
     ) {
-        self.restore_newer_map(turn);
+        self.restore_newer_map(cx);
         match &mut self.replica {
             Some(replica) if replica.can_propose() && self.waiting.len() < WAITING_MAX => {
-                propose(replica, &proposal, turn);
+                propose(replica, &proposal, cx);
                 let (token, dropped) = (proposal.token, proposal.amendment.dropped_name().cloned());
                 self.waiting.push_back(Waiting {
                     token,
@@ -110,17 +106,22 @@ impl Control {
                     is_applied: false,
                 });
             }
-            Some(replica) if replica.is_leader() => turn.refuse(caller, BUSY),
+            Some(replica) if replica.is_leader() => cx.refuse(caller, BUSY),
             other => {
                 let leader = other.as_ref().and_then(Replica::leader);
-                turn.refuse(caller, Refusal::NotLeader { partition: None, leader });
+                cx.refuse(caller, Refusal::NotLeader { partition: None, leader });
             }
         }
     }
 
     /// Frees a name once every partition has logged its drop. They repeat themselves until then,
     /// so neither a lost proposal nor a new leader holds it up for long.
-    pub fn count_drops(&mut self, partition: PartitionId, drops: Vec<Collection>, turn: &mut Turn) {
+    pub fn count_drops(
+        &mut self,
+        partition: PartitionId,
+        drops: Vec<Collection>,
+        cx: &mut Context,
+    ) {
         self.drops.retain(|of, _| self.map.dropping.contains_key(of));
         let Some(replica) = &mut self.replica else { return };
         for of in drops.into_iter().filter(|of| self.map.dropping.contains_key(of)) {
@@ -128,22 +129,22 @@ impl Control {
             logged.insert(partition);
             if logged.len() == self.map.partitions.len() && replica.can_propose() {
                 logged.clear();
-                let (token, amendment) = (turn.node.rng.random(), Amendment::FreeName { of });
-                propose(replica, &Proposal { token, amendment }, turn);
+                let (token, amendment) = (cx.state.rng.random(), Amendment::FreeName { of });
+                propose(replica, &Proposal { token, amendment }, cx);
             }
         }
     }
 
     /// Returns replies, to be sent once the node has taken up the map that they speak of.
-    pub fn settle(&mut self, turn: &mut Turn) -> Vec<(Caller, Response)> {
+    pub fn settle(&mut self, cx: &mut Context) -> Vec<(Caller, Response)> {
         let mut replies = Vec::new();
         if let Some(replica) = self.replica.as_mut().filter(|it| it.has_diverged()) {
-            replica.start_over(u64::MAX, turn);
+            replica.start_over(u64::MAX, cx);
             (self.map, self.index) = (self.map.first(), 0);
             self.share_state();
         }
-        self.restore_newer_map(turn);
-        while let Some(harvest) = self.replica.as_mut().and_then(|replica| replica.advance(turn)) {
+        self.restore_newer_map(cx);
+        while let Some(harvest) = self.replica.as_mut().and_then(|replica| replica.advance(cx)) {
             if let Some((_, state)) = &harvest.skipped {
                 self.take_up(state).expect("a leader wrote it");
             }
@@ -172,8 +173,7 @@ impl Control {
         let done = Response::Changed { map_version: self.map.version };
         let is_done = |it: &Waiting| it.is_applied && !it.dropped.as_ref().is_some_and(lingers);
         answer(&mut self.waiting, is_done, &done, &mut replies);
-        let (now, leads) =
-            (turn.now.instant, self.replica.as_ref().is_some_and(Replica::is_leader));
+        let (now, leads) = (cx.now.instant, self.replica.as_ref().is_some_and(Replica::is_leader));
         answer(&mut self.waiting, |_| !leads, &Response::Unknown(Doubt::Interrupted), &mut replies);
         answer(
             &mut self.waiting,
@@ -212,13 +212,13 @@ impl Control {
 
     /// A map is committed even if the log that made it is lost. Partitions may have moved by it, so
     /// a leader in a new epoch goes on from the newest that it has heard of.
-    fn restore_newer_map(&mut self, turn: &mut Turn) {
+    fn restore_newer_map(&mut self, cx: &mut Context) {
         let Some(replica) = self.replica.as_mut().filter(|it| it.can_propose()) else { return };
-        let restoring = (replica.term(), turn.node.map.version);
+        let restoring = (replica.term(), cx.state.map.version);
         if epoch(restoring.0) > 0 && restoring.1 > self.map.version && restoring > self.restored {
             self.restored = restoring;
-            let amendment = Amendment::Restore(ClusterMap::clone(&turn.node.map).into());
-            propose(replica, &Proposal { token: turn.node.rng.random(), amendment }, turn);
+            let amendment = Amendment::Restore(ClusterMap::clone(&cx.state.map).into());
+            propose(replica, &Proposal { token: cx.state.rng.random(), amendment }, cx);
         }
     }
 
@@ -254,8 +254,8 @@ fn arrival(entry: &LogEntry) -> Option<u32> {
     groups.into_iter().find_map(|(group, moves)| (group == GroupId::Control).then_some(moves))
 }
 
-fn propose(replica: &mut Replica, proposal: &Proposal, turn: &mut Turn) {
-    replica.propose(postcard::to_stdvec(proposal).expect("memory has no limit"), turn);
+fn propose(replica: &mut Replica, proposal: &Proposal, cx: &mut Context) {
+    replica.propose(postcard::to_stdvec(proposal).expect("memory has no limit"), cx);
 }
 
 /// A proposal's token, and what came of it.

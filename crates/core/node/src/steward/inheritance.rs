@@ -14,7 +14,7 @@ use super::designation::Attestor;
 use super::witness::{EXPOSURE, Mark, Testimony};
 use crate::DiskState;
 use crate::notice::News;
-use crate::turn::Turn;
+use crate::context::Context;
 
 #[derive(Debug, Default)]
 pub(super) struct Inheritance {
@@ -27,20 +27,20 @@ pub(super) struct Inheritance {
 
 impl Inheritance {
     /// Once the log is replayed, and before anything is added to it.
-    pub fn start(&mut self, map: &ClusterMap, turn: &mut Turn) {
-        (self.end, self.started) = (turn.node.wal.end(), turn.now.instant);
-        self.witnesses = map.neighbours(turn.id());
-        announce(News::Unaware(self.witnesses.iter().copied().collect()), turn);
+    pub fn start(&mut self, map: &ClusterMap, cx: &mut Context) {
+        (self.end, self.started) = (cx.state.wal.end(), cx.now.instant);
+        self.witnesses = map.neighbours(cx.id());
+        announce(News::Unaware(self.witnesses.iter().copied().collect()), cx);
     }
 
-    pub fn tick(&self, turn: &mut Turn) {
-        if !turn.node.unaware.is_empty() && turn.now.instant - self.started >= EXPOSURE {
-            announce(News::Unaware(Vec::new()), turn);
+    pub fn tick(&self, cx: &mut Context) {
+        if !cx.state.unaware.is_empty() && cx.now.instant - self.started >= EXPOSURE {
+            announce(News::Unaware(Vec::new()), cx);
         }
     }
 
-    pub fn is_borne_out(&self, witness: Attestor, testimony: Testimony, turn: &Turn) -> bool {
-        let config = &turn.node.config;
+    pub fn is_borne_out(&self, witness: Attestor, testimony: Testimony, cx: &Context) -> bool {
+        let config = &cx.state.config;
         config.disk == DiskState::Intact
             && self.witnesses.contains(&witness.node)
             // Otherwise the epochs that peers accepted could not be compared with that run's.
@@ -53,9 +53,9 @@ impl Inheritance {
 }
 
 /// The peer has heard this run, or has no process that could remember an earlier one.
-pub(super) fn expose_to(peer: NodeId, turn: &mut Turn) {
-    if turn.node.unaware.contains(&peer) {
-        let others = turn.node.unaware.iter().copied().filter(|&node| node != peer);
-        announce(News::Unaware(others.collect()), turn);
+pub(super) fn expose_to(peer: NodeId, cx: &mut Context) {
+    if cx.state.unaware.contains(&peer) {
+        let others = cx.state.unaware.iter().copied().filter(|&node| node != peer);
+        announce(News::Unaware(others.collect()), cx);
     }
 }

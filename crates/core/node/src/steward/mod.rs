@@ -38,7 +38,7 @@ use crate::envelope::Body;
 use crate::job::Work;
 use crate::notice::News;
 use crate::replica::{RAFT_TICK, Replica};
-use crate::turn::{Metronome, Turn};
+use crate::context::{Interval, Context};
 use crate::wal::{Location, Record, STALE};
 use crate::{Config, Corrupt, DiskState, Effect, Input, Link, Status};
 
@@ -66,11 +66,11 @@ pub(crate) struct Steward {
     /// For each shard, the version of the last map by which it is proven.
     proven: Vec<Option<u64>>,
     awaits_repair: bool,
-    heartbeats: Metronome,
-    raft_ticks: Metronome,
-    seconds: Metronome,
-    reports: Metronome,
-    samples: Metronome,
+    heartbeats: Interval,
+    raft_ticks: Interval,
+    seconds: Interval,
+    reports: Interval,
+    samples: Interval,
 }
 
 impl Steward {
@@ -92,11 +92,11 @@ impl Steward {
             marking: None,
             proven: vec![None; config.shards],
             awaits_repair: config.disk == DiskState::Damaged,
-            heartbeats: Metronome::default(),
-            raft_ticks: Metronome::default(),
-            seconds: Metronome::default(),
-            reports: Metronome::default(),
-            samples: Metronome::default(),
+            heartbeats: Interval::default(),
+            raft_ticks: Interval::default(),
+            seconds: Interval::default(),
+            reports: Interval::default(),
+            samples: Interval::default(),
         }
     }
 
@@ -112,40 +112,40 @@ impl Steward {
         Ok(())
     }
 
-    pub fn step(&mut self, input: Input, turn: &mut Turn) {
+    pub fn step(&mut self, input: Input, cx: &mut Context) {
         match input {
             Input::Start => {
                 let map = self.next_map.take().expect("a node starts with a map");
-                self.inheritance.start(&map, turn);
+                self.inheritance.start(&map, cx);
                 self.time =
-                    ClusterTime::restore(self.saved_time, turn.node.config.boot, turn.now.instant);
+                    ClusterTime::restore(self.saved_time, cx.state.config.boot, cx.now.instant);
                 // Ahead of all that a shard writes, so no run adds to a log under another's mark.
-                self.mark(turn);
-                turn.node.wal.seal(turn.now.instant, turn.effects);
-                self.take_up(map, turn);
+                self.mark(cx);
+                cx.state.wal.seal(cx.now.instant, cx.effects);
+                self.take_up(map, cx);
             }
-            Input::Tick => self.tick(turn),
+            Input::Tick => self.tick(cx),
             Input::Job { caller, job, deadline } => match job.work {
-                Work::Amend(proposal) => self.control.submit(caller, proposal, deadline, turn),
+                Work::Amend(proposal) => self.control.submit(caller, proposal, deadline, cx),
                 Work::Batch(_) | Work::Read(_) | Work::UnconfirmedRead(_) | Work::Term => {
                     unreachable!("these are for a shard")
                 }
             },
-            Input::Peer { from, envelope } => self.receive(from, envelope.body, turn),
-            Input::Link { peer, link } => self.note_link(peer, link, turn),
+            Input::Peer { from, envelope } => self.receive(from, envelope.body, cx),
+            Input::Link { peer, link } => self.note_link(peer, link, cx),
             Input::Written { position } => {
-                self.gauges.sync = turn.node.wal.backlog(turn.now.instant);
-                let (chunk, _) = turn.node.wal.synced(position);
-                self.with_replica(|replica| replica.synced(chunk, turn));
+                self.gauges.sync = cx.state.wal.backlog(cx.now.instant);
+                let (chunk, _) = cx.state.wal.synced(position);
+                self.with_replica(|replica| replica.synced(chunk, cx));
                 if let Some((at, mark)) =
-                    self.marking.take_if(|(at, _)| turn.node.wal.position(*at).is_some())
+                    self.marking.take_if(|(at, _)| cx.state.wal.position(*at).is_some())
                 {
                     self.mark_at = Some(at);
-                    let time = self.time.report(turn.now.instant);
-                    self.neighbours.beat(mark, time, self.slow_node.report(), turn);
+                    let time = self.time.report(cx.now.instant);
+                    self.neighbours.beat(mark, time, self.slow_node.report(), cx);
                     if mark.proven && std::mem::take(&mut self.awaits_repair) {
                         rare!("a damaged log was repaired");
-                        turn.effects.push(Effect::Repaired);
+                        cx.effects.push(Effect::Repaired);
                     }
                 }
             }
@@ -153,24 +153,24 @@ impl Steward {
                 self.with_replica(|replica| replica.send_old_entries(ticket, &spans));
             }
             Input::Status { caller } => {
-                let replicas = self.control.replica.iter().map(|it| it.status(turn)).collect();
-                let silent_peers = self.neighbours.silent(turn.now.instant);
+                let replicas = self.control.replica.iter().map(|it| it.status(cx)).collect();
+                let silent_peers = self.neighbours.silent(cx.now.instant);
                 let slowness = self.slow_node.slowness();
-                let status = Status { silent_peers, slowness, ..Status::new(replicas, turn) };
-                turn.effects.push(Effect::Status { caller, status });
+                let status = Status { silent_peers, slowness, ..Status::new(replicas, cx) };
+                cx.effects.push(Effect::Status { caller, status });
             }
-            Input::ShortOf(resource) => self.pleas.plead(resource, turn),
+            Input::ShortOf(resource) => self.pleas.plead(resource, cx),
             Input::PacketLoss { ppm } => self.gauges.loss_ppm = ppm,
-            Input::TrustDisk => announce(News::Trust(Trust::Whole), turn),
+            Input::TrustDisk => announce(News::Trust(Trust::Whole), cx),
             Input::AcceptClocks => {
-                if let Some(heard) = self.neighbours.clocks(turn) {
-                    self.time.accept(heard.walls, turn.now.instant);
+                if let Some(heard) = self.neighbours.clocks(cx) {
+                    self.time.accept(heard.walls, cx.now.instant);
                 }
             }
             Input::Notice(notice) => match notice.0 {
                 News::Proven { shard, map_version } => self.proven[shard.0 - 1] = Some(map_version),
                 News::Probed { shard, sent, work, logged_bytes } => {
-                    self.gauges.note_answer(shard, sent, work, logged_bytes, turn.now.instant);
+                    self.gauges.note_answer(shard, sent, work, logged_bytes, cx.now.instant);
                 }
                 _ => unreachable!("all other news comes from the steward"),
             },
@@ -189,40 +189,40 @@ impl Steward {
         }
     }
 
-    pub fn finish(&mut self, turn: &mut Turn) {
-        let earlier = turn.effects.len();
-        let replies = self.control.settle(turn);
-        if self.control.map.version > self.newest_version(turn) {
+    pub fn finish(&mut self, cx: &mut Context) {
+        let earlier = cx.effects.len();
+        let replies = self.control.settle(cx);
+        if self.control.map.version > self.newest_version(cx) {
             self.next_map = Some(Arc::new(self.control.map.clone()));
         }
         let map = self.next_map.take();
-        if map.is_some() || self.map_at.is_some_and(|location| turn.age(location) > STALE) {
+        if map.is_some() || self.map_at.is_some_and(|location| cx.age(location) > STALE) {
             let record =
-                Record::Map(ClusterMap::clone(map.as_ref().unwrap_or(&turn.node.map)).into());
-            self.map_at = Some(turn.node.wal.append(GroupId::Control, &record));
+                Record::Map(ClusterMap::clone(map.as_ref().unwrap_or(&cx.state.map)).into());
+            self.map_at = Some(cx.state.wal.append(GroupId::Control, &record));
         }
-        if self.marking.is_none() && self.heartbeats.is_due(turn.now.instant, HEARTBEAT_PERIOD) {
-            self.mark(turn);
+        if self.marking.is_none() && self.heartbeats.is_due(cx.now.instant, HEARTBEAT_PERIOD) {
+            self.mark(cx);
         }
-        turn.node.wal.seal(turn.now.instant, turn.effects);
+        cx.state.wal.seal(cx.now.instant, cx.effects);
         // After the write, so that the log has a map ahead of any entry that needs it.
         if let Some(map) = map {
-            self.take_up(map, turn);
+            self.take_up(map, cx);
             // Whoever hears that we lead must find this map.
-            turn.effects[earlier..].sort_by_key(|effect| matches!(effect, Effect::Leader { .. }));
+            cx.effects[earlier..].sort_by_key(|effect| matches!(effect, Effect::Leader { .. }));
         }
-        replies.into_iter().for_each(|(caller, response)| turn.reply(caller, response));
+        replies.into_iter().for_each(|(caller, response)| cx.reply(caller, response));
     }
 
-    fn receive(&mut self, from: NodeId, body: Body, turn: &mut Turn) {
-        self.vigil.hear(from, turn);
+    fn receive(&mut self, from: NodeId, body: Body, cx: &mut Context) {
+        self.vigil.hear(from, cx);
         match body {
-            Body::Replica(message) => self.with_replica(|it| it.receive(from, message, turn)),
-            Body::Heartbeat(heartbeat) => self.hear(from, *heartbeat, turn),
-            Body::Map(map) if map.version > self.newest_version(turn) => self.next_map = Some(map),
-            Body::Dropped(partition, drops) => self.control.count_drops(partition, drops, turn),
-            Body::Plea(short_of) => self.pleas.hear(from, short_of, turn),
-            Body::Hail => turn.send(from, GroupId::Control, Body::Here),
+            Body::Replica(message) => self.with_replica(|it| it.receive(from, message, cx)),
+            Body::Heartbeat(heartbeat) => self.hear(from, *heartbeat, cx),
+            Body::Map(map) if map.version > self.newest_version(cx) => self.next_map = Some(map),
+            Body::Dropped(partition, drops) => self.control.count_drops(partition, drops, cx),
+            Body::Plea(short_of) => self.pleas.hear(from, short_of, cx),
+            Body::Hail => cx.send(from, GroupId::Control, Body::Here),
             Body::Here
             | Body::Map(_)
             | Body::Flushed(_)
@@ -233,129 +233,129 @@ impl Steward {
         }
     }
 
-    fn hear(&mut self, from: NodeId, heartbeat: Heartbeat, turn: &mut Turn) {
-        self.neighbours.hear(from, heartbeat, turn);
-        self.slow_node.hear(from, heartbeat.speed, heartbeat.round_trip(turn), turn.now.instant);
-        if heartbeat.sent_after(turn).is_some() {
-            expose_to(from, turn);
+    fn hear(&mut self, from: NodeId, heartbeat: Heartbeat, cx: &mut Context) {
+        self.neighbours.hear(from, heartbeat, cx);
+        self.slow_node.hear(from, heartbeat.speed, heartbeat.round_trip(cx), cx.now.instant);
+        if heartbeat.sent_after(cx).is_some() {
+            expose_to(from, cx);
         }
-        if turn.node.blank.contains(&from) {
-            announce(News::Joined(from), turn);
+        if cx.state.blank.contains(&from) {
+            announce(News::Joined(from), cx);
         }
         let witness = heartbeat.attestor(from);
-        let convinces = |testimony| self.inheritance.is_borne_out(witness, testimony, turn);
-        if turn.node.trust == Trust::None && heartbeat.testimony.is_some_and(convinces) {
+        let convinces = |testimony| self.inheritance.is_borne_out(witness, testimony, cx);
+        if cx.state.trust == Trust::None && heartbeat.testimony.is_some_and(convinces) {
             rare!("a witness vouched for a disk");
-            announce(News::Trust(Trust::Witnessed), turn);
+            announce(News::Trust(Trust::Witnessed), cx);
         }
     }
 
-    fn note_link(&mut self, peer: NodeId, link: Link, turn: &mut Turn) {
-        let (witness, now) = (self.neighbours.witness(peer), turn.now.instant);
+    fn note_link(&mut self, peer: NodeId, link: Link, cx: &mut Context) {
+        let (witness, now) = (self.neighbours.witness(peer), cx.now.instant);
         match link {
             Link::Ended { run, flushed } => self.neighbours.see_end(peer, run, flushed, now),
             Link::Refused { dialled } => {
                 witness.see_nothing_listening(dialled, now);
-                expose_to(peer, turn);
+                expose_to(peer, cx);
             }
             Link::Reached(incarnation) => return witness.meet(incarnation, now),
             Link::Broken(_) => return,
             Link::Blank => {
-                announce(News::Blank(peer), turn);
-                expose_to(peer, turn);
+                announce(News::Blank(peer), cx);
+                expose_to(peer, cx);
             }
         }
-        self.with_replica(|replica| _ = replica.lose(peer, turn));
-        announce(News::Down(peer), turn);
+        self.with_replica(|replica| _ = replica.lose(peer, cx));
+        announce(News::Down(peer), cx);
     }
 
-    fn tick(&mut self, turn: &mut Turn) {
-        self.vigil.tick(|node| self.neighbours.is_placed(node), turn);
-        self.with_replica(|replica| _ = replica.urge(turn));
-        if self.raft_ticks.is_due(turn.now.instant, RAFT_TICK) {
+    fn tick(&mut self, cx: &mut Context) {
+        self.vigil.tick(|node| self.neighbours.is_placed(node), cx);
+        self.with_replica(|replica| _ = replica.urge(cx));
+        if self.raft_ticks.is_due(cx.now.instant, RAFT_TICK) {
             self.with_replica(|replica| {
-                replica.tick(false, turn);
+                replica.tick(false, cx);
                 replica.hand_over(true);
             });
-            self.update_time(turn);
-            self.inheritance.tick(turn);
-            self.release_log(turn);
-            self.pleas.tick(turn);
+            self.update_time(cx);
+            self.inheritance.tick(cx);
+            self.release_log(cx);
+            self.pleas.tick(cx);
         }
-        if self.samples.is_due(turn.now.instant, SAMPLE_PERIOD) {
-            self.judge_speed(turn);
+        if self.samples.is_due(cx.now.instant, SAMPLE_PERIOD) {
+            self.judge_speed(cx);
         }
-        if self.reports.is_due(turn.now.instant, Duration::from_secs(1)) {
-            let walls = self.neighbours.clocks(turn).map(|heard| heard.walls);
-            turn.effects.push(Effect::Clocks(self.time.status(walls, turn.now)));
+        if self.reports.is_due(cx.now.instant, Duration::from_secs(1)) {
+            let walls = self.neighbours.clocks(cx).map(|heard| heard.walls);
+            cx.effects.push(Effect::Clocks(self.time.status(walls, cx.now)));
         }
-        if let Some(stamp) = turn.stamp()
-            && self.seconds.is_due(turn.now.instant, Duration::from_secs(1))
+        if let Some(stamp) = cx.stamp()
+            && self.seconds.is_due(cx.now.instant, Duration::from_secs(1))
         {
-            turn.effects.push(Effect::Time { now: stamp.earliest, skipped: self.time.skipped() });
+            cx.effects.push(Effect::Time { now: stamp.earliest, skipped: self.time.skipped() });
         }
     }
 
-    fn judge_speed(&mut self, turn: &mut Turn) {
-        self.slow_node.sample(self.gauges.sample(turn), turn.id(), turn.now.instant);
-        let ourselves = self.slow_node.slowness().map(|_| turn.id());
+    fn judge_speed(&mut self, cx: &mut Context) {
+        self.slow_node.sample(self.gauges.sample(cx), cx.id(), cx.now.instant);
+        let ourselves = self.slow_node.slowness().map(|_| cx.id());
         let slow: Vec<_> = self.slow_node.demoted_peers().chain(ourselves).collect();
-        if slow != turn.node.slow {
-            turn.effects.push(Effect::SlowNodes(slow.clone()));
-            announce(News::Slow(slow), turn);
+        if slow != cx.state.slow {
+            cx.effects.push(Effect::SlowNodes(slow.clone()));
+            announce(News::Slow(slow), cx);
         }
     }
 
     /// Cluster time begins with the partitions, so that it does not rest on the first node's clock.
-    fn update_time(&mut self, turn: &mut Turn) {
-        let partitions = &turn.node.map.partitions;
-        let Some(heard) = self.neighbours.clocks(turn).filter(|_| !partitions.is_empty()) else {
+    fn update_time(&mut self, cx: &mut Context) {
+        let partitions = &cx.state.map.partitions;
+        let Some(heard) = self.neighbours.clocks(cx).filter(|_| !partitions.is_empty()) else {
             return;
         };
         let may_begin = || {
-            turn.node.config.disk != DiskState::Damaged
-                && partitions.iter().any(|placement| placement.founders.contains(&turn.id()))
+            cx.state.config.disk != DiskState::Damaged
+                && partitions.iter().any(|placement| placement.founders.contains(&cx.id()))
         };
-        if let Some(cluster) = self.time.update(&heard, may_begin, turn.now.instant) {
-            announce(News::Clock(Clocks { cluster, walls: heard.walls }), turn);
+        if let Some(cluster) = self.time.update(&heard, may_begin, cx.now.instant) {
+            announce(News::Clock(Clocks { cluster, walls: heard.walls }), cx);
         }
     }
 
-    fn release_log(&mut self, turn: &mut Turn) {
-        let wal = &mut turn.node.wal;
+    fn release_log(&mut self, cx: &mut Context) {
+        let wal = &mut cx.state.wal;
         let ours = [self.map_at, self.mark_at].into_iter().flatten().map(|it| wal.position(it));
         // A record that is not yet synced leaves the one before it needed.
         if let Some(positions) = ours.collect::<Option<Vec<_>>>() {
             let control = self.control.replica.as_ref().map(Replica::needs_from);
-            wal.trim(positions.into_iter().chain(control), turn.effects);
+            wal.trim(positions.into_iter().chain(control), cx.effects);
         }
     }
 
-    fn mark(&mut self, turn: &mut Turn) {
-        let proven = turn.node.map.is_formed()
-            && self.proven.iter().all(|version| *version == Some(turn.node.map.version))
+    fn mark(&mut self, cx: &mut Context) {
+        let proven = cx.state.map.is_formed()
+            && self.proven.iter().all(|version| *version == Some(cx.state.map.version))
             && self.control.replica.as_ref().is_none_or(Replica::is_proven);
         self.marks += 1;
         let (incarnation, designation) =
-            (turn.node.config.incarnation, self.neighbours.designate(turn));
+            (cx.state.config.incarnation, self.neighbours.designate(cx));
         let mark = Mark { incarnation, count: self.marks, proven, designation };
         // In the mark's chunk, and so kept for as long as that is.
-        if let Some(time) = self.time.save(turn.node.config.boot, turn.now.instant) {
-            turn.node.wal.append(GroupId::Control, &Record::Time(time));
+        if let Some(time) = self.time.save(cx.state.config.boot, cx.now.instant) {
+            cx.state.wal.append(GroupId::Control, &Record::Time(time));
         }
-        let location = turn.node.wal.append(GroupId::Control, &Record::Mark(mark));
+        let location = cx.state.wal.append(GroupId::Control, &Record::Mark(mark));
         self.marking = Some((location, mark));
     }
 
-    fn take_up(&mut self, map: Arc<ClusterMap>, turn: &mut Turn) {
-        turn.effects.push(Effect::Map(Arc::clone(&map)));
-        announce(News::Map(map), turn);
-        self.control.follow_map(turn);
-        self.neighbours.follow_map(turn);
+    fn take_up(&mut self, map: Arc<ClusterMap>, cx: &mut Context) {
+        cx.effects.push(Effect::Map(Arc::clone(&map)));
+        announce(News::Map(map), cx);
+        self.control.follow_map(cx);
+        self.neighbours.follow_map(cx);
     }
 
-    fn newest_version(&self, turn: &Turn) -> u64 {
-        self.next_map.as_ref().unwrap_or(&turn.node.map).version
+    fn newest_version(&self, cx: &Context) -> u64 {
+        self.next_map.as_ref().unwrap_or(&cx.state.map).version
     }
 
     fn with_replica(&mut self, act: impl FnOnce(&mut Replica)) {
@@ -366,7 +366,7 @@ impl Steward {
 }
 
 /// Tells every worker of the node, ourselves first.
-fn announce(news: News, turn: &mut Turn) {
-    turn.node.learn(&news);
-    turn.tell_shards(&news);
+fn announce(news: News, cx: &mut Context) {
+    cx.state.learn(&news);
+    cx.tell_shards(&news);
 }

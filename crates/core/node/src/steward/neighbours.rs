@@ -16,7 +16,7 @@ use super::slow_node::SpeedReport;
 use super::witness::{BLINK, Mark, Testimony, Witness};
 use crate::Incarnation;
 use crate::envelope::Body;
-use crate::turn::{Metronome, Turn};
+use crate::context::{Interval, Context};
 
 /// A peer that has been silent for this long has no say in the time.
 const SILENCE: Duration = Duration::from_secs(3);
@@ -58,7 +58,7 @@ struct Peer {
     changed: Instant,
     reading: Option<(Instant, Clock, Option<Estimate>)>,
     witness: Witness,
-    maps: Metronome,
+    maps: Interval,
 }
 
 impl Heartbeat {
@@ -67,22 +67,22 @@ impl Heartbeat {
     }
 
     /// A time of ours that it is known to follow, if its sender had heard this run of ours.
-    pub(super) fn sent_after(&self, turn: &Turn) -> Option<Instant> {
-        self.echo.filter(|(ours, _)| *ours == turn.node.config.incarnation).map(|(_, sent)| sent)
+    pub(super) fn sent_after(&self, cx: &Context) -> Option<Instant> {
+        self.echo.filter(|(ours, _)| *ours == cx.state.config.incarnation).map(|(_, sent)| sent)
     }
 
     /// The time that our heartbeat and this answer to it spent on their way.
-    pub(super) fn round_trip(&self, turn: &Turn) -> Option<Duration> {
-        let since_ours = turn.now.instant - self.sent_after(turn)?;
+    pub(super) fn round_trip(&self, cx: &Context) -> Option<Duration> {
+        let since_ours = cx.now.instant - self.sent_after(cx)?;
         Some(since_ours.saturating_sub(Duration::from_micros(self.echo_age.into())))
     }
 }
 
 impl Neighbours {
-    pub fn follow_map(&mut self, turn: &Turn) {
-        self.placed = turn.node.map.neighbours(turn.id());
-        self.peers.retain(|&node, _| !turn.node.map.is_retired(node));
-        self.designations.retain(|node| !turn.node.map.is_retired(node));
+    pub fn follow_map(&mut self, cx: &Context) {
+        self.placed = cx.state.map.neighbours(cx.id());
+        self.peers.retain(|&node, _| !cx.state.map.is_retired(node));
+        self.designations.retain(|node| !cx.state.map.is_retired(node));
         for &node in &self.placed {
             self.peers.entry(node).or_default();
         }
@@ -108,12 +108,12 @@ impl Neighbours {
         self.designations.see_end(peer, run, now);
     }
 
-    pub fn designate(&mut self, turn: &Turn) -> Designation {
-        self.designations.designate(&self.placed, turn.now.instant)
+    pub fn designate(&mut self, cx: &Context) -> Designation {
+        self.designations.designate(&self.placed, cx.now.instant)
     }
 
-    pub fn hear(&mut self, from: NodeId, heartbeat: Heartbeat, turn: &Turn) {
-        let (now, sent_after) = (turn.now.instant, heartbeat.sent_after(turn));
+    pub fn hear(&mut self, from: NodeId, heartbeat: Heartbeat, cx: &Context) {
+        let (now, sent_after) = (cx.now.instant, heartbeat.sent_after(cx));
         let peer = self.peers.entry(from).or_default();
         // A straggler from an earlier run must not make us forget that we have seen a later one.
         if peer.last.is_some_and(|(_, last)| last.mark.incarnation != heartbeat.mark.incarnation) {
@@ -124,7 +124,7 @@ impl Neighbours {
             self.designations.hear(heartbeat.attestor(from), after, now);
         }
         if peer.last.replace((now, heartbeat)).is_none_or(|(heard, _)| now - heard >= SILENCE) {
-            peer.maps = Metronome::default();
+            peer.maps = Interval::default();
         }
         // One that was long on its way says too little of the peer's clock.
         if let Some(after) = sent_after.filter(|&after| now - after <= BLINK) {
@@ -138,11 +138,11 @@ impl Neighbours {
         mark: Mark,
         time: Option<TimeReport>,
         speed: SpeedReport,
-        turn: &mut Turn,
+        cx: &mut Context,
     ) {
-        let (now, map_version) = (turn.now.instant, turn.node.map.version);
+        let (now, map_version) = (cx.now.instant, cx.state.map.version);
         let testimonies = self.designations.testimonies();
-        let us = Attestor { node: turn.id(), run: mark.incarnation, testimonies };
+        let us = Attestor { node: cx.id(), run: mark.incarnation, testimonies };
         for (&node, peer) in &self.peers {
             if let Some(testimony) = peer.witness.testimony() {
                 self.designations.count(us, node, testimony, now);
@@ -157,7 +157,7 @@ impl Neighbours {
             let heartbeat = Heartbeat {
                 mark,
                 sent: now,
-                wall: turn.now.wall,
+                wall: cx.now.wall,
                 time,
                 echo: recent.map(|theirs| (theirs.mark.incarnation, theirs.sent)),
                 echo_age: peer.last.map_or(0, |(heard, _)| (now - heard).as_micros() as u32),
@@ -166,31 +166,31 @@ impl Neighbours {
                 testimony: peer.witness.testimony().filter(may_give),
                 testimonies: self.designations.testimonies(),
             };
-            turn.send(node, GroupId::Control, Body::Heartbeat(heartbeat.into()));
+            cx.send(node, GroupId::Control, Body::Heartbeat(heartbeat.into()));
             // A silent peer may be waiting to learn that we exist.
             let is_behind = recent.is_none_or(|theirs| theirs.map_version < map_version);
             let period = if recent.is_some() { MAP_PERIOD } else { SILENCE };
             if is_behind && map_version > 1 && peer.maps.is_due(now, period) {
-                turn.send(node, GroupId::Control, Body::Map(Arc::clone(&turn.node.map)));
+                cx.send(node, GroupId::Control, Body::Map(Arc::clone(&cx.state.map)));
             }
         }
     }
 
     /// `None` while we have neighbours and have heard from none. One that is known to be down and
     /// holds nothing is not waited for: it may never be back, and nothing else needs it.
-    pub fn clocks(&self, turn: &Turn) -> Option<Readings> {
-        let now = turn.now.instant;
+    pub fn clocks(&self, cx: &Context) -> Option<Readings> {
+        let now = cx.now.instant;
         let reading = |peer: &Peer| peer.reading.filter(|(taken, ..)| now - *taken < SILENCE);
         let recent = self.peers.values().filter_map(reading);
         let mut readings: Vec<_> = recent.clone().map(|(_, wall, _)| wall).collect();
-        let map = &turn.node.map;
+        let map = &cx.state.map;
         let is_awaited = |node: &NodeId| {
             map.members[node].silent_since.is_none() || map.holders().contains(node)
         };
         if readings.is_empty() && self.placed.iter().any(is_awaited) {
             return None;
         }
-        readings.push(Clock::read(turn.now.wall, now, now));
+        readings.push(Clock::read(cx.now.wall, now, now));
         let peers = recent.filter_map(|(.., time)| time).collect();
         let is_heard = |node| self.peers.get(node).and_then(reading).is_some();
         let is_complete = self.placed.iter().all(|node| is_heard(node) || !is_awaited(node));

@@ -13,7 +13,7 @@ use kore_model::{Instant, NodeId, Resource};
 use super::announce;
 use crate::envelope::Body;
 use crate::notice::News;
-use crate::turn::{Metronome, Turn};
+use crate::context::{Interval, Context};
 
 const PERIOD: Duration = Duration::from_millis(250);
 const LAPSE: Duration = Duration::from_secs(2);
@@ -22,34 +22,34 @@ const LAPSE: Duration = Duration::from_secs(2);
 pub(super) struct Pleas {
     /// What this node is short of.
     ours: Option<Resource>,
-    repeats: Metronome,
+    repeats: Interval,
     heard: BTreeMap<NodeId, Instant>,
 }
 
 impl Pleas {
-    pub fn plead(&mut self, short_of: Option<Resource>, turn: &mut Turn) {
+    pub fn plead(&mut self, short_of: Option<Resource>, cx: &mut Context) {
         self.ours = short_of;
-        let nodes: Vec<_> = turn.node.map.nodes().map(|(node, _)| node).collect();
-        nodes.into_iter().for_each(|node| turn.send(node, GroupId::Control, Body::Plea(short_of)));
+        let nodes: Vec<_> = cx.state.map.nodes().map(|(node, _)| node).collect();
+        nodes.into_iter().for_each(|node| cx.send(node, GroupId::Control, Body::Plea(short_of)));
     }
 
-    pub fn hear(&mut self, node: NodeId, short_of: Option<Resource>, turn: &mut Turn) {
+    pub fn hear(&mut self, node: NodeId, short_of: Option<Resource>, cx: &mut Context) {
         match short_of {
-            Some(_) => self.heard.insert(node, turn.now.instant),
+            Some(_) => self.heard.insert(node, cx.now.instant),
             None => self.heard.remove(&node),
         };
-        if turn.node.cramped.get(&node) != short_of.as_ref() {
-            announce(News::Cramped(node, short_of), turn);
+        if cx.state.cramped.get(&node) != short_of.as_ref() {
+            announce(News::Cramped(node, short_of), cx);
         }
     }
 
-    pub fn tick(&mut self, turn: &mut Turn) {
-        let now = turn.now.instant;
+    pub fn tick(&mut self, cx: &mut Context) {
+        let now = cx.now.instant;
         if self.ours.is_some() && self.repeats.is_due(now, PERIOD) {
-            self.plead(self.ours, turn);
+            self.plead(self.ours, cx);
         }
         while let Some((&node, _)) = self.heard.iter().find(|&(_, &heard)| now - heard > LAPSE) {
-            self.hear(node, None, turn);
+            self.hear(node, None, cx);
         }
     }
 }

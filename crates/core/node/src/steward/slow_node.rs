@@ -47,7 +47,7 @@ const RELAPSE: Duration = Duration::from_secs(60);
 pub(super) struct SpeedReport {
     /// By [`Bottleneck`], in the units of [`Slowness`].
     figures: [u32; 4],
-    /// See [`crate::turn::Setting::work`]. For each second.
+    /// See [`crate::context::WorkerState::work`]. For each second.
     work: u32,
     severity: u32,
     pub is_demoted: bool,

@@ -7,7 +7,7 @@ use kore_model::Instant;
 use super::slow_node::Sample;
 use crate::WorkerId;
 use crate::notice::News;
-use crate::turn::Turn;
+use crate::context::Context;
 
 /// A node that has logged nothing for this long is left to sleep, and its shards are not timed.
 const IDLE_AFTER: Duration = Duration::from_secs(1);
@@ -49,16 +49,16 @@ impl SpeedGauges {
     }
 
     /// What is still under way counts for as long as it has taken so far.
-    pub fn sample(&mut self, turn: &mut Turn) -> Sample {
-        let now = turn.now.instant;
+    pub fn sample(&mut self, cx: &mut Context) -> Sample {
+        let now = cx.now.instant;
         let waited = self.probed.map_or(Duration::ZERO, |sent| now - sent);
         if self.probed.is_none() {
-            self.probe(turn);
+            self.probe(cx);
         }
         // A full disk has its own way of handing over, and is well as soon as it has room.
-        let sync = self.sync.max(turn.node.wal.backlog(now));
+        let sync = self.sync.max(cx.state.wal.backlog(now));
         Sample {
-            sync: if turn.node.disk_full { Duration::ZERO } else { sync },
+            sync: if cx.state.disk_full { Duration::ZERO } else { sync },
             shard_delay: self.shard_delay.max(waited),
             loss_ppm: self.loss_ppm,
             work_per_second: self
@@ -89,8 +89,8 @@ impl SpeedGauges {
     }
 
     /// Two shards are asked and the quicker counts, so that one hot shard is not a slow node.
-    fn probe(&mut self, turn: &mut Turn) {
-        let sent = turn.now.instant;
+    fn probe(&mut self, cx: &mut Context) {
+        let sent = cx.now.instant;
         let is_timed = self.last_logged.is_some_and(|at| sent - at < IDLE_AFTER);
         self.probed = is_timed.then_some(sent);
         if !is_timed {
@@ -98,7 +98,7 @@ impl SpeedGauges {
         }
         for _ in 0..self.shards.len().min(2) {
             self.next_shard = (self.next_shard + 1) % self.shards.len();
-            turn.tell(WorkerId(self.next_shard + 1), News::Probe { sent, is_timed });
+            cx.tell(WorkerId(self.next_shard + 1), News::Probe { sent, is_timed });
         }
     }
 }

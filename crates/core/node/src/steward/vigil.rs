@@ -16,7 +16,7 @@ use kore_partition::rare;
 use super::announce;
 use crate::envelope::Body;
 use crate::notice::News;
-use crate::turn::Turn;
+use crate::context::Context;
 
 /// Heartbeats are ten ticks apart.
 const HAIL_TICKS: [u32; 2] = [12, 16];
@@ -39,26 +39,26 @@ struct Peer {
 }
 
 impl Vigil {
-    pub fn hear(&mut self, from: NodeId, turn: &mut Turn) {
+    pub fn hear(&mut self, from: NodeId, cx: &mut Context) {
         let peer = self.peers.entry(from).or_default();
         let quiet_ticks = std::mem::take(&mut peer.quiet_ticks);
-        if turn.node.silent.contains(&from) {
+        if cx.state.silent.contains(&from) {
             if quiet_ticks < FALSE_ALARM_TICKS {
-                peer.excused_until = turn.now.instant + BENEFIT_OF_DOUBT;
+                peer.excused_until = cx.now.instant + BENEFIT_OF_DOUBT;
             }
-            announce(News::Heard(from), turn);
+            announce(News::Heard(from), cx);
         }
     }
 
-    pub fn tick(&mut self, is_neighbour: impl Fn(NodeId) -> bool, turn: &mut Turn) {
+    pub fn tick(&mut self, is_neighbour: impl Fn(NodeId) -> bool, cx: &mut Context) {
         self.peers.retain(|&node, _| is_neighbour(node));
         for (&node, peer) in &mut self.peers {
             peer.quiet_ticks = peer.quiet_ticks.saturating_add(1);
             if HAIL_TICKS.contains(&peer.quiet_ticks) {
-                turn.send(node, GroupId::Control, Body::Hail);
-            } else if peer.quiet_ticks == SILENT_TICKS && turn.now.instant >= peer.excused_until {
+                cx.send(node, GroupId::Control, Body::Hail);
+            } else if peer.quiet_ticks == SILENT_TICKS && cx.now.instant >= peer.excused_until {
                 rare!("a node did not answer when hailed");
-                announce(News::Silent(node), turn);
+                announce(News::Silent(node), cx);
             }
         }
     }

@@ -25,7 +25,7 @@ const LOG_BYTES_PER_INPUT: u64 = 256;
 
 /// What a worker knows of its node and of the cluster. The steward keeps the shards' up to date.
 #[derive(Debug)]
-pub(crate) struct Setting {
+pub(crate) struct WorkerState {
     pub config: Config,
     pub worker: WorkerId,
     pub map: Arc<ClusterMap>,
@@ -59,19 +59,19 @@ pub(crate) struct Setting {
     pub rng: ChaCha8Rng,
 }
 
-pub(crate) struct Turn<'a> {
+pub(crate) struct Context<'a> {
     pub now: Now,
-    pub node: &'a mut Setting,
+    pub state: &'a mut WorkerState,
     pub effects: &'a mut Vec<Effect>,
 }
 
 /// Comes due once in each period, and drops those that it misses.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Metronome {
+pub(crate) struct Interval {
     next: Instant,
 }
 
-impl Setting {
+impl WorkerState {
     pub fn new(config: &Config, worker: WorkerId, map: Arc<ClusterMap>) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
         rng.set_stream(worker.0 as u64);
@@ -131,38 +131,38 @@ impl Setting {
     }
 }
 
-impl Turn<'_> {
+impl Context<'_> {
     pub fn id(&self) -> NodeId {
-        self.node.config.id
+        self.state.config.id
     }
 
     pub fn stamp(&self) -> Option<Stamp> {
-        self.node.clock.map(|clocks| clocks.cluster.stamp(self.now.instant))
+        self.state.clock.map(|clocks| clocks.cluster.stamp(self.now.instant))
     }
 
     /// The latest time that a client's sound clock may show. The wall clocks count even while cluster
     /// time holds against them, as they may be the ones that are right.
     pub fn latest_client_time(&self) -> Option<Timestamp> {
-        let walls = self.node.clock?.walls.stamp(self.now.instant);
+        let walls = self.state.clock?.walls.stamp(self.now.instant);
         self.stamp().map(|stamp| stamp.latest.max(walls.latest))
     }
 
     pub fn is_stalled(&self) -> bool {
-        self.node.wal.is_stalled(self.now.instant)
+        self.state.wal.is_stalled(self.now.instant)
     }
 
     /// A node that is catching up has busy threads and a busy disk, so it is given no leaders. That
     /// goes even for the groups in which it has already caught up.
     pub fn note_catching_up(&mut self) {
-        if self.node.catching_up_until < self.now.instant + CATCH_UP_PAUSE / 2 {
-            self.node.catching_up_until = self.now.instant + CATCH_UP_PAUSE;
-            self.tell_shards(&News::CatchingUp(self.node.catching_up_until));
+        if self.state.catching_up_until < self.now.instant + CATCH_UP_PAUSE / 2 {
+            self.state.catching_up_until = self.now.instant + CATCH_UP_PAUSE;
+            self.tell_shards(&News::CatchingUp(self.state.catching_up_until));
         }
     }
 
     /// The nodes that should hold the group.
     pub fn replicas(&self, group: GroupId) -> &[NodeId] {
-        self.node.map.placement(group).map_or(&[], |placement| &placement.replicas)
+        self.state.map.placement(group).map_or(&[], |placement| &placement.replicas)
     }
 
     pub fn holds(&self, group: GroupId) -> bool {
@@ -175,32 +175,32 @@ impl Turn<'_> {
 
     /// The other nodes that hold the group, and still have their disks.
     pub fn fellows(&self, group: GroupId) -> Vec<NodeId> {
-        let is_gone = |node| self.node.blank.contains(&node) || self.node.map.is_retired(node);
+        let is_gone = |node| self.state.blank.contains(&node) || self.state.map.is_retired(node);
         self.holders(group).filter(|&node| node != self.id() && !is_gone(node)).collect()
     }
 
     /// Why this node may not begin the batch.
     pub fn lack_of_room(&self, plan: &Plan) -> Option<Refusal> {
-        if self.node.cramped.is_empty() && !self.node.disk_full {
+        if self.state.cramped.is_empty() && !self.state.disk_full {
             return None;
         }
         plan.adds_to().next()?;
         let near = plan.adds_to().find_map(|partition| self.shortage(partition.into()));
         let near = near.map(|(node, resource)| Refusal::NearLimit { node, resource });
-        near.or(self.node.disk_full.then_some(Refusal::DiskFull))
+        near.or(self.state.disk_full.then_some(Refusal::DiskFull))
     }
 
     pub fn is_short_of(&self, node: NodeId, resource: Resource) -> bool {
-        self.node.cramped.get(&node) == Some(&resource)
+        self.state.cramped.get(&node) == Some(&resource)
     }
 
     /// How much of the log's budget the node has written since the record.
     pub fn age(&self, location: Location) -> f64 {
-        self.node.wal.age(location) as f64 / self.node.config.log_bytes as f64
+        self.state.wal.age(location) as f64 / self.state.config.log_bytes as f64
     }
 
     pub fn send(&mut self, to: NodeId, group: GroupId, body: Body) {
-        if !self.node.map.is_retired(to) {
+        if !self.state.map.is_retired(to) {
             self.effects.push(Effect::Send { to, envelope: Envelope { group, body } });
         }
     }
@@ -210,7 +210,7 @@ impl Turn<'_> {
     }
 
     pub fn tell_shards(&mut self, news: &News) {
-        (1..=self.node.config.shards).for_each(|shard| self.tell(WorkerId(shard), news.clone()));
+        (1..=self.state.config.shards).for_each(|shard| self.tell(WorkerId(shard), news.clone()));
     }
 
     pub fn pass(&mut self, to: WorkerId, input: Input) {
@@ -238,11 +238,11 @@ impl Turn<'_> {
     }
 
     fn holders(&self, group: GroupId) -> impl Iterator<Item = NodeId> {
-        self.node.map.placement(group).into_iter().flat_map(Placement::holders)
+        self.state.map.placement(group).into_iter().flat_map(Placement::holders)
     }
 }
 
-impl Metronome {
+impl Interval {
     /// Out of step with other partitions', so that their chores do not make one long turn.
     pub fn staggered(partition: PartitionId, now: Instant, period: Duration) -> Self {
         let ticks = (period.as_micros() / TICK.as_micros()) as u32;
