@@ -4,12 +4,13 @@
 
 use std::collections::BTreeMap;
 
+use kore_model::group::{Request};
 use kore_model::{Name, PartitionId, Refusal};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::office::{Business, Context, Office, Ousted};
-use crate::{Caller, Chore, Effect, Input, Outlook, Request, footprint, limits};
+use crate::{Caller, Chore, Effect, Input, Outlook, footprint, limits};
 
 #[derive(Debug)]
 pub struct Coordinator {

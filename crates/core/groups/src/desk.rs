@@ -10,13 +10,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::ClusterMap;
+use kore_model::group::{Answer, Denial, Lane, Reply, Request};
 use kore_model::{Batch, GroupTable, Key, Name, Saved};
 use rand_chacha::ChaCha8Rng;
 
 use crate::group::{Group, Members};
 use crate::streams::{LaneId, Streams};
 use crate::turn::{Turn, Upshot};
-use crate::{Answer, Caller, Denial, Lane, Reply, Request, TICK, footprint, limits};
+use crate::{Caller, TICK, footprint, limits};
 
 /// For how long replies wait for a batch that does not get through.
 const PATIENCE: Duration = Duration::from_secs(5);

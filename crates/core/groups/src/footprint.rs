@@ -3,8 +3,8 @@
 //! Their rows are written even when a node is near its memory limit, since consumers must go on
 //! then. So nothing else would stop a client that joins thousands of groups with a megabyte each.
 
+use kore_model::group::{Protocol, Request};
 use crate::group::{Group, Members};
-use crate::{Protocol, Request};
 
 /// What a member takes besides its opaque bytes.
 pub const MEMBER_BYTES: usize = 256;

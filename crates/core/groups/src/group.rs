@@ -4,6 +4,7 @@
 
 use std::mem::take;
 
+use kore_model::group::{Answer, Credentials, Denial, Description, Lane, Request, State, Summary};
 use kore_model::limits::at_most;
 use kore_model::{Generation, Name, Saved};
 use serde::{Deserialize, Serialize};
@@ -12,7 +13,7 @@ use crate::classic::Classic;
 use crate::native::Native;
 use crate::streams::LaneId;
 use crate::turn::{Estate, Turn};
-use crate::{Answer, Caller, Credentials, Denial, Description, Lane, Request, State, Summary, limits};
+use crate::{Caller, limits};
 
 /// The value of a group's own row.
 #[derive(Debug, Default, Serialize, Deserialize)]

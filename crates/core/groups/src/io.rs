@@ -3,9 +3,8 @@
 use std::time::Duration;
 
 use kore_control::ClusterMap;
+use kore_model::group::{Lane, Reply, Request};
 use kore_model::{Batch, Name, PartitionId, Refusal, Response};
-
-use crate::{Lane, Reply, Request};
 
 /// Time is counted in ticks that happened. So a node that was frozen does not wake to find that
 /// every member has been silent for too long.

@@ -16,7 +16,6 @@
 //! - Nobody is told of a claim before it is written. Writing it waits for every batch that passed
 //!   the old one. So what a new holder then reads is the last word of the old.
 
-mod answer;
 mod classic;
 mod coordinator;
 mod desk;
@@ -26,17 +25,9 @@ mod io;
 mod limits;
 mod native;
 mod office;
-mod request;
 mod streams;
 mod turn;
 
-pub use answer::{
-    Answer, Assignment, Denial, Description, Joined, Profile, Reply, State, Subscriber, Summary,
-    Synced,
-};
 pub use coordinator::Coordinator;
 pub use io::{CHORE_TIMEOUT, Caller, Chore, Effect, Input, Outlook, TICK};
 pub use limits::NOTE_BYTES;
-pub use request::{
-    Allotment, Credentials, Heartbeat, Join, Lane, Origin, Protocol, Request, Subscription, Sync,
-};

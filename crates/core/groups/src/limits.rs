@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
+use kore_model::group::{Denial, Origin};
 use kore_model::limits::{NAME_BYTES, at_most};
 use kore_model::{Invalid, Name, Refusal};
-
-use crate::{Denial, Origin};
 
 /// Of what a Kafka consumer saves with a position.
 pub const NOTE_BYTES: usize = 4096;
@@ -43,8 +42,7 @@ pub fn clip(text: &str, bytes: usize) -> Name {
     text.char_indices().take_while(|(at, c)| at + c.len_utf8() <= bytes).map(|(_, c)| c).collect()
 }
 
-impl Origin {
-    pub(crate) fn clipped(&self) -> Self {
-        Self { client: clip(&self.client, NAME_BYTES), host: clip(&self.host, MEMBER_BYTES) }
-    }
+/// `origin`, with its names cut to the sizes that a group keeps.
+pub fn clip_origin(origin: &Origin) -> Origin {
+    Origin { client: clip(&origin.client, NAME_BYTES), host: clip(&origin.host, MEMBER_BYTES) }
 }

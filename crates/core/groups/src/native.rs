@@ -8,13 +8,14 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use kore_model::group::{Answer, Assignment, Denial, Heartbeat, Origin, Profile, State};
 use kore_model::{Generation, Name, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
 
 use crate::group::Claim;
 use crate::streams::Streams;
 use crate::turn::Turn;
-use crate::{Answer, Assignment, Caller, Denial, Heartbeat, Origin, Profile, State, TICK, limits};
+use crate::{Caller, TICK, limits};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Native {
@@ -144,7 +145,7 @@ impl Native {
         }
         turn.follow(&beat.subscription.stream)?;
         let member = Member {
-            origin: beat.origin.clipped(),
+            origin: limits::clip_origin(&beat.origin),
             session_timeout: beat.session_timeout,
             release_timeout: beat.release_timeout,
             ..Member::default()

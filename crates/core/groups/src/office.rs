@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use kore_control::ClusterMap;
+use kore_model::group::{Answer, Denial, Reply, Request};
 use kore_model::{
     Batch, Expect, GroupTable, Invalid, Key, Name, PartitionId, Receipt, Refusal, Response, Saved,
     Version, Written,
@@ -19,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::desk::Desk;
 use crate::group::Group;
 use crate::io::Purpose;
-use crate::{Answer, Caller, Chore, Denial, Effect, Reply, Request, footprint, limits};
+use crate::{Caller, Chore, Effect, footprint, limits};
 
 #[derive(Debug)]
 pub struct Office {

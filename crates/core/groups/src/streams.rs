@@ -6,11 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kore_control::ClusterMap;
+use kore_model::group::{Lane};
 use kore_model::limits::at_most;
 use kore_model::{Invalid, Name, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
 
-use crate::{Lane, limits};
+use crate::{limits};
 
 /// A [`Lane`], by number.
 pub type LaneId = (StreamId, StreamPartition);

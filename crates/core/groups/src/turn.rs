@@ -1,12 +1,13 @@
 //! One request or tick in a group's life, and what came of it.
 
 use kore_control::ClusterMap;
+use kore_model::group::{Lane, Reply};
 use kore_model::{Generation, Invalid, Name, Saved, Stream};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
 use crate::streams::{LaneId, Streams};
-use crate::{Caller, Lane, Reply};
+use crate::{Caller};
 
 /// What a group keeps whichever members come and go.
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -4,6 +4,7 @@
 
 mod batch;
 mod catalog;
+pub mod group;
 mod ids;
 pub mod limits;
 mod outcome;

@@ -1,6 +1,6 @@
 //! What the client's calls can fail with.
 
-use kore_groups::Denial;
+use kore_model::group::{Denial};
 use kore_model::{Doubt, Invalid, Refusal, Rejection, Response};
 use kore_records::DecodeError;
 use thiserror::Error;

@@ -41,7 +41,7 @@ pub use client::Client;
 pub use error::Error;
 pub use group::{Consumer, GroupStatus, Joining, LaneStatus};
 pub use kore_control::{Grant, Quotas, Token, TokenId, User, UserChange};
-pub use kore_groups::{
+pub use kore_model::group::{
     Denial, Description as GroupDescription, Lane, Profile, State as GroupState,
     Summary as GroupSummary,
 };

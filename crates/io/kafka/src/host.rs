@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{Amendment, ClusterMap, Permission};
-use kore_groups::{Reply, Summary};
+use kore_model::group::{Reply, Summary};
 use kore_model::{
     Invalid, Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId, Timestamp,
 };
@@ -58,8 +58,11 @@ pub trait Host: Send + Sync + 'static {
     fn amend(&self, change: Amendment, timeout: Duration) -> impl Future<Output = Response> + Send;
 
     /// Asks this node's coordinator, which answers only for the groups that are its own.
-    fn ask(&self, group: Name, request: kore_groups::Request)
-    -> impl Future<Output = Reply> + Send;
+    fn ask(
+        &self,
+        group: Name,
+        request: kore_model::group::Request,
+    ) -> impl Future<Output = Reply> + Send;
 
     /// Those that this node coordinates, unless some of them have yet to be loaded.
     fn groups(&self) -> impl Future<Output = Option<Vec<Summary>>> + Send;

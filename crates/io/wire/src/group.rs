@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_groups::{
+use kore_model::group::{
     Answer, Assignment, Denial, Description, Heartbeat, Lane, Origin, Profile, Reply, Request,
     State, Subscription, Summary,
 };

@@ -207,7 +207,7 @@ fn every_kind_of_message_survives_the_wire() {
 
 #[test]
 fn what_is_said_of_groups_survives_the_wire() {
-    use kore_groups::{
+    use kore_model::group::{
         Answer, Assignment, Denial, Description, Heartbeat, Lane, Origin, Profile, State,
         Subscription, Summary,
     };

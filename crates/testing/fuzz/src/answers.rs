@@ -9,7 +9,7 @@ use crate::{batches, records};
 pub fn run(bytes: &[u8]) {
     decode::<pb::Answer, Answer>(bytes);
     decode::<pb::NodeStatus, NodeStatus>(bytes);
-    decode::<pb::GroupAnswer, kore_groups::Reply>(bytes);
+    decode::<pb::GroupAnswer, kore_model::group::Reply>(bytes);
     decode::<pb::GroupList, GroupList>(bytes);
     let fetched = decode::<pb::FetchResponse, Result<Page, Refusal>>(bytes).and_then(Result::ok);
     let pushed = decode::<pb::Push, Push>(bytes).unwrap_or_default().pages;

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use kore_groups::{
-    Allotment, Answer, Caller, Credentials, Denial, Heartbeat, Join, Joined, Lane, Origin,
-    Protocol, Reply, Request, State, Subscription, Sync,
+use kore_groups::{Caller};
+use kore_model::group::{
+    Allotment, Answer, Credentials, Denial, Heartbeat, Join, Joined, Lane, Origin, Protocol, Reply,
+    Request, State, Subscription, Sync,
 };
 use kore_model::{
     Advance, Append, Batch, Event, Generation, Name, Offset, PartitionId, Progress, Rejection,

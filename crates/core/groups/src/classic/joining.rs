@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
+use kore_model::group::{Answer, Denial, Join, Joined, Protocol, State, Subscriber};
 use kore_model::Name;
 use kore_model::limits::{at_most, check_name_size};
 use rand::Rng;
@@ -10,7 +11,7 @@ use rand::Rng;
 use super::Classic;
 use super::member::Member;
 use crate::turn::Turn;
-use crate::{Answer, Caller, Denial, Join, Joined, Protocol, State, Subscriber, limits};
+use crate::{Caller, limits};
 
 /// Consumers that are started together then need one rebalance, and not one each.
 const GATHERING: Duration = Duration::from_millis(500);

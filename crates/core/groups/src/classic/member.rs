@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use kore_model::group::{Denial, Join, Origin, Protocol, Reply};
 use kore_model::Name;
 use serde::{Deserialize, Serialize};
 
 use crate::streams::LaneId;
 use crate::turn::Turn;
-use crate::{Caller, Denial, Join, Origin, Protocol, Reply};
+use crate::{Caller, limits};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Member {
@@ -30,7 +31,7 @@ pub struct Member {
 impl Member {
     /// Returns whether its protocols changed.
     pub fn update(&mut self, join: &Join) -> bool {
-        self.origin = join.origin.clipped();
+        self.origin = limits::clip_origin(&join.origin);
         self.session_timeout = join.session_timeout;
         self.rebalance_timeout = join.rebalance_timeout;
         self.silence = Duration::ZERO;

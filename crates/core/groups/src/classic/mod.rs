@@ -14,6 +14,7 @@ mod member;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use kore_model::group::{Allotment, Answer, Credentials, Denial, Join, Profile, State, Sync, Synced};
 use kore_model::limits::at_most;
 use kore_model::{Generation, Name};
 use serde::{Deserialize, Serialize};
@@ -22,10 +23,7 @@ use self::member::Member;
 use crate::group::Claim;
 use crate::streams::Streams;
 use crate::turn::Turn;
-use crate::{
-    Allotment, Answer, Caller, Credentials, Denial, Join, Profile, State, Sync, Synced, TICK,
-    footprint, limits,
-};
+use crate::{Caller, TICK, footprint, limits};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Classic {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use kore_groups::{Answer, Description, Lane, Summary};
+use kore_model::group::{Answer, Description, Lane, Summary};
 use kore_model::{Doubt, Name, Offset, PartitionId, Refusal, Saved, StreamPartition};
 use kore_wire::{Fetch, GroupList, GroupRequest, Position, Start};
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kore_control::GroupId;
-use kore_groups::{Answer, Denial, Heartbeat, Reply};
+use kore_model::group::{Answer, Denial, Heartbeat, Reply};
 use kore_model::{Name, NodeId, PartitionId, Refusal};
 use kore_wire::{GroupCall, GroupList, GroupRequest, Options};
 use tokio::time::{sleep, timeout};

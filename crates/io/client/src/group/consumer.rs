@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, pending};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use kore_groups::{Assignment, Denial, Lane};
+use kore_model::group::{Assignment, Denial, Lane};
 use kore_model::{
     Advance, Batch, Generation, Name, Offset, Outcome, Progress, Receipt, StreamPartition,
 };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_groups::Subscription;
+use kore_model::group::{Subscription};
 use kore_model::{Advance, Name, Progress, StreamPartition};
 use kore_wire::Start;
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use kore_groups::{Answer, Assignment, Denial, Heartbeat, Origin};
+use kore_model::group::{Answer, Assignment, Denial, Heartbeat, Origin};
 use kore_model::{Generation, Name};
 use kore_wire::GroupRequest;
 use tokio::sync::watch;

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use kore_groups::Assignment;
+use kore_model::group::{Assignment};
 use kore_model::{Advance, Generation, Offset, StreamPartition};
 use kore_wire::{Position, Start};
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use hyper_util::rt::TokioIo;
 use kore_control::User;
-use kore_groups::Reply;
+use kore_model::group::{Reply};
 use kore_model::{Invalid, Name, Refusal, Response};
 use kore_tls::Stream;
 use kore_wire::pb::kore_client::KoreClient;

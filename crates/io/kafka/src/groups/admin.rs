@@ -7,7 +7,7 @@ use kafka_protocol::messages::describe_groups_response::{DescribedGroup, Describ
 use kafka_protocol::messages::list_groups_response::ListedGroup;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::StrBytes;
-use kore_groups::{Answer, Denial, Description, Profile, Request, State, Summary};
+use kore_model::group::{Answer, Denial, Description, Profile, Request, State, Summary};
 
 use super::assignment::{self, CONSUMER};
 use super::{code_of, name};

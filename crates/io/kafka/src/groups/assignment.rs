@@ -4,7 +4,7 @@ use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::messages::ConsumerProtocolAssignment;
 use kafka_protocol::messages::consumer_protocol_assignment::TopicPartition;
 use kafka_protocol::protocol::Encodable;
-use kore_groups::Lane;
+use kore_model::group::{Lane};
 
 use crate::place::text;
 use crate::request::decode_part;

@@ -7,7 +7,7 @@ use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
 use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::StrBytes;
-use kore_groups::{Allotment, Answer, Denial, Join, Origin, Protocol, Request, Subscriber, Sync};
+use kore_model::group::{Allotment, Answer, Denial, Join, Origin, Protocol, Request, Subscriber, Sync};
 
 use super::{assignment, code_of, credentials, name};
 use crate::place::text;

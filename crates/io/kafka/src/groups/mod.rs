@@ -9,7 +9,7 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
 use kafka_protocol::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
 use kafka_protocol::protocol::StrBytes;
-use kore_groups::{Credentials, Denial, Lane};
+use kore_model::group::{Credentials, Denial, Lane};
 use kore_model::{Generation, Invalid, Name, Refusal, StreamPartition, limits};
 
 use crate::failure::Failure;

@@ -10,7 +10,8 @@ use kafka_protocol::messages::offset_delete_response::*;
 use kafka_protocol::messages::offset_fetch_response::*;
 use kafka_protocol::messages::{OffsetCommitRequest, OffsetDeleteRequest, OffsetFetchRequest};
 use kore_control::ClusterMap;
-use kore_groups::{Answer, Denial, Lane, NOTE_BYTES, Request};
+use kore_groups::{NOTE_BYTES};
+use kore_model::group::{Answer, Denial, Lane, Request};
 use kore_model::{Offset, Saved};
 
 use super::{code, code_of, credentials, lanes, name};

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, Permission, Right};
-use kore_groups::{Denial, Reply};
+use kore_model::group::{Denial, Reply};
 use kore_model::{Batch, MintedId, Refusal, Request, RequestId, Response};
 use kore_node::Job;
 use kore_wire::{Amend, Answer, Call, GroupCall, GroupList, GroupRequest, Options};

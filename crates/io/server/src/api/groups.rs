@@ -7,10 +7,8 @@ use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
 use kore_budget::ClientMemory;
-use kore_groups::{
-    Answer, CHORE_TIMEOUT, Caller, Chore, Coordinator, Effect, Input, Outlook, Reply, Request,
-    Summary, TICK,
-};
+use kore_groups::{CHORE_TIMEOUT, Caller, Chore, Coordinator, Effect, Input, Outlook, TICK};
+use kore_model::group::{Answer, Reply, Request, Summary};
 use kore_model::{Batch, Name, PartitionId, Refusal, Resource};
 use kore_node::Job;
 use parking_lot::Mutex;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{Amendment, ClusterMap, Permission, Proposal, Right};
-use kore_groups::{Reply, Summary};
+use kore_model::group::{Reply, Summary};
 use kore_kafka::{Host, Place};
 use kore_model::{
     Invalid, Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId, Timestamp,
@@ -112,9 +112,9 @@ impl Host for KafkaHost {
         self.0.amend(&self.1, Amend { proposal, options }, Charge::of(0)).await
     }
 
-    async fn ask(&self, group: Name, request: kore_groups::Request) -> Reply {
+    async fn ask(&self, group: Name, request: kore_model::group::Request) -> Reply {
         let Self(api, principal) = self;
-        if request == kore_groups::Request::Delete {
+        if request == kore_model::group::Request::Delete {
             return api
                 .delete_group(principal, &group, api.groups.ask(group.clone(), request))
                 .await;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use kore_groups::{Answer, Lane, Request as GroupRequest, Summary};
+use kore_model::group::{Answer, Lane, Request as GroupRequest, Summary};
 use kore_model::{Name, Offset, Request, Response};
 use kore_wire::Options;
 use tokio::sync::Mutex;

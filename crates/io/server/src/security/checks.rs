@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, Permission, ROOT, Right, Token, TokenHash, User};
-use kore_groups::Request as GroupRequest;
+use kore_model::group::{Request as GroupRequest};
 use kore_model::{Invalid, Name, Refusal, Request};
 use tokio::time::{Instant, timeout, timeout_at};
 

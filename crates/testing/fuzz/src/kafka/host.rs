@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{Amendment, ClusterMap, Permission, Proposal};
-use kore_groups::{Caller, Coordinator, Denial, Effect, Input, Outlook, Reply, Summary};
+use kore_groups::{Caller, Coordinator, Effect, Input, Outlook};
+use kore_model::group::{Denial, Reply, Summary};
 use kore_kafka::{Bell, Host, Place};
 use kore_model::{
     MintedId, Name, NodeId, Offset, PartitionId, Refusal, Request, RequestId, Response, StreamId,
@@ -101,7 +102,7 @@ impl Host for RigHost {
         rig.run(Job::amend(Proposal { token, amendment }))
     }
 
-    async fn ask(&self, group: Name, request: kore_groups::Request) -> Reply {
+    async fn ask(&self, group: Name, request: kore_model::group::Request) -> Reply {
         let (map, (coordinator, caller)) = (self.map(), &mut *self.coordinator.lock());
         caller.0 += 1;
         let (mut inputs, mut reply) = (vec![Input::Ask { caller: *caller, group, request }], None);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use kore_groups::{
+use kore_model::group::{
     Allotment, Answer, Credentials, Denial, Join, Joined, Origin, Protocol, Request, Sync,
 };
 use kore_model::{Generation, Name, Offset, Saved, StreamPartition};

@@ -8,7 +8,8 @@ mod native;
 
 use std::time::Duration;
 
-use kore_groups::{Caller, Lane, Reply, Request};
+use kore_groups::{Caller};
+use kore_model::group::{Lane, Reply, Request};
 use kore_model::{Name, StreamPartition};
 
 use self::classic::Classic;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kore_client::policy::Holdings;
-use kore_groups::{Answer, Assignment, Denial, Heartbeat, Origin, Reply, Request, Subscription};
+use kore_model::group::{Answer, Assignment, Denial, Heartbeat, Origin, Reply, Request, Subscription};
 use kore_model::{
     Batch, Event, Generation, MintedId, Name, Offset, Progress, RequestId, Response,
     StreamPartition,

@@ -6,7 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kore_groups::{Answer, Caller, Denial, Reply, Request};
+use kore_groups::{Caller};
+use kore_model::group::{Answer, Denial, Reply, Request};
 use kore_model::{Generation, Name, Offset, Rejection, StreamPartition};
 
 use super::{History, Judgement, OperationId, require};

@@ -4,7 +4,8 @@
 
 use std::time::Duration;
 
-use kore_groups::{CHORE_TIMEOUT, Caller, Coordinator, Effect, Input, Outlook, Reply, Request, TICK};
+use kore_groups::{CHORE_TIMEOUT, Caller, Coordinator, Effect, Input, Outlook, TICK};
+use kore_model::group::{Reply, Request};
 use kore_model::{Name, PartitionId, Refusal};
 use kore_node::{Incarnation, Job};
 use tracing::debug;

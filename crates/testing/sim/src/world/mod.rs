@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use kore_client::policy::Task;
 use kore_control::{Amendment, Proposal};
-use kore_groups::{Chore, Coordinator, Reply};
+use kore_groups::{Chore, Coordinator};
+use kore_model::group::{Reply};
 use kore_model::{Offset, PartitionId, Refusal, Request, Response, StreamId, StreamPartition};
 use kore_node::{Caller, Job};
 use tracing::debug;

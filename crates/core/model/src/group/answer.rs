@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use kore_model::{Generation, Invalid, Name, Refusal, Saved, StreamPartition};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use crate::{Lane, Origin};
+use super::{Lane, Origin};
+use crate::{Generation, Invalid, Name, Refusal, Saved, StreamPartition};
 
 pub type Reply = Result<Answer, Denial>;
 

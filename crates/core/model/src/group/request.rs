@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Generation, Name, Saved, StreamPartition};
 use serde::{Deserialize, Serialize};
+
+use crate::{Generation, Name, Saved, StreamPartition};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
