@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use slab::Slab;
 
-use crate::{NoRoom, STALL_TIMEOUT};
+use crate::{BudgetExceeded, STALL_TIMEOUT};
 
 const SMALL_BYTES: usize = 64 << 10;
 
@@ -62,11 +62,11 @@ impl<T> Accounts<T> {
         bytes: usize,
         is_arriving: bool,
         now: Duration,
-    ) -> Result<Vec<T>, NoRoom> {
+    ) -> Result<Vec<T>, BudgetExceeded> {
         let holder = &self.holders[key];
         let held = self.held() - holder.bytes + bytes;
         if holder.owner.is_none() || bytes > self.limit || held > self.limit + self.limit / 2 {
-            return Err(NoRoom);
+            return Err(BudgetExceeded);
         }
         self.unlist(key);
         let mut evicted = Vec::new();
@@ -126,7 +126,11 @@ mod tests {
 
     const MIB: usize = 1 << 20;
 
-    fn hold(accounts: &mut Accounts<u64>, second: u64, bytes: usize) -> Result<Vec<u64>, NoRoom> {
+    fn hold(
+        accounts: &mut Accounts<u64>,
+        second: u64,
+        bytes: usize,
+    ) -> Result<Vec<u64>, BudgetExceeded> {
         let key = accounts.open(second);
         accounts.set(key, bytes, true, Duration::from_secs(second))
     }
@@ -138,7 +142,7 @@ mod tests {
             assert_eq!(hold(&mut accounts, second, bytes), Ok(vec![]));
         }
         assert_eq!(hold(&mut accounts, 3, 3 * MIB), Ok(vec![1]));
-        assert_eq!(hold(&mut accounts, 4, 3 * MIB), Err(NoRoom), "it has yet to let go");
+        assert_eq!(hold(&mut accounts, 4, 3 * MIB), Err(BudgetExceeded), "it has yet to let go");
         accounts.close(1);
         assert_eq!(hold(&mut accounts, 5, 3 * MIB), Ok(vec![2]));
     }
@@ -153,7 +157,7 @@ mod tests {
         accounts.set(slow, 100, true, STALL_TIMEOUT / 2).unwrap();
         assert!(accounts.expire(STALL_TIMEOUT / 2).is_empty());
         assert_eq!(accounts.expire(STALL_TIMEOUT), [0]);
-        assert_eq!(accounts.set(stalled, 1, true, STALL_TIMEOUT), Err(NoRoom));
+        assert_eq!(accounts.set(stalled, 1, true, STALL_TIMEOUT), Err(BudgetExceeded));
     }
 
     proptest! {

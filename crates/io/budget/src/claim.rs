@@ -22,11 +22,11 @@ const UNCOUNTED_BYTES: usize = 1 << 10;
 /// The connection must be closed: it has been evicted, or wants more than can be freed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error)]
 #[error("the connection stalled, or clients are taking too much of this node's memory")]
-pub struct NoRoom;
+pub struct BudgetExceeded;
 
 /// A number of bytes that connections share.
 #[derive(Clone)]
-pub struct Budget(Arc<Shared>);
+pub struct MemoryBudget(Arc<Shared>);
 
 struct Shared {
     limit: usize,
@@ -40,8 +40,8 @@ struct Shared {
 pub struct Evictor(Arc<(AtomicBool, AtomicWaker)>);
 
 /// One connection's part of a budget, until it is dropped. An empty one costs the budget nothing.
-pub struct Claim {
-    budget: Budget,
+pub struct MemoryClaim {
+    budget: MemoryBudget,
     evictor: Evictor,
     key: Option<usize>,
     bytes: usize,
@@ -52,7 +52,7 @@ pub struct Claim {
 /// Counts against the budget until the connection drops it.
 struct Counted {
     bytes: Bytes,
-    _claim: Claim,
+    _claim: MemoryClaim,
 }
 
 impl AsRef<[u8]> for Counted {
@@ -61,14 +61,20 @@ impl AsRef<[u8]> for Counted {
     }
 }
 
-impl Budget {
+impl MemoryBudget {
     pub fn new(limit: usize) -> Self {
         let (origin, accounts) = (Instant::now(), Accounts::new(limit).into());
         Self(Arc::new(Shared { limit, origin, accounts, evictions: 0.into() }))
     }
 
-    pub fn claim(&self, evictor: &Evictor) -> Claim {
-        Claim { budget: self.clone(), evictor: evictor.clone(), key: None, bytes: 0, steps: None }
+    pub fn claim(&self, evictor: &Evictor) -> MemoryClaim {
+        MemoryClaim {
+            budget: self.clone(),
+            evictor: evictor.clone(),
+            key: None,
+            bytes: 0,
+            steps: None,
+        }
     }
 
     pub fn limit(&self) -> usize {
@@ -108,17 +114,17 @@ impl Evictor {
     }
 
     /// Only the task that asked last is woken.
-    pub fn poll_evicted(&self, cx: &Context<'_>) -> Poll<NoRoom> {
+    pub fn poll_evicted(&self, cx: &Context<'_>) -> Poll<BudgetExceeded> {
         self.0.1.register(cx.waker());
-        if self.is_evicted() { Poll::Ready(NoRoom) } else { Poll::Pending }
+        if self.is_evicted() { Poll::Ready(BudgetExceeded) } else { Poll::Pending }
     }
 
-    pub async fn evicted(&self) -> NoRoom {
+    pub async fn evicted(&self) -> BudgetExceeded {
         poll_fn(|cx| self.poll_evicted(cx)).await
     }
 }
 
-impl Claim {
+impl MemoryClaim {
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -129,7 +135,7 @@ impl Claim {
     }
 
     /// For bytes that a library sends: they have a sibling of this claim for as long as they live.
-    pub fn count(&self, bytes: Bytes) -> Result<Bytes, NoRoom> {
+    pub fn track(&self, bytes: Bytes) -> Result<Bytes, BudgetExceeded> {
         if bytes.len() <= UNCOUNTED_BYTES {
             return Ok(bytes);
         }
@@ -139,7 +145,7 @@ impl Claim {
     }
 
     /// Resizes the claim, which counts as progress. It is never timed out.
-    pub fn set(&mut self, bytes: usize) -> Result<(), NoRoom> {
+    pub fn set(&mut self, bytes: usize) -> Result<(), BudgetExceeded> {
         if bytes == 0 {
             self.clear();
             return Ok(());
@@ -149,7 +155,11 @@ impl Claim {
 
     /// Claims the buffer of a request of which `received` bytes have come. The connection is evicted
     /// if that stops rising. Clear the claim between one request and the next.
-    pub fn receive(&mut self, buffer_bytes: usize, received: usize) -> Result<(), NoRoom> {
+    pub fn set_receiving(
+        &mut self,
+        buffer_bytes: usize,
+        received: usize,
+    ) -> Result<(), BudgetExceeded> {
         let steps = Some(received / PROGRESS_BYTES);
         if (buffer_bytes, steps) == (self.bytes, self.steps) {
             return Ok(());
@@ -164,7 +174,7 @@ impl Claim {
         }
     }
 
-    fn update(&mut self, bytes: usize, steps: Option<usize>) -> Result<(), NoRoom> {
+    fn update(&mut self, bytes: usize, steps: Option<usize>) -> Result<(), BudgetExceeded> {
         let now = self.budget.0.origin.elapsed();
         let mut accounts = self.budget.0.accounts.lock();
         let key = *self.key.get_or_insert_with(|| accounts.open(self.evictor.clone()));
@@ -176,14 +186,14 @@ impl Claim {
     }
 }
 
-impl Drop for Claim {
+impl Drop for MemoryClaim {
     fn drop(&mut self) {
         self.clear();
     }
 }
 
-impl From<NoRoom> for io::Error {
-    fn from(error: NoRoom) -> Self {
+impl From<BudgetExceeded> for io::Error {
+    fn from(error: BudgetExceeded) -> Self {
         Self::new(io::ErrorKind::OutOfMemory, error)
     }
 }

@@ -1,7 +1,7 @@
 //! Bounds the memory that clients can make a node hold, on all its ports together.
 //!
-//! A connection takes a [`Claim`] for the bytes that the node keeps on its behalf: a request that
-//! has partly arrived, or answers that it has yet to read. When a [`Budget`] is full, the
+//! A connection takes a [`MemoryClaim`] for the bytes that the node keeps on its behalf: a request that
+//! has partly arrived, or answers that it has yet to read. When a [`MemoryBudget`] is full, the
 //! connection that has gone longest without progress is evicted. Refusing the newcomer instead
 //! would let whoever filled the budget shut everybody else out.
 
@@ -11,7 +11,7 @@ mod claim;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use claim::{Budget, Claim, Evictor, NoRoom};
+pub use claim::{MemoryBudget, MemoryClaim, Evictor, BudgetExceeded};
 
 /// A request that has begun to arrive must advance by [`PROGRESS_BYTES`] in this time.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -31,8 +31,8 @@ const CONNECTIONS_MIN: usize = 1024;
 /// A node's budgets, sized from its memory limit.
 #[derive(Clone)]
 pub struct ClientMemory {
-    pub requests: Budget,
-    pub responses: Budget,
+    pub requests: MemoryBudget,
+    pub responses: MemoryBudget,
     limit: u64,
     connections: Arc<()>,
 }
@@ -44,12 +44,12 @@ pub struct ConnectionSlot {
 
 impl ClientMemory {
     pub fn new(limit: u64) -> Self {
-        let budget = || Budget::new(share(limit, BUDGET_BYTES_MIN, BUDGET_BYTES_MAX));
+        let budget = || MemoryBudget::new(share(limit, BUDGET_BYTES_MIN, BUDGET_BYTES_MAX));
         Self { requests: budget(), responses: budget(), limit, connections: Arc::default() }
     }
 
     /// The size for some other pool of clients' memory.
-    pub fn share(&self, least: usize, most: usize) -> usize {
+    pub fn pool_bytes(&self, least: usize, most: usize) -> usize {
         share(self.limit, least, most)
     }
 

@@ -23,7 +23,7 @@ use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
 use self::allocator::{BLOCK_BYTES, Thrift};
-pub use self::shelf::{Allocator, with_shelves};
+pub use self::shelf::{Allocator, with_thread_cache};
 
 /// With a lower limit, a reserve would be too much of it.
 const LIMIT_MIN: u64 = 2 << 30;
@@ -46,7 +46,7 @@ pub fn use_small_pages() {
 
 /// For a process that expects to keep several cores busy, and to stay within `limit` bytes. Only the
 /// first call counts.
-pub fn keep_warm(limit: u64) -> io::Result<()> {
+pub fn start_prefaulter(limit: u64) -> io::Result<()> {
     static HAS_WARMER: AtomicBool = AtomicBool::new(false);
     if limit >= LIMIT_MIN && !HAS_WARMER.swap(true, Relaxed) {
         Thrift::Lax.adopt();

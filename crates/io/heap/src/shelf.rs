@@ -35,7 +35,7 @@ thread_local! {
 }
 
 /// Does a busy thread's work.
-pub fn with_shelves<T>(work: impl FnOnce() -> T) -> T {
+pub fn with_thread_cache<T>(work: impl FnOnce() -> T) -> T {
     SHELVES.with(|shelves| {
         let sized = || (0..).step_by(GRAIN).zip(shelves).skip(1);
         sized().for_each(|(size, shelf)| shelf.room.set(SHELF_BLOCKS.min(SHELF_BYTES / size)));
@@ -124,7 +124,7 @@ mod tests {
 
     #[test]
     fn the_block_freed_last_is_the_next_to_be_used() {
-        with_shelves(|| {
+        with_thread_cache(|| {
             let (first, second) = (vec![1_u8; 90], vec![2_u8; 96]);
             let addresses = [second.as_ptr(), first.as_ptr()];
             drop((first, second));
@@ -145,7 +145,7 @@ mod tests {
         };
         scope(|scope| {
             scope.spawn(move || {
-                with_shelves(|| {
+                with_thread_cache(|| {
                     for n in 0..50_000 {
                         let mut block = vec![n as u8; 1 + n * 7 % 2500];
                         resize(&mut block, 1 + n * 13 % 2500);
@@ -153,7 +153,7 @@ mod tests {
                     }
                 })
             });
-            with_shelves(|| {
+            with_thread_cache(|| {
                 for (n, mut block) in blocks.into_iter().enumerate() {
                     resize(&mut block, 1 + n * 31 % 2500);
                     assert!(block.iter().all(|&byte| byte == n as u8));

@@ -15,7 +15,7 @@ use kore_model::{Retention, limits};
 
 use crate::failure::Failure;
 use crate::place::{Topic, text};
-use crate::{Broker, Host, topics};
+use crate::{Broker, BrokerBackend, topics};
 
 const TOPIC: i8 = 2;
 const SET_FOR_TOPIC: i8 = 1;
@@ -26,7 +26,7 @@ const UNLIMITED: &str = "-1";
 const SATISFIED: &[&str] =
     &["delete.retention.ms", "flush.messages", "flush.ms", "segment.bytes", "segment.ms"];
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     /// Whatever is not a topic has no configuration.
     pub(crate) async fn describe_configs(
         &self,

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::{ProduceRequest, SaslAuthenticateResponse, SaslHandshakeResponse};
-use kore_budget::{Claim, Evictor};
+use kore_budget::{MemoryClaim, Evictor};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{JoinError, JoinHandle};
 use tracing::{debug, warn};
@@ -22,7 +22,7 @@ use crate::frame::Frames;
 use crate::produce::Relays;
 use crate::request::{self, Body, Head, Request};
 use crate::response::Response;
-use crate::{Broker, Host};
+use crate::{Broker, BrokerBackend};
 
 /// Beyond this, the connection is not read.
 const PRODUCING_MAX: usize = 256;
@@ -31,21 +31,21 @@ const UNCOUNTED_MAX: usize = 8;
 const SMALL_BYTES: usize = 16 << 10;
 
 /// `None` if the producer wants no answer. A response counts as its request did until it is sent.
-type Produced = Result<Option<(Response, Claim)>, Hangup>;
+type Produced = Result<Option<(Response, MemoryClaim)>, Hangup>;
 
-struct Connection<H: Host, W> {
+struct Connection<H: BrokerBackend, W> {
     broker: Arc<Broker<H>>,
     caller: IpAddr,
     outgoing: W,
     /// For the response that is being sent.
-    unsent: Claim,
+    unsent: MemoryClaim,
     /// Each is a task, so that it lets go of what others need though its client stops reading.
     producing: FuturesOrdered<JoinHandle<Produced>>,
     relays: Relays,
     session: Session<H>,
 }
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     /// Returns when the connection has ended.
     pub async fn serve(
         self: Arc<Self>,
@@ -84,7 +84,7 @@ impl<H: Host> Broker<H> {
     }
 }
 
-impl<H: Host, W: AsyncWrite + Unpin> Connection<H, W> {
+impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
     async fn run(mut self, mut frames: Frames<impl AsyncRead + Unpin>) -> Result<(), Hangup> {
         loop {
             let has_room = self.producing.len() < PRODUCING_MAX;
@@ -106,7 +106,7 @@ impl<H: Host, W: AsyncWrite + Unpin> Connection<H, W> {
         }
     }
 
-    async fn handle(&mut self, request: Request, claim: Claim) -> Result<(), Hangup> {
+    async fn handle(&mut self, request: Request, claim: MemoryClaim) -> Result<(), Hangup> {
         let Request { head, body, .. } = request;
         if !matches!(body, Body::Produce(_)) {
             self.drain().await?;
@@ -158,7 +158,7 @@ impl<H: Host, W: AsyncWrite + Unpin> Connection<H, W> {
         &mut self,
         head: Head,
         it: ProduceRequest,
-        claim: Claim,
+        claim: MemoryClaim,
     ) -> Result<(), Hangup> {
         let wants_answer = it.acks != 0;
         let map = self.broker.map_with(it.topic_data.iter().map(|topic| &topic.name)).await;

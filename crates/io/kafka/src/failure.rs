@@ -26,8 +26,8 @@ pub enum Hangup {
     Unheard,
 }
 
-impl From<kore_budget::NoRoom> for Hangup {
-    fn from(_: kore_budget::NoRoom) -> Self {
+impl From<kore_budget::BudgetExceeded> for Hangup {
+    fn from(_: kore_budget::BudgetExceeded) -> Self {
         Self::NoRoom
     }
 }

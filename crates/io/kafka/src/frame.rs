@@ -6,7 +6,7 @@ use std::io::ErrorKind::UnexpectedEof;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use kore_budget::Claim;
+use kore_budget::MemoryClaim;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, timeout_at};
 
@@ -22,18 +22,18 @@ pub const TRAVEL_TIME_MAX: Duration = Duration::from_secs(60);
 pub struct Frames<R> {
     socket: R,
     buffer: BytesMut,
-    claim: Claim,
+    claim: MemoryClaim,
     /// For the frame that has begun to arrive.
     deadline: Option<Instant>,
 }
 
 impl<R: AsyncRead + Unpin> Frames<R> {
-    pub fn new(socket: R, claim: Claim) -> Self {
+    pub fn new(socket: R, claim: MemoryClaim) -> Self {
         Self { socket, buffer: BytesMut::new(), claim, deadline: None }
     }
 
     /// `None` once the client has sent its last. Dropping the future loses nothing.
-    pub async fn next(&mut self) -> Result<Option<(Bytes, Claim)>, Hangup> {
+    pub async fn next(&mut self) -> Result<Option<(Bytes, MemoryClaim)>, Hangup> {
         loop {
             let whole = self.whole_len()?;
             if let Some(whole) = whole.filter(|&whole| whole <= self.buffer.len()) {
@@ -43,7 +43,7 @@ impl<R: AsyncRead + Unpin> Frames<R> {
                 self.grow(whole.unwrap_or(0));
             }
             if self.buffer.capacity() > BUFFER_BYTES {
-                self.claim.receive(self.buffer.capacity(), self.buffer.len())?;
+                self.claim.set_receiving(self.buffer.capacity(), self.buffer.len())?;
             }
             let has_begun = !self.buffer.is_empty();
             let read = self.socket.read_buf(&mut self.buffer);
@@ -76,7 +76,7 @@ impl<R: AsyncRead + Unpin> Frames<R> {
         self.buffer = larger;
     }
 
-    fn take(&mut self, whole: usize) -> (Bytes, Claim) {
+    fn take(&mut self, whole: usize) -> (Bytes, MemoryClaim) {
         let mut frame = self.buffer.split_to(whole).freeze();
         if self.buffer.capacity() == 0 {
             self.buffer = BytesMut::new();

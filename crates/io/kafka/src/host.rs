@@ -11,12 +11,12 @@ use kore_model::{
 };
 use kore_wire::{Leadership, Page, Start};
 
-use crate::Place;
+use crate::TopicPartition;
 
-/// It acts for one user. [`Self::call`], [`Self::amend`], [`Self::ask`] and [`Self::groups`] check
+/// It acts for one user. [`Self::call`], [`Self::alter_cluster`], [`Self::call_coordinator`] and [`Self::groups`] check
 /// that user's rights themselves. Before reading events, the protocol must call [`Self::authorize`].
-pub trait Host: Send + Sync + 'static {
-    type Bell: Bell;
+pub trait BrokerBackend: Send + Sync + 'static {
+    type Watcher: PartitionWatcher;
 
     fn id(&self) -> NodeId;
 
@@ -47,18 +47,22 @@ pub trait Host: Send + Sync + 'static {
     fn leader(&self, partition: PartitionId) -> Option<NodeId>;
 
     /// What a node, this one or another, believes of the groups that it has replicas of.
-    fn beliefs(&self, of: NodeId) -> impl Future<Output = Option<Vec<Leadership>>> + Send;
+    fn leaders_known_to(&self, of: NodeId) -> impl Future<Output = Option<Vec<Leadership>>> + Send;
 
     /// It rises after each change to the map or to a leader.
-    fn changes(&self) -> u64;
+    fn change_count(&self) -> u64;
 
     /// Runs the request wherever its leader is. A batch that needs an ID is given one.
     fn call(&self, request: Request, timeout: Duration) -> impl Future<Output = Response> + Send;
 
-    fn amend(&self, change: Amendment, timeout: Duration) -> impl Future<Output = Response> + Send;
+    fn alter_cluster(
+        &self,
+        change: Amendment,
+        timeout: Duration,
+    ) -> impl Future<Output = Response> + Send;
 
     /// Asks this node's coordinator, which answers only for the groups that are its own.
-    fn ask(
+    fn call_coordinator(
         &self,
         group: Name,
         request: kore_model::group::Request,
@@ -68,17 +72,20 @@ pub trait Host: Send + Sync + 'static {
     fn groups(&self) -> impl Future<Output = Option<Vec<Summary>>> + Send;
 
     /// From the first offset that this node's replica has not dropped, to its end.
-    fn kept(&self, place: &Place) -> Range<Offset>;
+    fn retained_offsets(&self, place: &TopicPartition) -> Range<Offset>;
 
-    /// Like the start of [`Self::kept`], but if this replica lacks those events, it first learns
+    /// Like the start of [`Self::retained_offsets`], but if this replica lacks those events, it first learns
     /// from the others how many of them have been dropped.
-    fn earliest(&self, place: &Place) -> impl Future<Output = Result<Offset, Refusal>> + Send;
+    fn earliest(
+        &self,
+        place: &TopicPartition,
+    ) -> impl Future<Output = Result<Offset, Refusal>> + Send;
 
     /// An offset from `from` on, before which this replica's index shows every event's timestamp to
     /// be older than `timestamp`.
     fn skip_older(
         &self,
-        place: &Place,
+        place: &TopicPartition,
         from: Offset,
         timestamp: Timestamp,
     ) -> impl Future<Output = Offset> + Send;
@@ -86,22 +93,28 @@ pub trait Host: Send + Sync + 'static {
     /// From this node's replica. The page has at least one record batch, if there is any.
     fn read(
         &self,
-        place: &Place,
+        place: &TopicPartition,
         from: Start,
         max_bytes: usize,
     ) -> impl Future<Output = Result<Page, Refusal>> + Send;
 
     /// The page that all who tail the bell's `nth` partition share, unless `from` is too far back.
-    fn posted(&self, bell: &Self::Bell, nth: usize, place: &Place, from: Offset) -> Option<Page>;
+    fn cached_page(
+        &self,
+        bell: &Self::Watcher,
+        nth: usize,
+        place: &TopicPartition,
+        from: Offset,
+    ) -> Option<Page>;
 
     /// Every partition starts out marked.
-    fn hang(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Self::Bell;
+    fn watch(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Self::Watcher;
 }
 
 /// Marks those of its partitions that get new events, and then rings.
-pub trait Bell: Send + Sync {
-    fn rung(&self) -> impl Future<Output = ()> + Send;
+pub trait PartitionWatcher: Send + Sync {
+    fn changed(&self) -> impl Future<Output = ()> + Send;
 
     /// Clears the mark of the `nth` partition. Read the partition afterwards, not before.
-    fn take_mark(&self, nth: usize) -> bool;
+    fn take_changed(&self, nth: usize) -> bool;
 }

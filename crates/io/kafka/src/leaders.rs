@@ -12,7 +12,7 @@ use kore_model::{NodeId, PartitionId};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use crate::{Broker, Host};
+use crate::{Broker, BrokerBackend};
 
 /// However many clients ask, other nodes are asked no more often than this.
 const HEARSAY_LASTS: Duration = Duration::from_millis(500);
@@ -23,7 +23,7 @@ pub type Leaders = BTreeMap<PartitionId, NodeId>;
 #[derive(Default)]
 pub struct Hearsay(Mutex<BTreeMap<PartitionId, (Instant, Option<NodeId>)>>);
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     /// A partition is left out if it has no leader, or if no client could reach that.
     pub(crate) async fn leaders(
         &self,
@@ -31,7 +31,7 @@ impl<H: Host> Broker<H> {
         partitions: BTreeSet<PartitionId>,
     ) -> Leaders {
         let here = self.host.id();
-        let beliefs = self.host.beliefs(here).await.unwrap_or_default();
+        let beliefs = self.host.leaders_known_to(here).await.unwrap_or_default();
         let is_cut_off = beliefs.iter().all(|belief| belief.leader.is_none());
         let (mut leaders, mut foreign) = (Leaders::new(), BTreeSet::new());
         for partition in partitions {
@@ -75,7 +75,8 @@ impl<H: Host> Broker<H> {
             if chosen.is_empty() {
                 return leaders;
             }
-            let answers = join_all(chosen.iter().map(|&node| self.host.beliefs(node))).await;
+            let answers =
+                join_all(chosen.iter().map(|&node| self.host.leaders_known_to(node))).await;
             let mut beliefs: Vec<_> = answers.into_iter().flatten().flatten().collect();
             beliefs.sort_by_key(|belief| belief.term);
             leaders.extend(beliefs.iter().filter_map(|it| it.group.partition().zip(it.leader)));

@@ -1,7 +1,7 @@
 //! The Kafka protocol. A node is a broker, a stream is a topic, and an event is a record.
 //!
 //! It keeps nothing that a crash could lose: what it is asked to do becomes batches, reads and
-//! amendments, which its [`Host`] runs like any other. Whatever a client sends, the worst that it
+//! amendments, which its [`BrokerBackend`] runs like any other. Whatever a client sends, the worst that it
 //! can bring about is the end of its own connection.
 //!
 //! ```text
@@ -36,10 +36,10 @@ use kore_budget::ClientMemory;
 use tokio::sync::Semaphore;
 
 use self::budget::Budget;
-pub use self::host::{Bell, Host};
+pub use self::host::{PartitionWatcher, BrokerBackend};
 use self::leaders::Hearsay;
-pub use self::place::Place;
-pub use self::produce::Parcel;
+pub use self::place::TopicPartition;
+pub use self::produce::ProducedBatch;
 use self::produce::{Issuer, RoutingKeys};
 pub use self::sasl::log_in;
 
@@ -67,11 +67,11 @@ pub struct Shared {
     routing_keys: OnceLock<RoutingKeys>,
 }
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     pub fn new(host: H, memory: ClientMemory) -> Arc<Self> {
         let shared = Arc::new(Shared {
-            sessions: Budget::new(memory.share(SESSION_BYTES_MIN, SESSION_BYTES_MAX)),
-            unpacked: Semaphore::new(memory.share(UNPACKED_BYTES_MIN, UNPACKED_BYTES_MAX)),
+            sessions: Budget::new(memory.pool_bytes(SESSION_BYTES_MIN, SESSION_BYTES_MAX)),
+            unpacked: Semaphore::new(memory.pool_bytes(UNPACKED_BYTES_MIN, UNPACKED_BYTES_MAX)),
             memory,
             hearsay: Hearsay::default(),
             issuer: Issuer::new(),

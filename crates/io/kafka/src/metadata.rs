@@ -16,9 +16,9 @@ use kore_model::NodeId;
 use crate::leaders::{Leaders, replicas};
 use crate::place::{Topic, text};
 use crate::request::Head;
-use crate::{Broker, Host, Place};
+use crate::{Broker, BrokerBackend, TopicPartition};
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     /// Asking about a topic never creates it.
     pub(crate) async fn metadata(&self, head: &Head, request: MetadataRequest) -> MetadataResponse {
         let asked = request.topics.filter(|topics| head.version > 0 || !topics.is_empty());
@@ -43,8 +43,8 @@ impl<H: Host> Broker<H> {
         }
         let known: Vec<_> = known.into_iter().unique_by(|topic| topic.stream.id).collect();
         let places = known.iter().flat_map(|topic| topic.places());
-        let carriers: BTreeSet<_> = places.map(|place| place.carrier).collect();
-        let leaders = self.leaders(&map, carriers).await;
+        let raft_partitions: BTreeSet<_> = places.map(|place| place.raft_partition).collect();
+        let leaders = self.leaders(&map, raft_partitions).await;
         topics.extend(known.into_iter().map(|topic| describe(&map, topic, &leaders)));
 
         // Tools wait for every broker that is listed, so one that has fallen silent is not.
@@ -86,12 +86,12 @@ fn unknown(asked: &MetadataRequestTopic, code: Code) -> MetadataResponseTopic {
 }
 
 fn describe(map: &ClusterMap, topic: Topic, leaders: &Leaders) -> MetadataResponseTopic {
-    let partition = |Place { partition, carrier, .. }| {
-        let placement = map.placement(carrier.into());
+    let partition = |TopicPartition { partition, raft_partition, .. }| {
+        let placement = map.placement(raft_partition.into());
         let all =
             placement.iter().flat_map(|it| &it.replicas).copied().map(broker_id).collect_vec();
-        let heard = replicas(map, carrier).map(broker_id).collect_vec();
-        let leader = leaders.get(&carrier).copied().map(broker_id);
+        let heard = replicas(map, raft_partition).map(broker_id).collect_vec();
+        let leader = leaders.get(&raft_partition).copied().map(broker_id);
         MetadataResponsePartition::default()
             .with_partition_index(partition.0 as i32)
             .with_error_code(leader.map_or(Code::LeaderNotAvailable.code(), |_| 0))

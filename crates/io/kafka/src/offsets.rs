@@ -15,7 +15,7 @@ use kore_model::{Offset, Request, Response, Timestamp};
 use kore_wire::Start;
 
 use crate::failure::Failure;
-use crate::{Broker, Host, Place};
+use crate::{Broker, BrokerBackend, TopicPartition};
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
@@ -28,7 +28,7 @@ const PAGES_MAX: usize = 2048;
 /// With its event's time, if a time was asked for.
 type Found = Option<(Offset, Option<Timestamp>)>;
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn list_offsets(&self, request: ListOffsetsRequest) -> ListOffsetsResponse {
         let map = self.map_with(request.topics.iter().map(|topic| &topic.name)).await;
         let mut topics = Vec::new();
@@ -43,7 +43,7 @@ impl<H: Host> Broker<H> {
     }
 
     /// Linearizable.
-    pub(crate) async fn end(&self, place: &Place) -> Result<Offset, Code> {
+    pub(crate) async fn end(&self, place: &TopicPartition) -> Result<Offset, Code> {
         let request = Request::EndOffset { stream: place.name.clone(), partition: place.partition };
         match self.host.call(request, TIMEOUT).await {
             Response::Offset(end) => Ok(end),
@@ -76,27 +76,29 @@ impl<H: Host> Broker<H> {
         partition: i32,
         time: i64,
     ) -> Result<Found, Code> {
-        let place = Place::find(map, topic, partition)?;
+        let place = TopicPartition::find(map, topic, partition)?;
         match time {
             _ if !place.is_held_by(self.host.id(), map) => Err(Code::NotLeaderOrFollower),
             EARLIEST => Ok(Some((self.earliest(&place).await?, None))),
-            _ if self.host.leader(place.carrier).is_none() => Err(Code::NotLeaderOrFollower),
+            _ if self.host.leader(place.raft_partition).is_none() => Err(Code::NotLeaderOrFollower),
             LATEST => Ok(Some((self.end(&place).await?, None))),
             0.. => self.search(&place, Timestamp(time as u64)).await,
             _ => Err(Code::UnsupportedVersion),
         }
     }
 
-    async fn earliest(&self, place: &Place) -> Result<Offset, Code> {
+    async fn earliest(&self, place: &TopicPartition) -> Result<Offset, Code> {
         // A new replica holds nothing until it has learned how far the partition has come.
-        if self.host.kept(place).is_empty() && self.end(place).await? > self.host.kept(place).end {
+        if self.host.retained_offsets(place).is_empty()
+            && self.end(place).await? > self.host.retained_offsets(place).end
+        {
             return Err(Code::NotLeaderOrFollower);
         }
         self.host.earliest(place).await.map_err(|_| Code::NotLeaderOrFollower)
     }
 
     /// A replica that lags, or has just dropped what is being read, has the client ask again.
-    async fn search(&self, place: &Place, time: Timestamp) -> Result<Found, Code> {
+    async fn search(&self, place: &TopicPartition, time: Timestamp) -> Result<Found, Code> {
         let end = self.end(place).await?;
         let mut from = self.earliest(place).await?;
         for _ in 0..PAGES_MAX {

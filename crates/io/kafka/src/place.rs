@@ -9,16 +9,16 @@ use kore_control::{ClusterMap, Permission, Right};
 use kore_model::{Name, NodeId, PartitionId, Stream, StreamId, StreamPartition};
 use uuid::Uuid;
 
-use crate::{Broker, Host};
+use crate::{Broker, BrokerBackend};
 
 /// One partition of one stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Place {
+pub struct TopicPartition {
     pub name: Name,
     pub stream: StreamId,
     pub partition: StreamPartition,
     /// The cluster's partition that carries it.
-    pub carrier: PartitionId,
+    pub raft_partition: PartitionId,
 }
 
 /// A stream, as a map has it.
@@ -52,29 +52,35 @@ impl<'a> Topic<'a> {
         Uuid::from_u64_pair(self.map.cluster.0, self.stream.id.0.into())
     }
 
-    pub fn place(&self, partition: i32) -> Result<Place, Code> {
+    pub fn place(&self, partition: i32) -> Result<TopicPartition, Code> {
         let partition = StreamPartition(partition as u32);
-        let carrier = self.map.catalog.locate(self.stream, partition);
-        let carrier = carrier.map_err(|_| Code::UnknownTopicOrPartition)?;
-        Ok(Place { name: self.name.clone(), stream: self.stream.id, partition, carrier })
+        let raft_partition = self.map.catalog.locate(self.stream, partition);
+        let raft_partition = raft_partition.map_err(|_| Code::UnknownTopicOrPartition)?;
+        Ok(TopicPartition {
+            name: self.name.clone(),
+            stream: self.stream.id,
+            partition,
+            raft_partition,
+        })
     }
 
-    pub fn places(self) -> impl Iterator<Item = Place> {
+    pub fn places(self) -> impl Iterator<Item = TopicPartition> {
         (0..).map_while(move |partition| self.place(partition).ok())
     }
 }
 
-impl Place {
+impl TopicPartition {
     pub(crate) fn find(map: &ClusterMap, topic: &str, partition: i32) -> Result<Self, Code> {
         Topic::named(map, topic)?.place(partition)
     }
 
     pub(crate) fn is_held_by(&self, node: NodeId, map: &ClusterMap) -> bool {
-        map.placement(self.carrier.into()).is_some_and(|placement| placement.is_held_by(node))
+        map.placement(self.raft_partition.into())
+            .is_some_and(|placement| placement.is_held_by(node))
     }
 }
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     /// This node's map if that `suffices`, and otherwise the latest that can be had.
     pub(crate) async fn map_that(
         &self,

@@ -6,7 +6,7 @@ use bytes::{BufMut, Bytes, BytesMut};
 use futures::FutureExt;
 use kafka_protocol::messages::ResponseHeader;
 use kafka_protocol::protocol::Encodable;
-use kore_budget::Claim;
+use kore_budget::MemoryClaim;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -55,7 +55,7 @@ impl Response {
     pub async fn send(
         mut self,
         socket: &mut (impl AsyncWrite + Unpin),
-        claim: &mut Claim,
+        claim: &mut MemoryClaim,
     ) -> Result<(), Hangup> {
         self.pieces.push(self.open.freeze());
         let len: usize = self.pieces.iter().map(Bytes::len).sum();

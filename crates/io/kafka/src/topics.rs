@@ -17,12 +17,12 @@ use uuid::Uuid;
 use crate::failure::Failure;
 use crate::place::{Topic, text};
 use crate::request::millis;
-use crate::{Broker, Host, configs};
+use crate::{Broker, BrokerBackend, configs};
 
 /// Some clients ask for no time at all, meaning that they will not wait for leaders.
 const TIMEOUT_MIN: Duration = Duration::from_secs(5);
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
         let (deadline, mut results) = (deadline(request.timeout_ms), Vec::new());
         for topic in request.topics {
@@ -71,7 +71,7 @@ impl<H: Host> Broker<H> {
     /// Waits, if need be, for the name of a topic that was just deleted to become free.
     async fn amend(&self, amendment: Amendment, deadline: Instant) -> Result<(), Failure> {
         while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-            match self.host.amend(amendment.clone(), left).await {
+            match self.host.alter_cluster(amendment.clone(), left).await {
                 Response::Changed { .. } => return Ok(()),
                 Response::Refused(Refusal::Busy { retry_after }) => sleep(retry_after).await,
                 Response::Refused(refusal) if refusal.is_retryable() => break,

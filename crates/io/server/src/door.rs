@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, DiskId};
 use kore_node::Incarnation;
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use kore_wire::Destination;
 use rustix::process::{Resource, getrlimit};
 use socket2::{SockRef, TcpKeepalive};
@@ -158,7 +158,7 @@ impl Door {
     }
 
     /// Gets past TLS and the destination, to the first byte of the caller's protocol.
-    async fn open_stream(&self, socket: TcpStream) -> io::Result<Option<(Stream, u8)>> {
+    async fn open_stream(&self, socket: TcpStream) -> io::Result<Option<(MaybeTlsStream, u8)>> {
         let mut socket = self.security.accept_native(socket).await?;
         let mut first = socket.peek_byte().await?;
         if first == Some(Destination::FIRST_BYTE) {
@@ -170,7 +170,7 @@ impl Door {
     }
 }
 
-async fn check_destination(socket: &mut Stream, node: &Node) -> io::Result<()> {
+async fn check_destination(socket: &mut MaybeTlsStream, node: &Node) -> io::Result<()> {
     let mut bytes = [0; Destination::BYTES];
     socket.read_exact(&mut bytes).await?;
     if !Destination::from_bytes(bytes).is_served_by(node.id, &node.view.map()) {

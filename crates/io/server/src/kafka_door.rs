@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use kore_control::Token;
 use kore_kafka::Broker;
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use tokio::net::{TcpListener, TcpStream};
 use tracing::warn;
 
@@ -109,7 +109,7 @@ async fn log_in(
     node: &Node,
     socket: TcpStream,
     from: SocketAddr,
-) -> io::Result<(Stream, Principal)> {
+) -> io::Result<(MaybeTlsStream, Principal)> {
     let mut socket = node.security.accept(socket).await?;
     let check = async |user: String, password: String| {
         let is_own = Token::from(&*password).user() == Some(&user);

@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use kore_budget::ClientMemory;
 use kore_control::DiskId;
 use kore_node::{Config, DiskState, Worker};
-use kore_storage::{Checkpoints, Disk, EventStore, EventStoreConfig, Health, RealDisk, Wal, WalConfig};
+use kore_storage::{
+    Checkpoints, Disk, EventStore, EventStoreConfig, WalHealth, RealDisk, Wal, WalConfig,
+};
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
@@ -58,7 +60,7 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
     halt_on_panic();
     machine::keep_to(&options.other_cores);
     if options.shards >= SHARDS_WORTH_WARMING {
-        kore_heap::keep_warm(options.memory_limit).map_err(Error::Thread)?;
+        kore_heap::start_prefaulter(options.memory_limit).map_err(Error::Thread)?;
     }
     let peers = runtime("kore-peers", 1, || {})?;
     let signal =
@@ -226,7 +228,7 @@ fn open_empty_log(disk: &Arc<dyn Disk>, options: &Options) -> Result<Wal, Error>
         return Err(Error::NoIdentity { found });
     }
     let wal = Wal::open(disk.clone(), wal_config(options))?;
-    let is_empty = wal.health() == Health::Intact && wal.replay().next().is_none();
+    let is_empty = wal.health() == WalHealth::Intact && wal.replay().next().is_none();
     if is_empty { Ok(wal) } else { Err(Error::NoIdentity { found: "a write-ahead log".into() }) }
 }
 
@@ -242,9 +244,9 @@ async fn join(door: &Door, disk: &dyn Disk, options: &Options) -> Result<Members
 
 fn disk_state(wal: &Wal, is_new: bool) -> DiskState {
     match wal.health() {
-        Health::Intact if is_new => DiskState::New,
-        Health::Intact => DiskState::Intact,
-        Health::Damaged => {
+        WalHealth::Intact if is_new => DiskState::New,
+        WalHealth::Intact => DiskState::Intact,
+        WalHealth::Damaged => {
             warn!("the log was cut short at damage, and its peers must make up for the rest");
             DiskState::Damaged
         }

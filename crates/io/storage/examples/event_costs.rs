@@ -22,7 +22,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let store = EventStore::open(disk.clone(), EventStoreConfig::default())?;
     let events = vec![Event::new("merchant-12345", vec![7; 300]); per_append as usize];
 
-    let [mut append, mut tail, mut sweep, mut read, mut decode] = [Duration::ZERO; 5];
+    let [mut append, mut tail, mut flush, mut read, mut decode] = [Duration::ZERO; 5];
     let (mut ends, mut peak_bytes) = (vec![Offset(0); partitions as usize], 0);
     for round in 0..u64::from(EVENTS / per_append / partitions) {
         timed(&mut append, || {
@@ -36,7 +36,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             }
         });
         peak_bytes = store.held_bytes().max(peak_bytes);
-        timed(&mut sweep, || store.sweep())?;
+        timed(&mut flush, || store.flush_if_due())?;
     }
     let [mut sync, mut open] = [Duration::ZERO; 2];
     timed(&mut sync, || (0..partitions).try_for_each(|at| store.sync(STREAM, PartitionId(at))))?;
@@ -55,10 +55,10 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     }
 
     let total = ends.iter().map(|end| end.0 as u32).sum::<u32>();
-    let [append, tail, sweep, read, decode] =
-        [append, tail, sweep, read, decode].map(|t| t / total);
+    let [append, tail, flush, read, decode] =
+        [append, tail, flush, read, decode].map(|t| t / total);
     println!(
-        "per event: {} bytes, append {append:?}, tail {tail:?}, sweep {sweep:?}, read {read:?}, \
+        "per event: {} bytes, append {append:?}, tail {tail:?}, flush {flush:?}, read {read:?}, \
          decode {decode:?}; peak {} MiB; in all: sync {sync:?}, open {open:?}",
         bytes / total as usize,
         peak_bytes >> 20

@@ -21,14 +21,14 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let root = tempfile::tempdir()?;
     let disk = Arc::new(RealDisk::open(root.path())?);
     let mut wal = Wal::open(disk.clone(), WalConfig::default())?;
-    let preparer = wal.preparer();
-    preparer.prepare()?;
+    let preallocator = wal.preallocator();
+    preallocator.preallocate()?;
 
     let gap = Duration::from_secs_f64(CHUNK_BYTES as f64 / 1e6 / rate);
     let mut latencies = thread::scope(|scope| {
         let flusher = scope.spawn(|| flush_steadily(&mut wal, gap));
         while prepared && !flusher.is_finished() {
-            preparer.prepare()?;
+            preallocator.preallocate()?;
             thread::sleep(Duration::from_millis(5));
         }
         flusher.join().expect("flushing does not panic")

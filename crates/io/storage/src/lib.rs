@@ -15,9 +15,9 @@ mod seal;
 mod twin;
 mod wal;
 
-pub use checkpoints::{Checkpoints, Place};
+pub use checkpoints::{Checkpoints, CheckpointPosition};
 pub use disk::{BadSector, Disk, File, MemoryDisk, RealDisk};
 pub use error::{Error, Result};
-pub use events::{Absent, EventStore, EventStoreConfig, Fetched, Hole, Lookup};
+pub use events::{ReadMiss, EventStore, EventStoreConfig, FetchedEvents, Hole, EventLookup};
 pub use seal::FORMAT;
-pub use wal::{Flush, Health, Preparer, Replay, Wal, WalConfig, WalReader};
+pub use wal::{Flush, WalHealth, WalPreallocator, WalReplay, Wal, WalConfig, WalReader};

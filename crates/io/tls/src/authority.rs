@@ -20,14 +20,14 @@ const PUBLIC: u32 = 0o644;
 const PRIVATE: u32 = 0o600;
 
 /// A certificate authority whose certificate and key are in a directory.
-pub struct Authority {
+pub struct CertificateAuthority {
     dir: PathBuf,
     /// The whole file, which lists a second authority while one replaces another.
     certificates: String,
     issuer: Issuer<'static, KeyPair>,
 }
 
-impl Authority {
+impl CertificateAuthority {
     /// Makes root's token too. Fails if the directory has one already.
     pub fn create(dir: &Path) -> Result<Self, Error> {
         let key_path = dir.join(CA_KEY);

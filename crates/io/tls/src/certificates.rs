@@ -16,8 +16,8 @@ use tokio::net::TcpStream;
 
 use crate::session::Session;
 use crate::{
-    CA_CERTIFICATE, Connector, Error, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, Stream, connector,
-    parse_certificates, parse_roots, provider, read,
+    CA_CERTIFICATE, Connector, Error, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, MaybeTlsStream,
+    connector, parse_certificates, parse_roots, provider, read,
 };
 
 /// What a node needs for both sides of TLS. A reload applies to later handshakes only.
@@ -76,12 +76,12 @@ impl NodeCertificates {
         Connector::of_node(self.client.clone())
     }
 
-    /// A caller need show no certificate. See [`Stream::is_from_node`].
-    pub async fn accept(&self, socket: TcpStream, serves_grpc: bool) -> io::Result<Stream> {
+    /// A caller need show no certificate. See [`MaybeTlsStream::is_from_node`].
+    pub async fn accept(&self, socket: TcpStream, serves_grpc: bool) -> io::Result<MaybeTlsStream> {
         let loaded = self.loaded.load_full();
         let config = if serves_grpc { &loaded.grpc_server } else { &loaded.server };
         let connection = ServerConnection::new(config.clone());
-        Stream::handshake(socket, Session::new(connection.map_err(io::Error::other)?)).await
+        MaybeTlsStream::handshake(socket, Session::new(connection.map_err(io::Error::other)?)).await
     }
 }
 

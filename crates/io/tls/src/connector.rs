@@ -11,7 +11,7 @@ use rustls::{ClientConfig, ClientConnection, ConfigBuilder, RootCertStore};
 use tokio::net::TcpStream;
 
 use crate::session::Session;
-use crate::{Error, NODE_NAME, Stream, parse_roots, provider, read};
+use crate::{Error, NODE_NAME, MaybeTlsStream, parse_roots, provider, read};
 
 /// Opens connections to nodes. The default one uses no TLS.
 #[derive(Clone, Debug, Default)]
@@ -38,13 +38,13 @@ impl Connector {
     }
 
     /// Shakes hands on a socket that is connected to `address`, which is a `host:port`.
-    pub async fn handshake(&self, socket: TcpStream, address: &str) -> io::Result<Stream> {
-        let Some(config) = &self.config else { return Ok(Stream::plain(socket)) };
+    pub async fn handshake(&self, socket: TcpStream, address: &str) -> io::Result<MaybeTlsStream> {
+        let Some(config) = &self.config else { return Ok(MaybeTlsStream::plain(socket)) };
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
         let name = if self.is_node { NODE_NAME } else { host.trim_matches(['[', ']']) };
         let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
         let connection = ClientConnection::new(config.load_full(), name);
-        Stream::handshake(socket, Session::new(connection.map_err(io::Error::other)?)).await
+        MaybeTlsStream::handshake(socket, Session::new(connection.map_err(io::Error::other)?)).await
     }
 }
 

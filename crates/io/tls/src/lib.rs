@@ -1,7 +1,7 @@
 //! TLS 1.3 for every port, on `rustls`.
 //!
-//! A [`Stream`] is a socket that may be encrypted, and behaves alike either way. A node gets its
-//! streams from its [`NodeCertificates`], and a client from a [`Connector`]. An [`Authority`]
+//! A [`MaybeTlsStream`] is a socket that may be encrypted, and behaves alike either way. A node gets its
+//! streams from its [`NodeCertificates`], and a client from a [`Connector`]. An [`CertificateAuthority`]
 //! issues the certificates.
 
 mod authority;
@@ -15,14 +15,14 @@ mod tests;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-pub use authority::Authority;
+pub use authority::CertificateAuthority;
 pub use certificates::NodeCertificates;
 pub use connector::Connector;
 use rustls::RootCertStore;
 use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-pub use stream::{ACK_PAUSE, Stream, delay_acks};
+pub use stream::{ACK_PAUSE, MaybeTlsStream, delay_acks};
 
 /// The DNS name that every node's certificate has, and that no other may have. So an authority
 /// that also signs other things does not make nodes of them.

@@ -30,7 +30,7 @@ use crate::session::{Output, Session};
 ///
 /// It has no file descriptor to lend, so that nothing bypasses TLS by mistake.
 #[derive(Debug)]
-pub struct Stream<S = TcpStream> {
+pub struct MaybeTlsStream<S = TcpStream> {
     socket: S,
     pub(crate) session: Option<Arc<Mutex<Session>>>,
 }
@@ -48,7 +48,7 @@ pub fn delay_acks(socket: impl AsFd) {
     drop(socket);
 }
 
-impl<S> Stream<S> {
+impl<S> MaybeTlsStream<S> {
     pub fn plain(socket: S) -> Self {
         Self { socket, session: None }
     }
@@ -74,7 +74,7 @@ impl<S> Stream<S> {
     }
 }
 
-impl Stream {
+impl MaybeTlsStream {
     pub(crate) async fn handshake(mut socket: TcpStream, mut session: Session) -> io::Result<Self> {
         poll_fn(|cx| {
             to_poll((|| {
@@ -130,22 +130,28 @@ impl Stream {
         }
     }
 
-    pub fn into_split(self) -> (Stream<OwnedReadHalf>, Stream<OwnedWriteHalf>) {
+    pub fn into_split(self) -> (MaybeTlsStream<OwnedReadHalf>, MaybeTlsStream<OwnedWriteHalf>) {
         let ((reader, writer), session) = (self.socket.into_split(), self.session);
-        (Stream { socket: reader, session: session.clone() }, Stream { socket: writer, session })
+        (
+            MaybeTlsStream { socket: reader, session: session.clone() },
+            MaybeTlsStream { socket: writer, session },
+        )
     }
 
     /// Takes it out of its runtime, for an event loop of ours or for another runtime.
-    pub fn into_mio(self) -> io::Result<Stream<mio::net::TcpStream>> {
+    pub fn into_mio(self) -> io::Result<MaybeTlsStream<mio::net::TcpStream>> {
         let socket = mio::net::TcpStream::from_std(self.socket.into_std()?);
-        Ok(Stream { socket, session: self.session })
+        Ok(MaybeTlsStream { socket, session: self.session })
     }
 }
 
-impl Stream<mio::net::TcpStream> {
+impl MaybeTlsStream<mio::net::TcpStream> {
     /// Gives it to the current runtime.
-    pub fn into_tokio(self) -> io::Result<Stream> {
-        Ok(Stream { socket: TcpStream::from_std(self.socket.into())?, session: self.session })
+    pub fn into_tokio(self) -> io::Result<MaybeTlsStream> {
+        Ok(MaybeTlsStream {
+            socket: TcpStream::from_std(self.socket.into())?,
+            session: self.session,
+        })
     }
 
     /// Reads into the spare capacity of `buffer`.
@@ -164,14 +170,14 @@ impl Stream<mio::net::TcpStream> {
     }
 }
 
-impl Stream<OwnedWriteHalf> {
+impl MaybeTlsStream<OwnedWriteHalf> {
     pub fn try_write(&self, bytes: &[u8]) -> io::Result<usize> {
         let Some(session) = &self.session else { return self.socket.try_write(bytes) };
         session.lock().write(&[IoSlice::new(bytes)], |it| self.socket.try_write_vectored(it))
     }
 }
 
-impl<S: Read> Read for Stream<S> {
+impl<S: Read> Read for MaybeTlsStream<S> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let Some(session) = &self.session else { return self.socket.read(buffer) };
         let mut buffer = ReadBuf::new(buffer);
@@ -180,7 +186,7 @@ impl<S: Read> Read for Stream<S> {
     }
 }
 
-impl<S: Write> Write for Stream<S> {
+impl<S: Write> Write for MaybeTlsStream<S> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         match self.session {
             None => self.socket.write(bytes),
@@ -198,7 +204,7 @@ impl<S: Write> Write for Stream<S> {
     }
 }
 
-impl<S: AsyncRead + Unpin> AsyncRead for Stream<S> {
+impl<S: AsyncRead + Unpin> AsyncRead for MaybeTlsStream<S> {
     fn poll_read(
         self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -214,7 +220,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for Stream<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for Stream<S> {
+impl<S: AsyncWrite + Unpin> AsyncWrite for MaybeTlsStream<S> {
     fn poll_write(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
@@ -258,7 +264,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Stream<S> {
     }
 }
 
-impl<S: Source> Source for Stream<S> {
+impl<S: Source> Source for MaybeTlsStream<S> {
     fn register(&mut self, with: &Registry, token: Token, of: mio::Interest) -> io::Result<()> {
         self.socket.register(with, token, of)
     }

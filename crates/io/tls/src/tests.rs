@@ -9,13 +9,15 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::{Authority, CA_CERTIFICATE, Connector, NODE_KEY, NodeCertificates, Stream};
+use crate::{
+    CertificateAuthority, CA_CERTIFICATE, Connector, NODE_KEY, NodeCertificates, MaybeTlsStream,
+};
 
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
-fn cluster() -> (TempDir, Authority, NodeCertificates) {
+fn cluster() -> (TempDir, CertificateAuthority, NodeCertificates) {
     let dir = tempfile::tempdir().unwrap();
-    let authority = Authority::create(dir.path()).unwrap();
+    let authority = CertificateAuthority::create(dir.path()).unwrap();
     authority.issue_node(&dir.path().join("node"), &["127.0.0.1".into()], DAY).unwrap();
     let node = NodeCertificates::load(&dir.path().join("node")).unwrap();
     (dir, authority, node)
@@ -30,7 +32,7 @@ async fn connect(
     connector: &Connector,
     node: &NodeCertificates,
     as_host: &str,
-) -> io::Result<(Stream, Stream)> {
+) -> io::Result<(MaybeTlsStream, MaybeTlsStream)> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let near = TcpStream::connect(listener.local_addr()?).await?;
     let (far, _) = listener.accept().await?;

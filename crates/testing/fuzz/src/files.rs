@@ -56,7 +56,7 @@ fn fill() -> Result<MemoryDisk> {
         events.append(STREAM, PARTITION, Offset(round), Timestamp(round), &[event])?;
         if round % 3 == 0 {
             events.sync(STREAM, PARTITION)?;
-            events.tend(Timestamp(round), |_| None)?;
+            events.apply_retention(Timestamp(round), |_| None)?;
         }
     }
     Ok(disk.copy())
@@ -123,10 +123,10 @@ fn use_events(disk: Arc<MemoryDisk>) -> Result<()> {
         }
     }
     events.scrub(500).try_for_each(|step| step.map(drop))?;
-    events.missing();
-    events.resume(STREAM, PARTITION, Offset(ROUNDS));
+    events.missing_events();
+    events.extend_to(STREAM, PARTITION, Offset(ROUNDS));
     events.append(STREAM, PARTITION, Offset(ROUNDS), Timestamp(ROUNDS), &[Event::default()])?;
     events.sync(STREAM, PARTITION)?;
     let retention = Retention { age: Duration::from_millis(ROUNDS / 2), bytes: Some(1500) };
-    events.tend(Timestamp(ROUNDS), |_| Some(retention))
+    events.apply_retention(Timestamp(ROUNDS), |_| Some(retention))
 }

@@ -4,7 +4,7 @@ use std::fmt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use kore_tls::{Authority, CA_CERTIFICATE, CA_KEY, NODE_CERTIFICATE, ROOT_TOKEN};
+use kore_tls::{CertificateAuthority, CA_CERTIFICATE, CA_KEY, NODE_CERTIFICATE, ROOT_TOKEN};
 use serde::Serialize;
 
 use crate::failure::{Failure, Kind};
@@ -55,7 +55,7 @@ impl Verb {
     pub fn run(self, output: Output) -> Result<(), Failure> {
         match self {
             Self::Create(nodes) => {
-                output.print(&nodes.issue(&Authority::create(&nodes.dir)?)?)?;
+                output.print(&nodes.issue(&CertificateAuthority::create(&nodes.dir)?)?)?;
                 let file = |name| nodes.dir.join(name).display().to_string();
                 note(format!(
                     "\nCopy each node's directory to it, and start it with --certs. Keep {} and {} \
@@ -66,7 +66,9 @@ impl Verb {
                     file(CA_CERTIFICATE),
                 ));
             }
-            Self::Issue(nodes) => output.print(&nodes.issue(&Authority::open(&nodes.dir)?)?)?,
+            Self::Issue(nodes) => {
+                output.print(&nodes.issue(&CertificateAuthority::open(&nodes.dir)?)?)?
+            }
             Self::RotateRoot { dir } => {
                 output.print(&rotate_root(&dir)?)?;
                 note("A node takes the old token until it is given its new `root.hash`.");
@@ -77,7 +79,7 @@ impl Verb {
 }
 
 impl Nodes {
-    fn issue(&self, authority: &Authority) -> Result<Written, kore_tls::Error> {
+    fn issue(&self, authority: &CertificateAuthority) -> Result<Written, kore_tls::Error> {
         let issue = |Hosts(hosts): &Hosts| {
             let dir = self.dir.join(&hosts[0]);
             authority.issue_node(&dir, hosts, self.valid_for).and(Ok(dir))
@@ -87,7 +89,7 @@ impl Nodes {
 }
 
 fn rotate_root(dir: &Path) -> Result<Written, Failure> {
-    let (authority, mut nodes) = (Authority::open(dir)?, Vec::new());
+    let (authority, mut nodes) = (CertificateAuthority::open(dir)?, Vec::new());
     authority.new_root_token()?;
     for entry in std::fs::read_dir(dir)? {
         let node = entry?.path();

@@ -9,7 +9,7 @@ use std::process::{Command, ExitStatus};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-use kore_tls::Authority;
+use kore_tls::CertificateAuthority;
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -263,7 +263,11 @@ impl Cluster {
             return Ok(());
         }
         let all = self.certs_dir();
-        let authority = if all.exists() { Authority::open(&all) } else { Authority::create(&all) };
+        let authority = if all.exists() {
+            CertificateAuthority::open(&all)
+        } else {
+            CertificateAuthority::create(&all)
+        };
         let names = [host.name(), "127.0.0.1", "localhost"].map(String::from);
         Ok(authority?.issue_node(dir, &names, Duration::MAX)?)
     }

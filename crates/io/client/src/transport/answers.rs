@@ -9,7 +9,7 @@ use std::io;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use kore_wire::{Answer, framed, pb};
 use prost::Message;
 use tokio::io::{AsyncRead, ReadBuf};
@@ -24,13 +24,13 @@ thread_local! {
 }
 
 struct Answers<R> {
-    socket: Stream<OwnedReadHalf>,
+    socket: MaybeTlsStream<OwnedReadHalf>,
     unfinished: Vec<u8>,
     report: R,
 }
 
 /// Reports each answer, until the connection ends or one makes no sense. Then it reports that.
-pub async fn read(socket: Stream<OwnedReadHalf>, report: impl Fn(Report)) {
+pub async fn read(socket: MaybeTlsStream<OwnedReadHalf>, report: impl Fn(Report)) {
     let mut answers = Answers { socket, unfinished: Vec::new(), report };
     let mut poll = |context: &mut Context<'_>| {
         BUFFER.with_borrow_mut(|buffer| answers.poll_read(context, buffer))
@@ -110,7 +110,7 @@ mod tests {
         let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (_, mut far) = framed::split::<pb::Call, _>(listener.accept().await.unwrap().0);
         let ((reading, _writing), (report, reports)) =
-            (Stream::plain(near).into_split(), mpsc::channel());
+            (MaybeTlsStream::plain(near).into_split(), mpsc::channel());
         let answering = async move {
             for number in 0..70 {
                 let answer = Answer { number, minted: None, response: response(number) };

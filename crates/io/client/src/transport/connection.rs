@@ -11,7 +11,7 @@ use hyper_util::rt::TokioIo;
 use kore_control::User;
 use kore_model::group::{Reply};
 use kore_model::{Invalid, Name, Refusal, Response};
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use kore_wire::pb::kore_client::KoreClient;
 use kore_wire::{
     Amend, Answer, Description, Fetch, GroupCall, GroupList, MESSAGE_BYTES_MAX, NodeStatus,
@@ -62,7 +62,7 @@ impl Target {
 
 /// By which gRPC gets its sockets.
 impl tower::Service<Uri> for Target {
-    type Response = TokioIo<Stream>;
+    type Response = TokioIo<MaybeTlsStream>;
     type Error = io::Error;
     type Future = BoxFuture<'static, io::Result<Self::Response>>;
 

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, Token};
 use kore_model::{NodeId, Refusal};
-use kore_tls::{Connector, Stream};
+use kore_tls::{Connector, MaybeTlsStream};
 use kore_wire::{Destination, login};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
@@ -65,7 +65,7 @@ impl Target {
 }
 
 /// Every connection is made here, and looks the name up afresh.
-async fn connect(target: &Target, opening: &[u8]) -> io::Result<Stream> {
+async fn connect(target: &Target, opening: &[u8]) -> io::Result<MaybeTlsStream> {
     let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&target.address)).await??;
     socket.set_nodelay(true)?;
     let handshake = target.credentials.connector.handshake(socket, &target.address);
@@ -76,7 +76,7 @@ async fn connect(target: &Target, opening: &[u8]) -> io::Result<Stream> {
 }
 
 /// For the framed protocols, which log in once. gRPC has the token with each request.
-async fn log_in(target: &Target, opening: &[u8]) -> io::Result<Result<Stream, Refusal>> {
+async fn log_in(target: &Target, opening: &[u8]) -> io::Result<Result<MaybeTlsStream, Refusal>> {
     if !target.credentials.connector.is_tls() {
         return connect(target, opening).await.map(Ok);
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{Instant, PartitionId, Request};
-use kore_tls::{ACK_PAUSE, Stream, delay_acks};
+use kore_tls::{ACK_PAUSE, MaybeTlsStream, delay_acks};
 use kore_wire::{Call, framed};
 use parking_lot::Mutex;
 use tokio::io::AsyncWriteExt;
@@ -60,7 +60,7 @@ pub struct Outbox {
 #[derive(Debug, Default)]
 struct State {
     /// Away while the task is writing, and until it has connected.
-    socket: Option<Stream<OwnedWriteHalf>>,
+    socket: Option<MaybeTlsStream<OwnedWriteHalf>>,
     has_connected: bool,
     queued: VecDeque<Message>,
     last_post: Instant,
@@ -99,7 +99,7 @@ impl Outbox {
     }
 
     /// The task's part. It ends when the connection fails.
-    pub async fn drain(&self, socket: Stream<OwnedWriteHalf>) -> io::Result<Infallible> {
+    pub async fn drain(&self, socket: MaybeTlsStream<OwnedWriteHalf>) -> io::Result<Infallible> {
         {
             let mut state = self.state.lock();
             (state.socket, state.has_connected) = (Some(socket), true);
@@ -127,7 +127,7 @@ impl Outbox {
 impl Message {
     /// Returns what is left to write. If the socket has failed that is all of it, and the task will
     /// meet the failure too.
-    fn try_write(&self, socket: &Stream<OwnedWriteHalf>) -> Option<Self> {
+    fn try_write(&self, socket: &MaybeTlsStream<OwnedWriteHalf>) -> Option<Self> {
         let mut bytes = BUFFER.take();
         self.encode(&mut bytes);
         let written = socket.try_write(&bytes).unwrap_or(0);
@@ -182,7 +182,8 @@ mod tests {
         let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (far, _) = framed::split::<pb::Call, pb::Answer>(listener.accept().await.unwrap().0);
         let outbox = Arc::new(Outbox::default());
-        let (draining, (_reading, socket)) = (outbox.clone(), Stream::plain(near).into_split());
+        let (draining, (_reading, socket)) =
+            (outbox.clone(), MaybeTlsStream::plain(near).into_split());
         let _task = Child::spawn(async move { _ = draining.drain(socket).await });
 
         for number in 0..200 {

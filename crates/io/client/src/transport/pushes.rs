@@ -4,7 +4,7 @@ use std::future::poll_fn;
 use std::io;
 
 use bytes::{Buf, BytesMut};
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use kore_wire::{Push, Subscription, codec, framed, pb, pushes};
 use tokio::io::AsyncReadExt;
 
@@ -17,7 +17,7 @@ const DELAYED_ACK_BYTES_MAX: usize = 32 << 10;
 
 #[derive(Debug)]
 pub struct Pushes {
-    socket: Stream,
+    socket: MaybeTlsStream,
     buffer: BytesMut,
     /// Of the last push, which is the best guess at the next.
     usual_bytes: usize,

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::FetchRequest;
-use kore_budget::Claim;
+use kore_budget::MemoryClaim;
 use kore_control::ClusterMap;
 use kore_model::{Name, limits};
 use tokio::time::{Instant, timeout_at};
@@ -25,7 +25,7 @@ use crate::failure::Hangup;
 use crate::place::Topic;
 use crate::request::{Head, millis};
 use crate::response::Response;
-use crate::{Broker, Host};
+use crate::{Broker, BrokerBackend};
 
 const RESPONSE_BYTES_MAX: usize = 8 << 20;
 /// Once a node's responses pile up, each new one may take this part of the room that is left.
@@ -37,7 +37,7 @@ const RACK_BYTES_MAX: usize = 300;
 const OPENS_SESSION: i32 = 0;
 const WANTS_NO_SESSION: i32 = -1;
 
-pub struct Session<H: Host> {
+pub struct Session<H: BrokerBackend> {
     /// The session's ID and the epoch of its next request, if the client knows of it.
     ticket: Option<(i32, i32)>,
     watch: Watch<H>,
@@ -51,23 +51,23 @@ struct Terms {
     rack: Option<Name>,
 }
 
-impl<H: Host> Default for Session<H> {
+impl<H: BrokerBackend> Default for Session<H> {
     fn default() -> Self {
         Self { ticket: None, watch: Watch::default() }
     }
 }
 
-impl<H: Host> Session<H> {
+impl<H: BrokerBackend> Session<H> {
     pub async fn fetch(
         &mut self,
         broker: &Broker<H>,
         head: &Head,
         request: FetchRequest,
-        claim: Claim,
+        claim: MemoryClaim,
     ) -> Result<Response, Hangup> {
         let is_full = matches!(request.session_epoch, OPENS_SESSION | WANTS_NO_SESSION);
         // Before the map is read, so that no change goes unnoticed.
-        let changes = broker.host.changes();
+        let changes = broker.host.change_count();
         let has_all = |map: &ClusterMap| {
             request.topics.iter().all(|it| Topic::find(map, Some(&it.topic), it.topic_id).is_ok())
         };
@@ -122,7 +122,7 @@ impl<H: Host> Session<H> {
             let deadline =
                 if reading.has_errors { terms.deadline.min(soon) } else { terms.deadline };
             let may_have_more = reading.taken > before && Instant::now() < deadline;
-            if !may_have_more && timeout_at(deadline, self.watch.rung()).await.is_err() {
+            if !may_have_more && timeout_at(deadline, self.watch.changed()).await.is_err() {
                 return reading.taken;
             }
         }

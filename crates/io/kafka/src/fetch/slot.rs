@@ -10,10 +10,10 @@ use kore_wire::{Page, Start};
 
 use super::answer::{Portion, Title};
 use crate::leaders::replicas;
-use crate::{Broker, Host, Place};
+use crate::{Broker, BrokerBackend, TopicPartition};
 
 pub struct Slot {
-    pub place: Place,
+    pub place: TopicPartition,
     title: Title,
     /// Which of the connection's bells is this one's, and which of that bell's marks.
     pub bell: usize,
@@ -66,8 +66,14 @@ impl Order {
 }
 
 impl Slot {
-    pub fn new(host: &impl Host, title: Title, place: Place, order: Order) -> Self {
-        let (kept, was_led) = (host.kept(&place), host.leader(place.carrier) == Some(host.id()));
+    pub fn new(
+        host: &impl BrokerBackend,
+        title: Title,
+        place: TopicPartition,
+        order: Order,
+    ) -> Self {
+        let (kept, was_led) =
+            (host.retained_offsets(&place), host.leader(place.raft_partition) == Some(host.id()));
         let ((is_due, is_wanted), (bell, mark, told, haul)) = ((true, true), Default::default());
         Self { place, title, bell, mark, is_due, order, is_wanted, kept, told, was_led, haul }
     }
@@ -90,13 +96,17 @@ impl Slot {
     }
 
     /// Learns where the partition begins and ends, and leaves the reading for later.
-    pub fn review(&mut self, host: &impl Host) {
-        let Range { start, end } = host.kept(&self.place);
+    pub fn review(&mut self, host: &impl BrokerBackend) {
+        let Range { start, end } = host.retained_offsets(&self.place);
         (self.kept, self.is_due) = (start..end.max(self.kept.end), true);
     }
 
     /// Says false if there are events that it has no room for.
-    pub async fn fill<H: Host>(&mut self, bell: &H::Bell, reading: &mut Reading<'_, H>) -> bool {
+    pub async fn fill<H: BrokerBackend>(
+        &mut self,
+        bell: &H::Watcher,
+        reading: &mut Reading<'_, H>,
+    ) -> bool {
         if !self.is_wanted || self.haul.error.is_some() {
             return true;
         }
@@ -125,19 +135,20 @@ impl Slot {
     }
 
     /// A leader sends its client to a replica in the client's own rack.
-    fn nearer<H: Host>(&self, reading: &Reading<H>) -> Option<NodeId> {
+    fn nearer<H: BrokerBackend>(&self, reading: &Reading<H>) -> Option<NodeId> {
         let (Broker { host, .. }, map, rack) = (reading.broker, reading.map, reading.rack?);
         let is_near = |node: &NodeId| {
             map.members.get(node).is_some_and(|it| it.rack == rack && it.kafka.is_some())
         };
-        let may_send = host.leader(self.place.carrier) == Some(host.id()) && !is_near(&host.id());
-        replicas(map, self.place.carrier).find(|node| may_send && is_near(node))
+        let may_send =
+            host.leader(self.place.raft_partition) == Some(host.id()) && !is_near(&host.id());
+        replicas(map, self.place.raft_partition).find(|node| may_send && is_near(node))
     }
 
     /// The first record batch of a response is sent whatever its size, so that no limit hides one.
-    async fn read<H: Host>(
+    async fn read<H: BrokerBackend>(
         &mut self,
-        bell: &H::Bell,
+        bell: &H::Watcher,
         reading: &mut Reading<'_, H>,
     ) -> Result<bool, Code> {
         let host = &reading.broker.host;
@@ -147,7 +158,7 @@ impl Slot {
         let from = self.haul.next.unwrap_or(self.order.from);
         let room = reading.room.saturating_sub(reading.taken);
         let room = room.min(self.order.max_bytes.saturating_sub(self.haul.bytes));
-        let page = match host.posted(bell, self.mark, &self.place, from) {
+        let page = match host.cached_page(bell, self.mark, &self.place, from) {
             Some(page) if page.batches.len() <= room => page,
             // Boxed, as few reads need it.
             _ => Box::pin(self.own_page(host, from, room)).await?,
@@ -170,7 +181,7 @@ impl Slot {
 
     async fn own_page(
         &mut self,
-        host: &impl Host,
+        host: &impl BrokerBackend,
         from: Offset,
         room: usize,
     ) -> Result<Page, Code> {
@@ -187,8 +198,12 @@ impl Slot {
     /// - A replica that is cut off would wait for ever.
     /// - A follower hears of commits late, so a former leader has its client look again, once.
     /// - A replica that lags must not call an offset out of range, for the client would then jump.
-    async fn check_idle<H: Host>(&mut self, broker: &Broker<H>, from: Offset) -> Result<(), Code> {
-        let leader = broker.host.leader(self.place.carrier);
+    async fn check_idle<H: BrokerBackend>(
+        &mut self,
+        broker: &Broker<H>,
+        from: Offset,
+    ) -> Result<(), Code> {
+        let leader = broker.host.leader(self.place.raft_partition);
         let was_led = std::mem::replace(&mut self.was_led, leader == Some(broker.host.id()));
         if leader.is_none() || (was_led && !self.was_led) {
             return Err(Code::NotLeaderOrFollower);

@@ -14,7 +14,7 @@ use super::slot::{Order, Reading, Slot};
 use crate::budget::Claim;
 use crate::failure::Hangup;
 use crate::place::Topic;
-use crate::{Bell, Broker, Host, Place};
+use crate::{PartitionWatcher, Broker, BrokerBackend, TopicPartition};
 
 /// So that clients hear of what retention has dropped.
 const REVIEW_EVERY: Duration = Duration::from_secs(5);
@@ -23,11 +23,11 @@ const PRUNE_EVERY: Duration = Duration::from_secs(60);
 /// With its part of a bell.
 const SLOT_BYTES: usize = size_of::<Slot>() + 64;
 
-pub struct Watch<H: Host> {
+pub struct Watch<H: BrokerBackend> {
     /// In order of stream and partition.
     slots: Vec<Slot>,
     /// One for each stream.
-    bells: Vec<H::Bell>,
+    bells: Vec<H::Watcher>,
     /// The slot that was last left out for lack of room. Going first, it cannot be again.
     first: usize,
     /// With the host's count of changes.
@@ -36,14 +36,14 @@ pub struct Watch<H: Host> {
     claim: Claim,
 }
 
-impl<H: Host> Default for Watch<H> {
+impl<H: BrokerBackend> Default for Watch<H> {
     fn default() -> Self {
         let (now, (slots, bells, first, claim)) = (Instant::now(), Default::default());
         Self { slots, bells, first, reviewed: (now, 0), pruned: now, claim }
     }
 }
 
-impl<H: Host> Watch<H> {
+impl<H: BrokerBackend> Watch<H> {
     /// After a change, any partition may have left this node or lost its leader. If a stream has been
     /// dropped or may no longer be read, it starts afresh and says false.
     pub fn review(&mut self, host: &H, map: &ClusterMap, changes: u64) -> bool {
@@ -120,7 +120,7 @@ impl<H: Host> Watch<H> {
         for nth in (self.first..self.slots.len()).chain(0..self.first) {
             let slot = &mut self.slots[nth];
             let bell = &self.bells[slot.bell];
-            slot.is_due |= bell.take_mark(slot.mark);
+            slot.is_due |= bell.take_changed(slot.mark);
             if slot.is_due && !has_room {
                 slot.review(&reading.broker.host);
             } else if slot.is_due && !slot.fill(bell, reading).await {
@@ -130,11 +130,11 @@ impl<H: Host> Watch<H> {
         has_room
     }
 
-    pub async fn rung(&self) {
+    pub async fn changed(&self) {
         match &self.bells[..] {
             [] => pending().await,
-            [only] => only.rung().await,
-            several => drop(select_all(several.iter().map(|bell| Box::pin(bell.rung()))).await),
+            [only] => only.changed().await,
+            several => drop(select_all(several.iter().map(|bell| Box::pin(bell.changed()))).await),
         }
     }
 
@@ -142,7 +142,7 @@ impl<H: Host> Watch<H> {
         self.slots.iter_mut().filter_map(move |slot| slot.hand_over(is_full))
     }
 
-    fn slot(&mut self, place: &Place) -> Option<&mut Slot> {
+    fn slot(&mut self, place: &TopicPartition) -> Option<&mut Slot> {
         let nth = self.slots.binary_search_by_key(&(place.stream, place.partition), Slot::rank);
         self.slots.get_mut(nth.ok()?)
     }
@@ -155,8 +155,8 @@ impl<H: Host> Watch<H> {
             for (mark, slot) in slots.iter_mut().enumerate() {
                 (slot.bell, slot.mark) = (self.bells.len(), mark);
             }
-            let carriers = slots.iter().map(|slot| slot.place.carrier).collect();
-            self.bells.push(host.hang(slots[0].place.stream, carriers));
+            let raft_partitions = slots.iter().map(|slot| slot.place.raft_partition).collect();
+            self.bells.push(host.watch(slots[0].place.stream, raft_partitions));
         }
     }
 }

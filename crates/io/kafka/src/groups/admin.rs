@@ -13,13 +13,13 @@ use super::assignment::{self, CONSUMER};
 use super::{code_of, name};
 use crate::place::text;
 use crate::request::Head;
-use crate::{Broker, Host};
+use crate::{Broker, BrokerBackend};
 
 const CLASSIC: &str = "Classic";
 /// Before this version, a group that does not exist is described as dead, and that is no error.
 const UNKNOWN_GROUPS: i16 = 6;
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     /// Those that this node coordinates. A tool asks every broker.
     pub(crate) async fn list_groups(&self, request: ListGroupsRequest) -> ListGroupsResponse {
         let passes = |filter: &[StrBytes], word: &str| {
@@ -51,7 +51,7 @@ impl<H: Host> Broker<H> {
         let mut answer = DescribeGroupsResponse::default();
         for id in request.groups.into_iter().unique() {
             let dead = DescribedGroup::default().with_group_state(text("Dead"));
-            let group = match self.host.ask(name(&id), Request::Describe).await {
+            let group = match self.host.call_coordinator(name(&id), Request::Describe).await {
                 Ok(Answer::Described(description)) => describe(description),
                 Err(Denial::UnknownGroup) if head.version < UNKNOWN_GROUPS => dead,
                 reply => dead.with_error_code(code_of(&reply)),
@@ -64,7 +64,7 @@ impl<H: Host> Broker<H> {
     pub(crate) async fn delete_groups(&self, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
         let mut answer = DeleteGroupsResponse::default();
         for id in request.groups_names {
-            let code = code_of(&self.host.ask(name(&id), Request::Delete).await);
+            let code = code_of(&self.host.call_coordinator(name(&id), Request::Delete).await);
             answer
                 .results
                 .push(DeletableGroupResult::default().with_group_id(id).with_error_code(code));

@@ -12,7 +12,7 @@ use kore_model::group::{Allotment, Answer, Denial, Join, Origin, Protocol, Reque
 use super::{assignment, code_of, credentials, name};
 use crate::place::text;
 use crate::request::{Head, millis};
-use crate::{Broker, Host};
+use crate::{Broker, BrokerBackend};
 
 /// The versions that brought each.
 const MANY_LEAVERS: i16 = 3;
@@ -21,7 +21,7 @@ const SKIPPED_ASSIGNMENT: i16 = 9;
 /// Of a whole group. Any more are handed to their members all the same, but are not shown as theirs.
 const LANES_MAX: usize = 1 << 17;
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn join_group(
         &self,
         head: &Head,
@@ -43,7 +43,7 @@ impl<H: Host> Broker<H> {
             needs_id: head.version >= IDS_FIRST,
             can_skip_assignment: head.version >= SKIPPED_ASSIGNMENT,
         };
-        let reply = self.host.ask(name(&request.group_id), Request::Join(join)).await;
+        let reply = self.host.call_coordinator(name(&request.group_id), Request::Join(join)).await;
         let answer = JoinGroupResponse::default().with_error_code(code_of(&reply));
         let member = |Subscriber { member, instance, metadata }| {
             let it = JoinGroupResponseMember::default().with_member_id(text(member));
@@ -77,7 +77,7 @@ impl<H: Host> Broker<H> {
             protocol: request.protocol_name.as_deref().map(name),
             shares: shares.collect(),
         };
-        let reply = self.host.ask(name(&request.group_id), Request::Sync(sync)).await;
+        let reply = self.host.call_coordinator(name(&request.group_id), Request::Sync(sync)).await;
         let answer = SyncGroupResponse::default().with_error_code(code_of(&reply));
         let Ok(Answer::Synced(synced)) = reply else { return answer };
         answer
@@ -89,7 +89,7 @@ impl<H: Host> Broker<H> {
     pub(crate) async fn heartbeat(&self, request: HeartbeatRequest) -> HeartbeatResponse {
         let instance = request.group_instance_id.as_deref();
         let by = credentials(&request.member_id, instance, request.generation_id);
-        let reply = self.host.ask(name(&request.group_id), Request::Beat(by)).await;
+        let reply = self.host.call_coordinator(name(&request.group_id), Request::Beat(by)).await;
         HeartbeatResponse::default().with_error_code(code_of(&reply))
     }
 
@@ -101,7 +101,7 @@ impl<H: Host> Broker<H> {
         let leave = |member: &str, instance: &Option<StrBytes>| {
             let leave =
                 Request::Leave { member: name(member), instance: instance.as_deref().map(name) };
-            self.host.ask(name(&request.group_id), leave)
+            self.host.call_coordinator(name(&request.group_id), leave)
         };
         let mut answer = LeaveGroupResponse::default();
         if head.version < MANY_LEAVERS {

@@ -14,14 +14,14 @@ use kore_model::{Generation, Invalid, Name, Refusal, StreamPartition, limits};
 
 use crate::failure::Failure;
 use crate::request::Head;
-use crate::{Broker, Host, metadata};
+use crate::{Broker, BrokerBackend, metadata};
 
 const OF_GROUP: i8 = 0;
 const OF_TRANSACTIONS: i8 = 1;
 /// The version from which a request may ask about several.
 const MANY_COORDINATORS: i16 = 4;
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn find_coordinator(
         &self,
         head: &Head,

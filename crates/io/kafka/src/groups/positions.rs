@@ -17,12 +17,12 @@ use kore_model::{Offset, Saved};
 use super::{code, code_of, credentials, lanes, name};
 use crate::place::text;
 use crate::request::Head;
-use crate::{Broker, Host, Place};
+use crate::{Broker, BrokerBackend, TopicPartition};
 
 /// The version from which an error is the whole request's, and not each partition's.
 const WHOLE_ERRORS: i16 = 2;
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn offset_commit(&self, request: OffsetCommitRequest) -> OffsetCommitResponse {
         let map = self.map_with(request.topics.iter().map(|topic| &topic.name)).await;
         let positions = request.topics.iter().flat_map(|topic| {
@@ -32,11 +32,14 @@ impl<H: Host> Broker<H> {
         let generation = request.generation_id_or_member_epoch;
         let by = credentials(&request.member_id, request.group_instance_id.as_deref(), generation);
         let by = (generation >= 0 || !by.member.is_empty()).then_some(by);
-        let error =
-            match self.host.ask(name(&request.group_id), Request::Save { by, positions }).await {
-                Err(Denial::Active) => Code::UnknownMemberId.code(),
-                reply => code_of(&reply),
-            };
+        let error = match self
+            .host
+            .call_coordinator(name(&request.group_id), Request::Save { by, positions })
+            .await
+        {
+            Err(Denial::Active) => Code::UnknownMemberId.code(),
+            reply => code_of(&reply),
+        };
         let topics = request.topics.into_iter().map(|topic| {
             let partitions = topic.partitions.iter().map(|it| {
                 let error =
@@ -59,7 +62,10 @@ impl<H: Host> Broker<H> {
             let lanes = topics.iter().flat_map(|it| lanes(&it.name, it.partition_indexes.clone()));
             lanes.sorted().dedup().collect_vec()
         });
-        let reply = self.host.ask(name(&request.group_id), Request::Positions(asked.clone())).await;
+        let reply = self
+            .host
+            .call_coordinator(name(&request.group_id), Request::Positions(asked.clone()))
+            .await;
         let error = code_of(&reply);
         let mut positions = BTreeMap::new();
         if error == 0 || head.version < WHOLE_ERRORS {
@@ -88,11 +94,12 @@ impl<H: Host> Broker<H> {
         let mut answer = OffsetDeleteResponse::default();
         for topic in request.topics {
             let partitions = topic.partitions.iter().map(|it| it.partition_index);
-            let places =
-                partitions.map(|it| (it, Place::find(&map, &topic.name, it))).collect_vec();
+            let places = partitions
+                .map(|it| (it, TopicPartition::find(&map, &topic.name, it)))
+                .collect_vec();
             let known = places.iter().filter(|(_, place)| place.is_ok()).map(|(it, _)| *it);
             let unsave = Request::Unsave(lanes(&topic.name, known.collect()).collect());
-            let error = match self.host.ask(name(&request.group_id), unsave).await {
+            let error = match self.host.call_coordinator(name(&request.group_id), unsave).await {
                 Ok(_) => 0,
                 Err(Denial::Active) => Code::GroupSubscribedToTopic.code(),
                 Err(denial) => {
@@ -116,7 +123,8 @@ fn position(
     topic: &str,
     asked: &OffsetCommitRequestPartition,
 ) -> Result<(Lane, Saved), Code> {
-    let Place { name: stream, partition, .. } = Place::find(map, topic, asked.partition_index)?;
+    let TopicPartition { name: stream, partition, .. } =
+        TopicPartition::find(map, topic, asked.partition_index)?;
     // Kafka keeps a negative offset like any other. See `Saved::position`.
     let offset = asked.committed_offset as u64;
     let note = asked.committed_metadata.as_deref().unwrap_or_default();

@@ -28,12 +28,12 @@ use tokio::sync::{Mutex, SemaphorePermit, oneshot};
 use tokio::task::yield_now;
 
 pub use self::identity::Issuer;
-pub use self::parcel::Parcel;
+pub use self::parcel::ProducedBatch;
 use self::sequence::Baton;
 pub use self::sequence::RoutingKeys;
 use crate::failure::Failure;
 use crate::request::millis;
-use crate::{Broker, Host, Place};
+use crate::{Broker, BrokerBackend, TopicPartition};
 
 const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 /// Well short of a client's own patience, so that one stuck partition leaves it its connection.
@@ -55,21 +55,21 @@ pub struct Relays {
 
 /// One record batch's part in a relay.
 struct Leg {
-    place: Place,
+    place: TopicPartition,
     before: Option<oneshot::Receiver<Baton>>,
     after: oneshot::Sender<Baton>,
     unpacking: Arc<Mutex<()>>,
 }
 
 impl Relays {
-    fn enter(&mut self, place: Place) -> Leg {
+    fn enter(&mut self, place: TopicPartition) -> Leg {
         let (after, next) = oneshot::channel();
         let before = self.batons.insert((place.stream, place.partition), next);
         Leg { place, before, after, unpacking: self.unpacking.clone() }
     }
 }
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     /// The request takes its place in the connection's order at once, and runs when it is polled.
     pub(crate) fn produce(
         self: &Arc<Self>,
@@ -81,7 +81,7 @@ impl<H: Host> Broker<H> {
         let timeout = millis(timeout_ms).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
         let mut enter = |topic: Result<&str, Code>, partition| match acks {
             _ if transactional_id.is_some() => Err(Failure::no_transactions()),
-            -1..=1 => Ok(relays.enter(Place::find(map, topic?, partition)?)),
+            -1..=1 => Ok(relays.enter(TopicPartition::find(map, topic?, partition)?)),
             _ => Err(Code::InvalidRequiredAcks.into()),
         };
         let topics = topic_data.into_iter().map(|topic| {
@@ -103,7 +103,8 @@ impl<H: Host> Broker<H> {
         data: PartitionProduceData,
         timeout: Duration,
     ) -> PartitionProduceResponse {
-        let first = leg.as_ref().map_or(-1, |leg| self.host.kept(&leg.place).start.0 as i64);
+        let first =
+            leg.as_ref().map_or(-1, |leg| self.host.retained_offsets(&leg.place).start.0 as i64);
         let appended = match leg {
             // Boxed, or every partition that a request names would have room for all of it.
             Ok(leg) => Box::pin(self.run(leg, data.records.unwrap_or_default(), timeout)).await,
@@ -146,10 +147,10 @@ impl<H: Host> Broker<H> {
         baton: &mut Baton,
         timeout: Duration,
     ) -> Result<Option<Offset>, Failure> {
-        let parcel = Parcel::check(bytes)?;
+        let parcel = ProducedBatch::check(bytes)?;
         let before = std::mem::replace(baton, parcel.stamp.map_or(Baton::Fresh, Baton::dropped));
         let is_held = place.is_held_by(self.host.id(), &self.host.map());
-        if !is_held || self.host.leader(place.carrier).is_none() {
+        if !is_held || self.host.leader(place.raft_partition).is_none() {
             return Err(Code::NotLeaderOrFollower.into());
         }
         let (events, _room) = self.unpack(&parcel, unpacking).await?;
@@ -168,7 +169,7 @@ impl<H: Host> Broker<H> {
     /// Waits for as much room as the events could need, and keeps what they do.
     async fn unpack(
         &self,
-        parcel: &Parcel,
+        parcel: &ProducedBatch,
         unpacking: &Mutex<()>,
     ) -> Result<(Vec<Event>, SemaphorePermit<'_>), Failure> {
         let _turn = unpacking.lock().await;

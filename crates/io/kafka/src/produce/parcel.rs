@@ -22,7 +22,7 @@ const UNPACKED_BYTES_MAX: usize = limits::BATCH_BYTES + (1 << 20);
 const PART_BYTES: usize = 256;
 
 #[derive(Debug)]
-pub struct Parcel {
+pub struct ProducedBatch {
     /// Unless its producer is content with duplicates.
     pub(super) stamp: Option<Stamp>,
     count: u32,
@@ -31,7 +31,7 @@ pub struct Parcel {
     records: Bytes,
 }
 
-impl Parcel {
+impl ProducedBatch {
     /// The bytes must be just one record batch.
     pub fn check(bytes: Bytes) -> Result<Self, Failure> {
         if bytes.get(FORMAT_AT).is_some_and(|&format| format != FORMAT) {

@@ -23,7 +23,7 @@ use kore_model::{Batch, Expect, Key, Request, Response, limits};
 use super::identity;
 use super::sequence::{EARLY, PRODUCER_LIFETIME, ProducerState, Stamp};
 use crate::failure::Failure;
-use crate::{Broker, Host};
+use crate::{Broker, BrokerBackend};
 
 /// In whole seconds of the clock, so the pause is between one and two.
 const PAUSE_SECONDS: u64 = 2;
@@ -80,7 +80,7 @@ impl ResumePoint {
     }
 }
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     /// Gives the producer a row that is just before this record batch, or puts the record batch off.
     pub(super) async fn resume(
         &self,

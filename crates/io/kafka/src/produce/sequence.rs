@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::{first_offset, identity};
 use crate::failure::Failure;
-use crate::{Broker, Host, Place};
+use crate::{Broker, BrokerBackend, TopicPartition};
 
 /// How long an idle producer is remembered, as in Kafka.
 pub const PRODUCER_LIFETIME: Duration = Duration::from_secs(24 * 3600);
@@ -92,8 +92,8 @@ impl RoutingKeys {
     }
 
     /// Each user has rows of its own, and so request IDs too, whatever producer it claims to be.
-    fn key(&self, place: &Place, producer: i64, user: Option<&str>) -> Key {
-        let routing_key = self.0[place.carrier.0 as usize].clone();
+    fn key(&self, place: &TopicPartition, producer: i64, user: Option<&str>) -> Key {
+        let routing_key = self.0[place.raft_partition.0 as usize].clone();
         let owner = user.map(|user| format!("/{user}")).unwrap_or_default();
         Key::new(PRODUCERS, format!("{}/{producer:x}{owner}", place.stream)).routed_by(routing_key)
     }
@@ -181,12 +181,12 @@ impl ProducerState {
     }
 }
 
-impl<H: Host> Broker<H> {
+impl<H: BrokerBackend> Broker<H> {
     /// Returns the baton for the next record batch, and this one's offset unless it was committed
     /// too long ago for that to be known.
     pub(super) async fn commit_in_sequence(
         &self,
-        place: &Place,
+        place: &TopicPartition,
         stamp: Stamp,
         batch: Batch,
         baton: Baton,

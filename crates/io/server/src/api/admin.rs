@@ -26,7 +26,7 @@ pub fn describe(node: &Node, known_version: u64) -> Description {
 pub async fn status(node: &Node) -> NodeStatus {
     let statuses = join_all(node.inboxes.iter().map(|inbox| inbox.status())).await;
     // Second, so that a replica that is no longer restoring has its holes counted.
-    let missing = node.events.missing();
+    let missing = node.events.missing_events();
     let intakes: Vec<_> = statuses.iter().map(|status| status.intake).collect();
     let any = |holds: fn(&Status) -> bool| statuses.iter().any(holds);
     let (disk_is_hung, disk_is_full, is_stopping) =

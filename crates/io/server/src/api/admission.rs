@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use kore_wire::{framed, login, pushes};
 
 use super::{Connection, Entrance};
@@ -12,13 +12,13 @@ use crate::security::{PendingLogin, Principal, Protocol};
 use crate::threads::Mail;
 
 /// A connection that is on its way to the gRPC server's runtime.
-pub(super) type GrpcArrival = (Stream<mio::net::TcpStream>, SocketAddr, PendingLogin);
+pub(super) type GrpcArrival = (MaybeTlsStream<mio::net::TcpStream>, SocketAddr, PendingLogin);
 
 impl Entrance {
     /// `first_byte` has yet to be read.
     pub async fn admit(
         &self,
-        mut socket: Stream,
+        mut socket: MaybeTlsStream,
         mut first_byte: u8,
         from: SocketAddr,
         mut pending: PendingLogin,
@@ -55,7 +55,11 @@ impl Entrance {
     }
 
     /// Also returns the first byte of what follows the login.
-    async fn log_in(&self, socket: &mut Stream, from: SocketAddr) -> io::Result<(Principal, u8)> {
+    async fn log_in(
+        &self,
+        socket: &mut MaybeTlsStream,
+        from: SocketAddr,
+    ) -> io::Result<(Principal, u8)> {
         let (node, token) = (&self.api.node, login::read_token(socket).await?);
         let principal = match token {
             None if socket.is_from_node() => Ok(Principal::node(from, Protocol::Framed)),

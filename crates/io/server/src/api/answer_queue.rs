@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use kore_budget::{Claim, NoRoom, PROGRESS_BYTES};
+use kore_budget::{MemoryClaim, BudgetExceeded, PROGRESS_BYTES};
 use kore_model::{Found, Rejection, Response};
 
 use super::replies::Due;
@@ -19,11 +19,11 @@ pub struct AnswerQueue {
     /// Each with what it counts for.
     answers: VecDeque<(Due, usize)>,
     bytes: usize,
-    claim: Claim,
+    claim: MemoryClaim,
 }
 
 impl AnswerQueue {
-    pub fn new(claim: Claim) -> Self {
+    pub fn new(claim: MemoryClaim) -> Self {
         Self { answers: VecDeque::new(), bytes: 0, claim }
     }
 
@@ -31,7 +31,7 @@ impl AnswerQueue {
         self.answers.is_empty()
     }
 
-    pub fn push(&mut self, due: Due) -> Result<(), NoRoom> {
+    pub fn push(&mut self, due: Due) -> Result<(), BudgetExceeded> {
         let (mut due, mut copied) = (due.without_permit(), 0);
         if let Due::Answer(answer) = &mut due {
             copied = copied_bytes(&answer.response);
@@ -59,7 +59,7 @@ impl AnswerQueue {
     }
 
     /// In steps, so that a client that keeps up never takes the budget's lock.
-    fn update_claim(&mut self) -> Result<(), NoRoom> {
+    fn update_claim(&mut self) -> Result<(), BudgetExceeded> {
         let bytes = self.bytes / PROGRESS_BYTES * PROGRESS_BYTES;
         if bytes == self.claim.bytes() { Ok(()) } else { self.claim.set(bytes) }
     }

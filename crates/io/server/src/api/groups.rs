@@ -46,7 +46,7 @@ struct State {
 impl Groups {
     pub fn new(node: Arc<Node>, runtime: Handle, memory: &ClientMemory) -> Arc<Self> {
         // Half a share, since a group is kept both by its coordinator and as a row on each replica.
-        let bytes_max = memory.share(SHARE_BYTES_MIN, SHARE_BYTES_MAX) / 2;
+        let bytes_max = memory.pool_bytes(SHARE_BYTES_MIN, SHARE_BYTES_MAX) / 2;
         let coordinator = Coordinator::new(rand::random()).with_bytes_max(bytes_max);
         let state = Mutex::new(State { coordinator, callers: Slab::new(), is_ticking: false });
         Arc::new_cyclic(|myself| Self { node, runtime, state, myself: myself.clone() })

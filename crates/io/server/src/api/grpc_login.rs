@@ -15,7 +15,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use kore_control::{Permission, Right};
 use kore_model::{Invalid, Refusal};
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::sync::SetOnce;
@@ -36,7 +36,7 @@ const ANONYMOUS_REQUESTS_MAX: usize = 32;
 
 /// A client's connection, as the gRPC server reads and writes it.
 pub struct GrpcSocket {
-    stream: Stream,
+    stream: MaybeTlsStream,
     caller: GrpcCaller,
     /// Ends when the connection must. `None` where there is no security.
     expiry: Option<BoxFuture<'static, ()>>,
@@ -74,7 +74,12 @@ impl<S> Authenticated<S> {
 }
 
 impl GrpcSocket {
-    pub fn new(stream: Stream, from: SocketAddr, mut login: PendingLogin, node: Arc<Node>) -> Self {
+    pub fn new(
+        stream: MaybeTlsStream,
+        from: SocketAddr,
+        mut login: PendingLogin,
+        node: Arc<Node>,
+    ) -> Self {
         let caller = GrpcCaller { from, is_node: stream.is_from_node(), owner: Arc::default() };
         let (owner, can_expire) = (caller.owner.clone(), node.security.is_on() && !caller.is_node);
         let expiry = async move {
@@ -87,7 +92,7 @@ impl GrpcSocket {
         Self { stream, caller, expiry: can_expire.then(|| expiry.boxed()), anonymous_bytes: 0 }
     }
 
-    fn stream(&mut self, cx: &mut Context<'_>) -> io::Result<Pin<&mut Stream>> {
+    fn stream(&mut self, cx: &mut Context<'_>) -> io::Result<Pin<&mut MaybeTlsStream>> {
         if let Some(expiry) = &mut self.expiry
             && expiry.poll_unpin(cx).is_ready()
         {

@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Waker, ready};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use http_body::{Body as _, Frame};
-use kore_budget::{Claim, ClientMemory, ConnectionSlot, Evictor, NoRoom};
+use kore_budget::{MemoryClaim, ClientMemory, ConnectionSlot, Evictor, BudgetExceeded};
 use kore_wire::MESSAGE_BYTES_MAX;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tonic::Status;
@@ -49,12 +49,12 @@ struct RequestBody {
     partial: Vec<u8>,
     /// The library's buffer stays this large for as long as the stream lasts.
     largest: usize,
-    claim: Claim,
+    claim: MemoryClaim,
 }
 
 struct ResponseBody {
     /// Empty. Each piece gets a sibling of it.
-    claim: Claim,
+    claim: MemoryClaim,
     first: Polled,
     /// `None` once it has been cut off.
     rest: Option<Body>,
@@ -154,12 +154,12 @@ where
 }
 
 impl RequestBody {
-    fn new(inner: Body, claim: Claim) -> Self {
+    fn new(inner: Body, claim: MemoryClaim) -> Self {
         Self { inner, unread: Bytes::new(), partial: Vec::new(), largest: 0, claim }
     }
 
     /// Whole messages from the start of what has come. With none, all of that is now in `partial`.
-    fn take_messages(&mut self) -> Result<Option<Bytes>, NoRoom> {
+    fn take_messages(&mut self) -> Result<Option<Bytes>, BudgetExceeded> {
         if self.partial.is_empty() {
             let mut end = 0;
             while let Some(len) =
@@ -176,7 +176,7 @@ impl RequestBody {
             let more = self.unread.split_to(self.unread.len().min(whole - self.partial.len()));
             let len = self.partial.len() + more.len();
             let capacity = self.partial.capacity().max(whole.min(len.next_power_of_two()));
-            self.claim.receive(STREAM_BYTES + self.largest + capacity, len)?;
+            self.claim.set_receiving(STREAM_BYTES + self.largest + capacity, len)?;
             self.partial.reserve_exact(capacity - self.partial.len());
             self.partial.extend_from_slice(&more);
             if whole_len(&self.partial) == Some(len) {
@@ -223,12 +223,12 @@ impl http_body::Body for RequestBody {
     }
 }
 
-fn exhausted(why: NoRoom) -> Status {
+fn exhausted(why: BudgetExceeded) -> Status {
     Status::resource_exhausted(why.to_string())
 }
 
 impl ResponseBody {
-    fn meter(body: Body, claim: Claim) -> Body {
+    fn meter(body: Body, claim: MemoryClaim) -> Body {
         let mut body = Self { claim, first: Poll::Pending, rest: Some(body) };
         // At once, or an answer could wait uncounted for a client that grants no window.
         body.first = body.poll_rest(&mut Context::from_waker(Waker::noop()));
@@ -238,12 +238,12 @@ impl ResponseBody {
     fn poll_rest(&mut self, cx: &mut Context<'_>) -> Polled {
         let Some(rest) = &mut self.rest else { return Poll::Ready(None) };
         Pin::new(rest).poll_frame(cx).map_ok(|frame| match frame.into_data() {
-            Ok(bytes) => self.claim.count(bytes).map_or_else(|why| self.cut_off(why), Frame::data),
+            Ok(bytes) => self.claim.track(bytes).map_or_else(|why| self.cut_off(why), Frame::data),
             Err(trailers) => trailers,
         })
     }
 
-    fn cut_off(&mut self, why: NoRoom) -> Frame<Bytes> {
+    fn cut_off(&mut self, why: BudgetExceeded) -> Frame<Bytes> {
         self.rest = None;
         let mut trailers = Default::default();
         exhausted(why).add_header(&mut trailers).expect("it is plain text");
@@ -270,7 +270,7 @@ impl http_body::Body for ResponseBody {
 
 #[cfg(test)]
 mod tests {
-    use kore_budget::Budget;
+    use kore_budget::MemoryBudget;
 
     use super::*;
 
@@ -279,7 +279,7 @@ mod tests {
         let message = |len: u32| [&[0][..], &len.to_be_bytes(), &vec![7; len as usize]].concat();
         let sent = [0, 1, 300, 0, 40].map(message).concat();
         for chunk_bytes in 1..=sent.len() {
-            let claim = Budget::new(1 << 20).claim(&Evictor::default());
+            let claim = MemoryBudget::new(1 << 20).claim(&Evictor::default());
             let (mut body, mut passed) = (RequestBody::new(Body::empty(), claim), Vec::new());
             for chunk in sent.chunks(chunk_bytes) {
                 body.unread = Bytes::copy_from_slice(chunk);

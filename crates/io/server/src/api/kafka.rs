@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use kore_control::{Amendment, ClusterMap, Permission, Proposal, Right};
 use kore_model::group::{Reply, Summary};
-use kore_kafka::{Host, Place};
+use kore_kafka::{BrokerBackend, TopicPartition};
 use kore_model::{
     Invalid, Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId, Timestamp,
 };
@@ -26,8 +26,8 @@ const PATIENCE: Duration = Duration::from_millis(500);
 /// The node, and the user for whom one connection asks things of it.
 pub struct KafkaHost(pub Arc<Api>, pub Principal);
 
-impl Host for KafkaHost {
-    type Bell = Bell;
+impl BrokerBackend for KafkaHost {
+    type Watcher = Bell;
 
     fn id(&self) -> NodeId {
         self.0.node.id
@@ -71,7 +71,7 @@ impl Host for KafkaHost {
         self.0.node.view.leader(partition.into())
     }
 
-    async fn beliefs(&self, of: NodeId) -> Option<Vec<Leadership>> {
+    async fn leaders_known_to(&self, of: NodeId) -> Option<Vec<Leadership>> {
         if of == self.id() {
             return Some(self.0.node.view.leaders());
         }
@@ -79,7 +79,7 @@ impl Host for KafkaHost {
         client.leaders_at(&map.members.get(&of)?.address).await.ok()
     }
 
-    fn changes(&self) -> u64 {
+    fn change_count(&self) -> u64 {
         self.0.node.view.changes()
     }
 
@@ -104,7 +104,7 @@ impl Host for KafkaHost {
         response.unwrap_or_else(Response::Refused)
     }
 
-    async fn amend(&self, amendment: Amendment, timeout: Duration) -> Response {
+    async fn alter_cluster(&self, amendment: Amendment, timeout: Duration) -> Response {
         let (proposal, options) = (
             Proposal { token: 0, amendment },
             Options { timeout, direct: false, coordinator: None, unconfirmed: false },
@@ -112,7 +112,7 @@ impl Host for KafkaHost {
         self.0.amend(&self.1, Amend { proposal, options }, Charge::of(0)).await
     }
 
-    async fn ask(&self, group: Name, request: kore_model::group::Request) -> Reply {
+    async fn call_coordinator(&self, group: Name, request: kore_model::group::Request) -> Reply {
         let Self(api, principal) = self;
         if request == kore_model::group::Request::Delete {
             return api
@@ -132,12 +132,12 @@ impl Host for KafkaHost {
         is_whole.then(|| listed.into_values().flatten().filter(is_shown).collect())
     }
 
-    fn kept(&self, place: &Place) -> Range<Offset> {
-        self.0.node.events.kept(place.stream, place.carrier)
+    fn retained_offsets(&self, place: &TopicPartition) -> Range<Offset> {
+        self.0.node.events.retained_offsets(place.stream, place.raft_partition)
     }
 
-    async fn earliest(&self, place: &Place) -> Result<Offset, Refusal> {
-        while let Some(hole) = self.0.node.events.leading_hole(place.stream, place.carrier) {
+    async fn earliest(&self, place: &TopicPartition) -> Result<Offset, Refusal> {
+        while let Some(hole) = self.0.node.events.leading_hole(place.stream, place.raft_partition) {
             match self.read(place, Start::Offset(hole.offsets.start), 0).await {
                 Ok(_) => break,
                 // The read has moved the start on.
@@ -146,16 +146,26 @@ impl Host for KafkaHost {
                 Err(refusal) => return Err(refusal),
             }
         }
-        Ok(self.kept(place).start)
+        Ok(self.retained_offsets(place).start)
     }
 
-    async fn skip_older(&self, place: &Place, from: Offset, timestamp: Timestamp) -> Offset {
-        let (node, stream, carrier) = (self.0.node.clone(), place.stream, place.carrier);
+    async fn skip_older(
+        &self,
+        place: &TopicPartition,
+        from: Offset,
+        timestamp: Timestamp,
+    ) -> Offset {
+        let (node, stream, carrier) = (self.0.node.clone(), place.stream, place.raft_partition);
         let skip = move || node.events.skip_older(stream, carrier, from, timestamp);
         self.0.node.archive.search(skip).await
     }
 
-    async fn read(&self, place: &Place, from: Start, max_bytes: usize) -> Result<Page, Refusal> {
+    async fn read(
+        &self,
+        place: &TopicPartition,
+        from: Start,
+        max_bytes: usize,
+    ) -> Result<Page, Refusal> {
         let mut cursor = cursor(place, from);
         if let Some(page) = cursor.next_page(&self.0.node, max_bytes).await? {
             return Ok(page);
@@ -163,33 +173,39 @@ impl Host for KafkaHost {
         let (page, events) = (self.0.borrow(&cursor, max_bytes).await, &self.0.node.events);
         // Clients go by the start that every response gives, so it must follow at once.
         if let Err(Refusal::Invalid(Invalid::OffsetDropped { first, .. })) = page
-            && let Some(mut hole) = events.leading_hole(place.stream, place.carrier)
+            && let Some(mut hole) = events.leading_hole(place.stream, place.raft_partition)
         {
-            events.give_up(&mut hole, first);
+            events.skip_dropped(&mut hole, first);
         }
         page
     }
 
-    fn posted(&self, bell: &Bell, nth: usize, place: &Place, from: Offset) -> Option<Page> {
+    fn cached_page(
+        &self,
+        bell: &Bell,
+        nth: usize,
+        place: &TopicPartition,
+        from: Offset,
+    ) -> Option<Page> {
         cursor(place, Start::Offset(from)).posted_page(&self.0.node, bell.board(nth))
     }
 
-    fn hang(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Bell {
+    fn watch(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Bell {
         self.0.node.bells.hang(stream, partitions)
     }
 }
 
-impl kore_kafka::Bell for Bell {
-    async fn rung(&self) {
+impl kore_kafka::PartitionWatcher for Bell {
+    async fn changed(&self) {
         self.rung().await;
     }
 
-    fn take_mark(&self, nth: usize) -> bool {
+    fn take_changed(&self, nth: usize) -> bool {
         self.take_mark(nth)
     }
 }
 
-fn cursor(place: &Place, at: Start) -> Cursor {
-    let Place { name, stream, partition, carrier } = place.clone();
+fn cursor(place: &TopicPartition, at: Start) -> Cursor {
+    let TopicPartition { name, stream, partition, raft_partition: carrier } = place.clone();
     Cursor { name, stream, partition, carrier, at }
 }

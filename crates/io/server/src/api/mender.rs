@@ -59,7 +59,7 @@ impl Api {
                     sleep_until(began + pause).await;
                 }
                 Err(Refusal::Invalid(Invalid::OffsetDropped { first, .. })) => {
-                    self.node.events.give_up(&mut hole, first);
+                    self.node.events.skip_dropped(&mut hole, first);
                 }
                 Err(_) => {}
             }

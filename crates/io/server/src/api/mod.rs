@@ -105,7 +105,7 @@ pub struct Entrance {
 
 impl Api {
     pub fn new(node: Arc<Node>, runtime: Handle, memory: ClientMemory) -> Arc<Self> {
-        let room = Arc::new(Semaphore::new(memory.share(TASK_BYTES_MIN, TASK_BYTES_MAX)));
+        let room = Arc::new(Semaphore::new(memory.pool_bytes(TASK_BYTES_MIN, TASK_BYTES_MAX)));
         let copies = Arc::new(Semaphore::new(memory.responses.limit()));
         let subscriptions = Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX));
         let (forwarder, silences) = Default::default();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Name, Offset, PartitionId, Refusal, StreamId, StreamPartition};
-use kore_storage::{Absent, Error, Fetched, Hole, Lookup};
+use kore_storage::{ReadMiss, Error, FetchedEvents, Hole, EventLookup};
 use kore_wire::{Page, Position, Start};
 use tracing::warn;
 
@@ -78,17 +78,22 @@ impl Cursor {
                     self.at = Start::Offset(page.next);
                     return Ok(Some(page));
                 }
-                Err(Absent::Missing) => return Ok(None),
-                Err(Absent::Dropped { first: kept }) if matches!(at, Start::Offset(_)) => {
+                Err(ReadMiss::Missing) => return Ok(None),
+                Err(ReadMiss::Dropped { first: kept }) if matches!(at, Start::Offset(_)) => {
                     return Err(Invalid::OffsetDropped { asked: first, first: kept }.into());
                 }
                 // It went just after we had picked it.
-                Err(Absent::Dropped { .. }) => {}
+                Err(ReadMiss::Dropped { .. }) => {}
             }
         }
     }
 
-    async fn old_page(&self, node: &Arc<Node>, first: Offset, max_bytes: usize) -> Lookup<Page> {
+    async fn old_page(
+        &self,
+        node: &Arc<Node>,
+        first: Offset,
+        max_bytes: usize,
+    ) -> EventLookup<Page> {
         let (Self { stream, partition, carrier, .. }, shared) = (self.clone(), node.clone());
         let read = move || {
             let found = or_missing(shared.events.read(stream, carrier, first, max_bytes));
@@ -103,15 +108,15 @@ impl Cursor {
 }
 
 /// What this disk fails to give, another replica may.
-fn or_missing<T>(read: Result<Lookup<T>, Error>) -> Lookup<T> {
+fn or_missing<T>(read: Result<EventLookup<T>, Error>) -> EventLookup<T> {
     read.unwrap_or_else(|error| {
         warn!(%error, "cannot read events");
-        Err(Absent::Missing)
+        Err(ReadMiss::Missing)
     })
 }
 
-fn page(partition: StreamPartition, first: Offset, fetched: Fetched) -> Page {
-    let Fetched { record_batches, next, end } = fetched;
+fn page(partition: StreamPartition, first: Offset, fetched: FetchedEvents) -> Page {
+    let FetchedEvents { record_batches, next, end } = fetched;
     let batches = match <[_; 1]>::try_from(record_batches) {
         Ok([only]) => only,
         Err(several) => several.concat().into(),

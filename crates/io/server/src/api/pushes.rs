@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use kore_budget::{Claim, Evictor};
-use kore_tls::Stream;
+use kore_budget::{MemoryClaim, Evictor};
+use kore_tls::MaybeTlsStream;
 use kore_wire::pushes::{Frame, MAGIC};
 use kore_wire::{Subscription, codec, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -25,7 +25,7 @@ const REQUEST_BYTES_MAX: u64 = 1 << 20;
 impl Api {
     pub(super) async fn push(
         self: Arc<Self>,
-        socket: Stream<mio::net::TcpStream>,
+        socket: MaybeTlsStream<mio::net::TcpStream>,
         principal: Principal,
     ) -> io::Result<()> {
         let (socket, evictor) = (socket.into_tokio()?, Evictor::default());
@@ -48,7 +48,7 @@ impl Api {
 
     async fn serve_pushes(
         self: &Arc<Self>,
-        mut socket: Stream,
+        mut socket: MaybeTlsStream,
         principal: &Principal,
         evictor: &Evictor,
     ) -> io::Result<()> {
@@ -62,7 +62,12 @@ impl Api {
     }
 
     /// Only what the kernel does not take at once counts against the budget.
-    async fn write(&self, frame: &Frame, socket: &mut Stream, evictor: &Evictor) -> io::Result<()> {
+    async fn write(
+        &self,
+        frame: &Frame,
+        socket: &mut MaybeTlsStream,
+        evictor: &Evictor,
+    ) -> io::Result<()> {
         metrics::sent(Link::Tail, frame.bytes());
         let mut slices = &mut frame.slices()[..];
         let written = match socket.try_write_vectored(slices) {
@@ -82,7 +87,10 @@ impl Api {
     }
 }
 
-async fn read_opening(socket: &mut Stream, mut claim: Claim) -> io::Result<Subscription> {
+async fn read_opening(
+    socket: &mut MaybeTlsStream,
+    mut claim: MemoryClaim,
+) -> io::Result<Subscription> {
     let (mut magic, mut request) = ([0; MAGIC.len()], Vec::new());
     socket.read_exact(&mut magic).await?;
     let length: u64 = socket.read_u32().await?.into();
@@ -91,7 +99,7 @@ async fn read_opening(socket: &mut Stream, mut claim: Claim) -> io::Result<Subsc
     }
     while request.len() < length as usize {
         let capacity = request.capacity().max((length as usize).min(2 * request.len() + 1024));
-        claim.receive(capacity, request.len())?;
+        claim.set_receiving(capacity, request.len())?;
         request.reserve_exact(capacity - request.len());
         if (&mut *socket).take(length - request.len() as u64).read_buf(&mut request).await? == 0 {
             return Err(ErrorKind::UnexpectedEof.into());

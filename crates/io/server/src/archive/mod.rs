@@ -11,7 +11,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use kore_model::{Offset, StreamId, StreamPartition};
-use kore_storage::Lookup;
+use kore_storage::EventLookup;
 use kore_wire::Page;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -47,8 +47,8 @@ impl Archive {
         &self,
         (stream, partition): (StreamId, StreamPartition),
         offset: Offset,
-        read: impl FnOnce() -> Lookup<Page> + Send + 'static,
-    ) -> Lookup<Page> {
+        read: impl FnOnce() -> EventLookup<Page> + Send + 'static,
+    ) -> EventLookup<Page> {
         let shelved = || self.shelf.lock().find(stream, partition, offset, Instant::now());
         if let Some(page) = shelved() {
             return Ok(page);

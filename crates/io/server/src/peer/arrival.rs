@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kore_control::Proposal;
 use kore_node::{Envelope, EpochOrder, Input, Job, Link, WorkerId};
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use tracing::warn;
 
 use super::dial::tell_accepted_before;
@@ -20,7 +20,7 @@ use crate::threads::Charge;
 /// Well inside the caller's patience. It will ask again.
 const ADMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
-pub async fn serve(mut socket: Stream, door: &Door) -> io::Result<()> {
+pub async fn serve(mut socket: MaybeTlsStream, door: &Door) -> io::Result<()> {
     let answer = match (handshake::hear(&mut socket).await?, door.node()) {
         (Hello::Admit(cluster, proposal), Some(node)) if cluster == node.view.map().cluster => {
             admit(node, proposal).await;
@@ -93,7 +93,7 @@ async fn admit(node: &Node, proposal: Proposal) {
     node.run(Job::amend(proposal), Charge::of(0), deadline).await;
 }
 
-async fn listen(mut socket: Stream, sender: Sender, node: &Node) -> io::Result<()> {
+async fn listen(mut socket: MaybeTlsStream, sender: Sender, node: &Node) -> io::Result<()> {
     watch(&socket, sender.purpose == Purpose::System)?;
     reset_on_close(&socket, true)?;
     let (epoch, accepted_before) = (node.fence.epoch, node.fence.previous(sender.node));
@@ -116,7 +116,7 @@ async fn listen(mut socket: Stream, sender: Sender, node: &Node) -> io::Result<(
 /// Loses nothing: while a worker is behind, nothing is read, and TCP holds the sender back.
 /// If there was a heartbeat, returns the sender's last flush.
 async fn hear_steward(
-    socket: &mut Stream,
+    socket: &mut MaybeTlsStream,
     Sender { node: from, epoch, .. }: Sender,
     node: &Node,
 ) -> io::Result<Option<u64>> {

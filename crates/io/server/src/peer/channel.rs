@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use kore_model::{Instant, NodeId};
 use kore_node::{Envelope, Epoch, Probe};
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use mio::net::TcpStream;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
@@ -84,7 +84,7 @@ struct State {
 }
 
 struct WriteHalf {
-    stream: Arc<Stream<TcpStream>>,
+    stream: Arc<MaybeTlsStream<TcpStream>>,
     /// Of the process at the other end.
     epoch: Epoch,
     dialler: NodeId,
@@ -166,7 +166,7 @@ impl Channel {
     /// Takes on a socket whose handshake is done, and gives it to a shard to read.
     pub fn open(
         self: &Arc<Self>,
-        socket: Stream,
+        socket: MaybeTlsStream,
         epoch: Epoch,
         dialler: NodeId,
         node: &Node,
@@ -189,7 +189,7 @@ impl Channel {
     }
 
     /// Stops writing to a socket whose reader has met its end or an error.
-    pub fn close(&self, stream: &Arc<Stream<TcpStream>>) {
+    pub fn close(&self, stream: &Arc<MaybeTlsStream<TcpStream>>) {
         let mut state = self.state.lock();
         if state.socket.as_ref().is_some_and(|it| Arc::ptr_eq(&it.stream, stream)) {
             self.disconnect(&mut state);

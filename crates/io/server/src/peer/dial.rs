@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 
 use kore_model::NodeId;
 use kore_node::{Epoch, Input, Link};
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 
 use super::handshake::{self, Answer, Hello, Purpose, Sender};
 use super::watch;
@@ -18,7 +18,7 @@ pub async fn dial(
     peer: NodeId,
     purpose: Purpose,
     report: impl Fn(Link),
-) -> io::Result<Option<(Stream, Epoch)>> {
+) -> io::Result<Option<(MaybeTlsStream, Epoch)>> {
     let map = node.view.map();
     let Some(member) = map.members.get(&peer) else { return Ok(None) };
     let hello = Hello::Envelopes(Sender {

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Buf;
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 const HEADER_BYTES: usize = 8;
@@ -47,7 +47,10 @@ impl Frames {
     }
 
     /// Reads what is there. Returns how much, and whether there was room for more.
-    pub fn fill_now(&mut self, source: &Stream<mio::net::TcpStream>) -> io::Result<(usize, bool)> {
+    pub fn fill_now(
+        &mut self,
+        source: &MaybeTlsStream<mio::net::TcpStream>,
+    ) -> io::Result<(usize, bool)> {
         self.make_room();
         let len = source.read_spare(&mut self.buffer)?;
         Ok((len, self.buffer.len() < self.buffer.capacity()))

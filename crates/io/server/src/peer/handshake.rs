@@ -10,7 +10,7 @@ use std::time::Duration;
 use kore_control::{ClusterId, DiskId, Proposal};
 use kore_model::NodeId;
 use kore_node::{Epoch, Incarnation};
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -98,7 +98,7 @@ pub async fn dial(
     security: &Security,
     address: &str,
     hello: &Hello,
-) -> io::Result<(Stream, Answer)> {
+) -> io::Result<(MaybeTlsStream, Answer)> {
     let handshake = async {
         let socket = connect(address).await?;
         socket.set_nodelay(true)?;
@@ -112,7 +112,7 @@ pub async fn dial(
     timeout(PATIENCE, handshake).await?
 }
 
-pub async fn hear(socket: &mut Stream) -> io::Result<Hello> {
+pub async fn hear(socket: &mut MaybeTlsStream) -> io::Result<Hello> {
     let handshake = async {
         let hello = receive(socket, HELLO_BYTES_MAX).await;
         if hello.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::InvalidData) {
@@ -124,7 +124,7 @@ pub async fn hear(socket: &mut Stream) -> io::Result<Hello> {
     timeout(PATIENCE, handshake).await?
 }
 
-pub async fn answer(socket: &mut Stream, answer: &Answer) -> io::Result<()> {
+pub async fn answer(socket: &mut MaybeTlsStream, answer: &Answer) -> io::Result<()> {
     timeout(PATIENCE, send(socket, answer)).await?
 }
 
@@ -142,7 +142,7 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
     Err(failure.unwrap_or_else(|| io::ErrorKind::NotFound.into()))
 }
 
-async fn send(socket: &mut Stream, message: &impl Serialize) -> io::Result<()> {
+async fn send(socket: &mut MaybeTlsStream, message: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(message).expect("a handshake can be encoded");
     let mut bytes = MAGIC.to_vec();
     frame::put(&mut bytes, |out| out.extend(body));
@@ -150,7 +150,7 @@ async fn send(socket: &mut Stream, message: &impl Serialize) -> io::Result<()> {
 }
 
 /// Reads no further than the message, because envelopes may follow it.
-async fn receive<T: DeserializeOwned>(socket: &mut Stream, limit: usize) -> io::Result<T> {
+async fn receive<T: DeserializeOwned>(socket: &mut MaybeTlsStream, limit: usize) -> io::Result<T> {
     let mut magic = [0; MAGIC.len()];
     socket.read_exact(&mut magic).await?;
     let [b'K', b'O', b'R', b'E', version] = magic else {

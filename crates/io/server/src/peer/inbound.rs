@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use kore_model::NodeId;
 use kore_node::{Envelope, Epoch, WorkerId};
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::unix::SourceFd;
@@ -33,7 +33,7 @@ const ROUND_BYTES_MAX: usize = 256 << 10;
 pub struct Incoming {
     channel: Arc<Channel>,
     epoch: Epoch,
-    socket: Arc<Stream<TcpStream>>,
+    socket: Arc<MaybeTlsStream<TcpStream>>,
     frames: Frames,
     /// The socket has said that it has room, and the channel has yet to be told.
     is_writable: bool,
@@ -53,7 +53,11 @@ pub struct Inbound {
 }
 
 impl Incoming {
-    pub(super) fn new(channel: Arc<Channel>, epoch: Epoch, socket: Arc<Stream<TcpStream>>) -> Self {
+    pub(super) fn new(
+        channel: Arc<Channel>,
+        epoch: Epoch,
+        socket: Arc<MaybeTlsStream<TcpStream>>,
+    ) -> Self {
         let frames = Frames::new(Envelope::BYTES_MAX);
         Self { channel, epoch, socket, frames, is_writable: true, is_closing: false }
     }

@@ -25,7 +25,7 @@ mod witnesses;
 use std::io;
 use std::time::Duration;
 
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use socket2::{SockRef, TcpKeepalive};
 
 pub use arrival::serve;
@@ -45,13 +45,13 @@ const BACKLOG_BYTES_MAX: usize = 16 << 20;
 /// A buffer that has grown beyond this for one burst is given back.
 const BUFFER_BYTES_KEPT: usize = 1 << 20;
 
-fn reset_on_close(socket: &Stream, reset: bool) -> io::Result<()> {
+fn reset_on_close(socket: &MaybeTlsStream, reset: bool) -> io::Result<()> {
     SockRef::from(socket.tcp()).set_linger(reset.then_some(Duration::ZERO))
 }
 
 /// Makes the socket fail if the other host vanishes. A steward's is never idle for long, but a
 /// node may have thousands of others that are.
-fn watch(socket: &Stream, is_steward: bool) -> io::Result<()> {
+fn watch(socket: &MaybeTlsStream, is_steward: bool) -> io::Result<()> {
     let idle = Duration::from_secs(if is_steward { 1 } else { 60 });
     let socket = SockRef::from(socket.tcp());
     #[cfg(target_os = "linux")]

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::{Buf, BytesMut};
 use kore_model::NodeId;
 use kore_node::{Epoch, Input, WorkerId};
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
@@ -35,7 +35,7 @@ struct State {
     /// Of the process at the other end, once it has answered.
     epoch: Option<Epoch>,
     /// Set while there is no backlog. Only then does closing the socket not reset it.
-    clear: Option<Arc<Stream>>,
+    clear: Option<Arc<MaybeTlsStream>>,
     backlog: BytesMut,
     overflowed: bool,
 }
@@ -111,7 +111,7 @@ impl SystemConnection {
     }
 
     /// Writes out each backlog, until the connection fails.
-    async fn keep_clear(&self, socket: &Arc<Stream>) -> io::Result<()> {
+    async fn keep_clear(&self, socket: &Arc<MaybeTlsStream>) -> io::Result<()> {
         loop {
             let is_clear = self.write_backlog(socket)?;
             tokio::select! {
@@ -122,7 +122,7 @@ impl SystemConnection {
         }
     }
 
-    fn write_backlog(&self, socket: &Arc<Stream>) -> io::Result<bool> {
+    fn write_backlog(&self, socket: &Arc<MaybeTlsStream>) -> io::Result<bool> {
         let mut state = self.state.lock();
         self.check_fence(&state)?;
         if state.overflowed {
@@ -144,17 +144,17 @@ impl SystemConnection {
 
 /// Makes the kernel hold what is written until [`push`], or until the socket closes. With
 /// `MSG_MORE` each acknowledgement would release the next note, and so cause another.
-fn cork(socket: &Stream) {
+fn cork(socket: &MaybeTlsStream) {
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(socket.tcp()).set_tcp_cork(true);
 }
 
 /// Setting this option sends what is waiting, even on a corked socket.
-fn push(socket: &Stream) {
+fn push(socket: &MaybeTlsStream) {
     _ = socket.tcp().set_nodelay(true);
 }
 
 /// The peer never writes, so there is nothing to read but the end.
-async fn end_of(socket: &Stream) -> io::Result<()> {
+async fn end_of(socket: &MaybeTlsStream) -> io::Result<()> {
     socket.tcp().peek(&mut [0]).await.map(drop)
 }

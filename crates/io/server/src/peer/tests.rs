@@ -10,7 +10,7 @@ use kore_node::{
     Config, DiskState, Effect, Envelope, Epoch, Incarnation, Input, Link, Worker, WorkerId,
 };
 use kore_storage::{Checkpoints, EventStore, EventStoreConfig, MemoryDisk, RealDisk};
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
@@ -147,7 +147,7 @@ fn next_link(node: &Node) -> (usize, Link) {
     panic!("the steward was told nothing");
 }
 
-async fn dial_as(epoch: Epoch, address: &str) -> (Stream, Answer) {
+async fn dial_as(epoch: Epoch, address: &str) -> (MaybeTlsStream, Answer) {
     let (cluster, node, expects) = (ClusterId(1), NodeId(1), DiskId(2));
     let sender = Sender {
         cluster,
@@ -161,7 +161,7 @@ async fn dial_as(epoch: Epoch, address: &str) -> (Stream, Answer) {
     handshake::dial(&Security::default(), address, &Hello::Envelopes(sender)).await.unwrap()
 }
 
-async fn dial_as_steward(address: &str) -> Stream {
+async fn dial_as_steward(address: &str) -> MaybeTlsStream {
     let (socket, answer) = dial_as(EPOCH, address).await;
     assert!(matches!(answer, Answer::Welcome { .. }));
     socket
@@ -217,7 +217,7 @@ async fn a_witness_learns_of_the_last_flush_though_nothing_is_sent_after_it() {
 async fn a_steward_resets_its_connection_rather_than_drop_an_envelope() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut outbox = send_heartbeat(&node(1, &listener.local_addr().unwrap().to_string()));
-    let mut stalled = Stream::plain(listener.accept().await.unwrap().0);
+    let mut stalled = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
     handshake::hear(&mut stalled).await.unwrap();
     handshake::answer(&mut stalled, &WELCOME).await.unwrap();
 
@@ -260,7 +260,7 @@ async fn receiver(at_address: Epoch, epochs: &MemoryDisk) -> (Arc<Node>, String)
     map.members.get_mut(&NodeId(1)).unwrap().address = listener.local_addr().unwrap().to_string();
     tokio::spawn(async move {
         while let Ok((socket, _)) = listener.accept().await {
-            let mut socket = Stream::plain(socket);
+            let mut socket = MaybeTlsStream::plain(socket);
             assert!(matches!(handshake::hear(&mut socket).await, Ok(Hello::WhichEpoch(_))));
             handshake::answer(&mut socket, &Answer::Epoch(at_address)).await.unwrap();
         }
@@ -312,7 +312,7 @@ async fn nothing_more_is_sent_to_a_process_that_has_been_fenced() {
         outbox.send();
     };
     send();
-    let mut original = Stream::plain(listener.accept().await.unwrap().0);
+    let mut original = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
     handshake::hear(&mut original).await.unwrap();
     handshake::answer(&mut original, &WELCOME).await.unwrap();
     let mut frames = frame::Frames::new(Envelope::BYTES_MAX);
@@ -332,8 +332,9 @@ async fn nodes_of_two_versions_each_name_both() {
     let mut hello = b"KORE\x01".to_vec();
     frame::put(&mut hello, |out| out.push(0));
     older.write_all(&hello).await.unwrap();
-    let error =
-        handshake::hear(&mut Stream::plain(listener.accept().await.unwrap().0)).await.unwrap_err();
+    let error = handshake::hear(&mut MaybeTlsStream::plain(listener.accept().await.unwrap().0))
+        .await
+        .unwrap_err();
     let message = error.to_string();
     assert!(message.contains("version 1 ") && message.contains("only version 2"), "{message}");
     let mut reply = [0; handshake::MAGIC.len()];
@@ -352,7 +353,7 @@ async fn an_empty_node_that_was_reached_by_another_nodes_name_says_nothing_of_th
             outbox.send();
             let accepting = tokio::time::timeout(Duration::from_millis(10), listener.accept());
             if let Ok(accepted) = accepting.await {
-                break Stream::plain(accepted.unwrap().0);
+                break MaybeTlsStream::plain(accepted.unwrap().0);
             }
         };
         handshake::hear(&mut socket).await.unwrap();
@@ -366,7 +367,7 @@ async fn a_shard_reads_no_more_from_a_process_that_has_been_fenced() {
     let (node, _) = witness().await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut original = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-    let socket = Stream::plain(listener.accept().await.unwrap().0);
+    let socket = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
     let mut incoming = Incoming::new(
         node.channels.get(NodeId(1), Lane::Shared(0)),
         EPOCH,
@@ -388,7 +389,7 @@ async fn workers_are_told_which_process_a_peer_accepted_before_this_one() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let sender = node(1, &listener.local_addr().unwrap().to_string());
     let _outbox = send_heartbeat(&sender);
-    let mut peer = Stream::plain(listener.accept().await.unwrap().0);
+    let mut peer = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
     handshake::hear(&mut peer).await.unwrap();
     let welcome = Answer::Welcome { epoch: EPOCH, accepted_before: Some(LATER) };
     handshake::answer(&mut peer, &welcome).await.unwrap();

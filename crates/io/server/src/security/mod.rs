@@ -27,7 +27,7 @@ use arc_swap::ArcSwapOption;
 use kore_client::{Builder, Client};
 use kore_control::{ROOT_HASH_FILE, TokenHash};
 use kore_model::Name;
-use kore_tls::{Connector, NodeCertificates, Stream};
+use kore_tls::{Connector, NodeCertificates, MaybeTlsStream};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -118,12 +118,12 @@ impl Security {
     }
 
     /// Shakes hands, if this node is secured.
-    pub async fn accept(self: &Arc<Self>, socket: TcpStream) -> io::Result<Stream> {
+    pub async fn accept(self: &Arc<Self>, socket: TcpStream) -> io::Result<MaybeTlsStream> {
         self.handshake(socket, false).await
     }
 
     /// Likewise, for the port that serves gRPC among other things.
-    pub async fn accept_native(self: &Arc<Self>, socket: TcpStream) -> io::Result<Stream> {
+    pub async fn accept_native(self: &Arc<Self>, socket: TcpStream) -> io::Result<MaybeTlsStream> {
         self.handshake(socket, true).await
     }
 
@@ -141,8 +141,8 @@ impl Security {
         self: &Arc<Self>,
         socket: TcpStream,
         serves_grpc: bool,
-    ) -> io::Result<Stream> {
-        let Some(secured) = &self.secured else { return Ok(Stream::plain(socket)) };
+    ) -> io::Result<MaybeTlsStream> {
+        let Some(secured) = &self.secured else { return Ok(MaybeTlsStream::plain(socket)) };
         let (security, from) = (self.clone(), socket.peer_addr()?.ip());
         let handshake = async move {
             let secured = security.secured.as_ref().expect("it never changes");

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::{NodeId, Offset, PartitionId, StreamId};
 use kore_node::{Cursor, Input, Piece};
-use kore_storage::{Error, Place};
+use kore_storage::{Error, CheckpointPosition};
 use tracing::warn;
 
 use super::space::{Shortage, Space};
@@ -110,9 +110,9 @@ fn read(
     max_bytes: usize,
     node: &Node,
 ) -> Option<Piece> {
-    let from = from.map(|Cursor { file, offset }| Place { file, offset });
+    let from = from.map(|Cursor { file, offset }| CheckpointPosition { file, offset });
     let read = node.checkpoints.read(partition, from, max_bytes);
-    let (blocks, Place { file, offset }) =
+    let (blocks, CheckpointPosition { file, offset }) =
         read.map_err(|error| report_damage(partition, error, node)).ok()??;
     Some(Piece { blocks, next: Cursor { file, offset } })
 }

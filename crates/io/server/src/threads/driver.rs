@@ -185,7 +185,7 @@ impl Driver {
             }
             Effect::Resume { partition, next_offsets } => {
                 for (stream, next) in next_offsets {
-                    node.events.resume(stream, partition, next);
+                    node.events.extend_to(stream, partition, next);
                     out.publish(stream, partition);
                 }
             }

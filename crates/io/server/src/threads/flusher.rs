@@ -154,7 +154,8 @@ impl Flusher {
         for (writer, position) in writers.into_iter().zip(positions) {
             self.by_worker[writer.0].push(Input::Written { position });
         }
-        let (grown, end, has_decayed) = (self.wal.grown(), self.wal.end(), self.wal.has_decayed());
+        let (grown, end, has_decayed) =
+            (self.wal.bytes_written(), self.wal.end(), self.wal.take_read_failure());
         if has_decayed || self.told.is_none_or(|told| grown - told >= self.log_bytes / 256) {
             let bytes = grown - self.told.replace(grown).unwrap_or(0);
             let bytes = if has_decayed { self.log_bytes } else { bytes };
@@ -172,7 +173,7 @@ impl Device {
     fn sync(&self, mut task: Task) -> Task {
         let began = Instant::now();
         metrics::local(|it| it.syncs_started.add(1));
-        self.persist(|| task.flush.carry_out());
+        self.persist(|| task.flush.write_and_sync());
         sleep(self.delay + self.delay_in_file().unwrap_or_default());
         let took = began.elapsed();
         metrics::local(|it| it.syncs.record(took));

@@ -27,7 +27,7 @@ pub fn tend(node: &Node) {
         let retentions: BTreeMap<_, _> = streams.map(|it| (it.id, stretch(it.retention))).collect();
         // A stream that is newer than our map has not been dropped.
         node.events.remove(|id, _| id.0 <= map.last_name_id && !retentions.contains_key(&id));
-        met_full_disk(node.events.tend(now, |id| retentions.get(&id).copied()));
+        met_full_disk(node.events.apply_retention(now, |id| retentions.get(&id).copied()));
         for damage in node.events.take_damage() {
             warn!("{damage}, and will be fetched again from another replica");
         }

@@ -78,7 +78,7 @@ pub fn start(
     let checkpointer = Arc::new(Checkpointer::start(node, &space)?);
     spawn_chore("preparer", {
         let needs = needs.clone();
-        let (preparer, dir, space) = (wal.preparer(), options.data_dir.clone(), space.clone());
+        let (preparer, dir, space) = (wal.preallocator(), options.data_dir.clone(), space.clone());
         move || upkeep::tend_log(&preparer, &needs, &dir, &space)
     })?;
     let log = wal.reader();
@@ -109,7 +109,7 @@ pub fn start(
             lots.for_each(|lot| driver.replay(&lot, &mut out));
             replayed.wait();
             let task = WorkerTask::start(driver, node.inbox(id), &node, api);
-            kore_heap::with_shelves(|| EventLoop::new(id.0, poller, pool, out).run(task))
+            kore_heap::with_thread_cache(|| EventLoop::new(id.0, poller, pool, out).run(task))
         })?;
     }
     audience.read(wal.replay());

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 
 use bytes::Bytes;
-use kore_storage::Replay;
+use kore_storage::WalReplay;
 
 use crate::halt;
 
@@ -25,7 +25,7 @@ impl Audience {
         lots.into_iter()
     }
 
-    pub fn read(self, replay: Replay) {
+    pub fn read(self, replay: WalReplay) {
         let mut chunks = replay.map(|chunk| chunk.unwrap_or_else(|error| halt(error))).peekable();
         while chunks.peek().is_some() {
             let mut bytes = 0;

@@ -5,7 +5,7 @@ use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use kore_node::WorkerId;
-use kore_storage::{Error, EventStore, Preparer};
+use kore_storage::{Error, EventStore, WalPreallocator};
 use parking_lot::Mutex;
 use rustix::fs::statvfs;
 
@@ -42,7 +42,7 @@ impl Needs {
     }
 }
 
-pub fn tend_log(preparer: &Preparer, needs: &Needs, dir: &Path, space: &Space) {
+pub fn tend_log(preparer: &WalPreallocator, needs: &Needs, dir: &Path, space: &Space) {
     let (mut last_made, mut busy_until) = (None, Instant::now());
     loop {
         met_full_disk(preparer.trim(needs.least()));
@@ -50,13 +50,13 @@ pub fn tend_log(preparer: &Preparer, needs: &Needs, dir: &Path, space: &Space) {
         space.report(Shortage::Reserve, is_low);
         let now = Instant::now();
         let spares = if now < busy_until { SPARES_WHEN_BUSY } else { 1 };
-        let made = if is_low { Err(Error::Full) } else { preparer.prepare_ahead(spares) };
+        let made = if is_low { Err(Error::Full) } else { preparer.preallocate_up_to(spares) };
         if matches!(made, Ok(true)) && last_made.replace(now).is_some_and(|it| now - it < BRIEF) {
             busy_until = now + BRIEF;
         }
         let is_full = met_full_disk(made);
         if is_full {
-            met_full_disk(preparer.shed());
+            met_full_disk(preparer.delete_recycled());
         }
         sleep(if is_full { PAUSE_WHEN_FULL } else { pause() });
     }
@@ -64,7 +64,7 @@ pub fn tend_log(preparer: &Preparer, needs: &Needs, dir: &Path, space: &Space) {
 
 pub fn sweep_events(events: &EventStore, space: &Space) {
     loop {
-        let is_full = met_full_disk(events.sweep());
+        let is_full = met_full_disk(events.flush_if_due());
         space.report(Shortage::Events, is_full);
         sleep(if is_full { PAUSE_WHEN_FULL } else { pause() });
     }

@@ -20,7 +20,7 @@ const CHECKSUM_BYTES: usize = 8;
 
 /// Between two frames.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Place {
+pub struct CheckpointPosition {
     /// No two files have the same number while a store is open.
     pub file: u64,
     pub offset: u64,
@@ -29,10 +29,10 @@ pub struct Place {
 pub struct Frame {
     pub block: Bytes,
     pub is_seal: bool,
-    pub next: Place,
+    pub next: CheckpointPosition,
 }
 
-impl Place {
+impl CheckpointPosition {
     pub(super) fn start(file: u64) -> Self {
         Self { file, offset: HEADER_BYTES }
     }
@@ -43,7 +43,12 @@ impl Place {
 }
 
 /// Returns the place after the frame. A seal is given the size of a sector.
-pub fn write(file: &dyn File, at: Place, block: &[u8], seal: Option<usize>) -> Result<Place> {
+pub fn write(
+    file: &dyn File,
+    at: CheckpointPosition,
+    block: &[u8],
+    seal: Option<usize>,
+) -> Result<CheckpointPosition> {
     let mut bytes = Vec::with_capacity(PREFIX_BYTES + block.len() + CHECKSUM_BYTES);
     bytes.put_u32_le(block.len().try_into().expect("a block is under 4 GiB"));
     bytes.put_u8(seal.map_or(0, |sector| sector.ilog2() as u8));
@@ -52,18 +57,18 @@ pub fn write(file: &dyn File, at: Place, block: &[u8], seal: Option<usize>) -> R
     let end = (at.offset + bytes.len() as u64).next_multiple_of(seal.unwrap_or(1) as u64);
     bytes.resize((end - at.offset) as usize, 0);
     file.write_at(at.offset, &bytes)?;
-    Ok(Place { offset: end, ..at })
+    Ok(CheckpointPosition { offset: end, ..at })
 }
 
 /// `None` unless a sound frame starts there and ends by `end`.
-pub fn read(file: &dyn File, at: Place, end: u64) -> Result<Option<Frame>> {
+pub fn read(file: &dyn File, at: CheckpointPosition, end: u64) -> Result<Option<Frame>> {
     let prefix = file.read(at.offset, PREFIX_BYTES)?;
     let Ok([len @ .., seal @ 0..=12]) = <[u8; PREFIX_BYTES]>::try_from(prefix) else {
         return Ok(None);
     };
     let checked = PREFIX_BYTES + u32::from_le_bytes(len) as usize;
     let offset = (at.offset + (checked + CHECKSUM_BYTES) as u64).next_multiple_of(1 << seal);
-    let next = Place { offset, ..at };
+    let next = CheckpointPosition { offset, ..at };
     if next.offset > end {
         return Ok(None);
     }

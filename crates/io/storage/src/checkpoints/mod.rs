@@ -15,7 +15,7 @@ use bytes::Bytes;
 use kore_model::PartitionId;
 use parking_lot::Mutex;
 
-pub use self::frame::Place;
+pub use self::frame::CheckpointPosition;
 use self::frame::{Frame, HEADER_BYTES};
 use crate::error::unless_damaged;
 use crate::seal::{seal, unseal};
@@ -33,9 +33,9 @@ pub struct Checkpoints {
 #[derive(Debug, Default)]
 struct State {
     /// Where each partition's file ends, at its last seal.
-    sealed: BTreeMap<PartitionId, Place>,
+    sealed: BTreeMap<PartitionId, CheckpointPosition>,
     /// Where the next block of each goes: in that file, or in a draft.
-    ends: BTreeMap<PartitionId, Place>,
+    ends: BTreeMap<PartitionId, CheckpointPosition>,
     /// The number of each one's last file to be found damaged.
     damaged: BTreeMap<PartitionId, u64>,
     last_file: u64,
@@ -53,7 +53,7 @@ impl Checkpoints {
             let header = unseal(&path, &header)?.and_then(|it| postcard::from_bytes(it).ok());
             match header.filter(|&(partition, _)| path == file_path(partition)) {
                 Some((partition, file)) => {
-                    state.sealed.insert(partition, Place::start(file));
+                    state.sealed.insert(partition, CheckpointPosition::start(file));
                     state.last_file = state.last_file.max(file);
                 }
                 None => disk.remove(&path)?,
@@ -134,12 +134,12 @@ impl Checkpoints {
     pub fn read(
         &self,
         partition: PartitionId,
-        from: Option<Place>,
+        from: Option<CheckpointPosition>,
         max_bytes: usize,
-    ) -> Result<Option<(Vec<Bytes>, Place)>> {
+    ) -> Result<Option<(Vec<Bytes>, CheckpointPosition)>> {
         let (path, state) = (file_path(partition), self.state.lock());
         let Some(&end) = state.sealed.get(&partition) else { return Ok(None) };
-        let start = from.unwrap_or(Place::start(end.file));
+        let start = from.unwrap_or(CheckpointPosition::start(end.file));
         if start.file != end.file || state.damaged.get(&partition) == Some(&end.file) {
             return Ok(None);
         }
@@ -165,7 +165,7 @@ impl Checkpoints {
         })
     }
 
-    fn draft(&self, partition: PartitionId) -> Result<Place> {
+    fn draft(&self, partition: PartitionId) -> Result<CheckpointPosition> {
         let number = {
             let mut state = self.state.lock();
             state.last_file += 1;
@@ -175,17 +175,17 @@ impl Checkpoints {
         let header = postcard::to_stdvec(&(partition, number)).expect("numbers serialize");
         file.write_at(0, &seal(&header))?;
         file.resize(HEADER_BYTES)?;
-        Ok(Place::start(number))
+        Ok(CheckpointPosition::start(number))
     }
 }
 
 fn read_blocks(
     file: &dyn File,
     path: &str,
-    start: Place,
-    end: Place,
+    start: CheckpointPosition,
+    end: CheckpointPosition,
     max_bytes: usize,
-) -> Result<(Vec<Bytes>, Place)> {
+) -> Result<(Vec<Bytes>, CheckpointPosition)> {
     if start.offset == HEADER_BYTES && unseal(path, &file.read(0, 512)?)?.is_none() {
         return Err(Error::Corrupt { path: path.into(), at: 0 });
     }
@@ -198,7 +198,12 @@ fn read_blocks(
     Ok((blocks, at))
 }
 
-fn sound_frame(file: &dyn File, path: &str, at: Place, end: Place) -> Result<Frame> {
+fn sound_frame(
+    file: &dyn File,
+    path: &str,
+    at: CheckpointPosition,
+    end: CheckpointPosition,
+) -> Result<Frame> {
     let frame = frame::read(file, at, end.offset)?;
     frame.ok_or_else(|| Error::Corrupt { path: path.into(), at: at.offset })
 }

@@ -49,7 +49,7 @@ pub trait Disk: Debug + Send + Sync {
     fn sync_directory(&self, directory: &str) -> Result<()>;
 
     /// While it holds, other writes may go faster at some cost to the log's flushes.
-    fn set_hurry(&self, _is_hurried: bool) {}
+    fn set_backlogged(&self, _is_hurried: bool) {}
 }
 
 pub trait File: Debug + Send + Sync {

@@ -128,7 +128,7 @@ impl Disk for RealDisk {
         opened.sync_all().map_err(|cause| Error::sync(directory, cause))
     }
 
-    fn set_hurry(&self, is_hurried: bool) {
+    fn set_backlogged(&self, is_hurried: bool) {
         self.trickle.set_wide(is_hurried);
     }
 }

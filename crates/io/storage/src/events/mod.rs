@@ -55,7 +55,7 @@ impl Default for EventStoreConfig {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Fetched {
+pub struct FetchedEvents {
     /// Each is one or more whole record batches. The very first may begin before the offset that
     /// was asked for. Empty if there is nothing at that offset yet.
     pub record_batches: Vec<Bytes>,
@@ -65,11 +65,11 @@ pub struct Fetched {
     pub end: Offset,
 }
 
-pub type Lookup<T> = std::result::Result<T, Absent>;
+pub type EventLookup<T> = std::result::Result<T, ReadMiss>;
 
 /// Why this replica cannot answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Absent {
+pub enum ReadMiss {
     /// Retention has let it go. `first` is the first offset that is kept.
     Dropped { first: Offset },
     /// The answer is in a hole, so another replica must give it.
@@ -121,7 +121,7 @@ impl EventStore {
     /// returned**: that means that memory is over its limit and a sweep has failed, so the caller
     /// must stop the flow of new events.
     ///
-    /// It touches the disk only if [`Self::sweep`] has not been keeping up.
+    /// It touches the disk only if [`Self::flush_if_due`] has not been keeping up.
     pub fn append(
         &self,
         stream: StreamId,
@@ -138,14 +138,14 @@ impl EventStore {
             // It is better that consumers read the disk than that the caller waits for it.
             self.all().iter().for_each(|series| series.evict());
             if self.is_over_limit() {
-                self.sweep()?;
+                self.flush_if_due()?;
             }
         }
         Ok(())
     }
 
     /// There are events up to `next`. Any of them that the store lacks are a hole.
-    pub fn resume(&self, stream: StreamId, partition: PartitionId, next: Offset) {
+    pub fn extend_to(&self, stream: StreamId, partition: PartitionId, next: Offset) {
         let series = self.find_or_make(stream, partition);
         let mut tail = series.tail.lock();
         tail.end = tail.end.max(next);
@@ -153,7 +153,7 @@ impl EventStore {
 
     /// Writes events out if enough have gathered, and otherwise returns at once. Call it every
     /// few milliseconds from a thread that can wait for the disk. After an error, call it again.
-    pub fn sweep(&self) -> Result<()> {
+    pub fn flush_if_due(&self) -> Result<()> {
         let _sweeping = self.sweeping.lock();
         let Directory { disk, config, .. } = &*self.directory;
         let unwritten = || self.usage.unwritten.load(Relaxed);
@@ -164,11 +164,11 @@ impl EventStore {
         self.delete_removed()?;
         let swept = self.all().iter().try_for_each(|series| {
             // With more than made the sweep due, it is losing ground.
-            disk.set_hurry(unwritten() > config.memory_bytes / 3);
+            disk.set_backlogged(unwritten() > config.memory_bytes / 3);
             series.evict();
             series.write_tail()
         });
-        disk.set_hurry(false);
+        disk.set_backlogged(false);
         swept
     }
 
@@ -195,10 +195,10 @@ impl EventStore {
         partition: PartitionId,
         from: Offset,
         max_bytes: usize,
-    ) -> Result<Lookup<Fetched>> {
+    ) -> Result<EventLookup<FetchedEvents>> {
         match self.find(stream, partition) {
             Some(series) => series.read(from, max_bytes),
-            None => Ok(Ok(Fetched::nothing(from))),
+            None => Ok(Ok(FetchedEvents::nothing(from))),
         }
     }
 
@@ -209,10 +209,10 @@ impl EventStore {
         partition: PartitionId,
         from: Offset,
         max_bytes: usize,
-    ) -> Option<Lookup<Fetched>> {
+    ) -> Option<EventLookup<FetchedEvents>> {
         match self.find(stream, partition) {
             Some(series) => series.read_tail(from, max_bytes),
-            None => Some(Ok(Fetched::nothing(from))),
+            None => Some(Ok(FetchedEvents::nothing(from))),
         }
     }
 
@@ -222,7 +222,7 @@ impl EventStore {
         stream: StreamId,
         partition: PartitionId,
         time: Timestamp,
-    ) -> Result<Lookup<Offset>> {
+    ) -> Result<EventLookup<Offset>> {
         self.find(stream, partition).map_or(Ok(Ok(Offset(0))), |series| series.offset_at(time))
     }
 
@@ -240,7 +240,7 @@ impl EventStore {
     }
 
     /// From the first offset that has not been dropped, to the end.
-    pub fn kept(&self, stream: StreamId, partition: PartitionId) -> Range<Offset> {
+    pub fn retained_offsets(&self, stream: StreamId, partition: PartitionId) -> Range<Offset> {
         self.find(stream, partition).map(|it| it.floor()..it.end()).unwrap_or_default()
     }
 
@@ -278,7 +278,7 @@ impl EventStore {
     }
 
     /// For each partition, the events that are in holes, or were and have yet to be synced.
-    pub fn missing(&self) -> BTreeMap<PartitionId, u64> {
+    pub fn missing_events(&self) -> BTreeMap<PartitionId, u64> {
         let mut missing = BTreeMap::new();
         for series in self.all() {
             let in_holes: u64 = series.holes().iter().map(|hole| hole.end.0 - hole.start.0).sum();
@@ -298,7 +298,7 @@ impl EventStore {
     }
 
     /// Another replica's retention has dropped all before `first`, so ours would have too.
-    pub fn give_up(&self, hole: &mut Hole, first: Offset) {
+    pub fn skip_dropped(&self, hole: &mut Hole, first: Offset) {
         hole.offsets.start = first.clamp(hole.offsets.start, hole.offsets.end);
         if let Some(series) = self.find(hole.stream, hole.partition) {
             series.raise_floor(hole.offsets.start);
@@ -333,7 +333,7 @@ impl EventStore {
 
 /// Letting events go.
 impl EventStore {
-    /// Forgets the stream partitions that are `doomed`. Their files go at the next [`Self::tend`].
+    /// Forgets the stream partitions that are `doomed`. Their files go at the next [`Self::apply_retention`].
     pub fn remove(&self, doomed: impl Fn(StreamId, PartitionId) -> bool) {
         let is_doomed = |id: &SeriesId| doomed(id.stream, id.partition);
         let ids: Vec<_> = self.series.read().keys().copied().filter(is_doomed).collect();
@@ -362,7 +362,7 @@ impl EventStore {
                 // None of its events is left, and its floor would hide the new ones.
                 self.remove(|id, carrier| (id, carrier) == (stream, partition));
                 let empty = self.find_or_make(stream, partition);
-                self.resume(stream, partition, end);
+                self.extend_to(stream, partition, end);
                 empty.raise_floor(end);
             }
         }
@@ -372,7 +372,7 @@ impl EventStore {
 
     /// Drops what retention allows by `now`, closes finished segments and syncs what has been
     /// filled. Call it about once a second. A stream with no known retention is kept whole.
-    pub fn tend(
+    pub fn apply_retention(
         &self,
         now: Timestamp,
         retention: impl Fn(StreamId) -> Option<Retention>,
@@ -416,7 +416,7 @@ impl EventStore {
     }
 }
 
-impl Fetched {
+impl FetchedEvents {
     fn nothing(from: Offset) -> Self {
         Self { record_batches: Vec::new(), next: from, end: Offset(0) }
     }

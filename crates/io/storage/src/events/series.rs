@@ -17,7 +17,7 @@ use super::inventory::{Inventory, subtract};
 use super::name::{Name, SeriesId};
 use super::segment::Segment;
 use super::tail::{Tail, Usage};
-use super::{Absent, Fetched, Lookup};
+use super::{ReadMiss, FetchedEvents, EventLookup};
 use crate::{Error, Result};
 
 #[derive(Debug)]
@@ -118,11 +118,11 @@ impl Series {
         gaps.into_iter().flat_map(|gap| subtract(gap, unwritten.iter().cloned())).collect()
     }
 
-    pub fn read_tail(&self, from: Offset, max_bytes: usize) -> Option<Lookup<Fetched>> {
+    pub fn read_tail(&self, from: Offset, max_bytes: usize) -> Option<EventLookup<FetchedEvents>> {
         self.dropped(from).map(Err).or_else(|| self.tail.lock().read(from, max_bytes).map(Ok))
     }
 
-    pub fn read(&self, from: Offset, max_bytes: usize) -> Result<Lookup<Fetched>> {
+    pub fn read(&self, from: Offset, max_bytes: usize) -> Result<EventLookup<FetchedEvents>> {
         if let Some(answer) = self.read_tail(from, max_bytes) {
             return Ok(answer);
         }
@@ -133,12 +133,14 @@ impl Series {
             remnants.iter().find_map(|remnant| remnant.salvage(disk, from, max_bytes, extent_bytes))
         });
         Ok(match found {
-            Some((record_batches, next)) => Ok(Fetched { record_batches, next, end: self.end() }),
-            None => Err(self.dropped(from).unwrap_or(Absent::Missing)),
+            Some((record_batches, next)) => {
+                Ok(FetchedEvents { record_batches, next, end: self.end() })
+            }
+            None => Err(self.dropped(from).unwrap_or(ReadMiss::Missing)),
         })
     }
 
-    pub fn offset_at(&self, time: Timestamp) -> Result<Lookup<Offset>> {
+    pub fn offset_at(&self, time: Timestamp) -> Result<EventLookup<Offset>> {
         // Before and after, as a hole may be filled or made while we search.
         let mut holes = self.holes();
         let in_tail = self.tail.lock().offset_at(time);
@@ -147,7 +149,7 @@ impl Series {
         holes.extend(self.holes());
         let found = on_disk.map_or(in_tail, |on_disk| on_disk.min(in_tail));
         let follows_hole = holes.iter().any(|hole| hole.start < found && found <= hole.end);
-        Ok(if follows_hole { Err(Absent::Missing) } else { Ok(found.max(self.floor())) })
+        Ok(if follows_hole { Err(ReadMiss::Missing) } else { Ok(found.max(self.floor())) })
     }
 
     pub fn skip_older(&self, mut from: Offset, timestamp: Timestamp) -> Offset {
@@ -195,8 +197,8 @@ impl Series {
         Ok(())
     }
 
-    fn dropped(&self, offset: Offset) -> Option<Absent> {
+    fn dropped(&self, offset: Offset) -> Option<ReadMiss> {
         let first = self.floor();
-        (offset < first).then_some(Absent::Dropped { first })
+        (offset < first).then_some(ReadMiss::Dropped { first })
     }
 }

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use bytes::BytesMut;
 use kore_model::{Event, Offset, Timestamp};
 
-use super::Fetched;
+use super::FetchedEvents;
 use super::run::Run;
 
 /// A new block is this part of what the tail holds, so a quiet series leaves little unused.
@@ -69,8 +69,8 @@ impl Tail {
     }
 
     /// `None` if there is an event at `from`, and it is not held.
-    pub fn read(&mut self, from: Offset, max_bytes: usize) -> Option<Fetched> {
-        let mut fetched = Fetched { record_batches: Vec::new(), next: from, end: self.end };
+    pub fn read(&mut self, from: Offset, max_bytes: usize) -> Option<FetchedEvents> {
+        let mut fetched = FetchedEvents { record_batches: Vec::new(), next: from, end: self.end };
         if from >= self.end {
             return Some(fetched);
         }

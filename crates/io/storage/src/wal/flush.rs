@@ -31,7 +31,7 @@ pub struct Lane {
 impl Flush {
     /// One write and one sync. After [`crate::Error::Full`], call it again. After any other error
     /// the log is poisoned, and the node must stop.
-    pub fn carry_out(&mut self) -> Result<()> {
+    pub fn write_and_sync(&mut self) -> Result<()> {
         let Lane { segment, buffer } = &mut self.lane;
         self.supply.guard(|| {
             segment.file.write_at(self.start.offset(), buffer.get(self.len))?;

@@ -25,9 +25,9 @@ use bytes::Bytes;
 use self::block::BLOCK_BYTES;
 pub use self::flush::Flush;
 use self::flush::Lane;
-pub use self::reader::{Replay, WalReader};
+pub use self::reader::{WalReplay, WalReader};
 use self::scan::{Cursor, Scan};
-pub use self::supply::Preparer;
+pub use self::supply::WalPreallocator;
 use self::supply::Supply;
 use crate::{Disk, Result};
 
@@ -48,7 +48,7 @@ impl Default for WalConfig {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Health {
+pub enum WalHealth {
     /// Nothing shows that synced data was lost. Damage to the last flushes looks like a crash,
     /// and an old copy of the whole directory looks like any other.
     Intact,
@@ -82,8 +82,8 @@ impl Wal {
         Ok(Self { supply, tail, head: tail, segment: None, lanes: Vec::new(), grown: 0 })
     }
 
-    pub fn health(&self) -> Health {
-        if self.supply.is_damaged() { Health::Damaged } else { Health::Intact }
+    pub fn health(&self) -> WalHealth {
+        if self.supply.is_damaged() { WalHealth::Damaged } else { WalHealth::Intact }
     }
 
     /// Peers have made up for what was lost: deletes the remains, and calls the log intact.
@@ -95,8 +95,8 @@ impl Wal {
     }
 
     /// All that has been flushed so far, which is durable. Several replays can run at once.
-    pub fn replay(&self) -> Replay {
-        Replay::new(Scan::new(self.supply.disk.clone(), &self.supply.manifest()), self.tail.next)
+    pub fn replay(&self) -> WalReplay {
+        WalReplay::new(Scan::new(self.supply.disk.clone(), &self.supply.manifest()), self.tail.next)
     }
 
     /// Every finished chunk lies before this position, and every later one at or after it.
@@ -105,12 +105,12 @@ impl Wal {
     }
 
     /// How many bytes of the disk this run's flushes have taken.
-    pub fn grown(&self) -> u64 {
+    pub fn bytes_written(&self) -> u64 {
         self.grown
     }
 
     /// Whether a [`WalReader`] has failed since this was last asked.
-    pub fn has_decayed(&mut self) -> bool {
+    pub fn take_read_failure(&mut self) -> bool {
         self.supply.has_decayed.swap(false, SeqCst)
     }
 
@@ -118,8 +118,8 @@ impl Wal {
         WalReader(self.supply.clone())
     }
 
-    pub fn preparer(&self) -> Preparer {
-        Preparer(self.supply.clone())
+    pub fn preallocator(&self) -> WalPreallocator {
+        WalPreallocator(self.supply.clone())
     }
 
     /// Begins a flush, carries it out and finishes it, while no other is under way.
@@ -131,7 +131,7 @@ impl Wal {
             return Ok(Vec::new());
         }
         let mut flush = self.begin(chunks)?;
-        flush.carry_out().inspect_err(|_| self.head = self.tail)?;
+        flush.write_and_sync().inspect_err(|_| self.head = self.tail)?;
         Ok(self.finish(flush))
     }
 

@@ -19,7 +19,7 @@ pub struct WalReader(pub(super) Arc<Supply>);
 
 /// Each chunk of the log and its position, in order. Ends after its first error.
 #[derive(Debug)]
-pub struct Replay {
+pub struct WalReplay {
     scan: Scan,
     end: Address,
     flush: vec::IntoIter<Placed>,
@@ -46,7 +46,7 @@ impl WalReader {
     /// and without one if trimming overtakes it.
     pub fn scrub(&self) -> impl Iterator<Item = Result<usize>> {
         let scan = Scan::new(self.0.disk.clone(), &self.0.manifest());
-        let mut replay = Replay::new(scan, Address::of(self.0.end.load(SeqCst)).0);
+        let mut replay = WalReplay::new(scan, Address::of(self.0.end.load(SeqCst)).0);
         std::iter::from_fn(move || match replay.next()? {
             Err(_) if replay.scan.cursor.next.segment < self.0.manifest().segments.start => None,
             read => Some(self.note(read).map(|(_, chunk)| chunk.len())),
@@ -73,13 +73,13 @@ fn corrupt(address: Address) -> Error {
     Error::Corrupt { path: segment::path(address.segment), at: address.offset() }
 }
 
-impl Replay {
+impl WalReplay {
     pub(super) fn new(scan: Scan, end: Address) -> Self {
         Self { scan, end, flush: Vec::new().into_iter() }
     }
 }
 
-impl Iterator for Replay {
+impl Iterator for WalReplay {
     type Item = Result<(u64, Bytes)>;
 
     fn next(&mut self) -> Option<Self::Item> {

@@ -1,4 +1,4 @@
-//! Makes new segments: ahead of need if a thread calls [`Preparer::prepare`], else on the spot.
+//! Makes new segments: ahead of need if a thread calls [`WalPreallocator::preallocate`], else on the spot.
 //!
 //! A prepared segment has been written all over, so syncing a flush in it changes no metadata. It
 //! is a trimmed one if there is any, whose blocks are void under a new number, and else is filled
@@ -49,17 +49,17 @@ pub struct Supply {
 
 /// Prepares and trims segments for a [`super::Wal`], from another thread.
 #[derive(Clone, Debug)]
-pub struct Preparer(pub(super) Arc<Supply>);
+pub struct WalPreallocator(pub(super) Arc<Supply>);
 
-impl Preparer {
+impl WalPreallocator {
     /// Makes the next segment ready, and says whether there was anything to do. If not, it
     /// returns at once, so call it every few milliseconds. After [`Error::Full`], wait longer.
-    pub fn prepare(&self) -> Result<bool> {
-        self.prepare_ahead(1)
+    pub fn preallocate(&self) -> Result<bool> {
+        self.preallocate_up_to(1)
     }
 
     /// The same, but it makes one more as long as fewer than `spares` are ready.
-    pub fn prepare_ahead(&self, spares: u32) -> Result<bool> {
+    pub fn preallocate_up_to(&self, spares: u32) -> Result<bool> {
         let supply = &self.0;
         let _spare = supply.spare.lock();
         let (unused, listed) = (supply.unused.load(SeqCst), supply.listed.load(SeqCst));
@@ -92,7 +92,7 @@ impl Preparer {
 
     /// Deletes the segments that are kept for reuse. On a disk that is nearly full nothing is
     /// prepared, so they would only take up the room that flushes need.
-    pub fn shed(&self) -> Result<()> {
+    pub fn delete_recycled(&self) -> Result<()> {
         let _spare = self.0.spare.lock();
         self.0.guard(|| self.0.delete_trimmed(0))
     }

@@ -7,7 +7,7 @@ use std::thread;
 use bytes::Bytes;
 use kore_model::{Event, Offset, PartitionId, StreamId, Timestamp};
 use kore_records::{Record, RecordBatch};
-use kore_storage::{Error, EventStore, EventStoreConfig, Fetched, MemoryDisk, Result};
+use kore_storage::{Error, EventStore, EventStoreConfig, FetchedEvents, MemoryDisk, Result};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -41,7 +41,7 @@ fn filled() -> (MemoryDisk, EventStore) {
 
 /// Holds a read to all that it promises.
 pub fn check(
-    fetched: &Fetched,
+    fetched: &FetchedEvents,
     partition: PartitionId,
     from: Offset,
     max_bytes: usize,
@@ -69,7 +69,7 @@ proptest! {
         let (disk, store) = open();
         let mut times = [const { Vec::new() }; 3];
         let mut now = 0;
-        for (partition, count, lapse, sweep, room) in appends {
+        for (partition, count, lapse, flush_if_due, room) in appends {
             now += lapse;
             disk.set_full(room == 0);
             let appended = append(&store, PartitionId(partition as u32), count, now);
@@ -77,7 +77,7 @@ proptest! {
             if count > 0 && appended.is_ok() {
                 prop_assert!(store.held_bytes() <= TINY.memory_bytes);
             }
-            let outcome = appended.and_then(|()| if sweep { store.sweep() } else { Ok(()) });
+            let outcome = appended.and_then(|()| if flush_if_due { store.flush_if_due() } else { Ok(()) });
             prop_assert!(matches!((outcome, room), (Ok(()), _) | (Err(Error::Full), 0)));
         }
         for (partition, times) in (0..).map(PartitionId).zip(times) {
@@ -112,7 +112,7 @@ fn a_full_disk_is_reported_and_loses_nothing() {
     let (disk, store) = filled();
     disk.set_full(true);
     let outcomes: Vec<_> = (0..100).map(|time| append(&store, FIRST, 1, time)).collect();
-    assert!(matches!((&outcomes[99], store.sweep()), (Err(Error::Full), Err(Error::Full))));
+    assert!(matches!((&outcomes[99], store.flush_if_due()), (Err(Error::Full), Err(Error::Full))));
     disk.set_full(false);
     append(&store, FIRST, 1, 0).unwrap();
     assert!(store.held_bytes() <= TINY.memory_bytes);
@@ -132,14 +132,14 @@ fn removing_gives_back_files_and_memory_and_spares_the_neighbours() {
         append(&store, partition, 1, 0).unwrap();
     }
     store.remove(|_, partition| partition == one);
-    store.tend(Timestamp(0), |_| None).unwrap();
+    store.apply_retention(Timestamp(0), |_| None).unwrap();
     assert_eq!(store.end(STREAM, one), Offset(0));
     assert!(
         !check(&store.read(STREAM, ten, Offset(0), 0).unwrap().unwrap(), ten, Offset(0), 0)
             .is_empty()
     );
     store.remove(|_, partition| partition == ten);
-    store.tend(Timestamp(0), |_| None).unwrap();
+    store.apply_retention(Timestamp(0), |_| None).unwrap();
     assert_eq!((store.held_bytes(), disk.files()), (0, Vec::new()));
 }
 
@@ -152,7 +152,7 @@ fn the_index_passes_over_older_timestamps_and_over_no_others() {
         store.append(STREAM, FIRST, Offset(offset), Timestamp(offset), &[event]).unwrap();
     }
     store.sync(STREAM, FIRST).unwrap();
-    store.tend(Timestamp(0), |_| None).unwrap();
+    store.apply_retention(Timestamp(0), |_| None).unwrap();
     for store in [store, EventStore::open(Arc::new(disk), TINY).unwrap()] {
         for (from, asked) in
             [0, 41, 299].into_iter().flat_map(|from| (900..=1000).map(move |it| (from, it)))
@@ -185,7 +185,7 @@ fn appenders_readers_and_a_sweeper_run_at_once() {
     thread::scope(|scope| {
         scope.spawn(|| {
             while !done.load(SeqCst) {
-                store.sweep().unwrap();
+                store.flush_if_due().unwrap();
                 thread::yield_now();
             }
         });

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_model::{Offset, PartitionId, Retention, Timestamp};
-use kore_storage::{Absent, BadSector, Disk, EventStore, EventStoreConfig, Hole, MemoryDisk, Result};
+use kore_storage::{ReadMiss, BadSector, Disk, EventStore, EventStoreConfig, Hole, MemoryDisk, Result};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -45,8 +45,8 @@ impl Replica {
         })
     }
 
-    fn tend(&self, now: u64, retention: Retention) -> Result<()> {
-        self.store.tend(Timestamp(now), |_| Some(retention))
+    fn apply_retention(&self, now: u64, retention: Retention) -> Result<()> {
+        self.store.apply_retention(Timestamp(now), |_| Some(retention))
     }
 
     fn mend(&self, peer: &Self, pages: usize) -> Result<()> {
@@ -57,15 +57,15 @@ impl Replica {
                 Ok(fetched) => {
                     self.store.fill(&mut hole, fetched.record_batches.concat().into())?
                 }
-                Err(Absent::Dropped { first }) => self.store.give_up(&mut hole, first),
-                Err(Absent::Missing) => break,
+                Err(ReadMiss::Dropped { first }) => self.store.skip_dropped(&mut hole, first),
+                Err(ReadMiss::Missing) => break,
             }
         }
         Ok(())
     }
 
     /// Checks the event at `offset`, if it is there.
-    fn find(&self, offset: u64) -> Option<Absent> {
+    fn find(&self, offset: u64) -> Option<ReadMiss> {
         let found = self.store.read(STREAM, FIRST, Offset(offset), 0).unwrap();
         found.map(|it| assert!(!check(&it, FIRST, Offset(offset), 0).is_empty())).err()
     }
@@ -76,13 +76,13 @@ impl Replica {
 
     fn first_kept(&self) -> u64 {
         match self.store.read(STREAM, FIRST, Offset(0), 0).unwrap() {
-            Err(Absent::Dropped { first }) => first.0,
+            Err(ReadMiss::Dropped { first }) => first.0,
             _ => 0,
         }
     }
 
     fn missing(&self) -> u64 {
-        self.store.missing().values().sum()
+        self.store.missing_events().values().sum()
     }
 
     fn scrub(&self) {
@@ -134,31 +134,31 @@ proptest! {
                 }
                 Step::Skip(count) => {
                     (next, end) = (next + count, next + count);
-                    store.resume(STREAM, FIRST, Offset(next));
+                    store.extend_to(STREAM, FIRST, Offset(next));
                     Ok(())
                 }
                 Step::Mend(pages) => replica.mend(&peer, pages),
-                Step::Sweep => store.sweep(),
+                Step::Sweep => store.flush_if_due(),
                 Step::Seal => store.sync(STREAM, FIRST).map(|()| {
                     (sealed, holes) = (next, store.holes());
                 }),
-                Step::Tend => replica.tend(next, retention),
+                Step::Tend => replica.apply_retention(next, retention),
             });
             power_cut.map_or_else(|| disk.resume(), |seed| disk.crash(seed));
 
             replica = Replica::on(disk.clone());
-            replica.store.resume(STREAM, FIRST, Offset(sealed));
+            replica.store.extend_to(STREAM, FIRST, Offset(sealed));
             replica.publish(sealed, end).unwrap();
             let first = replica.first_kept();
             prop_assert!(first <= (end + 1).saturating_sub(age));
             let was_missing = |at: u64| holes.iter().any(|it| it.offsets.contains(&Offset(at)));
             for at in first..end {
                 let found = replica.find(at);
-                prop_assert!(found.is_none() || (found == Some(Absent::Missing) && was_missing(at)));
+                prop_assert!(found.is_none() || (found == Some(ReadMiss::Missing) && was_missing(at)));
             }
         }
         replica.mend(&peer, usize::MAX).unwrap();
-        replica.tend(0, retention).unwrap();
+        replica.apply_retention(0, retention).unwrap();
         let replica = replica.restart(0);
         prop_assert_eq!(replica.store.take_damage().len(), 0);
         prop_assert!(replica.has(replica.first_kept()..sealed));
@@ -190,7 +190,7 @@ fn new_events_replace_those_that_a_log_which_lost_its_end_no_longer_has() {
 #[test]
 fn a_hole_is_missing_to_reads_and_to_searches_until_it_is_filled_and_synced() {
     let (peer, replica) = (Replica::with(300), Replica::with(100));
-    replica.store.resume(STREAM, FIRST, Offset(200));
+    replica.store.extend_to(STREAM, FIRST, Offset(200));
     replica.publish(200, 300).unwrap();
     let search = |time| replica.store.offset_at(STREAM, FIRST, Timestamp(time)).unwrap();
     assert_eq!(
@@ -198,13 +198,13 @@ fn a_hole_is_missing_to_reads_and_to_searches_until_it_is_filled_and_synced() {
         [false, true, true, false]
     );
     assert_eq!([98, 202].map(search), [Ok(Offset(98)), Ok(Offset(202))]);
-    assert_eq!([99, 150, 200].map(search), [Err(Absent::Missing); 3]);
+    assert_eq!([99, 150, 200].map(search), [Err(ReadMiss::Missing); 3]);
 
     // What was published is durable only once it is synced. What is filled needs only tending.
     replica.store.sync(STREAM, FIRST).unwrap();
     replica.mend(&peer, usize::MAX).unwrap();
     assert_eq!((search(149), replica.missing()), (Ok(Offset(150)), 100));
-    replica.tend(0, FOR_EVER).unwrap();
+    replica.apply_retention(0, FOR_EVER).unwrap();
     assert_eq!(replica.missing(), 0);
     assert!(replica.restart(1).has(0..300));
 }
@@ -212,7 +212,7 @@ fn a_hole_is_missing_to_reads_and_to_searches_until_it_is_filled_and_synced() {
 #[test]
 fn a_fill_takes_nothing_that_is_damaged_or_out_of_place() {
     let (peer, replica) = (Replica::with(10), Replica::with(0));
-    replica.store.resume(STREAM, FIRST, Offset(10));
+    replica.store.extend_to(STREAM, FIRST, Offset(10));
     let page = |from| peer.store.read(STREAM, FIRST, Offset(from), 0).unwrap().unwrap();
     let mut flipped = page(0).record_batches.concat();
     *flipped.last_mut().unwrap() ^= 1;
@@ -232,7 +232,7 @@ fn any_damage_to_a_segment_is_found_by_the_scrub_and_mended() {
         replica.scrub();
         assert_eq!(replica.store.take_damage().len(), 1);
         replica.mend(&whole, usize::MAX).unwrap();
-        replica.tend(0, FOR_EVER).unwrap();
+        replica.apply_retention(0, FOR_EVER).unwrap();
         assert!(replica.disk.files().iter().all(|(name, _)| *name != path));
         assert!(replica.missing() == 0 && replica.restart(0).has(0..60));
     };
@@ -271,7 +271,7 @@ fn one_segment() -> [Replica; 2] {
         }
         let replica = replica.restart(0);
         if !is_open {
-            replica.tend(0, FOR_EVER).unwrap();
+            replica.apply_retention(0, FOR_EVER).unwrap();
         }
         assert_eq!(replica.disk.files().len(), 1);
         replica
@@ -288,11 +288,11 @@ fn any_bad_sector_in_a_segment_is_mended_whether_it_is_met_at_a_start_or_later()
             if is_met_at_start {
                 replica = replica.restart(0);
             }
-            replica.store.resume(STREAM, FIRST, Offset(60));
+            replica.store.extend_to(STREAM, FIRST, Offset(60));
             for _ in 0..2 {
                 replica.scrub();
                 replica.mend(whole, usize::MAX).unwrap();
-                replica.tend(0, FOR_EVER).unwrap();
+                replica.apply_retention(0, FOR_EVER).unwrap();
             }
             assert!(replica.missing() == 0 && replica.restart(0).has(0..60), "byte {byte}");
         }
@@ -305,7 +305,7 @@ fn events_go_to_a_new_segment_if_the_end_of_the_last_cannot_be_read() {
     let mut next = 0;
     while replica.disk.files().is_empty() {
         replica.publish(next, next + 2).unwrap();
-        replica.store.sweep().unwrap();
+        replica.store.flush_if_due().unwrap();
         next += 2;
     }
     let (path, size) = replica.disk.files().pop().unwrap();
@@ -314,7 +314,7 @@ fn events_go_to_a_new_segment_if_the_end_of_the_last_cannot_be_read() {
     replica.store.sync(STREAM, FIRST).unwrap();
     replica.scrub();
     replica.mend(&peer, usize::MAX).unwrap();
-    replica.tend(0, FOR_EVER).unwrap();
+    replica.apply_retention(0, FOR_EVER).unwrap();
     assert!(replica.restart(0).has(0..200));
 }
 
@@ -368,9 +368,9 @@ fn a_truncation_cuts_a_damaged_segment_too() {
             replica.store.truncate(FIRST, &[(STREAM, Offset(40))].into()).unwrap();
             for replica in [&replica, &Replica::on(replica.disk.copy())] {
                 // Other events have taken those offsets, and this replica has yet to get them.
-                replica.store.resume(STREAM, FIRST, Offset(60));
+                replica.store.extend_to(STREAM, FIRST, Offset(60));
                 assert!(replica.has(30..40));
-                assert!((40..60).all(|at| replica.find(at) == Some(Absent::Missing)));
+                assert!((40..60).all(|at| replica.find(at) == Some(ReadMiss::Missing)));
             }
         }
     }
@@ -383,7 +383,7 @@ fn a_file_of_another_partition_is_not_served() {
         replica.disk.rename(&path, &path.replace("/1-0.", "/1-7.")).unwrap();
     }
     let (store, other) = (Replica::on(replica.disk).store, PartitionId(7));
-    store.resume(STREAM, other, Offset(60));
+    store.extend_to(STREAM, other, Offset(60));
     assert!((0..60).all(|at| store.read(STREAM, other, Offset(at), 0).unwrap().is_err()));
 }
 
@@ -393,12 +393,12 @@ fn retention_by_time_keeps_the_young_and_frees_even_a_series_that_has_gone_cold(
     let retention = Retention { age, bytes: None };
     for now in (10..=400).step_by(10) {
         replica.publish(now - 10, now).unwrap();
-        replica.tend(now, retention).unwrap();
+        replica.apply_retention(now, retention).unwrap();
         assert!(replica.has(now.saturating_sub(80)..now) && replica.first_kept() + 110 >= now);
     }
-    replica.tend(500, retention).unwrap();
+    replica.apply_retention(500, retention).unwrap();
     let replica = replica.restart(0);
-    assert_eq!(replica.find(399), Some(Absent::Dropped { first: Offset(400) }));
+    assert_eq!(replica.find(399), Some(ReadMiss::Dropped { first: Offset(400) }));
     assert_eq!(replica.store.offset_at(STREAM, FIRST, Timestamp(0)).unwrap(), Ok(Offset(400)));
     assert!(matches!(replica.disk.files()[..], [(_, 0)]));
 }
@@ -407,7 +407,7 @@ fn retention_by_time_keeps_the_young_and_frees_even_a_series_that_has_gone_cold(
 fn retention_by_bytes_keeps_the_limit_and_little_more_even_on_a_full_disk() {
     let replica = Replica::with(400);
     replica.disk.set_full(true);
-    replica.tend(0, Retention { bytes: Some(10_000), ..FOR_EVER }).unwrap();
+    replica.apply_retention(0, Retention { bytes: Some(10_000), ..FOR_EVER }).unwrap();
     let kept: u64 = replica.disk.files().iter().map(|(_, size)| size - BATCHES_AT).sum();
     assert!((10_000..13_000).contains(&kept) && replica.has(replica.first_kept()..400));
 }
@@ -416,14 +416,14 @@ fn retention_by_bytes_keeps_the_limit_and_little_more_even_on_a_full_disk() {
 fn a_newcomer_calls_nothing_dropped_until_a_peer_or_its_own_retention_does() {
     let retention = Retention { age: Duration::from_millis(100), bytes: Some(1 << 20) };
     let (peer, newcomer) = (Replica::with(300), Replica::with(0));
-    newcomer.store.resume(STREAM, FIRST, Offset(280));
+    newcomer.store.extend_to(STREAM, FIRST, Offset(280));
     newcomer.publish(280, 300).unwrap();
     for replica in [&peer, &newcomer] {
-        replica.tend(300, retention).unwrap();
+        replica.apply_retention(300, retention).unwrap();
     }
-    assert_eq!((newcomer.find(0), newcomer.missing()), (Some(Absent::Missing), 280));
+    assert_eq!((newcomer.find(0), newcomer.missing()), (Some(ReadMiss::Missing), 280));
     newcomer.mend(&peer, 1).unwrap();
     assert_eq!(newcomer.first_kept(), peer.first_kept());
-    newcomer.tend(400, retention).unwrap();
+    newcomer.apply_retention(400, retention).unwrap();
     assert_eq!((newcomer.first_kept(), newcomer.missing()), (300, 0));
 }

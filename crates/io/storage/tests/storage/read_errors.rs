@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kore_model::PartitionId;
 use kore_storage::BadSector::{Permanent, Remapped};
-use kore_storage::{Checkpoints, Error, Health, MemoryDisk, Result, identity};
+use kore_storage::{Checkpoints, Error, WalHealth, MemoryDisk, Result, identity};
 
 use crate::log::{HEADER_BYTES, filled, flush, noise, open, replay, segment};
 
@@ -29,14 +29,14 @@ fn a_bad_sector_in_the_log_leaves_a_prefix_and_is_reported_if_anything_is_lost()
             let mut wal = open(&disk).unwrap();
             let mut found = replay(&wal);
             assert!(kept.starts_with(&found));
-            assert!(found == kept || wal.health() == Health::Damaged, "{path} at {byte}");
+            assert!(found == kept || wal.health() == WalHealth::Damaged, "{path} at {byte}");
 
             // The log goes on, and the same sector does not take what follows.
             wal.forget_damage().unwrap();
             (0..8).for_each(|seed| flush(&mut wal, &[noise(seed, 600)], &mut found).unwrap());
             disk.crash(byte);
             let wal = open(&disk).unwrap();
-            assert!((wal.health(), replay(&wal)) == (Health::Intact, found), "{path} at {byte}");
+            assert!((wal.health(), replay(&wal)) == (WalHealth::Intact, found), "{path} at {byte}");
         }
     }
 }
@@ -47,11 +47,11 @@ fn a_segment_that_failed_a_read_is_not_used_again() {
     let mut wal = open(&disk).unwrap();
     disk.break_sector(&segment(0), HEADER_BYTES + 1024, Permanent);
     let error = wal.reader().scrub().find_map(Result::err);
-    assert!(matches!(error, Some(Error::Unreadable { .. })) && wal.has_decayed());
+    assert!(matches!(error, Some(Error::Unreadable { .. })) && wal.take_read_failure());
 
-    wal.preparer().trim(kept[8].0).unwrap();
+    wal.preallocator().trim(kept[8].0).unwrap();
     for seed in 0..16 {
-        wal.preparer().prepare().unwrap();
+        wal.preallocator().preallocate().unwrap();
         wal.flush(&[noise(seed, 600)]).unwrap();
     }
     assert!(wal.reader().scrub().all(|read| read.is_ok()));

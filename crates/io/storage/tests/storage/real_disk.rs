@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 use std::thread;
 
 use bytes::Bytes;
-use kore_storage::{Error, Health, RealDisk, Wal, WalConfig, identity};
+use kore_storage::{Error, WalHealth, RealDisk, Wal, WalConfig, identity};
 
 use crate::log::{flush, noise, replay};
 
@@ -27,7 +27,7 @@ fn a_reader_and_a_preparer_run_beside_the_flushes() {
     let disk = Arc::new(RealDisk::open(root.path()).unwrap());
     let config = WalConfig { segment_bytes: 64 << 10 };
     let mut wal = Wal::open(disk.clone(), config).unwrap();
-    let (reader, preparer, mut kept) = (wal.reader(), wal.preparer(), Vec::new());
+    let (reader, preallocator, mut kept) = (wal.reader(), wal.preallocator(), Vec::new());
     thread::scope(|scope| {
         let (to_reader, flushed) = mpsc::channel::<(u64, Bytes)>();
         let (to_preparer, nudges) = mpsc::channel();
@@ -36,7 +36,7 @@ fn a_reader_and_a_preparer_run_beside_the_flushes() {
                 assert_eq!(reader.read([(position, chunk.len() as u32)]).unwrap(), [chunk]);
             }
         });
-        scope.spawn(move || nudges.iter().for_each(|()| _ = preparer.prepare().unwrap()));
+        scope.spawn(move || nudges.iter().for_each(|()| _ = preallocator.preallocate().unwrap()));
         for seed in 0..500 {
             let len = if seed == 250 { 20 << 20 } else { seed as usize * 7 % 1500 };
             flush(&mut wal, &[noise(seed, len)], &mut kept).unwrap();
@@ -45,6 +45,6 @@ fn a_reader_and_a_preparer_run_beside_the_flushes() {
         }
     });
     let wal = Wal::open(disk, config).unwrap();
-    assert_eq!(wal.health(), Health::Intact);
+    assert_eq!(wal.health(), WalHealth::Intact);
     assert!(replay(&wal) == kept);
 }

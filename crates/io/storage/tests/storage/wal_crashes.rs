@@ -1,7 +1,7 @@
 //! No crash, at any step, loses an acknowledged flush, splits one, or looks like damage.
 
 use bytes::Bytes;
-use kore_storage::{Error, Health, MemoryDisk, Result};
+use kore_storage::{Error, WalHealth, MemoryDisk, Result};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -37,7 +37,7 @@ impl Story {
     /// One run of a process: recovers, checks what it finds, and takes the steps.
     fn run(&mut self, steps: &[Step]) -> Result<()> {
         let mut wal = open(&self.disk)?;
-        assert_eq!(wal.health(), Health::Intact);
+        assert_eq!(wal.health(), WalHealth::Intact);
         let found = replay(&wal);
         assert!(found.starts_with(&self.kept), "something durable was lost");
         let extra: Vec<_> = found[self.kept.len()..].iter().map(|(_, c)| c.clone()).collect();
@@ -53,7 +53,7 @@ impl Story {
         for step in steps {
             let chunks = match step {
                 Step::Prepare => {
-                    wal.preparer().prepare()?;
+                    wal.preallocator().preallocate()?;
                     continue;
                 }
                 Step::Flush(chunks) => chunks.clone(),

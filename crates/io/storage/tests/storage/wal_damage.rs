@@ -1,14 +1,14 @@
 //! Damage leaves a true prefix of the log, is reported until it is forgotten, and deletes nothing.
 
 use bytes::Bytes;
-use kore_storage::{Disk, Error, Health, MemoryDisk};
+use kore_storage::{Disk, Error, WalHealth, MemoryDisk};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
 use crate::log::{HEADER_BYTES, chunks, filled, flush, noise, open, replay, segment};
 
-fn recovered(disk: &MemoryDisk) -> (Health, Vec<(u64, Bytes)>) {
+fn recovered(disk: &MemoryDisk) -> (WalHealth, Vec<(u64, Bytes)>) {
     let wal = open(disk).unwrap();
     (wal.health(), replay(&wal))
 }
@@ -40,7 +40,7 @@ proptest! {
         let mut wal = open(&disk).unwrap();
         flushes.iter().for_each(|chunks| flush(&mut wal, chunks, &mut kept).unwrap());
         if prepared {
-            wal.preparer().prepare().unwrap();
+            wal.preallocator().preallocate().unwrap();
         }
         let (path, size) = file.get(&disk.files()).clone();
         match harm {
@@ -51,7 +51,7 @@ proptest! {
 
         let (health, mut found) = recovered(&disk);
         prop_assert!(kept.starts_with(&found));
-        if health == Health::Intact {
+        if health == WalHealth::Intact {
             prop_assert!([0, flushes.last().unwrap().len()].contains(&(kept.len() - found.len())));
         }
         // Writing the very same chunks again must not bring back those that followed them.
@@ -80,7 +80,7 @@ fn a_crash_at_any_step_of_recovery_keeps_the_prefix_the_remains_and_the_verdict(
             disk.halt_after(halt);
             let finished = open(&disk).is_ok();
             disk.crash(seed);
-            assert_eq!(recovered(&disk), (Health::Damaged, kept[..5].to_vec()));
+            assert_eq!(recovered(&disk), (WalHealth::Damaged, kept[..5].to_vec()));
             assert!(originals.iter().all(|original| remains(&disk).contains(original)));
             if finished {
                 break;
@@ -96,13 +96,13 @@ fn damage_is_reported_until_it_is_forgotten() {
     kept.truncate(4);
     for seed in 0..8 {
         let mut wal = open(&disk).unwrap();
-        assert_eq!((wal.health(), replay(&wal)), (Health::Damaged, kept.clone()));
+        assert_eq!((wal.health(), replay(&wal)), (WalHealth::Damaged, kept.clone()));
         flush(&mut wal, &[noise(seed, 900)], &mut kept).unwrap();
         disk.crash(seed);
     }
     open(&disk).unwrap().forget_damage().unwrap();
     disk.crash(0);
-    assert_eq!(recovered(&disk), (Health::Intact, kept));
+    assert_eq!(recovered(&disk), (WalHealth::Intact, kept));
     assert!(remains(&disk).is_empty());
 }
 
@@ -113,7 +113,7 @@ fn a_flush_that_ran_past_its_segment_is_cut_away_too() {
     disk.flip_bit(&segment(0), (HEADER_BYTES + 1024) * 8);
     kept.truncate(1);
     open(&disk).unwrap().forget_damage().unwrap();
-    assert_eq!(recovered(&disk), (Health::Intact, kept));
+    assert_eq!(recovered(&disk), (WalHealth::Intact, kept));
 }
 
 #[test]
@@ -121,16 +121,16 @@ fn a_last_segment_that_is_missing_or_short_is_damage() {
     let (disk, kept) = filled(7);
     let short = disk.copy();
     disk.delete(&segment(1));
-    assert_eq!(recovered(&disk), (Health::Damaged, kept[..4].to_vec()));
+    assert_eq!(recovered(&disk), (WalHealth::Damaged, kept[..4].to_vec()));
     short.truncate(&segment(1), HEADER_BYTES + 1024);
-    assert_eq!(recovered(&short), (Health::Damaged, kept[..5].to_vec()));
+    assert_eq!(recovered(&short), (WalHealth::Damaged, kept[..5].to_vec()));
 }
 
 #[test]
 fn an_old_copy_of_one_segment_is_damage() {
     let ((old, _), (disk, kept)) = (filled(2), filled(6));
     overwrite(&disk, &segment(0), 0, &contents(&old, &segment(0)));
-    assert_eq!(recovered(&disk), (Health::Damaged, kept[..2].to_vec()));
+    assert_eq!(recovered(&disk), (WalHealth::Damaged, kept[..2].to_vec()));
 }
 
 #[test]
@@ -140,7 +140,7 @@ fn a_flush_in_the_wrong_place_is_not_valid() {
     let blocks = &contents(&disk, &segment(0))[HEADER_BYTES as usize..];
     overwrite(&disk, &segment(1), HEADER_BYTES, blocks);
     assert!(matches!(reader.read([(kept[4].0, 600)]), Err(Error::Corrupt { .. })));
-    assert_eq!(recovered(&disk), (Health::Damaged, kept[..4].to_vec()));
+    assert_eq!(recovered(&disk), (WalHealth::Damaged, kept[..4].to_vec()));
 }
 
 #[test]
@@ -149,7 +149,7 @@ fn a_segment_from_another_log_is_not_valid() {
     let mut wal = open(&other).unwrap();
     (100..108).for_each(|seed| drop(wal.flush(&[noise(seed, 600)]).unwrap()));
     overwrite(&disk, &segment(1), 0, &contents(&other, &segment(1)));
-    assert_eq!(recovered(&disk), (Health::Damaged, kept[..4].to_vec()));
+    assert_eq!(recovered(&disk), (WalHealth::Damaged, kept[..4].to_vec()));
 }
 
 #[test]
@@ -158,7 +158,7 @@ fn losing_both_manifests_is_damage_that_costs_no_chunk() {
     disk.delete("wal/manifest");
     disk.delete("wal/manifest.copy");
     for _ in 0..2 {
-        assert_eq!(recovered(&disk), (Health::Damaged, kept.clone()));
+        assert_eq!(recovered(&disk), (WalHealth::Damaged, kept.clone()));
     }
 }
 
@@ -167,7 +167,7 @@ fn damage_in_unused_space_is_harmless() {
     let (disk, kept) = filled(5);
     disk.flip_bit(&segment(0), 3000 * 8);
     overwrite(&disk, &segment(1), HEADER_BYTES + 1024, &noise(0, 3072));
-    assert_eq!(recovered(&disk), (Health::Intact, kept));
+    assert_eq!(recovered(&disk), (WalHealth::Intact, kept));
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Flushes that are under way together may reach the disk in any order.
 
 use bytes::Bytes;
-use kore_storage::{Health, MemoryDisk, Wal};
+use kore_storage::{WalHealth, MemoryDisk, Wal};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -15,14 +15,14 @@ fn overlap(wal: &mut Wal, chunks: &[Bytes], order: &[usize]) -> usize {
     let mut flushes: Vec<_> = chunks.iter().map_while(begin).map(|it| (it, false)).collect();
     for &nth in order {
         if let Some((flush, is_synced @ false)) = flushes.get_mut(nth) {
-            *is_synced = flush.carry_out().is_ok();
+            *is_synced = flush.write_and_sync().is_ok();
         }
     }
     let synced = flushes.into_iter().take_while(|(_, is_synced)| *is_synced);
     synced.map(|(flush, _)| wal.finish(flush)).count()
 }
 
-fn contents(disk: &MemoryDisk) -> (Health, Vec<Bytes>) {
+fn contents(disk: &MemoryDisk) -> (WalHealth, Vec<Bytes>) {
     let wal = open(disk).unwrap();
     (wal.health(), replay(&wal).into_iter().map(|(_, chunk)| chunk).collect())
 }
@@ -42,7 +42,7 @@ proptest! {
             power_cut.map_or_else(|| disk.resume(), |seed| disk.crash(seed));
 
             let (health, found) = contents(&disk);
-            prop_assert_eq!(health, Health::Intact);
+            prop_assert_eq!(health, WalHealth::Intact);
             let added = found.strip_prefix(&kept[..]).expect("something durable was lost");
             prop_assert!(added.len() >= finished && chunks.starts_with(added));
             prop_assert!((0..added.len()).all(|nth| order.contains(&nth)), "one was never written");
@@ -76,5 +76,5 @@ fn damage_to_a_flush_shows_once_another_has_begun_after_it_was_finished() {
     assert_eq!(overlap(&mut wal, &[noise(1, 600), noise(2, 600)], &[1, 0]), 2);
     flush(&mut wal, &[noise(3, 600)], &mut kept).unwrap();
     disk.flip_bit(&segment(0), HEADER_BYTES * 8);
-    assert_eq!(contents(&disk), (Health::Damaged, Vec::new()));
+    assert_eq!(contents(&disk), (WalHealth::Damaged, Vec::new()));
 }

@@ -2,7 +2,7 @@
 //! its past, whichever step a crash follows.
 
 use bytes::Bytes;
-use kore_storage::{Health, MemoryDisk, Result};
+use kore_storage::{WalHealth, MemoryDisk, Result};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
@@ -49,7 +49,7 @@ impl Story {
     /// One run of a process: recovers, checks what it finds, and takes the steps.
     fn run(&mut self, steps: &[Step]) -> Result<()> {
         let mut wal = open(&self.disk)?;
-        assert_eq!(wal.health(), Health::Intact);
+        assert_eq!(wal.health(), WalHealth::Intact);
         let mut found = replay(&wal);
         let last = self.flushed.last().map(|(position, _)| *position);
         let extra = found.split_off(found.partition_point(|(position, _)| Some(*position) <= last));
@@ -70,10 +70,10 @@ impl Story {
                     let positions = self.needed().map(|(position, _)| *position);
                     let positions: Vec<_> = positions.chain([wal.end()]).collect();
                     self.needed_from = *choice.get(&positions);
-                    wal.preparer().trim(self.needed_from)?;
+                    wal.preallocator().trim(self.needed_from)?;
                 }
-                Step::Prepare(spares) => _ = wal.preparer().prepare_ahead(*spares)?,
-                Step::Shed => wal.preparer().shed()?,
+                Step::Prepare(spares) => _ = wal.preallocator().preallocate_up_to(*spares)?,
+                Step::Shed => wal.preallocator().delete_recycled()?,
             }
             let spans = self.needed().map(|(position, chunk)| (*position, chunk.len() as u32));
             assert!(wal.reader().read(spans)?.iter().eq(self.needed().map(|(_, chunk)| chunk)));
@@ -121,8 +121,8 @@ fn a_log_that_is_trimmed_as_it_goes_stays_small() {
     let (disk, mut flushed) = filled(100);
     let mut wal = open(&disk).unwrap();
     for seed in 0..1000 {
-        wal.preparer().trim(flushed[flushed.len() - 10].0).unwrap();
-        wal.preparer().prepare().unwrap();
+        wal.preallocator().trim(flushed[flushed.len() - 10].0).unwrap();
+        wal.preallocator().preallocate().unwrap();
         flush(&mut wal, &[noise(seed, 600)], &mut flushed).unwrap();
         assert!(disk.files().len() < 20, "{:?}", disk.files());
     }
@@ -134,11 +134,11 @@ fn a_disk_that_is_short_of_room_gets_back_what_was_kept_for_reuse() {
     let (disk, flushed) = filled(41);
     let wal = open(&disk).unwrap();
     let segments = || disk.files().iter().filter(|(path, _)| path.ends_with(".wal")).count();
-    wal.preparer().trim(flushed[40].0).unwrap();
+    wal.preallocator().trim(flushed[40].0).unwrap();
     assert_eq!(segments(), 9);
 
     disk.set_full(true);
-    wal.preparer().shed().unwrap();
+    wal.preallocator().delete_recycled().unwrap();
     assert_eq!(segments(), 1);
     assert_eq!(replay(&wal), flushed[40..]);
 }
@@ -148,9 +148,9 @@ fn a_segment_that_is_used_again_does_not_look_damaged() {
     let (disk, mut kept) = filled(10);
     for seed in 0..60 {
         let mut wal = open(&disk).unwrap();
-        assert_eq!(wal.health(), Health::Intact, "after {seed} flushes");
+        assert_eq!(wal.health(), WalHealth::Intact, "after {seed} flushes");
         flush(&mut wal, &[noise(seed, 100 + 300 * (seed as usize % 7))], &mut kept).unwrap();
-        wal.preparer().trim(kept.last().unwrap().0).unwrap();
-        wal.preparer().prepare().unwrap();
+        wal.preallocator().trim(kept.last().unwrap().0).unwrap();
+        wal.preallocator().preallocate().unwrap();
     }
 }

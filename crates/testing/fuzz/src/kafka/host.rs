@@ -7,7 +7,7 @@ use std::time::Duration;
 use kore_control::{Amendment, ClusterMap, Permission, Proposal};
 use kore_groups::{Caller, Coordinator, Effect, Input, Outlook};
 use kore_model::group::{Denial, Reply, Summary};
-use kore_kafka::{Bell, Host, Place};
+use kore_kafka::{PartitionWatcher, BrokerBackend, TopicPartition};
 use kore_model::{
     MintedId, Name, NodeId, Offset, PartitionId, Refusal, Request, RequestId, Response, StreamId,
     Timestamp,
@@ -39,8 +39,8 @@ impl RigHost {
     }
 }
 
-impl Host for RigHost {
-    type Bell = Mute;
+impl BrokerBackend for RigHost {
+    type Watcher = Mute;
 
     fn id(&self) -> NodeId {
         NODE
@@ -78,11 +78,11 @@ impl Host for RigHost {
         Some(NODE)
     }
 
-    async fn beliefs(&self, _: NodeId) -> Option<Vec<Leadership>> {
+    async fn leaders_known_to(&self, _: NodeId) -> Option<Vec<Leadership>> {
         None
     }
 
-    fn changes(&self) -> u64 {
+    fn change_count(&self) -> u64 {
         self.map().version
     }
 
@@ -96,13 +96,13 @@ impl Host for RigHost {
             .map_or_else(|it| Response::Refused(it.into()), |it| rig.run(it))
     }
 
-    async fn amend(&self, amendment: Amendment, _: Duration) -> Response {
+    async fn alter_cluster(&self, amendment: Amendment, _: Duration) -> Response {
         let mut rig = self.rig.lock();
         let token = rig.responses.len() as u64;
         rig.run(Job::amend(Proposal { token, amendment }))
     }
 
-    async fn ask(&self, group: Name, request: kore_model::group::Request) -> Reply {
+    async fn call_coordinator(&self, group: Name, request: kore_model::group::Request) -> Reply {
         let (map, (coordinator, caller)) = (self.map(), &mut *self.coordinator.lock());
         caller.0 += 1;
         let (mut inputs, mut reply) = (vec![Input::Ask { caller: *caller, group, request }], None);
@@ -128,43 +128,45 @@ impl Host for RigHost {
         Some(Vec::new())
     }
 
-    fn kept(&self, place: &Place) -> Range<Offset> {
+    fn retained_offsets(&self, place: &TopicPartition) -> Range<Offset> {
         let rig = self.rig.lock();
-        let last = rig.published.get(&(place.stream, place.carrier)).and_then(|it| it.last());
+        let last =
+            rig.published.get(&(place.stream, place.raft_partition)).and_then(|it| it.last());
         Offset(0)..last.map_or(Offset(0), |(end, _)| *end)
     }
 
-    async fn earliest(&self, _: &Place) -> Result<Offset, Refusal> {
+    async fn earliest(&self, _: &TopicPartition) -> Result<Offset, Refusal> {
         Ok(Offset(0))
     }
 
-    async fn skip_older(&self, _: &Place, from: Offset, _: Timestamp) -> Offset {
+    async fn skip_older(&self, _: &TopicPartition, from: Offset, _: Timestamp) -> Offset {
         from
     }
 
-    async fn read(&self, place: &Place, from: Start, _: usize) -> Result<Page, Refusal> {
+    async fn read(&self, place: &TopicPartition, from: Start, _: usize) -> Result<Page, Refusal> {
         let first = if let Start::Offset(offset) = from { offset } else { Offset(0) };
-        let (end, rig) = (self.kept(place).end, self.rig.lock());
-        let mut all = rig.published.get(&(place.stream, place.carrier)).into_iter().flatten();
+        let (end, rig) = (self.retained_offsets(place).end, self.rig.lock());
+        let mut all =
+            rig.published.get(&(place.stream, place.raft_partition)).into_iter().flatten();
         let (next, batches) = all.find(|(end, _)| *end > first).cloned().unwrap_or_default();
         Ok(Page { partition: place.partition, first, next: next.max(first), end, batches })
     }
 
-    fn posted(&self, _: &Mute, _: usize, _: &Place, _: Offset) -> Option<Page> {
+    fn cached_page(&self, _: &Mute, _: usize, _: &TopicPartition, _: Offset) -> Option<Page> {
         None
     }
 
-    fn hang(&self, _: StreamId, _: Vec<PartitionId>) -> Mute {
+    fn watch(&self, _: StreamId, _: Vec<PartitionId>) -> Mute {
         Mute
     }
 }
 
-impl Bell for Mute {
-    async fn rung(&self) {
+impl PartitionWatcher for Mute {
+    async fn changed(&self) {
         std::future::pending().await
     }
 
-    fn take_mark(&self, _: usize) -> bool {
+    fn take_changed(&self, _: usize) -> bool {
         true
     }
 }

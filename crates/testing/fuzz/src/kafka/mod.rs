@@ -5,14 +5,14 @@ mod seeds;
 
 use std::net::{Ipv4Addr, SocketAddr};
 
-use kore_kafka::{Broker, Parcel};
+use kore_kafka::{Broker, ProducedBatch};
 
 use self::host::RigHost;
 pub use self::seeds::seeds;
 use crate::records::sealed;
 
 pub fn run(bytes: &[u8]) {
-    if let Some(parcel) = sealed(bytes).and_then(|it| Parcel::check(it.into()).ok()) {
+    if let Some(parcel) = sealed(bytes).and_then(|it| ProducedBatch::check(it.into()).ok()) {
         return drop(parcel.unpack());
     }
     // With its clock paused, a runtime skips every wait.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kore_model::{NodeId, Offset, PartitionId, StreamId};
 use kore_node::{Cursor, Input, Piece};
-use kore_storage::{Checkpoints, Error, EventStore, Place};
+use kore_storage::{Checkpoints, Error, EventStore, CheckpointPosition};
 
 use super::disk::RETRY_PAUSE;
 use super::{Cluster, Due, HostId, Process};
@@ -36,9 +36,9 @@ impl Checkpointer {
                 self.files.save(partition, fresh, blocks, seal.is_some()).map(|()| None)
             }
             Task::Read { from, max_bytes, .. } => {
-                let from = from.map(|Cursor { file, offset }| Place { file, offset });
+                let from = from.map(|Cursor { file, offset }| CheckpointPosition { file, offset });
                 let read = self.files.read(partition, from, max_bytes)?;
-                Ok(read.map(|(blocks, Place { file, offset })| Piece {
+                Ok(read.map(|(blocks, CheckpointPosition { file, offset })| Piece {
                     blocks,
                     next: Cursor { file, offset },
                 }))

@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::GroupId;
 use kore_node::{DiskState, Input, Span, WorkerId};
-use kore_storage::{Error, Health, Wal, WalConfig};
+use kore_storage::{Error, WalHealth, Wal, WalConfig};
 use tracing::info;
 
 use super::{Cluster, Due, HostId, Sight};
@@ -36,10 +36,10 @@ pub(super) struct Log {
 impl Log {
     /// `None` if nothing looks wrong.
     pub fn state(&self) -> Option<DiskState> {
-        (self.health() == Health::Damaged).then_some(DiskState::Damaged)
+        (self.health() == WalHealth::Damaged).then_some(DiskState::Damaged)
     }
 
-    pub fn health(&self) -> Health {
+    pub fn health(&self) -> WalHealth {
         self.wal.health()
     }
 }
@@ -136,8 +136,8 @@ impl Cluster {
         let prepares = self.chance.percent(10);
         let log = &mut self.running(host).log;
         if prepares {
-            log.wal.preparer().trim(log.needs.iter().copied().min().unwrap_or(0))?;
-            log.wal.preparer().prepare()?;
+            log.wal.preallocator().trim(log.needs.iter().copied().min().unwrap_or(0))?;
+            log.wal.preallocator().preallocate()?;
         }
         let count = log.flushing.expect("a flush is under way");
         let positions = log.wal.flush(&log.chunks[..count])?;
@@ -170,16 +170,17 @@ impl Cluster {
         let (first, second) = log.chunks.split_at(count);
         let Ok(mut first) = log.wal.begin(first) else { return };
         if overlaps && log.wal.may_begin() {
-            let _nobody_hears = log.wal.begin(second).and_then(|mut second| second.carry_out());
+            let _nobody_hears =
+                log.wal.begin(second).and_then(|mut second| second.write_and_sync());
         }
-        let _nobody_hears = first.carry_out();
+        let _nobody_hears = first.write_and_sync();
     }
 
     fn report_growth(&mut self, host: HostId) {
         let budget = self.shape.log_bytes;
         let process = self.running(host);
-        let (grown, end) = (process.log.wal.grown(), process.log.wal.end());
-        let has_decayed = process.log.wal.has_decayed();
+        let (grown, end) = (process.log.wal.bytes_written(), process.log.wal.end());
+        let has_decayed = process.log.wal.take_read_failure();
         if has_decayed || process.log.told.is_none_or(|told| grown - told >= budget / 16) {
             let bytes = grown - process.log.told.replace(grown).unwrap_or(0);
             let bytes = if has_decayed { budget } else { bytes };

@@ -34,7 +34,9 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
             store.append(stream, partition, first, time, events).expect(SOUND);
         }
         Effect::Resume { partition, ref next_offsets } => {
-            next_offsets.iter().for_each(|(&stream, &next)| store.resume(stream, partition, next));
+            next_offsets
+                .iter()
+                .for_each(|(&stream, &next)| store.extend_to(stream, partition, next));
         }
         Effect::Truncate { partition, ref next_offsets } => {
             store.truncate(partition, next_offsets).expect(SOUND);
@@ -49,7 +51,7 @@ pub(super) fn follow(store: &EventStore, effect: &Effect) {
         }
         Effect::Time { now, skipped } => {
             let age = skipped.stretch(Retention::default().age, now);
-            store.tend(now, |_| Some(Retention { age, bytes: None })).expect(SOUND);
+            store.apply_retention(now, |_| Some(Retention { age, bytes: None })).expect(SOUND);
         }
         _ => {}
     }
@@ -78,7 +80,7 @@ impl Cluster {
 
     /// The partitions of which the host lacks some events, or has yet to sync them.
     pub(super) fn short_of_history(&self, host: HostId) -> Vec<PartitionId> {
-        let missing = self.store(host).into_iter().flat_map(EventStore::missing);
+        let missing = self.store(host).into_iter().flat_map(EventStore::missing_events);
         missing.filter(|&(_, events)| events > 0).map(|(partition, _)| partition).collect()
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use kore_control::DiskId;
 use kore_node::Epochs;
-use kore_storage::{BadSector, Checkpoints, Health, MemoryDisk, Wal, WalConfig};
+use kore_storage::{BadSector, Checkpoints, WalHealth, MemoryDisk, Wal, WalConfig};
 use tracing::info;
 
 use super::{Cluster, HostId, events};
@@ -58,7 +58,7 @@ impl DiskCopy {
 
     /// Whether the log itself would tell that something is missing.
     pub fn shows_damage(&self) -> bool {
-        self.open().health() == Health::Damaged
+        self.open().health() == WalHealth::Damaged
     }
 
     fn open(&self) -> Wal {
@@ -127,6 +127,6 @@ impl Cluster {
 
     /// Whether the host runs, on a log that is not marked as damaged.
     pub fn has_sound_log(&self, host: HostId) -> bool {
-        self[host].process().is_some_and(|process| process.log.health() == Health::Intact)
+        self[host].process().is_some_and(|process| process.log.health() == WalHealth::Intact)
     }
 }

@@ -135,7 +135,7 @@ impl Load {
         let seats = seating.gateways.chunks(1).cycle();
         let writers = GATEWAYS.open(threads.min(own_clients), own_rate, seats)?;
         if threads > 1 {
-            seating.among_others(|| kore_heap::keep_warm(u64::MAX))?;
+            seating.among_others(|| kore_heap::start_prefaulter(u64::MAX))?;
         }
         let audience = Audience::new(plan.groups, plan.reads, map.catalog.partitions);
         let deliveries =

@@ -11,9 +11,9 @@
 use std::io::{self, ErrorKind, Read, Write};
 
 use bytes::{Buf, Bytes};
-use kore_budget::{Claim, ClientMemory, Evictor};
+use kore_budget::{MemoryClaim, ClientMemory, Evictor};
 use kore_model::Instant;
-use kore_tls::{ACK_PAUSE, Stream, delay_acks};
+use kore_tls::{ACK_PAUSE, MaybeTlsStream, delay_acks};
 use kore_wire::framed::{self, MAGIC};
 use kore_wire::{Inquiry, codec};
 use mio::event::Event;
@@ -31,7 +31,7 @@ use crate::threads::Charge;
 const WRITE_BYTES: usize = 64 << 10;
 
 pub struct Connection {
-    socket: Stream<TcpStream>,
+    socket: MaybeTlsStream<TcpStream>,
     pub principal: Principal,
     phase: Phase,
     is_readable: bool,
@@ -51,8 +51,8 @@ pub struct Connection {
     partial: Vec<u8>,
     unsent: Bytes,
     dues: AnswerQueue,
-    partial_claim: Claim,
-    unsent_claim: Claim,
+    partial_claim: MemoryClaim,
+    unsent_claim: MemoryClaim,
     evictor: Evictor,
 }
 
@@ -73,7 +73,7 @@ pub enum State {
 
 impl Connection {
     pub fn new(
-        socket: Stream<TcpStream>,
+        socket: MaybeTlsStream<TcpStream>,
         principal: Principal,
         told: u64,
         memory: &ClientMemory,
@@ -100,7 +100,7 @@ impl Connection {
         }
     }
 
-    pub fn socket(&mut self) -> &mut Stream<TcpStream> {
+    pub fn socket(&mut self) -> &mut MaybeTlsStream<TcpStream> {
         &mut self.socket
     }
 
@@ -164,7 +164,8 @@ impl Connection {
                     }
                 };
                 if !self.partial.is_empty() {
-                    self.partial_claim.receive(self.partial.capacity(), self.partial.len())?;
+                    self.partial_claim
+                        .set_receiving(self.partial.capacity(), self.partial.len())?;
                 }
             }
         }

@@ -24,11 +24,11 @@ pub async fn meter(
     let (claim, (head, body)) =
         (api.memory.responses.claim(&connection.evictor), response.into_parts());
     let body = if body.size_hint().exact().is_some() {
-        let bytes = to_bytes(body, usize::MAX).await.ok().and_then(|it| claim.count(it).ok());
+        let bytes = to_bytes(body, usize::MAX).await.ok().and_then(|it| claim.track(it).ok());
         // The outcome is unknown, and not refused: it may be a batch's receipt.
         Body::from(bytes.ok_or(Doubt::Interrupted)?)
     } else {
-        let count = move |chunk: Result<_, _>| claim.count(chunk?).map_err(axum::Error::new);
+        let count = move |chunk: Result<_, _>| claim.track(chunk?).map_err(axum::Error::new);
         Body::from_stream(body.into_data_stream().map(count))
     };
     Ok(Response::from_parts(head, body))

@@ -12,7 +12,7 @@ use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::Response as HttpResponse;
 use bytes::Bytes;
 use futures::StreamExt;
-use kore_budget::Claim;
+use kore_budget::MemoryClaim;
 use kore_control::{Permission, Right};
 use kore_model::{Batch, Key, Receipt, Request, RequestId, Response, Row, Written, limits};
 use kore_wire::json::data::Data;
@@ -157,14 +157,14 @@ fn header<'a>(headers: &'a HeaderMap, name: &str) -> Result<Option<&'a str>, Htt
 }
 
 /// Returns the size of its JSON too. The budget closes the connection of a sender that stalls.
-async fn read_batch(body: Body, mut claim: Claim) -> Result<(Batch, usize), HttpError> {
+async fn read_batch(body: Body, mut claim: MemoryClaim) -> Result<(Batch, usize), HttpError> {
     let (mut chunks, mut bytes) = (body.into_data_stream(), Vec::new());
-    claim.receive(1, 0).map_err(|_| BUSY)?;
+    claim.set_receiving(1, 0).map_err(|_| BUSY)?;
     while let Some(chunk) = chunks.next().await.transpose().map_err(malformed)? {
         limits::at_most("the body's size in bytes", bytes.len() + chunk.len(), MESSAGE_BYTES_MAX)?;
         bytes.extend_from_slice(&chunk);
         let buffer_bytes = bytes.capacity().min(MESSAGE_BYTES_MAX);
-        claim.receive(buffer_bytes, bytes.len()).map_err(|_| BUSY)?;
+        claim.set_receiving(buffer_bytes, bytes.len()).map_err(|_| BUSY)?;
     }
     let document: Document = serde_json::from_slice(&bytes).map_err(malformed)?;
     let batch = Batch::from(document);

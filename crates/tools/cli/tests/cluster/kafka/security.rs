@@ -15,7 +15,7 @@ use kafka_protocol::messages::*;
 use kafka_protocol::protocol::{Decodable, HeaderVersion, Request};
 use kore_client::{Quotas, Start, Token, UserChange};
 use kore_model::Offset;
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -26,7 +26,7 @@ use crate::support::{Kore, STREAM, soon, until};
 const TOPIC: i16 = 29;
 const GROUP: i16 = 30;
 
-struct SecureWire(Stream);
+struct SecureWire(MaybeTlsStream);
 
 impl SecureWire {
     async fn to(kore: &Kore) -> Self {

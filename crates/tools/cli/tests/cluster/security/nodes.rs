@@ -9,7 +9,7 @@ use kore_client::{Client, Connector};
 use kore_control::ClusterMap;
 use kore_local::{Cluster, Options};
 use kore_server::formats::{Hello, PEER_MAGIC, put_frame};
-use kore_tls::{NodeCertificates, Stream};
+use kore_tls::{NodeCertificates, MaybeTlsStream};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
@@ -25,7 +25,8 @@ fn certs(line: &str, dir: &Path) {
 /// What a node says to the first message of the peers' protocol, which all the others need.
 async fn ask_who(address: &str, connector: Connector) -> Vec<u8> {
     let socket = TcpStream::connect(address).await.unwrap();
-    let Ok(mut socket): Result<Stream, _> = connector.handshake(socket, address).await else {
+    let Ok(mut socket): Result<MaybeTlsStream, _> = connector.handshake(socket, address).await
+    else {
         return Vec::new();
     };
     let mut hello = PEER_MAGIC.to_vec();

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use kore_client::{Builder, Client, Connector, Grant, Grpc, Quotas, Token, UserChange};
 use kore_local::Options;
-use kore_tls::Stream;
+use kore_tls::MaybeTlsStream;
 use serde_json::Value;
 use tokio::net::TcpStream;
 use tonic::transport::Endpoint;
@@ -68,7 +68,7 @@ impl Kore {
     }
 
     /// A connection on which nothing has been said but the TLS handshake.
-    pub async fn tls(&self, address: &str) -> Stream {
+    pub async fn tls(&self, address: &str) -> MaybeTlsStream {
         let socket = TcpStream::connect(address).await.unwrap();
         self.connector().handshake(socket, address).await.unwrap()
     }
