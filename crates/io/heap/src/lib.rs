@@ -9,8 +9,8 @@
 //! - Once it is quiet, it gives back the huge pages that are free, and has nothing in reserve.
 //! - Near its limit it is as if there were no warmer, and resident memory is memory in use.
 
-mod allocator;
-mod shelf;
+mod page_policy;
+mod thread_cache;
 
 use std::fs::read_to_string;
 use std::hint::black_box;
@@ -22,8 +22,8 @@ use std::time::{Duration, Instant};
 use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
-use self::allocator::{BLOCK_BYTES, Thrift};
-pub use self::shelf::{Allocator, with_thread_cache};
+use self::page_policy::{BLOCK_BYTES, Thrift};
+pub use self::thread_cache::{Allocator, with_thread_cache};
 
 /// With a lower limit, a reserve would be too much of it.
 const LIMIT_MIN: u64 = 2 << 30;
@@ -81,7 +81,7 @@ fn warm(limit: u64) {
             }
         } else if now >= next_giving {
             next_giving = now + GIVING_PERIOD;
-            allocator::give_back();
+            page_policy::give_back();
         }
         sleep(PAUSE);
     }

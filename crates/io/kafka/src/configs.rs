@@ -13,8 +13,8 @@ use kafka_protocol::messages::describe_configs_response::*;
 use kore_control::ClusterMap;
 use kore_model::{Retention, limits};
 
-use crate::failure::Failure;
-use crate::place::{Topic, text};
+use crate::error::Failure;
+use crate::topic_partition::{Topic, text};
 use crate::{Broker, BrokerBackend, topics};
 
 const TOPIC: i8 = 2;

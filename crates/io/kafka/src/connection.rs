@@ -16,7 +16,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{JoinError, JoinHandle};
 use tracing::{debug, warn};
 
-use crate::failure::Hangup;
+use crate::error::Hangup;
 use crate::fetch::Session;
 use crate::frame::Frames;
 use crate::produce::Relays;

@@ -10,7 +10,7 @@ use kore_budget::MemoryClaim;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::{Instant, timeout_at};
 
-use crate::failure::Hangup;
+use crate::error::Hangup;
 
 /// As in Kafka, since some clients count on it.
 const FRAME_BYTES_MAX: usize = 100 << 20;

@@ -11,18 +11,18 @@
 //!                           └─ groups ───────── the coordinator
 //! ```
 
-mod budget;
+mod session_budget;
 mod configs;
 mod connection;
-mod failure;
+mod error;
 mod fetch;
 mod frame;
 mod groups;
-mod host;
+mod backend;
 mod leaders;
 mod metadata;
-mod offsets;
-mod place;
+mod list_offsets;
+mod topic_partition;
 mod produce;
 mod request;
 mod response;
@@ -35,10 +35,10 @@ use std::sync::{Arc, OnceLock};
 use kore_budget::ClientMemory;
 use tokio::sync::Semaphore;
 
-use self::budget::Budget;
-pub use self::host::{PartitionWatcher, BrokerBackend};
+use self::session_budget::Budget;
+pub use self::backend::{PartitionWatcher, BrokerBackend};
 use self::leaders::Hearsay;
-pub use self::place::TopicPartition;
+pub use self::topic_partition::TopicPartition;
 pub use self::produce::ProducedBatch;
 use self::produce::{Issuer, RoutingKeys};
 pub use self::sasl::log_in;

@@ -14,7 +14,7 @@ use kore_control::{ClusterMap, Member};
 use kore_model::NodeId;
 
 use crate::leaders::{Leaders, replicas};
-use crate::place::{Topic, text};
+use crate::topic_partition::{Topic, text};
 use crate::request::Head;
 use crate::{Broker, BrokerBackend, TopicPartition};
 

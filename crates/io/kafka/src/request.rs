@@ -14,7 +14,7 @@ use kafka_protocol::messages::*;
 use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
 use kafka_protocol::protocol::{Decodable, StrBytes};
 
-use crate::failure::Hangup;
+use crate::error::Hangup;
 
 /// Enough to fetch 16,000 partitions at once.
 const STRUCTURE_BYTES_MAX: usize = 512 << 10;

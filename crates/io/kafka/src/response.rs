@@ -10,7 +10,7 @@ use kore_budget::MemoryClaim;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::failure::Hangup;
+use crate::error::Hangup;
 use crate::frame::TRAVEL_TIME_MAX;
 use crate::request::Head;
 

@@ -13,7 +13,7 @@ use kore_model::Refusal;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::connection::api_versions;
-use crate::place::text;
+use crate::topic_partition::text;
 use crate::request::{Body, Head, Request};
 use crate::response::Response;
 

@@ -14,8 +14,8 @@ use kore_model::{Invalid, Refusal, Response, limits};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
-use crate::failure::Failure;
-use crate::place::{Topic, text};
+use crate::error::Failure;
+use crate::topic_partition::{Topic, text};
 use crate::request::millis;
 use crate::{Broker, BrokerBackend, configs};
 

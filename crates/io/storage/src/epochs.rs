@@ -4,7 +4,7 @@
 //! take their room when they are made, and are then overwritten in place, one after the other. A
 //! crash can tear only one of them. The caller merges what the sound copies say.
 
-use crate::seal::{seal, unseal};
+use crate::checksummed::{seal, unseal};
 use crate::{Disk, Error, Result};
 
 const PATHS: [&str; 2] = ["epochs", "epochs.copy"];

@@ -11,13 +11,13 @@ pub mod epochs;
 mod error;
 mod events;
 pub mod identity;
-mod seal;
-mod twin;
+mod checksummed;
+mod mirrored;
 mod wal;
 
 pub use checkpoints::{Checkpoints, CheckpointPosition};
 pub use disk::{BadSector, Disk, File, MemoryDisk, RealDisk};
 pub use error::{Error, Result};
 pub use events::{ReadMiss, EventStore, EventStoreConfig, FetchedEvents, Hole, EventLookup};
-pub use seal::FORMAT;
+pub use checksummed::FORMAT;
 pub use wal::{Flush, WalHealth, WalPreallocator, WalReplay, Wal, WalConfig, WalReader};

@@ -4,9 +4,9 @@
 //! fetch reads only where there is news, whether or not the client knows of this *session*. One that
 //! does know sends only what has changed, and is sent only the partitions that have something to say.
 
-mod answer;
-mod slot;
-mod watch;
+mod response;
+mod partition;
+mod partition_set;
 
 use std::time::Duration;
 
@@ -17,12 +17,12 @@ use kore_control::ClusterMap;
 use kore_model::{Name, limits};
 use tokio::time::{Instant, timeout_at};
 
-use self::answer::Answer;
-use self::slot::Reading;
-use self::watch::Watch;
-use crate::budget::SMALL_BYTES;
-use crate::failure::Hangup;
-use crate::place::Topic;
+use self::response::Answer;
+use self::partition::Reading;
+use self::partition_set::Watch;
+use crate::session_budget::SMALL_BYTES;
+use crate::error::Hangup;
+use crate::topic_partition::Topic;
 use crate::request::{Head, millis};
 use crate::response::Response;
 use crate::{Broker, BrokerBackend};

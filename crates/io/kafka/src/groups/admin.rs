@@ -11,7 +11,7 @@ use kore_model::group::{Answer, Denial, Description, Profile, Request, State, Su
 
 use super::assignment::{self, CONSUMER};
 use super::{code_of, name};
-use crate::place::text;
+use crate::topic_partition::text;
 use crate::request::Head;
 use crate::{Broker, BrokerBackend};
 

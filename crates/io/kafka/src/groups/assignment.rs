@@ -6,7 +6,7 @@ use kafka_protocol::messages::consumer_protocol_assignment::TopicPartition;
 use kafka_protocol::protocol::Encodable;
 use kore_model::group::{Lane};
 
-use crate::place::text;
+use crate::topic_partition::text;
 use crate::request::decode_part;
 
 pub const CONSUMER: &str = "consumer";

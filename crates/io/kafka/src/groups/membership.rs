@@ -10,7 +10,7 @@ use kafka_protocol::protocol::StrBytes;
 use kore_model::group::{Allotment, Answer, Denial, Join, Origin, Protocol, Request, Subscriber, Sync};
 
 use super::{assignment, code_of, credentials, name};
-use crate::place::text;
+use crate::topic_partition::text;
 use crate::request::{Head, millis};
 use crate::{Broker, BrokerBackend};
 

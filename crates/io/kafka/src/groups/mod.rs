@@ -3,7 +3,7 @@
 mod admin;
 mod assignment;
 mod membership;
-mod positions;
+mod offsets;
 
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
@@ -12,7 +12,7 @@ use kafka_protocol::protocol::StrBytes;
 use kore_model::group::{Credentials, Denial, Lane};
 use kore_model::{Generation, Invalid, Name, Refusal, StreamPartition, limits};
 
-use crate::failure::Failure;
+use crate::error::Failure;
 use crate::request::Head;
 use crate::{Broker, BrokerBackend, metadata};
 

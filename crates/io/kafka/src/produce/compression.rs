@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
 
-use crate::failure::Failure;
+use crate::error::Failure;
 
 /// Java's Snappy starts so. Two version numbers follow, and then blocks, each after its length.
 const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";

@@ -6,8 +6,8 @@
 //!   record batch waits for the one before to hand it the baton.
 
 mod compression;
-mod identity;
-mod parcel;
+mod producer_id;
+mod produced_batch;
 mod resumption;
 mod sequence;
 
@@ -27,11 +27,11 @@ use kore_model::{Append, Batch, Event, Offset, Request, Response, StreamId, Stre
 use tokio::sync::{Mutex, SemaphorePermit, oneshot};
 use tokio::task::yield_now;
 
-pub use self::identity::Issuer;
-pub use self::parcel::ProducedBatch;
+pub use self::producer_id::Issuer;
+pub use self::produced_batch::ProducedBatch;
 use self::sequence::Baton;
 pub use self::sequence::RoutingKeys;
-use crate::failure::Failure;
+use crate::error::Failure;
 use crate::request::millis;
 use crate::{Broker, BrokerBackend, TopicPartition};
 

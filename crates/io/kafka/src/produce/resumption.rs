@@ -20,9 +20,9 @@ use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::ResponseError as Code;
 use kore_model::{Batch, Expect, Key, Request, Response, limits};
 
-use super::identity;
+use super::producer_id;
 use super::sequence::{EARLY, PRODUCER_LIFETIME, ProducerState, Stamp};
-use crate::failure::Failure;
+use crate::error::Failure;
 use crate::{Broker, BrokerBackend};
 
 /// In whole seconds of the clock, so the pause is between one and two.
@@ -91,7 +91,7 @@ impl<H: BrokerBackend> Broker<H> {
         let (key, state) = (ResumePoint::key(producer), ProducerState::before(stamp));
         let old = self.get(key.clone(), timeout).await?;
         let decoded = old.clone().and_then(ResumePoint::decode);
-        let point = ResumePoint::after(decoded, stamp, identity::second(self.host.now()))?;
+        let point = ResumePoint::after(decoded, stamp, producer_id::second(self.host.now()))?;
         let mut batch = Batch::new()
             .expect(producer.clone(), Expect::Absent)
             .expect(key.clone(), old.map_or(Expect::Absent, Expect::Value))

@@ -19,8 +19,8 @@ use kore_model::{
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::{first_offset, identity};
-use crate::failure::Failure;
+use super::{first_offset, producer_id};
+use crate::error::Failure;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 /// How long an idle producer is remembered, as in Kafka.
@@ -200,7 +200,7 @@ impl<H: BrokerBackend> Broker<H> {
             None => self.get(key.clone(), timeout).await?.and_then(ProducerState::decode),
         };
         let may_have_had_row = state.is_none()
-            && (identity::age(stamp.producer, self.host.now()) > YOUTH
+            && (producer_id::age(stamp.producer, self.host.now()) > YOUTH
                 || may_be_recreated(place.stream, &map.catalog));
         let turn = stamp.turn(state.map(|it| it.progress), baton, may_have_had_row)?;
         if turn == Turn::Forgotten {

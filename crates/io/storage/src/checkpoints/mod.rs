@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 pub use self::frame::CheckpointPosition;
 use self::frame::{Frame, HEADER_BYTES};
 use crate::error::unless_damaged;
-use crate::seal::{seal, unseal};
+use crate::checksummed::{seal, unseal};
 use crate::{Disk, Error, File, Result};
 
 pub(crate) const DIRECTORY: &str = "checkpoints";

@@ -9,7 +9,7 @@
 mod aligned;
 mod memory;
 mod real;
-mod trickle;
+mod writeback;
 
 use std::fmt::Debug;
 use std::ops::Range;

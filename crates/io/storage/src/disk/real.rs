@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::trickle::Trickle;
+use super::writeback::Trickle;
 use super::{Disk, File};
 use crate::{Error, Result};
 

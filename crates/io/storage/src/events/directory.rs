@@ -7,7 +7,7 @@ use kore_model::Offset;
 use parking_lot::Mutex;
 
 use super::EventStoreConfig;
-use super::name::{DIRECTORY, Label, Name, SeriesId};
+use super::file_name::{DIRECTORY, Label, Name, SeriesId};
 use crate::{Disk, Error, Result};
 
 #[derive(Debug)]

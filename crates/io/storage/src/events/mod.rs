@@ -11,14 +11,14 @@
 
 mod directory;
 mod index;
-mod inventory;
-pub(crate) mod name;
-mod run;
+mod segment_list;
+pub(crate) mod file_name;
+mod record_set;
 mod salvage;
 mod segment;
-mod series;
+mod partition_log;
 mod tail;
-mod upkeep;
+mod maintenance;
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -30,9 +30,9 @@ use kore_model::{Event, Offset, PartitionId, Retention, StreamId, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
 use self::directory::Directory;
-use self::name::SeriesId;
+use self::file_name::SeriesId;
 use self::segment::Segment;
-use self::series::Series;
+use self::partition_log::Series;
 use self::tail::Usage;
 use crate::{Disk, Error, Result};
 

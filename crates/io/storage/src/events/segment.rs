@@ -16,11 +16,11 @@ use kore_model::{Offset, Timestamp};
 use kore_records::RecordBatch;
 
 use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, Index};
-use super::name::{Label, Name, Summary};
-use super::run::Held;
+use super::file_name::{Label, Name, Summary};
+use super::record_set::Held;
 use super::salvage::{Placed, sound_batches};
 use crate::error::unless_damaged;
-use crate::seal::{seal, unseal};
+use crate::checksummed::{seal, unseal};
 use crate::{Disk, Error, File, Result};
 
 const PAGE_BYTES: usize = 4096;

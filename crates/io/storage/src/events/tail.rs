@@ -17,7 +17,7 @@ use bytes::BytesMut;
 use kore_model::{Event, Offset, Timestamp};
 
 use super::FetchedEvents;
-use super::run::Run;
+use super::record_set::Run;
 
 /// A new block is this part of what the tail holds, so a quiet series leaves little unused.
 const BLOCKS_PER_TAIL: usize = 4;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::block::Address;
 use super::scan::Cursor;
 use super::segment::Segment;
-use super::supply::Supply;
+use super::segment_pool::Supply;
 use crate::Result;
 use crate::disk::Aligned;
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Disk, Error, Result, twin};
+use crate::{Disk, Error, Result, mirrored};
 
 const PATH: &str = "wal/manifest";
 
@@ -21,12 +21,12 @@ pub struct Manifest {
 impl Manifest {
     pub fn read(disk: &dyn Disk) -> Result<Option<Self>> {
         let corrupt = |_| Error::Corrupt { path: PATH.into(), at: 0 };
-        twin::read(disk, PATH)?
+        mirrored::read(disk, PATH)?
             .map(|bytes| postcard::from_bytes(&bytes).map_err(corrupt))
             .transpose()
     }
 
     pub fn write(&self, disk: &dyn Disk) -> Result<()> {
-        twin::write(disk, PATH, &postcard::to_stdvec(self).expect("numbers serialize"))
+        mirrored::write(disk, PATH, &postcard::to_stdvec(self).expect("numbers serialize"))
     }
 }

@@ -15,7 +15,7 @@ mod reader;
 mod recovery;
 mod scan;
 mod segment;
-mod supply;
+mod segment_pool;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -27,8 +27,8 @@ pub use self::flush::Flush;
 use self::flush::Lane;
 pub use self::reader::{WalReplay, WalReader};
 use self::scan::{Cursor, Scan};
-pub use self::supply::WalPreallocator;
-use self::supply::Supply;
+pub use self::segment_pool::WalPreallocator;
+use self::segment_pool::Supply;
 use crate::{Disk, Result};
 
 /// The buffer of a flush larger than this is not kept for the next.

@@ -10,7 +10,7 @@ use super::block::{Address, BLOCK_BYTES, PAYLOAD_BYTES, Stamp};
 use super::layout::Placed;
 use super::scan::Scan;
 use super::segment;
-use super::supply::Supply;
+use super::segment_pool::Supply;
 use crate::{Error, File, Result};
 
 /// Holds no file open between calls.

@@ -18,7 +18,7 @@ use super::block::Address;
 use super::manifest::Manifest;
 use super::scan::{Blocks, Cursor, Scan};
 use super::segment::{self, DIRECTORY, HEADER_BYTES, PIECE_BYTES, Segment};
-use super::supply::{DRAFT, Openings};
+use super::segment_pool::{DRAFT, Openings};
 use crate::error::{unless_damaged, unless_full};
 use crate::{Disk, Error, File, Result};
 

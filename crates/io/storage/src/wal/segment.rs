@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::block::{Address, BLOCK_BYTES};
 use crate::disk::Aligned;
 use crate::error::unless_damaged;
-use crate::seal::{seal, unseal};
+use crate::checksummed::{seal, unseal};
 use crate::{Disk, File, Result};
 
 pub const DIRECTORY: &str = "wal";

@@ -8,7 +8,7 @@ use std::time::Duration;
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
 use kore_model::{NodeId, Timestamp};
 
-use crate::failure::Failure;
+use crate::error::Failure;
 
 const SECONDS: u64 = 1 << 31;
 const NODES: u32 = 1 << 12;

@@ -7,7 +7,7 @@ use kore_records::RecordBatch;
 
 use super::compression::Compression;
 use super::sequence::Stamp;
-use crate::failure::Failure;
+use crate::error::Failure;
 
 const FORMAT: u8 = 2;
 const FORMAT_AT: usize = 16;

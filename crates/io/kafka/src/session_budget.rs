@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::failure::Hangup;
+use crate::error::Hangup;
 
 pub const SMALL_BYTES: usize = 64 << 10;
 /// Several thousand partitions.

@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use kore_model::{Offset, Retention, Timestamp};
 
-use super::name::Name;
-use super::run::{Held, Run};
+use super::file_name::Name;
+use super::record_set::{Held, Run};
 use super::segment::{Segment, Shape, verify};
-use super::series::Series;
+use super::partition_log::Series;
 use crate::error::unless_full;
 use crate::{Error, Result};
 

@@ -15,7 +15,7 @@ use kore_model::group::{Answer, Denial, Lane, Request};
 use kore_model::{Offset, Saved};
 
 use super::{code, code_of, credentials, lanes, name};
-use crate::place::text;
+use crate::topic_partition::text;
 use crate::request::Head;
 use crate::{Broker, BrokerBackend, TopicPartition};
 

@@ -5,7 +5,7 @@
 
 use crate::disk::directory_of;
 use crate::error::unless_full;
-use crate::seal::{seal, unseal};
+use crate::checksummed::{seal, unseal};
 use crate::{Disk, Error, Result};
 
 enum Found {

@@ -9,11 +9,11 @@ use kore_control::{ClusterMap, Permission, Right};
 use kore_model::limits;
 use tokio::time::Instant;
 
-use super::answer::{Portion, Title};
-use super::slot::{Order, Reading, Slot};
-use crate::budget::Claim;
-use crate::failure::Hangup;
-use crate::place::Topic;
+use super::response::{Portion, Title};
+use super::partition::{Order, Reading, Slot};
+use crate::session_budget::Claim;
+use crate::error::Hangup;
+use crate::topic_partition::Topic;
 use crate::{PartitionWatcher, Broker, BrokerBackend, TopicPartition};
 
 /// So that clients hear of what retention has dropped.

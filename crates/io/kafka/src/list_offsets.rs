@@ -14,7 +14,7 @@ use kore_control::{ClusterMap, Right};
 use kore_model::{Offset, Request, Response, Timestamp};
 use kore_wire::Start;
 
-use crate::failure::Failure;
+use crate::error::Failure;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 const LATEST: i64 = -1;

@@ -8,7 +8,7 @@ use kore_control::ClusterMap;
 use kore_model::{Invalid, NodeId, Offset, Refusal, StreamId, StreamPartition};
 use kore_wire::{Page, Start};
 
-use super::answer::{Portion, Title};
+use super::response::{Portion, Title};
 use crate::leaders::replicas;
 use crate::{Broker, BrokerBackend, TopicPartition};
 

@@ -13,8 +13,8 @@ use kore_model::{Event, Offset, Retention, Timestamp};
 use parking_lot::Mutex;
 
 use super::directory::Directory;
-use super::inventory::{Inventory, subtract};
-use super::name::{Name, SeriesId};
+use super::segment_list::{Inventory, subtract};
+use super::file_name::{Name, SeriesId};
 use super::segment::Segment;
 use super::tail::{Tail, Usage};
 use super::{ReadMiss, FetchedEvents, EventLookup};

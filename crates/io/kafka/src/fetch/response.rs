@@ -7,9 +7,9 @@ use kafka_protocol::ResponseError as Code;
 use kore_model::{Name, NodeId, Offset};
 use uuid::Uuid;
 
-use crate::failure::Hangup;
+use crate::error::Hangup;
 use crate::metadata::broker_id;
-use crate::place::Topic;
+use crate::topic_partition::Topic;
 use crate::request::Head;
 use crate::response::Response;
 
