@@ -38,7 +38,7 @@ A core of its own took 29% off a shard's CPU at 55,000 a second, with no change 
 Fixed cores for fixed roles waste a good deal, as the roles' shares differ from node to node: the
 hot merchant's node has more than half of the batches. So there is one role. A shard's thread
 reads its clients' and peers' sockets, drives its worker and writes the answers
-(`server/src/threads/round.rs`).
+(`server/src/worker/event_loop.rs`).
 
 - **Peers.** A shard's connection goes to the shard of the same number on the other node, which is
   where its replicas' messages are wanted. That takes a thread out of each of six hops. A letter

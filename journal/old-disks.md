@@ -67,7 +67,7 @@ were weighed by argument, and only the last was built.
    note, and only once the process has ended. So the flusher sends each with `MSG_MORE` before it
    tells any worker. They leave with the next heartbeat, or when the dying process's socket closes.
 
-It costs one system call for each flush and neighbour (`server/src/peer/witnesses.rs`). The test for
+It costs one system call for each flush and neighbour (`server/src/peer/attestors.rs`). The test for
 a torn log is gone, and so is the simulator's rule against copies that Kore could not notice: it now
 puts back any.
 

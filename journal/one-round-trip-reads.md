@@ -68,7 +68,7 @@ The bare round trip was about 2.5 ms at the first two rates.
 A quiet node saves its ReadIndex for every get, so it handles no more packets. A busy one shares that among
 many gets, and a client's question shares nothing. So a node says that it has capacity below 3,000 socket
 reads and writes a second for each core and 40% of its CPU, and that it has none above one and a half times
-either (`server/src/load.rs`). The first figure comes from these runs alone, and a faster network could bear
+either (`server/src/shared/load.rs`). The first figure comes from these runs alone, and a faster network could bear
 more. The second is a guess. With the default, 4,000 updates a second on those VMs had about one report of a
 term for each get, and 100,000 on twenty left the load machines' packets as they were without it.
 

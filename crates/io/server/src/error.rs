@@ -6,7 +6,7 @@ use std::path::PathBuf;
 
 use kore_model::{Invalid, PartitionId};
 
-use crate::founding::Misfit;
+use crate::startup::bootstrap::Misfit;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {

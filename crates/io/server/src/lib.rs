@@ -10,46 +10,31 @@
 //!          └─ peer::inbound ────┘               └─ replies, events ─ api
 //! ```
 //!
-//! One thread for each worker goes from left to right, round after round (`threads/round.rs`).
+//! One thread for each worker goes from left to right, round after round (`worker/event_loop.rs`).
 
 mod api;
-mod archive;
-mod args;
-mod bells;
-mod board;
-mod clock;
-mod door;
+mod cluster;
+mod disk;
 mod error;
-mod founding;
-mod hot_homes;
-mod identity;
-mod joining;
-mod kafka_door;
-mod load;
-mod machine;
+mod fanout;
+mod listener;
 mod metrics;
-mod network_delay;
-mod node;
-mod outage_log;
-mod pace;
-mod packet_loss;
+mod os;
 mod peer;
-mod planning;
 mod security;
-mod start;
-mod stopping;
-mod threads;
-mod view;
+mod shared;
+mod startup;
+mod worker;
 
-pub use args::{LogFormat, ServeArgs};
+pub use startup::flags::{LogFormat, ServeArgs};
 pub use error::Error;
 use error::halt;
-pub use founding::Misfit;
-pub use start::run;
+pub use startup::bootstrap::Misfit;
+pub use startup::run;
 
 /// What the server decodes by itself, for the fuzzers.
 pub mod formats {
-    pub use crate::identity::Identity;
+    pub use crate::startup::identity::Identity;
     pub use crate::peer::frame::{Frames, put as put_frame};
     pub use crate::peer::handshake::{Answer, Hello, MAGIC as PEER_MAGIC};
 }

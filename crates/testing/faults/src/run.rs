@@ -22,7 +22,7 @@ use crate::{audit, verdict};
 const ID_WINDOW: Duration = Duration::from_secs(15);
 const CALM: Duration = Duration::from_secs(1);
 /// With the line for each partition that a shard cedes.
-const NODES_LOG: &str = "info,kore_server::threads::driver=debug";
+const NODES_LOG: &str = "info,kore_server::worker::driver=debug";
 const INNER_SEED: &str = "KORE_FAULTS_INNER_SEED";
 
 /// Start a local cluster, harm it under load, and check what its clients saw

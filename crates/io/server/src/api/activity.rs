@@ -5,9 +5,9 @@ use kore_wire::pb::{NodeActivity, node_activity};
 
 use super::Api;
 use super::lag::GroupLag;
-use crate::clock;
 use crate::metrics::hot_keys::{self, SampledKey};
 use crate::metrics::{KINDS, Outcome, REASONS, total, total_distribution};
+use crate::os::clock;
 
 const HOT_KEYS_MAX: usize = 16;
 

@@ -8,8 +8,8 @@ use kore_node::Status;
 use kore_wire::{Description, NodeStatus, ReplicaStatus};
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::machine;
-use crate::node::Node;
+use crate::os::machine;
+use crate::shared::node::Node;
 
 pub fn describe(node: &Node, known_version: u64) -> Description {
     // In this order, so that a claim to lead the control group comes with that leader's map.

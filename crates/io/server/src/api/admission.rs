@@ -9,7 +9,7 @@ use kore_wire::{framed, login, pushes};
 
 use super::{Connection, Entrance};
 use crate::security::{PendingLogin, Principal, Protocol};
-use crate::threads::Mail;
+use crate::shared::inbox::Mail;
 
 /// A connection that is on its way to the gRPC server's runtime.
 pub(super) type GrpcArrival = (MaybeTlsStream<mio::net::TcpStream>, SocketAddr, PendingLogin);

@@ -10,12 +10,12 @@ use kore_model::{Batch, MintedId, Refusal, Request, RequestId, Response};
 use kore_node::Job;
 use kore_wire::{Amend, Answer, Call, GroupCall, GroupList, GroupRequest, Options};
 
-use super::names::NEW_NAME_PATIENCE;
 use super::{Api, Room};
-use crate::clock;
 use crate::metrics::{self, hot_keys};
+use crate::os::clock;
+use crate::peer::forwarder::NEW_NAME_PATIENCE;
 use crate::security::{Principal, describe};
-use crate::threads::Charge;
+use crate::shared::inbox::Charge;
 
 impl Api {
     pub(super) async fn call(&self, principal: &Principal, call: Call, room: Room) -> Answer {

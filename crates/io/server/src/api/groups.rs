@@ -16,9 +16,9 @@ use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
-use crate::clock;
-use crate::node::Node;
-use crate::threads::{BUSY, Charge};
+use crate::os::clock;
+use crate::shared::inbox::{BUSY, Charge};
+use crate::shared::node::Node;
 
 /// Each member keeps one call waiting. Further ones are refused as busy.
 const CALLERS_MAX: usize = 1 << 16;

@@ -25,9 +25,9 @@ use tonic::server::NamedService;
 use tonic::transport::server::Connected;
 use tower::Service;
 
-use crate::node::Node;
 use crate::security::{PendingLogin, Principal, Protocol};
-use crate::threads::BUSY;
+use crate::shared::inbox::BUSY;
+use crate::shared::node::Node;
 
 /// Until somebody has logged in on a connection, it is read no further than this, and only so many
 /// of its requests may wait for their tokens to be checked. HTTP/2 would keep megabytes for it.

@@ -15,10 +15,10 @@ use kore_wire::{Amend, Leadership, Options, Page, Start};
 use tokio::time::{sleep, timeout};
 
 use super::Api;
-use super::pages::Cursor;
-use crate::bells::Bell;
+use crate::fanout::notifier::Bell;
+use crate::fanout::pages::Cursor;
 use crate::security::Principal;
-use crate::threads::Charge;
+use crate::shared::inbox::Charge;
 
 /// For a question to another node. Kafka's clients would rather have an old answer than a late one.
 const PATIENCE: Duration = Duration::from_millis(500);

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 use super::Api;
 use crate::security::Principal;
-use crate::threads::Charge;
+use crate::shared::inbox::Charge;
 
 const KEEP_MIN: Duration = Duration::from_secs(1);
 /// At most 200 reads a second, on average.

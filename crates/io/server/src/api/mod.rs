@@ -1,14 +1,10 @@
 //! The gRPC service of `proto/`. Refusals and doubts are answers, and never gRPC errors.
 
 mod activity;
-mod admin;
+pub mod admin;
 mod admission;
-mod answer_queue;
-mod borrow;
 mod calls;
-mod feed;
-mod fetch;
-mod front;
+pub mod framed;
 mod groups;
 mod grpc_health;
 mod grpc_login;
@@ -16,16 +12,9 @@ mod grpc_memory;
 mod http;
 mod kafka;
 mod lag;
-mod mender;
-mod names;
-mod pages;
 mod pipeline;
-mod pushes;
-mod referral;
-mod replies;
 mod service;
-mod stream;
-mod tail;
+pub mod stream;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -47,19 +36,18 @@ use tower::layer::layer_fn;
 
 pub use self::admin::status;
 use self::admission::GrpcArrival;
-use self::borrow::Silences;
-pub use self::front::{Connection, ConnectionId, Front};
-pub use self::groups::Groups;
 use self::grpc_health::HealthService;
 use self::grpc_login::{Authenticated, GrpcSocket};
 use self::grpc_memory::{EvictableSocket, MeteredService};
+use self::lag::LagCache;
+use self::service::Service;
+use crate::fanout::remote_read::Silences;
+use crate::shared::inbox::{BUSY, Charge};
+use crate::shared::node::Node;
+pub use self::framed::{Connection, ConnectionId, Front};
+pub use self::groups::Groups;
 pub use self::http::HttpGateway;
 pub use self::kafka::KafkaHost;
-use self::lag::LagCache;
-pub use self::replies::{Due, Replies, ReplyTo};
-use self::service::Service;
-use crate::node::Node;
-use crate::threads::{BUSY, Charge};
 
 /// For requests that have a task of their own: all but a pipeline's `direct` calls.
 const TASK_BYTES_MAX: usize = 64 << 20;
@@ -75,19 +63,19 @@ const STREAMS_MAX: u32 = 1024;
 const ARRIVALS_MAX: usize = 1024;
 
 pub struct Api {
-    node: Arc<Node>,
-    runtime: Handle,
+    pub node: Arc<Node>,
+    pub runtime: Handle,
     room: Arc<Semaphore>,
-    subscriptions: Arc<Semaphore>,
+    pub subscriptions: Arc<Semaphore>,
     pub memory: ClientMemory,
     /// For answers that were copied from another node, on their way to their connections.
     copies: Arc<Semaphore>,
     pub groups: Arc<Groups>,
     /// Made when first needed, and again for each new map.
     forwarder: Mutex<Option<(u64, Client)>>,
-    silences: Silences,
+    pub silences: Silences,
     lags: LagCache,
-    follower_rotation: Mutex<referral::FollowerRotation>,
+    pub follower_rotation: Mutex<crate::fanout::follower_reads::FollowerRotation>,
 }
 
 /// A request's part of [`TASK_BYTES_MAX`], for as long as it is kept.
@@ -180,7 +168,7 @@ impl Api {
     }
 
     /// It sends only `direct` requests, so nothing is forwarded twice.
-    fn forwarder(&self) -> Client {
+    pub fn forwarder(&self) -> Client {
         let map = self.node.view.map();
         match &mut *self.forwarder.lock() {
             Some((version, client)) if *version >= map.version => client.clone(),

@@ -8,13 +8,13 @@ use kore_model::{Doubt, Instant, Refusal, Request, Response};
 use kore_node::Job;
 use kore_wire::{Answer, Call, DEFAULT_TIMEOUT, Inquiry};
 
-use super::answer_queue::copied_bytes;
-use super::names::may_be_new_name;
-use super::replies::{Due, Outlet, ReplyTo};
 use super::{Api, Room};
 use crate::metrics::{self, hot_keys};
+use crate::peer::forwarder::may_be_new_name;
 use crate::security::Principal;
-use crate::threads::{BUSY, Charge, Offer};
+use crate::shared::inbox::{BUSY, Charge, Offer};
+use crate::shared::response_queue::copied_bytes;
+use crate::shared::responses::{Due, Outlet, ReplyTo};
 
 /// More are refused. Not reading them would let one stuck partition hold up calls to the rest.
 const UNANSWERED_MAX: usize = 1 << 16;

@@ -20,7 +20,7 @@ use super::grpc_login::GrpcCaller;
 use super::stream::PipelineStream;
 use super::{Api, Room, admin};
 use crate::security::Principal;
-use crate::threads::Charge;
+use crate::shared::inbox::Charge;
 
 type Reply<T> = Result<tonic::Response<T>, Status>;
 

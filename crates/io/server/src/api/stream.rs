@@ -16,11 +16,11 @@ use prost::Message;
 use tonic::{Request, Status, Streaming};
 
 use super::Api;
-use super::answer_queue::AnswerQueue;
-use super::replies::{Due, Outlet};
-use crate::clock;
+use crate::os::clock;
 use crate::security::Principal;
-use crate::threads::Charge;
+use crate::shared::inbox::Charge;
+use crate::shared::response_queue::AnswerQueue;
+use crate::shared::responses::{Due, Outlet};
 
 /// So that a flood of calls does not keep answers waiting.
 const CALLS_PER_POLL: usize = 256;

@@ -10,7 +10,7 @@ use kore_model::{Append, Instant, Key, Name, Request};
 use parking_lot::Mutex;
 
 use super::{Counter, all_threads, local};
-use crate::clock;
+use crate::os::clock;
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(5);
 /// Bounds how long a thread takes to notice that its traffic has fallen.

@@ -29,10 +29,10 @@ use super::dial::dial;
 use super::handshake::Purpose;
 use super::lane::Lane;
 use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Incoming, frame, reset_on_close};
-use crate::clock::{self, TIMER_SLACK};
 use crate::metrics;
-use crate::node::Node;
-use crate::threads::Mail;
+use crate::os::clock::{self, TIMER_SLACK};
+use crate::shared::inbox::Mail;
+use crate::shared::node::Node;
 
 /// How long after a failed dial the next may begin.
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
@@ -159,7 +159,7 @@ impl Channel {
         if let Some(echo) = probe.echo {
             let round_trip = now - echo + node.network_delay.round_trip;
             state.coalescer.measure(round_trip);
-            crate::pace::note_round_trip(round_trip);
+            crate::shared::batching_delay::note_round_trip(round_trip);
         }
     }
 

@@ -17,8 +17,8 @@ use super::lane::Lane;
 use super::tests::{door, map, node_with};
 use super::{Inbound, Outbox};
 use crate::api::Api;
-use crate::node::Node;
-use crate::threads::{Bag, Mail};
+use crate::shared::inbox::{Bag, Mail};
+use crate::shared::node::Node;
 
 const SHARD: WorkerId = WorkerId(1);
 

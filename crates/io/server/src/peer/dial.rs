@@ -8,8 +8,9 @@ use kore_tls::MaybeTlsStream;
 
 use super::handshake::{self, Answer, Hello, Purpose, Sender};
 use super::watch;
-use crate::node::Node;
-use crate::{Error, clock, halt};
+use crate::os::clock;
+use crate::shared::node::Node;
+use crate::{Error, halt};
 
 /// Returns the connection and the process at its other end, if that process has accepted it.
 /// `report` is given whatever is learnt of the peer on the way.

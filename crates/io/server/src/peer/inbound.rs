@@ -22,9 +22,9 @@ use super::channel::Channel;
 use super::frame::{Frames, malformed};
 use super::lane;
 use crate::metrics;
-use crate::network_delay::DelayQueue;
-use crate::node::Node;
-use crate::threads::{Inbox, Mail};
+use crate::shared::inbox::{Inbox, Mail};
+use crate::shared::network_delay::DelayQueue;
+use crate::shared::node::Node;
 
 /// From one connection in one round. Beyond this, TCP holds the sender back.
 const ROUND_BYTES_MAX: usize = 256 << 10;

@@ -9,8 +9,8 @@ use kore_model::NodeId;
 use kore_node::WorkerId;
 use serde::{Deserialize, Serialize};
 
-use crate::node::Node;
-use crate::threads::Inbox;
+use crate::shared::inbox::Inbox;
+use crate::shared::node::Node;
 
 /// One of the connections between the shards of two nodes. The two need not agree on how many
 /// there are: a lane that only one of them uses carries envelopes one way.

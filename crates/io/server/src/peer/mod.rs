@@ -5,22 +5,24 @@
 //! The kernel sends an orderly end only when the sending process has died with nothing left to
 //! send: at every other moment the socket is set to reset when it closes.
 
-mod arrival;
+mod accept;
+mod attestors;
 mod channel;
 #[cfg(test)]
 mod channel_tests;
 mod coalescing;
 mod dial;
 mod fence;
+pub mod forwarder;
 pub mod frame;
 pub mod handshake;
 mod inbound;
 mod lane;
 mod outbound;
+pub mod packet_loss;
 mod system;
 #[cfg(test)]
 pub mod tests;
-mod witnesses;
 
 use std::io;
 use std::time::Duration;
@@ -28,12 +30,12 @@ use std::time::Duration;
 use kore_tls::MaybeTlsStream;
 use socket2::{SockRef, TcpKeepalive};
 
-pub use arrival::serve;
+pub use accept::serve;
 pub use channel::Channels;
 pub use fence::Fence;
 pub use inbound::{Inbound, Incoming};
 pub use outbound::Outbox;
-pub use witnesses::Witnesses;
+pub use attestors::Witnesses;
 
 /// A connection whose bytes go unacknowledged for this long is dead. Redialling is quicker than
 /// waiting for TCP's own ever rarer retries.

@@ -12,9 +12,9 @@ use super::coalescing::{Demand, LOAD_WINDOW};
 use super::lane::Lane;
 use super::system::SystemConnection;
 use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, frame};
-use crate::clock::{self, TIMER_SLACK};
 use crate::metrics;
-use crate::node::Node;
+use crate::os::clock::{self, TIMER_SLACK};
+use crate::shared::node::Node;
 
 /// A shard's envelopes beyond this in one round are dropped: small reads can ask for gigabytes.
 const ROUND_BYTES_MAX: usize = 4 * BACKLOG_BYTES_MAX;

@@ -19,7 +19,7 @@ use tracing::debug;
 use super::dial::dial;
 use super::handshake::Purpose;
 use super::{BACKLOG_BYTES_MAX, reset_on_close};
-use crate::node::Node;
+use crate::shared::node::Node;
 
 pub(super) struct SystemConnection {
     node: Arc<Node>,

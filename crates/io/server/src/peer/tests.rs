@@ -20,11 +20,11 @@ use super::handshake::{self, Answer, Hello, Purpose, Sender};
 use super::lane::Lane;
 use super::{Fence, Incoming, Outbox, frame, reset_on_close};
 use crate::api::Api;
-use crate::clock;
-use crate::door::Door;
-use crate::node::Node;
+use crate::listener::native::Door;
+use crate::os::clock;
 use crate::security::Security;
-use crate::threads::{Bag, Mail};
+use crate::shared::inbox::{Bag, Mail};
+use crate::shared::node::Node;
 
 const INCARNATION: Incarnation = Incarnation(7);
 const EPOCH: Epoch = Epoch { number: 1, incarnation: INCARNATION };

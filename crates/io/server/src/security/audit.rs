@@ -22,7 +22,8 @@ use tracing::warn;
 use super::Protocol;
 use super::principal::Login;
 use super::quota::Rate;
-use crate::{Error, clock};
+use crate::Error;
+use crate::os::clock;
 
 const REFUSALS_PER_SECOND: NonZero<u64> = NonZero::new(100).unwrap();
 /// Beyond this, a refusal is only counted, and an admin's act waits.

@@ -14,8 +14,8 @@ use super::audit::Entry;
 use super::principal::{Identity, Login};
 use super::quota::Usage;
 use super::{Principal, Protocol, Secured};
-use crate::clock;
-use crate::node::Node;
+use crate::os::clock;
+use crate::shared::node::Node;
 
 /// How long a token that was just made may take to reach this node.
 const NEW_TOKEN_PATIENCE: Duration = Duration::from_millis(500);

@@ -36,14 +36,14 @@ use tokio::time::timeout;
 use tracing::{info, warn};
 
 use self::audit::AuditLog;
-pub use self::audit::describe;
 use self::fair_queue::FairQueue;
-pub use self::pending::PendingLogin;
 use self::pending::PendingLogins;
-pub use self::principal::{Principal, Protocol};
 use self::quota::Usage;
 use crate::Error;
-use crate::args::Options;
+use crate::startup::flags::Options;
+pub use self::audit::describe;
+pub use self::pending::PendingLogin;
+pub use self::principal::{Principal, Protocol};
 
 /// For the TLS handshake and the login together.
 const LOGIN_TIME_MAX: Duration = Duration::from_secs(10);

@@ -18,7 +18,7 @@ use tracing::debug;
 use super::HttpGateway;
 use super::guard::HttpConnection;
 use crate::Error;
-use crate::door::{self, Door};
+use crate::listener::native::{self, Door};
 
 const USUAL_PORT: u16 = 7480;
 const CONNECTIONS_MIN: u64 = 64;
@@ -41,10 +41,10 @@ pub async fn bind(
         Some(address) => address.into(),
         None => beside(USUAL_PORT),
     };
-    let listening = match door::listen(&wanted).await {
+    let listening = match native::listen(&wanted).await {
         // So that several nodes can share a machine with no word about HTTP.
         Err(error) if error.kind() == AddrInUse && given.is_none() => {
-            door::listen(&beside(0)).await
+            native::listen(&beside(0)).await
         }
         listening => listening,
     };
@@ -69,7 +69,7 @@ pub async fn accept(
     routes: Router,
 ) {
     loop {
-        let (socket, caller) = door::next_caller(&listener).await;
+        let (socket, caller) = native::next_caller(&listener).await;
         if !socket.set_nodelay(true).and_then(|()| door.takes_client(&socket)).unwrap_or(false) {
             continue;
         }

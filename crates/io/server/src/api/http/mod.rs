@@ -31,12 +31,12 @@ use serde::Serialize;
 
 use self::console::ConsoleCache;
 use self::failure::HttpError;
-pub use self::probes::readiness;
 use super::Api;
 use crate::Error;
-use crate::args::Options;
-use crate::door::Door;
+use crate::listener::native::Door;
 use crate::security::Security;
+use crate::startup::flags::Options;
+pub use self::probes::readiness;
 
 const OPENAPI: &str = include_str!("../../../../../../proto/openapi.yaml");
 

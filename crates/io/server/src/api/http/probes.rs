@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use super::Shared;
 use crate::api::Api;
-use crate::node::Node;
+use crate::shared::node::Node;
 
 /// A worker answers in milliseconds, even under overload.
 const WORKER_TIMEOUT: Duration = Duration::from_secs(10);

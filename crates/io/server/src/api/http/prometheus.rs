@@ -16,11 +16,11 @@ use tokio::time::timeout;
 use super::{Shared, probes};
 use crate::api::lag::GroupLag;
 use crate::api::{Api, admin};
-use crate::clock;
 use crate::metrics::exposition::{self, Exposition};
 use crate::metrics::{
     Distribution, KINDS, LINKS, OUTCOMES, REASONS, all_threads, process, total, total_distribution,
 };
+use crate::os::clock;
 
 /// A worker that is stuck must not take the other metrics with it.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);

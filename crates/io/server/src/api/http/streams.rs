@@ -23,9 +23,9 @@ use serde_json::{Value, json};
 
 use super::failure::{HttpError, malformed};
 use super::{Shared, json_response, rfc3339};
-use crate::api::names::LOOK_UP_PATIENCE;
+use crate::peer::forwarder::LOOK_UP_PATIENCE;
 use crate::security::Principal;
-use crate::threads::Charge;
+use crate::shared::inbox::Charge;
 
 const EVENTS_DEFAULT: usize = 100;
 const EVENTS_MAX: usize = 10_000;

@@ -27,7 +27,7 @@ use super::guard::HttpConnection;
 use super::{Shared, json_response, rfc3339};
 use crate::api::Api;
 use crate::security::Principal;
-use crate::threads::{BUSY, Charge};
+use crate::shared::inbox::{BUSY, Charge};
 
 /// What payment APIs have taught their callers to expect.
 const KEEP_DEFAULT: Duration = Duration::from_secs(24 * 3600);

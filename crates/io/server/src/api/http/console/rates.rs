@@ -9,8 +9,8 @@ use kore_wire::pb::NodeActivity;
 use serde::Serialize;
 
 use super::ClusterSample;
-use crate::clock;
 use crate::metrics::BUCKET_BOUNDS_MICROS;
+use crate::os::clock;
 
 /// What a node or the whole cluster did each second.
 #[derive(Clone, Default, Serialize)]

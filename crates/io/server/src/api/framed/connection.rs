@@ -1,0 +1,281 @@
+//! One client's framed pipeline.
+//!
+//! - Calls are read only while no answer waits to be sent. So a client that stops reading answers
+//!   soon has none of its calls read.
+//! - An answer is encoded only when the socket has taken all before it. What the socket does not
+//!   take counts against the node's memory budget, as does a call that has partly arrived. The
+//!   budget may then evict the connection.
+//! - News of leaders rides ahead of an answer, and so costs no write of its own.
+//! - Room is made only for bytes that have come, so a length that lies allocates nothing.
+
+use std::io::{self, ErrorKind, Read, Write};
+
+use bytes::{Buf, Bytes};
+use kore_budget::{MemoryClaim, ClientMemory, Evictor};
+use kore_model::Instant;
+use kore_tls::{ACK_PAUSE, MaybeTlsStream, delay_acks};
+use kore_wire::framed::{self, MAGIC};
+use kore_wire::{Inquiry, codec};
+use mio::event::Event;
+use mio::net::TcpStream;
+
+use crate::api::Api;
+use crate::metrics::{self, Link};
+use crate::os::clock;
+use crate::security::Principal;
+use crate::shared::inbox::Charge;
+use crate::shared::response_queue::AnswerQueue;
+use crate::shared::responses::Due;
+
+/// Answers are gathered into one write until they are this many bytes.
+const WRITE_BYTES: usize = 64 << 10;
+
+pub struct Connection {
+    socket: MaybeTlsStream<TcpStream>,
+    pub principal: Principal,
+    phase: Phase,
+    is_readable: bool,
+    /// The socket says only once that its end is coming, however much lies before that.
+    is_closing: bool,
+    is_writable: bool,
+    unanswered: usize,
+    /// When the first call was read that nothing has been written since.
+    unacked_since: Option<Instant>,
+    /// How many of the node's elections it need not be told of.
+    told: u64,
+    /// The same for announcements of hot partitions.
+    told_hot: u64,
+    /// What it was last told of the node's spare capacity.
+    told_capacity: Option<bool>,
+    /// The start of a message.
+    partial: Vec<u8>,
+    unsent: Bytes,
+    dues: AnswerQueue,
+    partial_claim: MemoryClaim,
+    unsent_claim: MemoryClaim,
+    evictor: Evictor,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Greeting,
+    Calling,
+    /// The client has sent its last call, and may still want the answers.
+    Draining,
+}
+
+pub enum State {
+    /// For its socket, or for an answer.
+    Waiting,
+    Ready,
+    Over,
+}
+
+impl Connection {
+    pub fn new(
+        socket: MaybeTlsStream<TcpStream>,
+        principal: Principal,
+        told: u64,
+        memory: &ClientMemory,
+    ) -> Self {
+        let evictor = Evictor::default();
+        Self {
+            is_readable: socket.has_unread(),
+            socket,
+            principal,
+            phase: Phase::Greeting,
+            is_closing: false,
+            is_writable: true,
+            unanswered: 0,
+            unacked_since: None,
+            told,
+            told_hot: 0,
+            told_capacity: None,
+            partial: Vec::new(),
+            unsent: Bytes::new(),
+            dues: AnswerQueue::new(memory.responses.claim(&evictor)),
+            partial_claim: memory.requests.claim(&evictor),
+            unsent_claim: memory.responses.claim(&evictor),
+            evictor,
+        }
+    }
+
+    pub fn socket(&mut self) -> &mut MaybeTlsStream<TcpStream> {
+        &mut self.socket
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        self.is_closing |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.is_closing;
+        self.is_writable |= event.is_writable() || event.is_write_closed() || event.is_error();
+    }
+
+    /// Whether no answer is on its way to it, so that it can go to another thread.
+    pub fn is_idle(&self) -> bool {
+        self.unanswered == 0 && self.phase == Phase::Calling
+    }
+
+    pub fn is_evicted(&self) -> bool {
+        self.evictor.is_evicted()
+    }
+
+    pub fn state(&self) -> State {
+        match self.phase {
+            _ if self.is_behind() && self.is_writable => State::Ready,
+            _ if self.is_behind() => State::Waiting,
+            Phase::Draining if self.unanswered == 0 => State::Over,
+            _ if self.is_readable && self.phase != Phase::Draining => State::Ready,
+            _ => State::Waiting,
+        }
+    }
+
+    /// Reads once. `begin` gets each whole call, and how many before it are unanswered.
+    pub fn read(
+        &mut self,
+        buffer: &mut [u8],
+        begin: impl FnMut(&Principal, Inquiry, Charge, usize),
+    ) -> io::Result<()> {
+        if !self.is_readable || self.is_behind() || self.phase == Phase::Draining {
+            return Ok(());
+        }
+        match unless_blocked(self.socket.read(buffer))? {
+            None => self.is_readable = false,
+            Some(0) => self.phase = Phase::Draining,
+            Some(len) => {
+                metrics::received(Link::Client, len);
+                self.unacked_since.get_or_insert_with(clock::instant);
+                // A short read has emptied the socket, and asking again would only prove it.
+                self.is_readable = len == buffer.len() || self.is_closing;
+                self.partial = if self.partial.is_empty() {
+                    self.take_calls(&buffer[..len], begin)?.to_vec()
+                } else {
+                    let mut joined = std::mem::take(&mut self.partial);
+                    if joined.spare_capacity_mut().len() < len {
+                        // Doubling, as a vector would, could take the largest call past the budget.
+                        joined.reserve_exact(len + joined.len() / 4);
+                    }
+                    joined.extend_from_slice(&buffer[..len]);
+                    let rest = self.take_calls(&joined, begin)?;
+                    if rest.len() < joined.len() {
+                        self.partial_claim.clear();
+                        rest.to_vec()
+                    } else {
+                        joined
+                    }
+                };
+                if !self.partial.is_empty() {
+                    self.partial_claim
+                        .set_receiving(self.partial.capacity(), self.partial.len())?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends a write's worth of what is due, which now includes `fresh`.
+    pub fn write(
+        &mut self,
+        mut fresh: impl Iterator<Item = Due>,
+        api: &Api,
+        buffer: &mut Vec<u8>,
+    ) -> io::Result<()> {
+        if !self.unsent.is_empty() {
+            let mut unsent = std::mem::take(&mut self.unsent);
+            let sent = self.send(&unsent)?;
+            unsent.advance(sent);
+            if unsent.is_empty() {
+                self.unsent_claim.clear();
+            } else {
+                self.unsent = unsent;
+                if sent > 0 {
+                    // A slow reader is not evicted ahead of one that has stopped.
+                    self.unsent_claim.set(self.unsent_claim.bytes())?;
+                }
+            }
+        }
+        buffer.clear();
+        while self.is_writable
+            && buffer.len() < WRITE_BYTES
+            && let Some(due) = self.dues.pop().or_else(|| fresh.next())
+        {
+            if let Some(leaders) = api.node.view.news(&mut self.told) {
+                framed::put_news(leaders, buffer);
+            }
+            let hot = api.node.hot_homes.news(&mut self.told_hot);
+            if !hot.is_empty() {
+                framed::put_hot(hot, buffer);
+            }
+            let has_spare = api.node.load.has_spare_capacity();
+            let is_news = self.told_capacity.replace(has_spare) != Some(has_spare);
+            match due {
+                due if is_news => {
+                    let mut answer = due.into_answer(&api.node);
+                    answer.has_spare_capacity = Some(has_spare);
+                    framed::put_message(&answer, buffer);
+                }
+                Due::Answer(answer) => framed::put_answer(answer, buffer),
+                other => framed::put_message(&other.into_answer(&api.node), buffer),
+            }
+            self.unanswered -= 1;
+        }
+        if let rest @ [_, ..] = &buffer[self.send(buffer)?..] {
+            self.unsent_claim.set(rest.len())?;
+            self.unsent = Bytes::copy_from_slice(rest);
+        }
+        Ok(fresh.try_for_each(|due| self.dues.push(due))?)
+    }
+
+    fn is_behind(&self) -> bool {
+        !self.unsent.is_empty() || !self.dues.is_empty()
+    }
+
+    /// Returns what follows the last whole one.
+    fn take_calls<'a>(
+        &mut self,
+        mut bytes: &'a [u8],
+        mut begin: impl FnMut(&Principal, Inquiry, Charge, usize),
+    ) -> io::Result<&'a [u8]> {
+        if self.phase == Phase::Greeting {
+            match bytes.split_off(..MAGIC.len()) {
+                None => return Ok(bytes),
+                Some(magic) if magic == MAGIC => self.phase = Phase::Calling,
+                Some(_) => return Err(ErrorKind::InvalidData.into()),
+            }
+        }
+        while let Some(message) = framed::take(&mut bytes)? {
+            let inquiry = codec::decode_inquiry(Bytes::copy_from_slice(message));
+            begin(
+                &self.principal,
+                inquiry.map_err(io::Error::other)?,
+                Charge::of(message.len()),
+                self.unanswered,
+            );
+            self.unanswered += 1;
+        }
+        Ok(bytes)
+    }
+
+    /// Returns how much the socket took: all, unless it is no longer writable.
+    fn send(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let mut sent = 0;
+        while self.is_writable && sent < bytes.len() {
+            match unless_blocked(self.socket.write(&bytes[sent..]))? {
+                Some(len) => sent += len,
+                None => self.is_writable = false,
+            }
+        }
+        let since = self.unacked_since.take_if(|_| sent > 0);
+        if since.is_some_and(|since| clock::instant() - since >= ACK_PAUSE) {
+            delay_acks(self.socket.tcp());
+        }
+        metrics::sent(Link::Client, sent);
+        Ok(sent)
+    }
+}
+
+fn unless_blocked(result: io::Result<usize>) -> io::Result<Option<usize>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(None),
+        result => result.map(Some),
+    }
+}

@@ -1,0 +1,191 @@
+//! The framed pipelines that one shard's thread serves.
+//!
+//! Thousands of clients send a call at a time, so whatever belongs to one connection is out of the
+//! cache by its next call. A connection therefore has no task and, while all is well, no buffer.
+//! Their calls are for any worker, and are handed over once to each in a round.
+//!
+//! - A connection gets one read and one write's worth in a round, so none can starve the rest.
+//! - Nothing here waits for a client, a worker or the disk.
+
+mod connection;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_model::Instant;
+use mio::event::Event;
+use mio::{Interest, Token};
+use slotmap::{Key, KeyData, SlotMap};
+use tracing::debug;
+
+pub use self::connection::Connection;
+use self::connection::State;
+use super::Api;
+use crate::os::clock;
+use crate::shared::inbox::{Inbox, Mail, Offer};
+use crate::shared::network_delay::DelayQueue;
+use crate::shared::responses::{Due, Outlet};
+
+/// A few hundred small calls, or a millisecond or two of work.
+const READ_BYTES: usize = 32 << 10;
+/// Looking for evicted connections visits them all, so it is not done in every round.
+const SWEEP_PERIOD: Duration = Duration::from_millis(2);
+
+slotmap::new_key_type! {
+    /// Among one front's connections. An answer that comes too late finds no other in its place.
+    pub struct ConnectionId;
+}
+
+pub struct Front {
+    api: Arc<Api>,
+    inbox: &'static Inbox,
+    /// Where the next connections to fall idle are to go, and how many.
+    shedding: Option<(&'static Inbox, u32)>,
+    connections: SlotMap<ConnectionId, Connection>,
+    /// Those that can go on with no word from their sockets.
+    ready: Vec<ConnectionId>,
+    /// By worker.
+    offers: Vec<Vec<Offer>>,
+    incoming: Box<[u8]>,
+    outgoing: Vec<u8>,
+    delayed: DelayQueue<(ConnectionId, Due)>,
+    /// The revision of the users against which the connections were last checked.
+    checked: u64,
+    /// The node's count of evictions when ours were last looked for, and the time.
+    swept: (u64, Instant),
+}
+
+impl Front {
+    pub fn new(api: Arc<Api>, inbox: &'static Inbox) -> Self {
+        Self {
+            offers: api.node.inboxes.iter().map(|_| Vec::new()).collect(),
+            delayed: DelayQueue::new(api.node.network_delay.round_trip),
+            api,
+            inbox,
+            shedding: None,
+            connections: SlotMap::with_key(),
+            ready: Vec::new(),
+            incoming: vec![0; READ_BYTES].into(),
+            outgoing: Vec::new(),
+            checked: 0,
+            swept: Default::default(),
+        }
+    }
+
+    pub fn admit(&mut self, connection: Connection) {
+        if connection.is_evicted() || self.api.node.is_revoked(&connection.principal) {
+            return;
+        }
+        let id = self.connections.insert(connection);
+        let (socket, token) = (self.connections[id].socket(), Token(id.data().as_ffi() as usize));
+        let both_ways = Interest::READABLE | Interest::WRITABLE;
+        let registered = self.inbox.registry.register(socket, token, both_ways);
+        self.review(id, registered);
+    }
+
+    /// Gives so many connections to a thread that has more time for them, or stops doing so.
+    pub fn shed_to(&mut self, idler: Option<(&'static Inbox, u32)>) {
+        self.shedding = idler;
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        let id = KeyData::from_ffi(event.token().0 as u64).into();
+        if let Some(connection) = self.connections.get_mut(id) {
+            connection.note(event);
+            self.ready.push(id);
+        }
+    }
+
+    pub fn has_more(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// When [`Self::answer`] next has a delayed answer to send.
+    pub fn next_due(&self) -> Option<std::time::Instant> {
+        self.delayed.next_due()
+    }
+
+    /// Returns how many connections it visited.
+    pub fn take_calls(&mut self) -> usize {
+        self.close_revoked();
+        self.ready.sort_unstable();
+        self.ready.dedup();
+        let (count, now) = (self.ready.len(), clock::instant());
+        self.close_evicted(now);
+        for nth in 0..count {
+            let Self { api, inbox, offers, incoming, outgoing, .. } = self;
+            let id = self.ready[nth];
+            let Some(connection) = self.connections.get_mut(id) else { continue };
+            let begin = |principal: &_, inquiry, charge, unanswered| {
+                let outlet = Outlet::Front(inbox, id);
+                if let Some(offer) = api.begin(principal, inquiry, charge, unanswered, now, outlet)
+                {
+                    offers[api.node.worker_of(offer.job.group()).0].push(offer);
+                }
+            };
+            let served = connection.write(std::iter::empty(), api, outgoing);
+            let served = served.and_then(|()| connection.read(incoming, begin));
+            self.review(id, served);
+        }
+        self.ready.drain(..count);
+        for (inbox, offers) in self.api.node.inboxes.iter().zip(&mut self.offers) {
+            if !offers.is_empty() {
+                inbox.offer(offers.drain(..));
+            }
+        }
+        count
+    }
+
+    /// A connection's answers leave in one write.
+    pub fn answer(&mut self, dues: &mut Vec<(ConnectionId, Due)>) {
+        self.delayed.exchange(dues);
+        dues.sort_by_cached_key(|&(id, _)| id);
+        let mut dues = dues.drain(..).peekable();
+        while let Some(&(id, _)) = dues.peek() {
+            let mut own = std::iter::from_fn(|| Some(dues.next_if(|(to, _)| *to == id)?.1));
+            if let Some(connection) = self.connections.get_mut(id) {
+                let written = connection.write(&mut own, &self.api, &mut self.outgoing);
+                self.review(id, written);
+                self.shed(id);
+            }
+            own.for_each(drop);
+        }
+    }
+
+    /// Their calls are refused in any case. This frees their sockets and their users' quotas.
+    fn close_revoked(&mut self) {
+        let (node, revision) = (&self.api.node, self.api.node.security.revision());
+        if std::mem::replace(&mut self.checked, revision) != revision {
+            self.connections.retain(|_, connection| !node.is_revoked(&connection.principal));
+        }
+    }
+
+    fn close_evicted(&mut self, now: Instant) {
+        let evictions = self.api.memory.evictions();
+        if evictions != self.swept.0 && now - self.swept.1 >= SWEEP_PERIOD {
+            self.swept = (evictions, now);
+            self.connections.retain(|_, connection| !connection.is_evicted());
+        }
+    }
+
+    /// One that has just been answered is likely to call again, and so to take work with it.
+    fn shed(&mut self, id: ConnectionId) {
+        if let Some((to, left @ 1..)) = &mut self.shedding
+            && let Some(connection) = self.connections.get_mut(id).filter(|it| it.is_idle())
+            && self.inbox.registry.deregister(connection.socket()).is_ok()
+        {
+            *left -= 1;
+            to.post_mail(Mail::Client(self.connections.remove(id).expect("it is there")));
+        }
+    }
+
+    fn review(&mut self, id: ConnectionId, served: io::Result<()>) {
+        let served = served.inspect_err(|error| debug!(%error, "lost a client's connection"));
+        match served.map_or(State::Over, |()| self.connections[id].state()) {
+            State::Waiting => {}
+            State::Ready => self.ready.push(id),
+            State::Over => drop(self.connections.remove(id)),
+        }
+    }
+}

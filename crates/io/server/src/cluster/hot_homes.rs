@@ -1,0 +1,46 @@
+//! The hot partitions that this node leads. Each framed connection hears of them ahead of an answer,
+//! at most once for each time that a worker announces one.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
+use std::time::Duration;
+
+use kore_model::{Instant, PartitionId};
+use parking_lot::RwLock;
+
+use crate::os::clock;
+
+/// A partition that stays hot is announced every second.
+const HOT_FOR: Duration = Duration::from_secs(2);
+
+/// Aligned, for its count is read with every answer and seldom changes.
+#[derive(Default)]
+#[repr(align(128))]
+pub struct HotHomes {
+    announcements: AtomicU64,
+    until: RwLock<BTreeMap<PartitionId, Instant>>,
+}
+
+impl HotHomes {
+    pub fn announce(&self, partition: PartitionId) {
+        let (mut all, now) = (self.until.write(), clock::instant());
+        all.retain(|_, until| *until > now);
+        all.insert(partition, now + HOT_FOR);
+        self.announcements.fetch_add(1, Release);
+    }
+
+    pub fn contains(&self, partition: PartitionId) -> bool {
+        self.until.read().get(&partition).is_some_and(|until| *until > clock::instant())
+    }
+
+    /// Those that are hot, if there have been more announcements than `told`, which it updates.
+    pub fn news(&self, told: &mut u64) -> Vec<PartitionId> {
+        let announcements = self.announcements.load(Acquire);
+        if std::mem::replace(told, announcements) == announcements {
+            return Vec::new();
+        }
+        let (all, now) = (self.until.read(), clock::instant());
+        all.iter().filter(|(_, until)| **until > now).map(|(&partition, _)| partition).collect()
+    }
+}

@@ -1,0 +1,4 @@
+//! What this node knows of the cluster.
+
+pub mod hot_homes;
+pub mod view;

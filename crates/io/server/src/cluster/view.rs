@@ -1,0 +1,170 @@
+//! What the workers have told the rest of the node: the newest map, who leads what, and the
+//! time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+
+use arc_swap::{ArcSwap, Guard};
+use kore_control::{ClusterMap, GroupId};
+use kore_model::{ClockStatus, Instant, NodeId, SkippedTime, Timestamp};
+use kore_wire::Leadership;
+use parking_lot::RwLock;
+use tokio::sync::Notify;
+
+use crate::os::clock;
+
+/// A client that has missed more elections than this finds out the rest by being refused.
+const NEWS_MAX: usize = 1024;
+
+pub struct View {
+    map: ArcSwap<ClusterMap>,
+    map_changed: Notify,
+    leaders: RwLock<BTreeMap<GroupId, Leadership>>,
+    /// The latest elections, and how many there have been in all.
+    news: RwLock<VecDeque<Leadership>>,
+    elections: Elections,
+    changes: AtomicU64,
+    /// Cluster time when the process's monotonic clock began, or 0 until it is known.
+    time_origin: AtomicU64,
+    time: RwLock<(Timestamp, SkippedTime)>,
+    clocks: RwLock<ClockStatus>,
+    slow_nodes: RwLock<Vec<NodeId>>,
+}
+
+/// Aligned, for it is read with every answer and seldom changes.
+#[derive(Default)]
+#[repr(align(128))]
+struct Elections(AtomicU64);
+
+impl View {
+    pub fn new(map: ClusterMap) -> Self {
+        let (map_changed, leaders, news, elections, changes, time) = Default::default();
+        let (time_origin, clocks, slow_nodes) = Default::default();
+        let map = ArcSwap::from_pointee(map);
+        Self {
+            map,
+            map_changed,
+            leaders,
+            news,
+            elections,
+            changes,
+            time_origin,
+            time,
+            clocks,
+            slow_nodes,
+        }
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.map.load_full()
+    }
+
+    /// For the hot path, where threads must not fight over a reference count.
+    pub fn glance(&self) -> Guard<Arc<ClusterMap>> {
+        self.map.load()
+    }
+
+    pub fn set_map(&self, map: Arc<ClusterMap>) {
+        self.map.rcu(|old| if map.version > old.version { map.clone() } else { old.clone() });
+        self.changes.fetch_add(1, Release);
+        self.map_changed.notify_waiters();
+    }
+
+    pub async fn map_after(&self, version: u64) -> Arc<ClusterMap> {
+        loop {
+            let changed = self.map_changed.notified();
+            let map = self.map();
+            if map.version > version {
+                return map;
+            }
+            changed.await;
+        }
+    }
+
+    /// A time that has surely come, whatever the wall clocks say, and the leaps on the way to it.
+    pub fn time(&self) -> (Timestamp, SkippedTime) {
+        *self.time.read()
+    }
+
+    /// Cluster time, or our own wall clock until that is known. Nothing may be deleted by it.
+    pub fn now(&self) -> Timestamp {
+        self.cluster_time().unwrap_or_else(clock::wall)
+    }
+
+    pub fn cluster_time(&self) -> Option<Timestamp> {
+        let origin = self.time_origin.load(Relaxed);
+        (origin > 0).then(|| Timestamp(origin) + (clock::instant() - Instant(0)))
+    }
+
+    pub fn set_time(&self, now: Timestamp, skipped: SkippedTime) {
+        *self.time.write() = (now, skipped);
+        self.time_origin.store(now.0.saturating_sub(clock::instant().0 / 1000), Relaxed);
+    }
+
+    pub fn clocks(&self) -> ClockStatus {
+        *self.clocks.read()
+    }
+
+    pub fn set_clocks(&self, status: ClockStatus) {
+        *self.clocks.write() = status;
+    }
+
+    /// Whether the node is demoted for being slow. Only this node and its neighbours are known of.
+    pub fn is_slow(&self, node: NodeId) -> bool {
+        self.slow_nodes.read().contains(&node)
+    }
+
+    pub fn set_slow_nodes(&self, nodes: Vec<NodeId>) {
+        *self.slow_nodes.write() = nodes;
+    }
+
+    pub fn leader(&self, group: GroupId) -> Option<NodeId> {
+        self.leaders.read().get(&group)?.leader
+    }
+
+    pub fn leadership(&self, group: GroupId) -> Option<Leadership> {
+        self.leaders.read().get(&group).copied()
+    }
+
+    pub fn leaders(&self) -> Vec<Leadership> {
+        self.leaders.read().values().copied().collect()
+    }
+
+    pub fn set_leader(&self, leadership: Leadership) {
+        self.leaders.write().insert(leadership.group, leadership);
+        self.changes.fetch_add(1, Release);
+        if leadership.leader.is_some() {
+            self.add_news(leadership);
+        }
+    }
+
+    /// Each client hears of the election ahead of its next answer.
+    pub fn add_news(&self, leadership: Leadership) {
+        let mut news = self.news.write();
+        if news.len() == NEWS_MAX {
+            news.pop_front();
+        }
+        news.push_back(leadership);
+        self.elections.0.fetch_add(1, Relaxed);
+    }
+
+    pub fn elections(&self) -> u64 {
+        self.elections.0.load(Relaxed)
+    }
+
+    /// The elections after the first `told`, if there are any. It moves `told` past them.
+    pub fn news(&self, told: &mut u64) -> Option<Vec<Leadership>> {
+        (self.elections() != *told).then(|| {
+            let (news, elections) = (self.news.read(), self.elections());
+            let untold = elections - std::mem::replace(told, elections);
+            news.iter().skip(news.len().saturating_sub(untold as usize)).copied().collect()
+        })
+    }
+
+    /// It rises after each change to the map or to a leader.
+    pub fn changes(&self) -> u64 {
+        self.changes.load(Acquire)
+    }
+}

@@ -1,0 +1,128 @@
+//! Writes and reads checkpoint files for the shards, and checks them in the background.
+//!
+//! A partition's tasks all go to one thread, so they are done in order. The queues need no bound
+//! of their own: a shard has few saves under way, and each peer asks for few pieces at a time.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::mpsc::{Sender, channel};
+use std::thread::sleep;
+use std::time::Duration;
+
+use bytes::Bytes;
+use kore_model::{NodeId, Offset, PartitionId, StreamId};
+use kore_node::{Cursor, Input, Piece};
+use kore_storage::{Error, CheckpointPosition};
+use tracing::warn;
+
+use super::maintenance::met_full_disk;
+use super::space::{Shortage, Space};
+use crate::halt;
+use crate::shared::node::Node;
+use crate::startup::threads::spawn_chore;
+
+/// So that one partition's sync does not hold up all the rest.
+const THREADS: usize = 4;
+const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
+/// 2.5 MB/s, which gets through 40 GB in under five hours.
+const SCRUB_BYTES: usize = 256 << 10;
+const SCRUB_PAUSE: Duration = Duration::from_millis(100);
+
+pub enum Task {
+    Save { fresh: bool, blocks: Vec<Bytes>, seal: Option<BTreeMap<StreamId, Offset>> },
+    Read { to: NodeId, from: Option<Cursor>, max_bytes: usize },
+    Remove,
+}
+
+pub struct Checkpointer {
+    queues: Vec<Sender<(PartitionId, Task)>>,
+}
+
+impl Checkpointer {
+    pub fn start(node: &Arc<Node>, space: &Arc<Space>) -> Result<Self, crate::Error> {
+        let mut queues = Vec::new();
+        for _ in 0..THREADS {
+            let ((queue, tasks), node, space) = (channel(), node.clone(), space.clone());
+            spawn_chore("checkpointer", move || {
+                tasks
+                    .into_iter()
+                    .for_each(|(partition, task)| work(partition, task, &node, &space));
+            })?;
+            queues.push(queue);
+        }
+        Ok(Self { queues })
+    }
+
+    pub fn queue(&self, partition: PartitionId, task: Task) {
+        // Not by the plain remainder, which would give each shard a single thread.
+        let thread = (partition.0 + partition.0 / 7) as usize % THREADS;
+        self.queues[thread].send((partition, task)).expect("the threads run until the end");
+    }
+}
+
+/// Reads every file through, over and over, so that damage is found while memory can mend it.
+pub fn scrub(node: &Node) {
+    loop {
+        for partition in node.checkpoints.partitions() {
+            let mut from = None;
+            while let Some(piece) = read(partition, from, SCRUB_BYTES, node)
+                && !piece.blocks.is_empty()
+            {
+                from = Some(piece.next);
+                sleep(SCRUB_PAUSE);
+            }
+        }
+        sleep(10 * SCRUB_PAUSE);
+    }
+}
+
+fn work(partition: PartitionId, task: Task, node: &Node, space: &Space) {
+    let answer = match task {
+        Task::Save { fresh, blocks, seal } => {
+            loop {
+                let mut streams = seal.iter().flat_map(BTreeMap::keys);
+                let synced = streams.try_for_each(|&stream| node.events.sync(stream, partition));
+                let saved = if met_full_disk(synced) {
+                    Err(Error::Full)
+                } else {
+                    node.checkpoints.save(partition, fresh, &blocks, seal.is_some())
+                };
+                space.report(Shortage::Checkpoints, matches!(saved, Err(Error::Full)));
+                match saved {
+                    Ok(()) => break,
+                    Err(Error::Full) => sleep(PAUSE_WHEN_FULL),
+                    Err(error) => break report_damage(partition, error, node),
+                }
+            }
+            Input::Saved { partition }
+        }
+        Task::Read { to, from, max_bytes } => {
+            let piece = read(partition, from, max_bytes, node);
+            Input::CheckpointRead { partition, to, from, piece }
+        }
+        Task::Remove => return node.checkpoints.remove(partition).unwrap_or_else(|it| halt(it)),
+    };
+    node.inbox(node.worker_of(partition.into())).post([answer]);
+}
+
+fn read(
+    partition: PartitionId,
+    from: Option<Cursor>,
+    max_bytes: usize,
+    node: &Node,
+) -> Option<Piece> {
+    let from = from.map(|Cursor { file, offset }| CheckpointPosition { file, offset });
+    let read = node.checkpoints.read(partition, from, max_bytes);
+    let (blocks, CheckpointPosition { file, offset }) =
+        read.map_err(|error| report_damage(partition, error, node)).ok()??;
+    Some(Piece { blocks, next: Cursor { file, offset } })
+}
+
+/// Any other error stops the node.
+fn report_damage(partition: PartitionId, error: Error, node: &Node) {
+    if !error.is_damage() {
+        halt(error);
+    }
+    warn!("{error}, and will be written again from memory");
+    node.inbox(node.worker_of(partition.into())).post([Input::CheckpointLost { partition }]);
+}

@@ -1,0 +1,259 @@
+//! Group commit: whatever the workers write during one sync goes to disk with the next.
+//!
+//! On a slow disk, waiting for that sync to end would add half again to each. So there several
+//! flushes are under way at once, evenly spaced, each on a thread of its own.
+//!
+//! - A worker hears `Written` in the order of its writes, and only once that sync and all before
+//!   it are done and the witnesses have been told of it.
+//! - A full disk is waited out. Any other failure stops the node.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use kore_node::{Input, WorkerId};
+use kore_storage::{Error, Flush, Wal};
+
+use super::flush_queue::{Chunks, Taken};
+use super::maintenance::met_full_disk;
+use super::space::{Shortage, Space};
+use crate::shared::batching_delay::{Servant, flush_gap};
+use crate::shared::node::Node;
+use crate::startup::flags::Options;
+use crate::startup::threads::spawn;
+use crate::{halt, metrics};
+
+/// How many flushes may be under way at once.
+const SYNCERS: u64 = 4;
+/// A disk that is faster gains less from overlap than the hand-overs cost.
+const SLOW: Duration = Duration::from_millis(1);
+const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
+
+pub struct Flusher {
+    wal: Wal,
+    chunks: Arc<Chunks>,
+    node: Arc<Node>,
+    device: Device,
+    syncers: Vec<SyncSender<Task>>,
+    /// How many flushes have begun and finished, and those that are synced ahead of their turn.
+    begun: u64,
+    finished: u64,
+    synced: BTreeMap<u64, Task>,
+    last_began: Instant,
+    usual_sync: Duration,
+    /// How much growth the workers have been told of, and the size that the log is kept to.
+    told: Option<u64>,
+    log_bytes: u64,
+    by_worker: Vec<Vec<Input>>,
+}
+
+/// One flush, on its way through a syncer and back.
+pub struct Task {
+    number: u64,
+    flush: Flush,
+    writers: Vec<WorkerId>,
+    repaired: bool,
+    took: Duration,
+}
+
+#[derive(Clone)]
+struct Device {
+    space: Arc<Space>,
+    delay: Duration,
+    delay_file: Option<PathBuf>,
+}
+
+impl Flusher {
+    pub fn start(
+        wal: Wal,
+        chunks: Arc<Chunks>,
+        node: Arc<Node>,
+        space: Arc<Space>,
+        options: &Options,
+    ) -> Result<(), crate::Error> {
+        let device = Device {
+            space,
+            delay: options.fsync_delay,
+            delay_file: options.fsync_delay_file.clone(),
+        };
+        let start_syncer = |_| {
+            let ((syncer, tasks), device, chunks) =
+                (sync_channel(1), device.clone(), chunks.clone());
+            let work = move || tasks.iter().for_each(|task| chunks.give_back(device.sync(task)));
+            spawn("syncer", work).map(|()| syncer)
+        };
+        let flusher = Self {
+            syncers: (0..SYNCERS).map(start_syncer).collect::<Result<_, _>>()?,
+            by_worker: node.inboxes.iter().map(|_| Vec::new()).collect(),
+            wal,
+            chunks,
+            node,
+            device,
+            begun: 0,
+            finished: 0,
+            synced: BTreeMap::new(),
+            last_began: Instant::now(),
+            usual_sync: Duration::ZERO,
+            told: None,
+            log_bytes: options.log_bytes,
+        };
+        spawn("flusher", || flusher.run())
+    }
+
+    fn run(mut self) {
+        loop {
+            match self.chunks.take(self.next_beginning()) {
+                Taken::Synced(task) => self.finish_in_turn(*task),
+                Taken::Chunks { chunks, writers, repaired } => {
+                    let (number, took) = (self.begun, Duration::ZERO);
+                    (self.begun, self.last_began) = (number + 1, Instant::now());
+                    let flush = self.device.persist(|| self.wal.begin(&chunks));
+                    self.dispatch(Task { number, flush, writers, repaired, took });
+                }
+            }
+        }
+    }
+
+    /// `None` if another flush must finish first.
+    fn next_beginning(&self) -> Option<Instant> {
+        match self.begun - self.finished {
+            0 => Some(self.last_began + flush_gap()),
+            under_way if under_way == SYNCERS || !self.wal.may_begin() => None,
+            _ => Some(self.last_began + flush_gap().max(self.usual_sync / SYNCERS as u32)),
+        }
+    }
+
+    fn dispatch(&mut self, task: Task) {
+        if self.usual_sync < SLOW && task.number == self.finished {
+            self.finish_in_turn(self.device.sync(task));
+            Servant::Flusher.nap();
+        } else {
+            self.syncers[(task.number % SYNCERS) as usize].send(task).expect("syncers never end");
+        }
+    }
+
+    fn finish_in_turn(&mut self, task: Task) {
+        self.usual_sync = (self.usual_sync * 7 + task.took) / 8;
+        self.synced.insert(task.number, task);
+        while let Some(Task { flush, writers, repaired, .. }) = self.synced.remove(&self.finished) {
+            self.finished += 1;
+            let positions = self.wal.finish(flush);
+            self.device.space.report(Shortage::Log, false);
+            self.tell(writers, positions);
+            while repaired && met_full_disk(self.wal.forget_damage()) {
+                sleep(PAUSE_WHEN_FULL);
+            }
+        }
+    }
+
+    fn tell(&mut self, writers: Vec<WorkerId>, positions: Vec<u64>) {
+        positions.last().into_iter().for_each(|&last| self.node.witnesses.tell(last));
+        for (writer, position) in writers.into_iter().zip(positions) {
+            self.by_worker[writer.0].push(Input::Written { position });
+        }
+        let (grown, end, has_decayed) =
+            (self.wal.bytes_written(), self.wal.end(), self.wal.take_read_failure());
+        if has_decayed || self.told.is_none_or(|told| grown - told >= self.log_bytes / 256) {
+            let bytes = grown - self.told.replace(grown).unwrap_or(0);
+            let bytes = if has_decayed { self.log_bytes } else { bytes };
+            self.by_worker.iter_mut().for_each(|it| it.push(Input::LogGrew { bytes, end }));
+        }
+        for (inbox, inputs) in self.node.inboxes.iter().zip(&mut self.by_worker) {
+            if !inputs.is_empty() {
+                inbox.post(inputs.drain(..));
+            }
+        }
+    }
+}
+
+impl Device {
+    fn sync(&self, mut task: Task) -> Task {
+        let began = Instant::now();
+        metrics::local(|it| it.syncs_started.add(1));
+        self.persist(|| task.flush.write_and_sync());
+        sleep(self.delay + self.delay_in_file().unwrap_or_default());
+        let took = began.elapsed();
+        metrics::local(|it| it.syncs.record(took));
+        Task { took, ..task }
+    }
+
+    fn delay_in_file(&self) -> Option<Duration> {
+        let text = std::fs::read_to_string(self.delay_file.as_ref()?).ok()?;
+        humantime::parse_duration(text.trim()).ok()
+    }
+
+    /// Tries until the disk has room.
+    fn persist<T>(&self, mut attempt: impl FnMut() -> Result<T, Error>) -> T {
+        loop {
+            match attempt() {
+                Ok(done) => return done,
+                Err(Error::Full) => self.space.report(Shortage::Log, true),
+                Err(error) => halt(error),
+            }
+            sleep(PAUSE_WHEN_FULL);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kore_storage::{BadSector, MemoryDisk, WalConfig, WalReader};
+
+    use super::*;
+    use crate::ServeArgs;
+    use crate::peer::tests::{node, take};
+    use crate::shared::inbox::{Bag, Mail};
+
+    /// A flusher that runs, on a node whose workers do not.
+    struct Fixture {
+        disk: MemoryDisk,
+        reader: WalReader,
+        chunks: Arc<Chunks>,
+        node: Arc<Node>,
+        log_bytes: u64,
+    }
+
+    impl Fixture {
+        fn start() -> Self {
+            let (disk, chunks, node) = (MemoryDisk::new(), Arc::default(), node(1, "unused:2"));
+            let wal = Wal::open(Arc::new(disk.clone()), WalConfig { segment_bytes: 4096 }).unwrap();
+            let (reader, options) = (wal.reader(), ServeArgs::default().resolve().unwrap());
+            let space = Arc::new(Space::new(node.clone()));
+            Flusher::start(wal, Arc::clone(&chunks), node.clone(), space, &options).unwrap();
+            Self { disk, reader, chunks, node, log_bytes: options.log_bytes }
+        }
+
+        /// Writes a chunk for the steward, and returns all that it is told of that flush.
+        fn write(&self) -> Vec<Input> {
+            self.chunks.write(WorkerId::STEWARD, "vote".into());
+            self.chunks.submit();
+            let mut bag = Bag::default();
+            take(&self.node, &mut bag, Instant::now() + Duration::from_secs(60));
+            let input = |mail| if let Mail::Input(input) = mail { Some(input) } else { None };
+            bag.mail.into_iter().filter_map(input).collect()
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn the_witnesses_know_of_each_flush_that_a_worker_hears_of() {
+        let fixture = Fixture::start();
+        for _ in 0..20 {
+            let Input::Written { position } = fixture.write()[0] else { panic!("not written") };
+            assert_eq!(fixture.node.witnesses.last_told(), position);
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_failed_read_of_the_log_makes_every_checkpoint_due() {
+        let fixture = Fixture::start();
+        fixture.write();
+        fixture.disk.break_sector("wal/0000000000.wal", 4096, BadSector::Permanent);
+        assert!(fixture.reader.scrub().any(|read| read.is_err()));
+        let is_whole_budget =
+            |it: &Input| matches!(it, Input::LogGrew { bytes, .. } if *bytes == fixture.log_bytes);
+        assert!(fixture.write().iter().any(is_whole_budget));
+    }
+}

@@ -1,0 +1,121 @@
+//! Measures memory and disk against their limits, and tells the steward when either is near.
+//!
+//! The last part of each limit is kept for what must go on regardless: batches under way, deletes,
+//! and the checkpoints without which the log could never be trimmed.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use kore_model::Resource;
+use kore_node::{Input, WorkerId};
+use kore_wire::Gauge;
+use parking_lot::Mutex;
+use tracing::{info, warn};
+
+use crate::os::machine::thread_cpu;
+use crate::shared::batching_delay;
+use crate::shared::node::Node;
+
+/// Percentages of a limit. The gap keeps the node from changing its mind at every reading.
+const NEAR: u64 = 85;
+const CLEAR: u64 = 80;
+/// The same for being *at* the disk's limit. What is left is for checkpoints of what the log holds.
+const AT: u64 = 95;
+const BELOW: u64 = 90;
+/// Over about this many readings, memory that clients have let go of comes to count again.
+const EXCUSE_READINGS: u64 = 50;
+const PAUSE_MIN: Duration = Duration::from_millis(100);
+const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(400);
+/// Counting a large directory takes a while, and may have no more than a hundredth of a core.
+/// It is not paced by the clock, or one stall would blind the gauge for a hundred times as long.
+const PAUSE_PER_READING: u32 = 100;
+
+#[derive(Debug, Default)]
+pub struct Gauges(Mutex<Readings>);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Readings {
+    pub memory: Gauge,
+    pub disk: Gauge,
+    pub at_disk_limit: bool,
+}
+
+impl Gauges {
+    pub fn read(&self) -> Readings {
+        *self.0.lock()
+    }
+}
+
+impl Readings {
+    fn note_disk(&mut self, node: &Node, used: u64, limit: u64) {
+        let is_at = used > limit / 100 * if self.at_disk_limit { BELOW } else { AT };
+        match (std::mem::replace(&mut self.at_disk_limit, is_at), is_at) {
+            (false, true) => warn!(used, limit, "at the disk limit, so its replicas fall behind"),
+            (true, false) => info!(used, limit, "below the disk limit again"),
+            _ => return,
+        }
+        node.inboxes.iter().for_each(|inbox| inbox.post([Input::AtDiskLimit(is_at)]));
+    }
+
+    fn short_of(self) -> Option<Resource> {
+        let memory = self.memory.is_near.then_some(Resource::Memory);
+        memory.or(self.disk.is_near.then_some(Resource::Disk))
+    }
+}
+
+/// `transient` gives the part of what is measured that clients hold under a budget of its own. It
+/// does not bring the node near its limit, or one client could have everybody's writes refused.
+pub fn watch(
+    node: &Node,
+    resource: Resource,
+    limit: impl Fn() -> u64,
+    measure: impl Fn() -> u64,
+    transient: impl Fn() -> u64,
+) {
+    let mut excused: u64 = 0;
+    loop {
+        let before = thread_cpu();
+        let used = measure();
+        // The allocator takes some seconds to give back what is freed.
+        excused = transient().max(excused - excused.div_ceil(EXCUSE_READINGS));
+        record(node, resource, used, excused, limit());
+        let least = if batching_delay::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE_MIN };
+        sleep(least.max((thread_cpu() - before) * PAUSE_PER_READING));
+    }
+}
+
+fn record(node: &Node, resource: Resource, used: u64, excused: u64, limit: u64) {
+    // Held while posting, so that the steward hears the changes in order.
+    let mut readings = node.gauges.0.lock();
+    if resource == Resource::Disk {
+        readings.note_disk(node, used, limit);
+    }
+    let gauge = match resource {
+        Resource::Memory => &mut readings.memory,
+        Resource::Disk => &mut readings.disk,
+    };
+    let was_near = gauge.is_near;
+    let is_near = is_near(used, excused, limit, was_near);
+    *gauge = Gauge { used, limit, is_near };
+    match (was_near, is_near) {
+        (false, true) => warn!(used, limit, "near the {resource} limit"),
+        (true, false) => info!(used, limit, "clear of the {resource} limit again"),
+        _ => return,
+    }
+    node.inbox(WorkerId::STEWARD).post([Input::ShortOf(readings.short_of())]);
+}
+
+fn is_near(used: u64, excused: u64, limit: u64, was_near: bool) -> bool {
+    used.saturating_sub(excused) > limit / 100 * if was_near { CLEAR } else { NEAR }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_clients_hold_does_not_bring_a_node_near_its_limit() {
+        assert!(is_near(880, 0, 1000, false));
+        assert!(!is_near(880, 60, 1000, false));
+    }
+}

@@ -1,0 +1,108 @@
+//! Disk work that is done ahead of need, so that no flush or append has to wait for it.
+
+use std::path::Path;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use kore_node::WorkerId;
+use kore_storage::{Error, EventStore, WalPreallocator};
+use parking_lot::Mutex;
+use rustix::fs::statvfs;
+
+use super::space::{Shortage, Space};
+use crate::halt;
+use crate::shared::batching_delay;
+
+/// A segment, or a sweep's worth of events, lasts several times this at full load.
+const PAUSE: Duration = Duration::from_millis(20);
+/// On an idle node. The spare segment outlasts it even if full load starts at once.
+const PAUSE_WHEN_IDLE: Duration = Duration::from_millis(100);
+const PAUSE_WHEN_FULL: Duration = Duration::from_millis(250);
+/// A log is busy while its segments last less than this. At full load one lasts a fifth of a second,
+/// and making one takes four syncs of a disk that has its hands full.
+const BRIEF: Duration = Duration::from_secs(1);
+const SPARES_WHEN_BUSY: u32 = 4;
+/// Or a twentieth of the disk, if that is less.
+const RESERVE_BYTES: u64 = 256 << 20;
+
+/// For each worker, the position before which it needs nothing of the log. They are read at one
+/// instant, since a need may pass from one worker to another.
+pub struct Needs(Mutex<Vec<u64>>);
+
+impl Needs {
+    pub fn new(workers: usize) -> Self {
+        Self(vec![0; workers].into())
+    }
+
+    pub fn set(&self, worker: WorkerId, from: u64) {
+        self.0.lock()[worker.0] = from;
+    }
+
+    fn least(&self) -> u64 {
+        self.0.lock().iter().copied().min().unwrap_or(0)
+    }
+}
+
+pub fn tend_log(preparer: &WalPreallocator, needs: &Needs, dir: &Path, space: &Space) {
+    let (mut last_made, mut busy_until) = (None, Instant::now());
+    loop {
+        met_full_disk(preparer.trim(needs.least()));
+        let is_low = is_in_reserve(dir);
+        space.report(Shortage::Reserve, is_low);
+        let now = Instant::now();
+        let spares = if now < busy_until { SPARES_WHEN_BUSY } else { 1 };
+        let made = if is_low { Err(Error::Full) } else { preparer.preallocate_up_to(spares) };
+        if matches!(made, Ok(true)) && last_made.replace(now).is_some_and(|it| now - it < BRIEF) {
+            busy_until = now + BRIEF;
+        }
+        let is_full = met_full_disk(made);
+        if is_full {
+            met_full_disk(preparer.delete_recycled());
+        }
+        sleep(if is_full { PAUSE_WHEN_FULL } else { pause() });
+    }
+}
+
+pub fn sweep_events(events: &EventStore, space: &Space) {
+    loop {
+        let is_full = met_full_disk(events.flush_if_due());
+        space.report(Shortage::Events, is_full);
+        sleep(if is_full { PAUSE_WHEN_FULL } else { pause() });
+    }
+}
+
+fn pause() -> Duration {
+    if batching_delay::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE }
+}
+
+/// Any other error stops the node.
+pub fn met_full_disk<T>(result: Result<T, Error>) -> bool {
+    match result {
+        Ok(_) => false,
+        Err(Error::Full) => true,
+        Err(error) => halt(error),
+    }
+}
+
+/// A file system that gives no figures shows that it is full when a write fails.
+fn is_in_reserve(dir: &Path) -> bool {
+    statvfs(dir).is_ok_and(|disk| {
+        let bytes = |blocks: u64| blocks.saturating_mul(disk.f_frsize);
+        bytes(disk.f_bavail) < RESERVE_BYTES.min(bytes(disk.f_blocks) / 20)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_log_is_kept_for_the_worker_that_needs_most_of_it() {
+        let needs = Needs::new(3);
+        needs.set(WorkerId(0), 90);
+        needs.set(WorkerId(2), 70);
+        assert_eq!(needs.least(), 0, "a worker that has yet to say needs it all");
+        needs.set(WorkerId(1), 80);
+        assert_eq!(needs.least(), 70);
+    }
+}

@@ -1,0 +1,46 @@
+//! Looks after stored events: drops those that need not be kept, and checks the rest.
+
+use std::collections::BTreeMap;
+use std::thread::sleep;
+use std::time::Duration;
+
+use kore_model::Retention;
+use tracing::warn;
+
+use super::maintenance::met_full_disk;
+use crate::shared::node::Node;
+
+const PAUSE: Duration = Duration::from_millis(500);
+/// 10 MB/s, which gets through a terabyte in 28 hours.
+const SCRUB_BYTES: usize = 1 << 20;
+const SCRUB_PAUSE: Duration = Duration::from_millis(100);
+/// A step that reads little still opens a file.
+const SCRUB_PAUSE_MIN: Duration = Duration::from_millis(10);
+const PAUSE_BETWEEN_SCRUBS: Duration = Duration::from_secs(10);
+
+pub fn tend(node: &Node) {
+    loop {
+        let map = node.view.map();
+        let streams = map.catalog.streams.values();
+        let (now, skipped) = node.view.time();
+        let stretch = |it: Retention| Retention { age: skipped.stretch(it.age, now), ..it };
+        let retentions: BTreeMap<_, _> = streams.map(|it| (it.id, stretch(it.retention))).collect();
+        // A stream that is newer than our map has not been dropped.
+        node.events.remove(|id, _| id.0 <= map.last_name_id && !retentions.contains_key(&id));
+        met_full_disk(node.events.apply_retention(now, |id| retentions.get(&id).copied()));
+        for damage in node.events.take_damage() {
+            warn!("{damage}, and will be fetched again from another replica");
+        }
+        sleep(PAUSE);
+    }
+}
+
+pub fn scrub(node: &Node) {
+    loop {
+        for step in node.events.scrub(SCRUB_BYTES) {
+            let bytes = step.inspect_err(|error| warn!(%error, "cannot read events")).unwrap_or(0);
+            sleep(SCRUB_PAUSE.mul_f64(bytes as f64 / SCRUB_BYTES as f64).max(SCRUB_PAUSE_MIN));
+        }
+        sleep(PAUSE_BETWEEN_SCRUBS);
+    }
+}

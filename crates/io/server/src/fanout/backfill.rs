@@ -1,0 +1,78 @@
+//! Fills the holes in this node's events from other replicas, in the background.
+//!
+//! It keeps no state: the store knows its holes, so a restart goes on where the disk left off.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use kore_model::{Invalid, Refusal};
+use kore_storage::Hole;
+use kore_wire::{Page, Start};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::pages::Cursor;
+use crate::api::Api;
+use crate::disk::maintenance::met_full_disk;
+use crate::shared::node::Node;
+
+/// So that round trips, and a peer that is slow, do not set the pace.
+const HOLES_AT_ONCE: usize = 4;
+const PAGE_BYTES: usize = 1 << 20;
+const PAUSE: Duration = Duration::from_millis(250);
+
+impl Api {
+    pub async fn mend(self: Arc<Self>, bytes_per_second: u64) {
+        let seconds_per_byte = HOLES_AT_ONCE as f64 / bytes_per_second as f64;
+        loop {
+            let holes = self.off_thread(|node| node.events.holes()).await;
+            let fill = async |hole| _ = self.fill(hole, seconds_per_byte).await;
+            stream::iter(holes).for_each_concurrent(HOLES_AT_ONCE, fill).await;
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// `None` if it can get no further for now.
+    async fn fill(&self, mut hole: Hole, seconds_per_byte: f64) -> Option<()> {
+        let mut cursor = Cursor::at_hole(&self.node.view.map(), &hole)?;
+        // The last of the disk is for the write-ahead log.
+        let is_full =
+            || self.node.is_disk_full.load(Relaxed) || self.node.gauges.read().at_disk_limit;
+        while !hole.offsets.is_empty() && !is_full() {
+            let (start, began) = (hole.offsets.start, Instant::now());
+            cursor.at = Start::Offset(start);
+            // Most of a damaged segment can still be read here.
+            let page = match cursor.next_page(&self.node, PAGE_BYTES).await.transpose() {
+                Some(salvaged) => salvaged,
+                None => self.borrow(&cursor, PAGE_BYTES).await,
+            };
+            match page {
+                Ok(Page { batches, .. }) => {
+                    let pause = Duration::from_secs_f64(batches.len() as f64 * seconds_per_byte);
+                    let write = move |node: &Node| {
+                        met_full_disk(node.events.fill(&mut hole, batches));
+                        hole
+                    };
+                    hole = self.off_thread(write).await;
+                    sleep_until(began + pause).await;
+                }
+                Err(Refusal::Invalid(Invalid::OffsetDropped { first, .. })) => {
+                    self.node.events.skip_dropped(&mut hole, first);
+                }
+                Err(_) => {}
+            }
+            (hole.offsets.start > start).then_some(())?;
+        }
+        Some(())
+    }
+
+    async fn off_thread<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Node) -> T + Send + 'static,
+    ) -> T {
+        let node = self.node.clone();
+        spawn_blocking(move || work(&node)).await.expect("a panic ends the process")
+    }
+}

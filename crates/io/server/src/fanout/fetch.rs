@@ -1,0 +1,71 @@
+//! One page of one stream partition, from this node's replica if it has one.
+
+use std::sync::Arc;
+
+use kore_control::{Permission, Right};
+use kore_model::{PartitionId, Refusal};
+use kore_wire::{Fetch, Page};
+use tokio::time::{Instant, timeout_at};
+
+use super::feed::find_stream;
+use super::pages::Cursor;
+use crate::api::Api;
+use crate::peer::forwarder::LOOK_UP_PATIENCE;
+use crate::security::Principal;
+
+impl Api {
+    pub async fn fetch(&self, principal: &Principal, fetch: Fetch) -> Result<Page, Refusal> {
+        let stream = fetch.stream.clone();
+        let needed = Permission::stream(Right::Read, &stream);
+        self.node.authorize(principal, needed)?;
+        self.node.charge(principal, 0)?;
+        let page = self.wait_for_page(fetch).await?;
+        // The page may have events from after a revocation that came during the wait.
+        self.node.authorize(principal, needed)?;
+        self.node.charge_read(principal, page.batches.len());
+        Ok(page)
+    }
+
+    async fn wait_for_page(&self, fetch: Fetch) -> Result<Page, Refusal> {
+        let node = &self.node;
+        let find = |map: &Arc<_>| {
+            find_stream(map, &fetch.stream, fetch.stream_id)?;
+            Cursor::new(map, &fetch.stream, fetch.from)
+        };
+        let mut cursor = self.look_up(LOOK_UP_PATIENCE, fetch.direct, find).await?;
+        let partition = Some(cursor.carrier);
+        if !node.has_replica(&node.view.map(), cursor.carrier.into()) {
+            if fetch.direct {
+                return Err(Refusal::NotLeader { partition, leader: None });
+            }
+            return self.forwarder().fetch(fetch).await.map_err(|error| refusal(error, partition));
+        }
+        if node.events.epoch(cursor.carrier) < fetch.epoch {
+            return Err(Refusal::Unavailable { partition });
+        }
+        let give_up = Instant::now() + fetch.wait;
+        let bell = node.bells.hang(cursor.stream, vec![cursor.carrier]);
+        loop {
+            bell.take_mark(0);
+            let page = match cursor.next_page(node, fetch.max_bytes as usize).await? {
+                Some(page) => page,
+                None if fetch.direct => return Err(Refusal::Unavailable { partition }),
+                None => return self.borrow(&cursor, fetch.max_bytes as usize).await,
+            };
+            if !page.is_empty()
+                || fetch.wait.is_zero()
+                || timeout_at(give_up, bell.rung()).await.is_err()
+            {
+                return Ok(page);
+            }
+        }
+    }
+}
+
+/// A read changes nothing, so whatever became of it counts as a refusal.
+pub fn refusal(error: kore_client::Error, partition: Option<PartitionId>) -> Refusal {
+    match error {
+        kore_client::Error::Refused(refusal) => refusal,
+        _ => Refusal::Unavailable { partition },
+    }
+}

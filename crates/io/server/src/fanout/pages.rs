@@ -1,0 +1,125 @@
+//! Reads pages of events from this node's replicas.
+
+use std::sync::Arc;
+
+use kore_control::ClusterMap;
+use kore_model::{Invalid, Name, Offset, PartitionId, Refusal, StreamId, StreamPartition};
+use kore_storage::{ReadMiss, Error, FetchedEvents, Hole, EventLookup};
+use kore_wire::{Page, Position, Start};
+use tracing::warn;
+
+use super::tail_cache::Board;
+use crate::shared::node::Node;
+
+/// Of a page that is posted on a board.
+const POSTED_BYTES: usize = 256 << 10;
+
+/// A consumer's place in one stream partition.
+#[derive(Clone, Debug)]
+pub struct Cursor {
+    pub name: Name,
+    pub stream: StreamId,
+    pub partition: StreamPartition,
+    /// The cluster's partition that carries it.
+    pub carrier: PartitionId,
+    /// An offset, from the first page on.
+    pub at: Start,
+}
+
+impl Cursor {
+    pub fn new(map: &ClusterMap, name: &Name, from: Position) -> Result<Self, Invalid> {
+        let (stream, Position { partition, start }) = (map.catalog.stream(name)?, from);
+        let carrier = map.catalog.locate(stream, partition)?;
+        Ok(Self { name: name.clone(), stream: stream.id, partition, carrier, at: start })
+    }
+
+    /// `None` if the map does not have its stream.
+    pub fn at_hole(map: &ClusterMap, hole: &Hole) -> Option<Self> {
+        let (name, stream) = map.catalog.streams.iter().find(|(_, it)| it.id == hole.stream)?;
+        let all = map.catalog.partitions;
+        let partition = StreamPartition((all + hole.partition.0 - stream.first.0) % all);
+        Self::new(map, name, Position { partition, start: Start::Offset(hole.offsets.start) }).ok()
+    }
+
+    /// The next page, if the cursor is among the partition's newest events. It does not move on.
+    pub fn posted_page(&self, node: &Node, board: &Board) -> Option<Page> {
+        let Start::Offset(first) = self.at else { return None };
+        board.page(first, |first| {
+            let found =
+                node.events.read_from_memory(self.stream, self.carrier, first, POSTED_BYTES);
+            Some(page(self.partition, first, found?.ok()?))
+        })
+    }
+
+    /// The page is empty if the replica has nothing there yet, and `None` if it is in a hole.
+    pub async fn next_page(
+        &mut self,
+        node: &Arc<Node>,
+        max_bytes: usize,
+    ) -> Result<Option<Page>, Refusal> {
+        let Self { stream, partition, carrier, at, .. } = *self;
+        loop {
+            let first = match at {
+                Start::Offset(offset) => offset,
+                Start::End => node.events.end(stream, carrier),
+                Start::Time(time) => {
+                    let shared = node.clone();
+                    let find = move || or_missing(shared.events.offset_at(stream, carrier, time));
+                    let Ok(offset) = node.archive.search(find).await else { return Ok(None) };
+                    offset
+                }
+            };
+            let found = match node.events.read_from_memory(stream, carrier, first, max_bytes) {
+                Some(found) => found.map(|fetched| page(partition, first, fetched)),
+                None => self.old_page(node, first, max_bytes).await,
+            };
+            match found {
+                Ok(page) => {
+                    self.at = Start::Offset(page.next);
+                    return Ok(Some(page));
+                }
+                Err(ReadMiss::Missing) => return Ok(None),
+                Err(ReadMiss::Dropped { first: kept }) if matches!(at, Start::Offset(_)) => {
+                    return Err(Invalid::OffsetDropped { asked: first, first: kept }.into());
+                }
+                // It went just after we had picked it.
+                Err(ReadMiss::Dropped { .. }) => {}
+            }
+        }
+    }
+
+    async fn old_page(
+        &self,
+        node: &Arc<Node>,
+        first: Offset,
+        max_bytes: usize,
+    ) -> EventLookup<Page> {
+        let (Self { stream, partition, carrier, .. }, shared) = (self.clone(), node.clone());
+        let read = move || {
+            let found = or_missing(shared.events.read(stream, carrier, first, max_bytes));
+            found.map(|fetched| page(partition, first, fetched))
+        };
+        let page = node.archive.page((stream, partition), first, read).await?;
+        Ok(Page {
+            end: node.events.end(stream, carrier),
+            ..page.rest_from(first).within(max_bytes)
+        })
+    }
+}
+
+/// What this disk fails to give, another replica may.
+fn or_missing<T>(read: Result<EventLookup<T>, Error>) -> EventLookup<T> {
+    read.unwrap_or_else(|error| {
+        warn!(%error, "cannot read events");
+        Err(ReadMiss::Missing)
+    })
+}
+
+fn page(partition: StreamPartition, first: Offset, fetched: FetchedEvents) -> Page {
+    let FetchedEvents { record_batches, next, end } = fetched;
+    let batches = match <[_; 1]>::try_from(record_batches) {
+        Ok([only]) => only,
+        Err(several) => several.concat().into(),
+    };
+    Page { partition, first, next, end, batches }
+}

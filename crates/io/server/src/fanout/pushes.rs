@@ -1,0 +1,110 @@
+//! Serves a tail on a framed connection, which is far cheaper than gRPC for each push and each byte.
+//!
+//! The connection ends when its consumer does, as the next sign of life cannot be written.
+
+use std::io::{self, ErrorKind, IoSlice};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use kore_budget::{MemoryClaim, Evictor};
+use kore_tls::MaybeTlsStream;
+use kore_wire::pushes::{Frame, MAGIC};
+use kore_wire::{Subscription, codec, pb};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
+
+use crate::api::Api;
+use crate::metrics::{self, Link};
+use crate::security::Principal;
+
+const OPENING_PATIENCE: Duration = Duration::from_secs(10);
+/// Ten times what it takes to name 4,096 partitions.
+const REQUEST_BYTES_MAX: u64 = 1 << 20;
+
+impl Api {
+    pub async fn push(
+        self: Arc<Self>,
+        socket: MaybeTlsStream<mio::net::TcpStream>,
+        principal: Principal,
+    ) -> io::Result<()> {
+        let (socket, evictor) = (socket.into_tokio()?, Evictor::default());
+        let serving = async {
+            tokio::select! {
+                biased;
+                why = evictor.evicted() => Err(why.into()),
+                served = self.serve_pushes(socket, &principal, &evictor) => served,
+            }
+        };
+        if principal.user().is_none() {
+            return serving.await;
+        }
+        // A consumer that has stopped reading is cut off too.
+        tokio::select! {
+            served = serving => served,
+            () = self.node.revocation(&principal) => Ok(()),
+        }
+    }
+
+    async fn serve_pushes(
+        self: &Arc<Self>,
+        mut socket: MaybeTlsStream,
+        principal: &Principal,
+        evictor: &Evictor,
+    ) -> io::Result<()> {
+        let opening = read_opening(&mut socket, self.memory.requests.claim(evictor));
+        let subscription = timeout(OPENING_PATIENCE, opening).await??;
+        let mut pushes = self.tail(principal, subscription).await;
+        while let Some(push) = pushes.next().await {
+            self.write(&Frame::new(push), &mut socket, evictor).await?;
+        }
+        Ok(())
+    }
+
+    /// Only what the kernel does not take at once counts against the budget.
+    async fn write(
+        &self,
+        frame: &Frame,
+        socket: &mut MaybeTlsStream,
+        evictor: &Evictor,
+    ) -> io::Result<()> {
+        metrics::sent(Link::Tail, frame.bytes());
+        let mut slices = &mut frame.slices()[..];
+        let written = match socket.try_write_vectored(slices) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+            written => written?,
+        };
+        if written < frame.bytes() {
+            let mut claim = self.memory.responses.claim(evictor);
+            IoSlice::advance_slices(&mut slices, written);
+            while !slices.is_empty() {
+                claim.set(frame.bytes())?;
+                let written = socket.write_vectored(slices).await?;
+                IoSlice::advance_slices(&mut slices, written);
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn read_opening(
+    socket: &mut MaybeTlsStream,
+    mut claim: MemoryClaim,
+) -> io::Result<Subscription> {
+    let (mut magic, mut request) = ([0; MAGIC.len()], Vec::new());
+    socket.read_exact(&mut magic).await?;
+    let length: u64 = socket.read_u32().await?.into();
+    if magic != MAGIC || length > REQUEST_BYTES_MAX {
+        return Err(ErrorKind::InvalidData.into());
+    }
+    while request.len() < length as usize {
+        let capacity = request.capacity().max((length as usize).min(2 * request.len() + 1024));
+        claim.set_receiving(capacity, request.len())?;
+        request.reserve_exact(capacity - request.len());
+        if (&mut *socket).take(length - request.len() as u64).read_buf(&mut request).await? == 0 {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+    }
+    let request = codec::decode::<pb::TailRequest>(request.into()).map_err(io::Error::other)?;
+    request.try_into().map_err(io::Error::other)
+}

@@ -1,0 +1,62 @@
+//! Gets from another replica the events that this one lacks.
+//!
+//! A `direct` fetch is answered from the node's own disk or not at all, so no request goes round.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use kore_model::{Invalid, NodeId, Refusal};
+use kore_wire::{Fetch, Page, Start};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::pages::Cursor;
+use crate::api::Api;
+
+const PATIENCE: Duration = Duration::from_secs(3);
+/// How long a peer that gave no answer is asked last.
+const DISFAVOUR: Duration = Duration::from_secs(10);
+
+/// When each peer last gave no answer.
+#[derive(Default)]
+pub struct Silences(Mutex<BTreeMap<NodeId, Instant>>);
+
+impl Api {
+    /// The page at the cursor, from the first replica that has it or knows it to be dropped.
+    pub async fn borrow(&self, cursor: &Cursor, max_bytes: usize) -> Result<Page, Refusal> {
+        let fetch = Fetch {
+            stream_id: Some(cursor.stream),
+            max_bytes: max_bytes as u32,
+            epoch: self.node.events.epoch(cursor.carrier),
+            ..Fetch::new(cursor.name.clone(), cursor.partition, cursor.at)
+        };
+        // A replica that lags has nothing to say of what lies beyond its end.
+        let end = self.node.events.end(cursor.stream, cursor.carrier);
+        let is_answer = |page: &Page| {
+            !page.is_empty() || (matches!(cursor.at, Start::Time(_)) && page.end >= end)
+        };
+        let client = self.forwarder();
+        for peer in self.lenders(cursor) {
+            match timeout(PATIENCE, client.fetch_from(peer, fetch.clone())).await {
+                Ok(Some(Ok(page))) if is_answer(&page) => return Ok(page),
+                Ok(Some(Err(why @ Refusal::Invalid(Invalid::OffsetDropped { .. })))) => {
+                    return Err(why);
+                }
+                Ok(Some(_lacks_it_too)) => {}
+                Ok(None) | Err(_) => _ = self.silences.0.lock().insert(peer, Instant::now()),
+            }
+        }
+        Err(Refusal::Unavailable { partition: Some(cursor.carrier) })
+    }
+
+    /// Followers come before the leader, which has other work.
+    fn lenders(&self, cursor: &Cursor) -> Vec<NodeId> {
+        let (map, group) = (self.node.view.map(), cursor.carrier.into());
+        let holders = map.placement(group).into_iter().flat_map(|placement| placement.holders());
+        let mut peers: Vec<_> = holders.filter(|&peer| peer != self.node.id).collect();
+        let (leader, mut silences) = (self.node.view.leader(group), self.silences.0.lock());
+        silences.retain(|_, since| since.elapsed() < DISFAVOUR);
+        peers.sort_by_key(|peer| (silences.contains_key(peer), Some(*peer) == leader));
+        peers
+    }
+}

@@ -1,0 +1,132 @@
+//! Pushes the events of many partitions as they commit, from this node's replicas or from others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryFutureExt};
+use kore_client::Client;
+use kore_control::{Permission, Right};
+use kore_model::{Name, Refusal};
+use kore_wire::{KEEP_ALIVE, Page, Position, Push, Role, Stop, Subscription};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{sleep, timeout};
+
+use super::feed::{Feed, find_stream};
+use super::fetch::refusal;
+use super::pages::Cursor;
+use crate::api::Api;
+use crate::peer::forwarder::LOOK_UP_PATIENCE;
+use crate::security::Principal;
+use crate::shared::inbox::BUSY;
+use crate::shared::node::Node;
+
+type Pushes = BoxStream<'static, Push>;
+
+impl Api {
+    /// Ends once every partition has been stopped.
+    pub async fn tail(
+        self: &Arc<Self>,
+        principal: &Principal,
+        subscription: Subscription,
+    ) -> Pushes {
+        let Subscription { stream: name, stream_id, from, role, .. } = subscription;
+        let direct = role != Role::Any;
+        let allowed = self.node.authorize(principal, Permission::stream(Right::Read, &name));
+        let charged = allowed.map_err(Into::into).and_then(|()| self.node.charge(principal, 0));
+        // Over gRPC, one connection could otherwise take a quarter of the node's tails.
+        if let Err(why) = charged.and_then(|()| self.node.count_connection(principal)) {
+            return stream::iter([stop_all(&from, why)]).boxed();
+        }
+        let guard = principal.user().map(|_| (name.clone(), from.clone()));
+        let Ok(permit) = self.subscriptions.clone().try_acquire_owned() else {
+            return stream::iter([stop_all(&from, BUSY)]).boxed();
+        };
+        let find = |map: &Arc<_>| find_stream(map, &name, stream_id).map(|id| (id, map.clone()));
+        let (id, map) = match self.look_up(LOOK_UP_PATIENCE, direct, find).await {
+            Ok(found) => found,
+            Err(refusal) => return stream::iter([stop_all(&from, refusal)]).boxed(),
+        };
+        let (mut cursors, mut elsewhere, mut stops) = (Vec::new(), Vec::new(), Vec::new());
+        for position in from {
+            match Cursor::new(&map, &name, position) {
+                Ok(cursor) if direct || self.node.has_replica(&map, cursor.carrier.into()) => {
+                    cursors.push(cursor);
+                }
+                Ok(_) => elsewhere.push(position),
+                Err(why) => stops.push(Stop::new(position.partition, why.into())),
+            }
+        }
+        let relayed =
+            (!elsewhere.is_empty()).then(|| relay(self.forwarder(), name.clone(), elsewhere));
+        let local = Feed::new(self.clone(), name, id, cursors, role);
+        let local = stream::unfold(local, async |mut feed| Some((feed.next().await?, feed)));
+        let refused = (!stops.is_empty()).then_some(Push { pages: Vec::new(), stops });
+        let served = stream::select(local, stream::iter(relayed).flatten());
+        let pushes = self.node.network_delay.pushes(stream::iter(refused).chain(served).boxed());
+        let Some((name, from)) = guard else { return keep_alive(pushes, permit) };
+        let pushes = keep_alive(throttle(self.node.clone(), principal.clone(), pushes), permit);
+        while_allowed(self.node.clone(), principal.clone(), name, from, pushes)
+    }
+}
+
+/// Holds the pushes to the user's quota of bytes.
+fn throttle(node: Arc<Node>, principal: Principal, pushes: Pushes) -> Pushes {
+    let next = async |(node, principal, mut pushes, wait): (Arc<Node>, _, Pushes, Duration)| {
+        if !wait.is_zero() {
+            sleep(wait).await;
+        }
+        let push = pushes.next().await?;
+        let wait = node.charge_read(&principal, push.pages.iter().map(|it| it.batches.len()).sum());
+        Some((push, (node, principal, pushes, wait)))
+    };
+    stream::unfold((node, principal, pushes, Duration::ZERO), next).boxed()
+}
+
+/// Checks the right again for each push, signs of life included, and stops all once it is gone.
+fn while_allowed(
+    node: Arc<Node>,
+    principal: Principal,
+    stream: Name,
+    from: Vec<Position>,
+    pushes: Pushes,
+) -> Pushes {
+    let check =
+        move |push| match node.authorize(&principal, Permission::stream(Right::Read, &stream)) {
+            Ok(()) => Ok(push),
+            Err(why) => Err(stop_all(&from, why.into())),
+        };
+    let next = async |pushes: Option<_>| {
+        let mut pushes = pushes?;
+        Some(match StreamExt::next(&mut pushes).await? {
+            Ok(push) => (push, Some(pushes)),
+            Err(last) => (last, None),
+        })
+    };
+    stream::unfold(Some(pushes.map(check)), next).boxed()
+}
+
+/// The partitions of which this node has no replica.
+fn relay(client: Client, name: Name, from: Vec<Position>) -> Pushes {
+    let positions = from.clone();
+    let pages = async move { client.tail_pages(name, positions).await };
+    let push = move |page: Result<Page, _>| match page {
+        Ok(page) => Push { pages: vec![page], stops: Vec::new() },
+        Err(error) => stop_all(&from, refusal(error, None)),
+    };
+    pages.try_flatten_stream().map(push).boxed()
+}
+
+fn stop_all(from: &[Position], why: Refusal) -> Push {
+    let stop = |position: &Position| Stop::new(position.partition, why.clone());
+    Push { pages: Vec::new(), stops: from.iter().map(stop).collect() }
+}
+
+/// Fills each lull with a sign of life, and keeps the permit for as long as the consumer stays.
+fn keep_alive(pushes: Pushes, permit: OwnedSemaphorePermit) -> Pushes {
+    let next = async |(mut pushes, permit): (Pushes, _)| {
+        let push = timeout(KEEP_ALIVE, pushes.next()).await.unwrap_or(Some(Push::default()));
+        Some((push?, (pushes, permit)))
+    };
+    stream::unfold((pushes, permit), next).boxed()
+}

@@ -1,0 +1,122 @@
+//! The node's second port, for Kafka's clients. They are served on threads of their own.
+
+use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use kore_control::Token;
+use kore_kafka::Broker;
+use kore_tls::MaybeTlsStream;
+use tokio::net::{TcpListener, TcpStream};
+use tracing::warn;
+
+use super::native::{self, Door};
+use crate::Error;
+use crate::api::{Api, KafkaHost};
+use crate::security::{Principal, Protocol};
+use crate::shared::node::Node;
+use crate::startup::flags::Options;
+
+const USUAL_PORT: u16 = 9092;
+
+pub struct KafkaDoor {
+    listener: TcpListener,
+    /// Where clients are told to connect.
+    pub address: String,
+}
+
+impl KafkaDoor {
+    /// The node's first port is `bound`, and others reach that at `address`. `None` if the port is
+    /// turned off.
+    pub async fn bind(
+        options: &Options,
+        door: &Door,
+        bound: SocketAddr,
+        address: &str,
+    ) -> Result<Option<Self>, Error> {
+        if options.kafka_listen.as_deref() == Some("off") {
+            return Ok(None);
+        }
+        let beside = |port| SocketAddr::new(bound.ip(), port).to_string();
+        let wanted = options.kafka_listen.clone().unwrap_or_else(|| beside(USUAL_PORT));
+        let listening = match native::listen(&wanted).await {
+            // So that several nodes can share a machine with no word about Kafka.
+            Err(error)
+                if error.kind() == ErrorKind::AddrInUse && options.kafka_listen.is_none() =>
+            {
+                warn!("{wanted} is taken, so Kafka's clients are served on a free port");
+                native::listen(&beside(0)).await
+            }
+            listening => listening,
+        };
+        let cannot_listen = |cause| Error::Listen { address: wanted.clone(), cause };
+        let listener = listening.map_err(cannot_listen)?;
+        let own = listener.local_addr().map_err(cannot_listen)?;
+        door.security.check_exposure(own)?;
+        let address = match (&options.kafka_advertise, address.rsplit_once(':')) {
+            (Some(given), _) => given.clone(),
+            (None, Some((host, _))) if own.ip() == bound.ip() || own.ip().is_unspecified() => {
+                format!("{host}:{}", own.port())
+            }
+            (None, _) => own.to_string(),
+        };
+        Ok(Some(Self { listener, address }))
+    }
+
+    pub async fn accept(self, door: Arc<Door>, node: Arc<Node>, api: Arc<Api>) {
+        let broker = Broker::new(KafkaHost(api.clone(), Principal::UNCHECKED), api.memory.clone());
+        loop {
+            let (socket, caller) = native::next_caller(&self.listener).await;
+            if socket.set_nodelay(true).and_then(|()| door.takes_client(&socket)).unwrap_or(false) {
+                if node.security.is_on() {
+                    let (broker, node, api) = (broker.clone(), node.clone(), api.clone());
+                    tokio::spawn(serve_secured(broker, node, api, socket, caller));
+                } else {
+                    let (incoming, outgoing) = socket.into_split();
+                    tokio::spawn(broker.clone().serve(incoming, outgoing, caller));
+                }
+            }
+        }
+    }
+}
+
+/// Ends when the connection does, or when its token is revoked.
+async fn serve_secured(
+    broker: Arc<Broker<KafkaHost>>,
+    node: Arc<Node>,
+    api: Arc<Api>,
+    socket: TcpStream,
+    from: SocketAddr,
+) {
+    let logged_in = node.security.begin_login(from).run(log_in(&node, socket, from)).await;
+    let (socket, principal) = match logged_in {
+        Some(Ok(logged_in)) => logged_in,
+        Some(Err(error)) if error.kind() == ErrorKind::InvalidData => {
+            return node.security.audit_refusal(from, Protocol::Kafka, error);
+        }
+        _ => return,
+    };
+    let (broker, (incoming, outgoing)) =
+        (broker.with_host(KafkaHost(api, principal.clone())), socket.into_split());
+    tokio::select! {
+        biased;
+        () = node.revocation(&principal) => {}
+        () = broker.serve(incoming, outgoing, from) => {}
+    }
+}
+
+async fn log_in(
+    node: &Node,
+    socket: TcpStream,
+    from: SocketAddr,
+) -> io::Result<(MaybeTlsStream, Principal)> {
+    let mut socket = node.security.accept(socket).await?;
+    let check = async |user: String, password: String| {
+        let is_own = Token::from(&*password).user() == Some(&user);
+        let principal =
+            node.authenticate(is_own.then_some(&password), from, Protocol::Kafka).await?;
+        node.count_connection(&principal).and(Ok(principal))
+    };
+    let principal = kore_kafka::log_in(&mut socket, check).await?;
+    Ok((socket, principal))
+}

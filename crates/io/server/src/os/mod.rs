@@ -1,0 +1,5 @@
+//! What the server asks of the operating system.
+
+pub mod clock;
+pub mod machine;
+pub mod poller;

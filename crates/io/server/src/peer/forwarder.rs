@@ -1,0 +1,76 @@
+//! Names that this node's map may be too old to have.
+//!
+//! A name is denied only by a map that is known to be as new as the request. A `direct` caller has
+//! a map of its own, and sees to that itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_control::{Amendment, ClusterMap, Proposal};
+use kore_model::{Invalid, Refusal, Response};
+use tokio::time::{Instant, timeout_at};
+
+use crate::api::Api;
+
+/// How long a name that was just created may take to reach this node.
+pub const NEW_NAME_PATIENCE: Duration = Duration::from_millis(500);
+/// For a request with no deadline of its own. It allows for an election in the control group.
+pub const LOOK_UP_PATIENCE: Duration = Duration::from_secs(5);
+/// Many heartbeats.
+const CATCH_UP_ROUND: Duration = Duration::from_secs(1);
+
+impl Api {
+    /// Looks names up in the map, and in a newer one if they are not in it.
+    pub async fn look_up<T>(
+        &self,
+        patience: Duration,
+        direct: bool,
+        find: impl Fn(&Arc<ClusterMap>) -> Result<T, Invalid>,
+    ) -> Result<T, Refusal> {
+        let (began, view) = (Instant::now(), &self.node.view);
+        let (mut map, mut is_latest) = (view.map(), false);
+        loop {
+            let unknown = match find(&map) {
+                Err(invalid) if may_be_new_name(&invalid) && !is_latest => invalid,
+                found => return Ok(found?),
+            };
+            if direct {
+                let give_up = began + patience.min(NEW_NAME_PATIENCE);
+                map =
+                    timeout_at(give_up, view.map_after(map.version)).await.map_err(|_| unknown)?;
+            } else {
+                let latest = timeout_at(began + patience, self.latest_map(patience)).await;
+                map = latest.ok().flatten().ok_or(Refusal::Unavailable { partition: None })?;
+                is_latest = true;
+            }
+        }
+    }
+
+    /// Returns once this node's map is no older than it was before the node last stopped, though
+    /// its disk may be an old copy. Logins must not depend on the control group. So if that is
+    /// down, it is enough to have heard from a leader a while ago: heartbeats spread the newest map.
+    pub async fn catch_up_with_map(self: Arc<Self>) {
+        loop {
+            let has_heard = self.node.view.leaders().iter().any(|it| it.leader.is_some());
+            let ends = Instant::now() + CATCH_UP_ROUND;
+            if let Ok(Some(_)) = timeout_at(ends, self.latest_map(CATCH_UP_ROUND)).await {
+                return;
+            }
+            tokio::time::sleep_until(ends).await;
+            if has_heard {
+                return;
+            }
+        }
+    }
+
+    pub async fn latest_map(&self, patience: Duration) -> Option<Arc<ClusterMap>> {
+        let question = Proposal { token: rand::random(), amendment: Amendment::Nothing };
+        let answer = self.forwarder().amend(question, patience).await;
+        let Response::Changed { map_version } = answer else { return None };
+        Some(self.node.view.map_after(map_version.saturating_sub(1)).await)
+    }
+}
+
+pub fn may_be_new_name(invalid: &Invalid) -> bool {
+    matches!(invalid, Invalid::UnknownTable(_) | Invalid::UnknownStream(_))
+}

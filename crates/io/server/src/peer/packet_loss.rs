@@ -1,0 +1,50 @@
+//! Tells the steward what share of this machine's TCP segments are retransmissions.
+//!
+//! Heartbeats are too few to show a loss of some percent within a second. The kernel counts every
+//! segment, those to clients included. Only Linux tells.
+
+use std::fs::read_to_string;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_node::{Input, WorkerId};
+use tokio::time::sleep;
+
+use crate::shared::node::Node;
+
+const PERIOD: Duration = Duration::from_millis(200);
+/// A single retransmission may be a probe of a peer that was only late.
+const RETRANSMISSIONS_MIN: u64 = 2;
+
+pub async fn run(node: Arc<Node>) {
+    let read = || segments(&read_to_string("/proc/net/snmp").ok()?);
+    let (Some(mut earlier), mut told) = (read(), 0) else { return };
+    loop {
+        sleep(PERIOD).await;
+        let Some(counts) = read() else { continue };
+        let [sent, again] = [0, 1].map(|nth| counts[nth].saturating_sub(earlier[nth]));
+        let ppm = if again < RETRANSMISSIONS_MIN { 0 } else { 1_000_000 * again / (sent + again) };
+        earlier = counts;
+        if std::mem::replace(&mut told, ppm) != ppm {
+            node.inboxes[WorkerId::STEWARD.0].post([Input::PacketLoss { ppm: ppm as u32 }]);
+        }
+    }
+}
+
+/// How many have been sent for the first time, and how many again.
+fn segments(snmp: &str) -> Option<[u64; 2]> {
+    let mut lines = snmp.lines().filter(|line| line.starts_with("Tcp:")).map(str::split_whitespace);
+    let counters = lines.next()?.zip(lines.next()?);
+    let count = |name| counters.clone().find(|it| it.0 == name)?.1.parse().ok();
+    Some([count("OutSegs")?, count("RetransSegs")?])
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_counters_are_found_by_name() {
+        let snmp =
+            "Ip: A\nIp: 1\nTcp: MaxConn OutSegs RetransSegs\nTcp: -1 900 7\nUdp: B\nUdp: 2\n";
+        assert_eq!(super::segments(snmp), Some([900, 7]));
+    }
+}

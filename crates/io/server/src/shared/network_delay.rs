@@ -1,0 +1,148 @@
+//! `--network-delay`, which makes a cluster on one machine behave as if it spanned zones.
+//!
+//! What a peer sends is held for half of the delay after it has been read, so a process that dies
+//! loses nothing that it had sent. A client's answer is held for all of it, and a consumer's push
+//! for half.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::mpsc;
+use std::thread::{self, sleep};
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use tokio::sync::oneshot;
+
+use crate::os::clock::TIMER_SLACK;
+
+/// How many of one stream's pushes or answers may be on their way at once.
+const PUSHES_MAX: usize = 32;
+const ANSWERS_MAX: usize = 1024;
+
+type Items<T> = BoxStream<'static, T>;
+
+/// The time that is added to each round trip. By default there is none.
+#[derive(Clone, Default)]
+pub struct NetworkDelay {
+    pub round_trip: Duration,
+    /// To a thread that wakes each task at its time. Tokio's timer rounds up to a millisecond.
+    timer: Option<mpsc::Sender<(Instant, oneshot::Sender<()>)>>,
+}
+
+/// Holds items for a fixed time and in order, for an event loop.
+pub struct DelayQueue<T> {
+    delay: Duration,
+    held: VecDeque<(Instant, T)>,
+}
+
+impl NetworkDelay {
+    pub fn start(round_trip: Duration) -> io::Result<Self> {
+        if round_trip.is_zero() {
+            return Ok(Self::default());
+        }
+        let (timer, sleepers) = mpsc::channel::<(Instant, oneshot::Sender<()>)>();
+        // All wait for the same time, so they are due in the order in which they came.
+        thread::Builder::new().name("kore-delay".into()).spawn(move || {
+            for (due, sleeper) in sleepers {
+                sleep(due.saturating_duration_since(Instant::now() + TIMER_SLACK));
+                _ = sleeper.send(());
+            }
+        })?;
+        Ok(Self { round_trip, timer: Some(timer) })
+    }
+
+    /// Ends half of the delay after this call.
+    pub fn one_way(&self) -> impl Future<Output = ()> + use<> {
+        let alarm = self.timer.as_ref().map(|timer| {
+            let (sleeper, alarm) = oneshot::channel();
+            _ = timer.send((Instant::now() + self.round_trip / 2, sleeper));
+            alarm
+        });
+        async {
+            if let Some(alarm) = alarm {
+                _ = alarm.await;
+            }
+        }
+    }
+
+    /// Delays the start of a call and its answer.
+    pub async fn around<T>(&self, call: impl Future<Output = T>) -> T {
+        self.one_way().await;
+        let answer = call.await;
+        self.one_way().await;
+        answer
+    }
+
+    pub fn pushes<T: Send + 'static>(&self, all: Items<T>) -> Items<T> {
+        self.each_one_way(all, PUSHES_MAX)
+    }
+
+    pub fn answers<T: Send + 'static>(&self, all: Items<T>) -> Items<T> {
+        self.each_one_way(self.each_one_way(all, ANSWERS_MAX), ANSWERS_MAX)
+    }
+
+    /// Delays each item without making it wait for the one before.
+    fn each_one_way<T: Send + 'static>(&self, all: Items<T>, at_once: usize) -> Items<T> {
+        if self.timer.is_none() {
+            return all;
+        }
+        let delay = self.clone();
+        let hold = move |item| {
+            let arrival = delay.one_way();
+            async {
+                arrival.await;
+                item
+            }
+        };
+        all.map(hold).buffered(at_once).boxed()
+    }
+}
+
+impl<T> DelayQueue<T> {
+    pub fn new(delay: Duration) -> Self {
+        Self { delay, held: VecDeque::new() }
+    }
+
+    /// Takes `items` in, and leaves in their place those whose time has come.
+    pub fn exchange(&mut self, items: &mut Vec<T>) {
+        if self.delay.is_zero() {
+            return;
+        }
+        let now = Instant::now();
+        self.held.extend(items.drain(..).map(|item| (now + self.delay, item)));
+        let count = self.held.partition_point(|(due, _)| *due <= now + TIMER_SLACK);
+        items.extend(self.held.drain(..count).map(|(_, item)| item));
+    }
+
+    pub fn next_due(&self) -> Option<Instant> {
+        self.held.front().map(|(due, _)| *due)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const DELAY: Duration = Duration::from_millis(4);
+
+    #[test]
+    fn a_queue_releases_in_order_and_never_early() {
+        let (mut queue, mut items, began) = (DelayQueue::new(DELAY), vec![1, 2], Instant::now());
+        queue.exchange(&mut items);
+        while items.is_empty() {
+            queue.exchange(&mut items);
+        }
+        assert!(began.elapsed() + TIMER_SLACK >= DELAY);
+        assert_eq!((items, queue.next_due()), (vec![1, 2], None));
+    }
+
+    #[tokio::test]
+    async fn a_call_takes_the_whole_delay_and_pushes_keep_their_order() {
+        let (delay, began) = (NetworkDelay::start(DELAY).unwrap(), Instant::now());
+        delay.around(async {}).await;
+        assert!(began.elapsed() + 2 * TIMER_SLACK >= DELAY);
+        let pushes: Vec<_> = delay.pushes(futures::stream::iter(0..100).boxed()).collect().await;
+        assert_eq!(pushes, Vec::from_iter(0..100));
+    }
+}

@@ -1,0 +1,149 @@
+//! What the threads of a running node share.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
+
+use kore_control::{ClusterMap, GroupId};
+use kore_model::{Instant, NodeId, PartitionId, Refusal, Response};
+use kore_node::{Config, Job, WorkerId};
+use kore_storage::{Checkpoints, EventStore};
+use tokio::sync::{oneshot, watch};
+
+use super::inbox::{Charge, Inbox, Offer};
+use super::load::NodeLoad;
+use super::network_delay::NetworkDelay;
+use super::responses::ReplyTo;
+use crate::cluster::hot_homes::HotHomes;
+use crate::cluster::view::View;
+use crate::disk::gauges::Gauges;
+use crate::fanout::cold_reader::Archive;
+use crate::fanout::notifier::Bells;
+use crate::peer::{Channels, Fence, Witnesses};
+use crate::security::Security;
+
+pub struct Node {
+    pub id: NodeId,
+    pub fence: Fence,
+    /// The address of the last peer to say that this node is retired.
+    pub retired_by: watch::Sender<Option<String>>,
+    /// Another directory has taken this node's place, and no map has yet come that gives it back.
+    pub is_replaced: AtomicBool,
+    /// It has printed `ready`.
+    pub was_ready: AtomicBool,
+    /// By [`WorkerId`].
+    pub inboxes: &'static [Inbox],
+    /// By partition: its worker, or one that will pass on what is for it.
+    workers: Box<[AtomicU16]>,
+    pub view: View,
+    pub hot_homes: HotHomes,
+    pub load: Arc<NodeLoad>,
+    pub security: Arc<Security>,
+    pub events: EventStore,
+    pub archive: Archive,
+    pub checkpoints: Checkpoints,
+    pub bells: Arc<Bells>,
+    pub is_disk_full: AtomicBool,
+    /// It has been asked to stop, and is transferring its leaderships.
+    pub is_stopping: AtomicBool,
+    pub gauges: Gauges,
+    pub witnesses: Witnesses,
+    pub channels: Channels,
+    pub network_delay: NetworkDelay,
+}
+
+impl Node {
+    pub fn new(
+        config: &Config,
+        map: ClusterMap,
+        fence: Fence,
+        events: EventStore,
+        checkpoints: Checkpoints,
+        security: Arc<Security>,
+    ) -> io::Result<Self> {
+        let inboxes = (0..=config.shards).map(WorkerId).map(Inbox::new);
+        let partitions = (0..map.settings.partitions).map(PartitionId);
+        let workers = partitions.map(|id| WorkerId::of(id.into(), config.shards).0 as u16);
+        Ok(Self {
+            workers: workers.map(AtomicU16::new).collect(),
+            id: config.id,
+            fence,
+            retired_by: watch::Sender::new(None),
+            is_replaced: false.into(),
+            was_ready: false.into(),
+            // Each call in flight names one, and they last as long as the process.
+            inboxes: inboxes.collect::<io::Result<Vec<_>>>()?.leak(),
+            bells: Arc::new(Bells::new(map.settings.partitions)),
+            view: View::new(map),
+            hot_homes: HotHomes::default(),
+            load: Arc::default(),
+            security,
+            events,
+            archive: Archive::new(),
+            checkpoints,
+            is_disk_full: false.into(),
+            is_stopping: false.into(),
+            gauges: Gauges::default(),
+            witnesses: Witnesses::default(),
+            channels: Channels::default(),
+            network_delay: NetworkDelay::default(),
+        })
+    }
+
+    pub fn worker_of(&self, group: GroupId) -> WorkerId {
+        match group.partition().and_then(|id| self.workers.get(id.0 as usize)) {
+            Some(worker) => WorkerId(worker.load(Relaxed).into()),
+            None => WorkerId::of(group, self.shards().len()),
+        }
+    }
+
+    pub fn set_worker(&self, partition: PartitionId, worker: WorkerId) {
+        self.workers[partition.0 as usize].store(worker.0 as u16, Relaxed);
+    }
+
+    pub fn inbox(&self, worker: WorkerId) -> &'static Inbox {
+        &self.inboxes[worker.0]
+    }
+
+    pub fn shards(&self) -> &'static [Inbox] {
+        &self.inboxes[1..]
+    }
+
+    pub fn inbox_of(&self, job: &Job) -> &Inbox {
+        self.inbox(self.worker_of(job.group()))
+    }
+
+    /// Runs the job on this node alone.
+    pub async fn run(&self, job: Job, charge: Charge, deadline: Instant) -> Response {
+        let (sender, response) = oneshot::channel();
+        let reply_to = ReplyTo::Task(sender);
+        self.inbox_of(&job).offer([Offer { job, charge, deadline, reply_to }]);
+        response.await.expect("every job gets a reply")
+    }
+
+    /// The term in which this node believes that it leads the partition.
+    pub fn term_led(&self, partition: PartitionId) -> Result<u64, Refusal> {
+        match self.view.leadership(partition.into()) {
+            Some(known) if known.leader == Some(self.id) => Ok(known.term),
+            other => {
+                let leader = other.and_then(|known| known.leader);
+                Err(Refusal::NotLeader { partition: Some(partition), leader })
+            }
+        }
+    }
+
+    pub fn has_replica(&self, map: &ClusterMap, group: GroupId) -> bool {
+        map.placement(group)
+            .is_some_and(|placement| placement.holders().any(|node| node == self.id))
+    }
+
+    /// Whether the partitions have been placed, and each replica here knows of a leader.
+    pub fn is_ready(&self) -> bool {
+        let map = self.view.map();
+        let partitions = (0..map.settings.partitions).map(|p| PartitionId(p).into());
+        let mut groups = partitions.chain([GroupId::Control]);
+        map.is_formed()
+            && !self.is_replaced.load(Relaxed)
+            && groups.all(|g| !self.has_replica(&map, g) || self.view.leader(g).is_some())
+    }
+}

@@ -1,0 +1,90 @@
+//! The answers that one pipeline's client has yet to take, counted against the node's budget.
+
+use std::collections::VecDeque;
+
+use kore_budget::{MemoryClaim, BudgetExceeded, PROGRESS_BYTES};
+use kore_model::{Found, Rejection, Response};
+
+use super::inbox::BUSY;
+use super::responses::Due;
+
+/// Beyond this much waiting, a large value that is a copy is replaced by a refusal. The client can
+/// ask again, and keeps its connection.
+const COPIES_BYTES_MAX: usize = 8 << 20;
+/// With its lists of nodes, for a group of five.
+const TERM_REPORT_BYTES: usize = 192;
+
+/// Answers in the order in which they are to be sent.
+pub struct AnswerQueue {
+    /// Each with what it counts for.
+    answers: VecDeque<(Due, usize)>,
+    bytes: usize,
+    claim: MemoryClaim,
+}
+
+impl AnswerQueue {
+    pub fn new(claim: MemoryClaim) -> Self {
+        Self { answers: VecDeque::new(), bytes: 0, claim }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.answers.is_empty()
+    }
+
+    pub fn push(&mut self, due: Due) -> Result<(), BudgetExceeded> {
+        let (mut due, mut copied) = (due.without_permit(), 0);
+        if let Due::Answer(answer) = &mut due {
+            copied = copied_bytes(&answer.response);
+            let is_row = matches!(answer.response, Response::Row(_) | Response::Unconfirmed(_));
+            if is_row && copied > PROGRESS_BYTES && self.bytes > COPIES_BYTES_MAX {
+                (answer.response, copied) = (Response::Refused(BUSY), 0);
+            }
+        }
+        // Twice, since the queue grows by doubling.
+        let bytes = 2 * size_of::<Due>() + copied;
+        self.answers.push_back((due, bytes));
+        self.bytes += bytes;
+        self.update_claim()
+    }
+
+    pub fn pop(&mut self) -> Option<Due> {
+        let (due, bytes) = self.answers.pop_front()?;
+        self.bytes -= bytes;
+        // A claim that shrinks fails only for a connection that has been told to close.
+        _ = self.update_claim();
+        if self.answers.is_empty() && self.answers.capacity() * size_of::<Due>() > PROGRESS_BYTES {
+            self.answers = VecDeque::new();
+        }
+        Some(due)
+    }
+
+    /// In steps, so that a client that keeps up never takes the budget's lock.
+    fn update_claim(&mut self) -> Result<(), BudgetExceeded> {
+        let bytes = self.bytes / PROGRESS_BYTES * PROGRESS_BYTES;
+        if bytes == self.claim.bytes() { Ok(()) } else { self.claim.set(bytes) }
+    }
+}
+
+/// The memory that would be freed with the response. A row that is shared with the table has none.
+pub fn copied_bytes(response: &Response) -> usize {
+    match response {
+        Response::Row(Some(row)) if row.value.is_unique() => row.value.len(),
+        Response::Unconfirmed(read) => {
+            let copy = read.row.as_ref().filter(|row| row.value.is_unique());
+            size_of_val(&**read) + TERM_REPORT_BYTES + copy.map_or(0, |row| row.value.len())
+        }
+        Response::Term(_) => TERM_REPORT_BYTES,
+        Response::Verdict(Ok(receipt)) => {
+            let values: usize = receipt.reads.iter().flatten().map(|row| row.value.len()).sum();
+            values
+                + size_of_val(&*receipt.reads)
+                + size_of_val(&*receipt.writes)
+                + size_of_val(&*receipt.events)
+        }
+        Response::Verdict(Err(Rejection::ConditionFailed {
+            found: Found::Present { value: Some(value), .. },
+            ..
+        })) => value.len(),
+        _ => 0,
+    }
+}

@@ -1,0 +1,343 @@
+//! What `kore serve` is told, by flags or by a file.
+
+use std::net::SocketAddr;
+use std::num::NonZero;
+use std::path::{Path, PathBuf};
+use std::thread::available_parallelism;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use kore_control::Settings;
+use serde::Deserialize;
+
+use crate::Error;
+use crate::os::machine;
+use crate::shared::load::FastGets;
+
+const LISTEN: &str = "127.0.0.1:7420";
+const DATA_DIR: &str = "kore-data";
+const LOG_SIZE: ByteSize = ByteSize::gib(2);
+const CATCH_UP_RATE: ByteSize = ByteSize::mib(256);
+/// About what a whole node coordinates on a busy cluster.
+const HOT_PARTITION_RATE: u32 = 4000;
+const SIZE_MIN: ByteSize = ByteSize::mib(1);
+const SECURITY: &str = "Security";
+const FOUNDING: &str = "When a cluster is founded (ignored afterwards)";
+
+/// Every flag is also a key of the config file. Where both are given, the flag wins.
+#[derive(Clone, Debug, Default, PartialEq, clap::Args, Deserialize)]
+#[serde(default, deny_unknown_fields, rename_all = "kebab-case")]
+pub struct ServeArgs {
+    /// A TOML file whose keys are these flags
+    #[arg(long, value_name = "FILE")]
+    #[serde(skip)]
+    pub config: Option<PathBuf>,
+    /// Where to listen, for clients and peers alike [default: 127.0.0.1:7420]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen: Option<String>,
+    /// Where others reach this node [default: where it listens]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub advertise: Option<String>,
+    /// Where to listen for Kafka's clients, or `off` [default: port 9092 beside `--listen`, or a
+    /// free one if that is taken]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub kafka_listen: Option<String>,
+    /// Where Kafka's clients reach this node [default: that port, on the host where others do]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub kafka_advertise: Option<String>,
+    /// Where to serve HTTP (metrics, probes, the JSON API and the console), or `off` [default: port
+    /// 7480 beside `--listen`, or a free one if that is taken]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub http_listen: Option<String>,
+    /// Answer /livez and /readyz without a token, even while the node starts
+    #[arg(long)]
+    pub open_probes: bool,
+    /// How to write the log, which goes to standard error [default: text]
+    #[arg(long, value_name = "FORMAT")]
+    pub log_format: Option<LogFormat>,
+    /// The founding nodes, in the same order on each; or to join, any nodes of the cluster
+    /// [default: a cluster of one]
+    #[arg(long, value_name = "HOST:PORT,...", value_delimiter = ',')]
+    pub seeds: Option<Vec<String>>,
+    /// With an empty directory, wait for a cluster and never found one. Set it once the cluster
+    /// exists, in case all the seeds boot before their volumes are mounted
+    #[arg(long)]
+    pub join_only: bool,
+    /// Nodes that may fail together; a partition's replicas are kept in different ones. Fixed when
+    /// the node joins
+    #[arg(long, value_name = "NAME")]
+    pub rack: Option<String>,
+    /// Where this node keeps its data [default: kore-data]
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+    /// The most threads that run partitions and serve sockets. The node uses as few as its load
+    /// allows [default: one for each of `--shard-cores`, or else for seven cores in eight]
+    #[arg(long, value_name = "N")]
+    pub shards: Option<NonZero<usize>>,
+    /// The fewest such threads [default: 1, or all of them with `--shard-cores`]
+    #[arg(long, value_name = "N")]
+    pub min_threads: Option<NonZero<usize>>,
+    /// Keep each such thread on one of these cores, which should run nothing else
+    #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
+    pub shard_cores: Option<Vec<usize>>,
+    /// Leave every thread's core to the scheduler. By default a busy thread takes an idle core
+    #[arg(long, conflicts_with = "shard_cores")]
+    pub no_pinning: bool,
+    /// Keep all other threads to these cores
+    #[arg(long, value_name = "CORE,...", value_delimiter = ',')]
+    pub other_cores: Option<Vec<usize>>,
+    /// The size to which the write-ahead log is kept. More means fewer checkpoints and a slower
+    /// restart [default: 2GiB, or an eighth of the disk limit if that is less]
+    #[arg(long, value_name = "SIZE")]
+    pub log_size: Option<ByteSize>,
+    /// Near this much resident memory, batches that add data are refused [default: the machine's
+    /// memory, or its cgroup's]
+    #[arg(long, value_name = "SIZE")]
+    pub memory_limit: Option<ByteSize>,
+    /// Near this much in the data directory, batches that add data are refused [default: the size
+    /// of its file system]
+    #[arg(long, value_name = "SIZE")]
+    pub disk_limit: Option<ByteSize>,
+    /// The most that this node takes each second while it catches up [default: 256MiB]
+    #[arg(long, value_name = "SIZE")]
+    pub catch_up_rate: Option<ByteSize>,
+    /// A partition that commits this many batches a second with keys on other partitions has other
+    /// nodes coordinate them [default: 4000]
+    #[arg(long, value_name = "N")]
+    pub hot_partition_rate: Option<NonZero<u32>>,
+    /// Add this to every sync of the log, to try out a slower disk
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub fsync_delay: Option<Duration>,
+    /// While this file exists and holds a time, add that to every sync too. For tests
+    #[arg(long, value_name = "FILE", hide = true)]
+    pub fsync_delay_file: Option<PathBuf>,
+    /// Add this to every round trip, to try out a slower network. Give every node the same
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[serde(with = "humantime_serde")]
+    pub network_delay: Option<Duration>,
+    /// Invite clients to confirm their gets with a follower, which saves a round trip and costs
+    /// packets [default: auto]
+    #[arg(long, value_name = "WHEN")]
+    pub fast_gets: Option<FastGets>,
+    /// Turn security on, with this node's directory from `kore certs`. Every port then needs TLS
+    /// and a login. Changes to the files are picked up within a second
+    #[arg(long, value_name = "DIR", help_heading = SECURITY)]
+    pub certs: Option<PathBuf>,
+    /// Listen beyond loopback without security. Anyone who can reach a port can then do anything
+    #[arg(long, help_heading = SECURITY)]
+    pub insecure: bool,
+    /// Where a secured node logs admins' acts and refusals [default: `audit` in the data directory]
+    #[arg(long, value_name = "DIR", help_heading = SECURITY)]
+    pub audit_dir: Option<PathBuf>,
+    /// How many partitions the cluster has, for ever [default: 512]
+    #[arg(long, value_name = "N", help_heading = FOUNDING)]
+    pub partitions: Option<u32>,
+    /// Copies of each partition: 1, 3 or 5 [default: 3]
+    #[arg(long, value_name = "N", help_heading = FOUNDING)]
+    pub replicas: Option<u32>,
+    /// Place partitions once this many nodes have joined [default: the number of seeds]
+    #[arg(long, value_name = "N", help_heading = FOUNDING)]
+    pub nodes: Option<u32>,
+    /// How long a minted request ID is remembered [default: 60s]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(help_heading = FOUNDING)]
+    #[serde(with = "humantime_serde")]
+    pub id_window: Option<Duration>,
+    /// How long a node may be silent before its replicas are made anew elsewhere [default: 5m]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    #[arg(help_heading = FOUNDING)]
+    #[serde(with = "humantime_serde")]
+    pub replace_after: Option<Duration>,
+}
+
+/// How a node writes its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    /// One object on each line
+    Json,
+}
+
+/// [`ServeArgs`], checked and with every default filled in.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Options {
+    pub listen: String,
+    pub advertise: Option<String>,
+    pub kafka_listen: Option<String>,
+    pub kafka_advertise: Option<String>,
+    pub http_listen: Option<String>,
+    pub certs: Option<PathBuf>,
+    pub insecure: bool,
+    pub audit_dir: PathBuf,
+    pub open_probes: bool,
+    pub seeds: Vec<String>,
+    pub join_only: bool,
+    pub rack: String,
+    pub data_dir: PathBuf,
+    pub shards: usize,
+    pub min_threads: usize,
+    /// Whether busy threads choose cores of their own.
+    pub claims_cores: bool,
+    pub shard_cores: Vec<usize>,
+    pub other_cores: Vec<usize>,
+    pub log_bytes: u64,
+    pub memory_limit: u64,
+    pub disk_limit: u64,
+    /// Whether that is just the size of the file system, and so rises if it is made larger.
+    pub disk_limit_grows: bool,
+    pub catch_up_bytes_per_second: u64,
+    pub hot_partition_rate: u32,
+    pub fsync_delay: Duration,
+    pub fsync_delay_file: Option<PathBuf>,
+    pub network_delay: Duration,
+    pub fast_gets: FastGets,
+    pub settings: Settings,
+}
+
+impl ServeArgs {
+    pub fn resolve(self) -> Result<Options, Error> {
+        let file = self.config.as_deref().map(Self::read).transpose()?.unwrap_or_default();
+        let seeds = self.seeds.or(file.seeds).unwrap_or_default();
+        let advertise = self.advertise.or(file.advertise);
+        let kafka_advertise = self.kafka_advertise.or(file.kafka_advertise);
+        let mut addresses = seeds.iter().chain(&advertise).chain(&kafka_advertise);
+        addresses.try_for_each(|address| check_address(address))?;
+        let (certs, insecure) = (self.certs.or(file.certs), self.insecure || file.insecure);
+        if certs.is_some() && insecure {
+            return Err(Error::SecuredAndInsecure);
+        }
+        let usual = Settings::default();
+        let settings = Settings {
+            partitions: self.partitions.or(file.partitions).unwrap_or(usual.partitions),
+            replicas: self.replicas.or(file.replicas).unwrap_or(usual.replicas),
+            nodes: self.nodes.or(file.nodes).unwrap_or(seeds.len() as u32).max(1),
+            id_window: self.id_window.or(file.id_window).unwrap_or(usual.id_window),
+            replace_after: self.replace_after.or(file.replace_after).unwrap_or(usual.replace_after),
+        };
+        settings.check().map_err(Error::Settings)?;
+        let most_cores = available_parallelism().map_or(1, |cores| (7 * cores.get() / 8).max(1));
+        let shard_cores = self.shard_cores.or(file.shard_cores).unwrap_or_default();
+        let shards = self.shards.or(file.shards).or(NonZero::new(shard_cores.len()));
+        let shards = shards.map_or(most_cores, NonZero::get);
+        let min_threads = self.min_threads.or(file.min_threads).map(NonZero::get);
+        let min_threads = min_threads.unwrap_or(if shard_cores.is_empty() { 1 } else { shards });
+        let catch_up_rate = self.catch_up_rate.or(file.catch_up_rate).unwrap_or(CATCH_UP_RATE);
+        let data_dir = self.data_dir.or(file.data_dir).unwrap_or_else(|| DATA_DIR.into());
+        let limit = |given: Option<ByteSize>, most: Option<u64>| {
+            given.map(|size| size.as_u64()).or(most).unwrap_or(u64::MAX)
+        };
+        let memory_limit = limit(self.memory_limit.or(file.memory_limit), machine::memory_bytes());
+        let given_disk_limit = self.disk_limit.or(file.disk_limit);
+        let disk_limit = limit(given_disk_limit, machine::disk_bytes(&data_dir));
+        // Then checkpoints of all that the log holds fit in what the limit keeps back.
+        let log_size = LOG_SIZE.min(ByteSize(disk_limit / 8));
+        Ok(Options {
+            listen: self.listen.or(file.listen).unwrap_or_else(|| LISTEN.into()),
+            advertise,
+            kafka_listen: self.kafka_listen.or(file.kafka_listen),
+            kafka_advertise,
+            http_listen: self.http_listen.or(file.http_listen),
+            open_probes: self.open_probes || file.open_probes,
+            certs,
+            insecure,
+            audit_dir: self.audit_dir.or(file.audit_dir).unwrap_or_else(|| data_dir.join("audit")),
+            seeds,
+            join_only: self.join_only || file.join_only,
+            rack: self.rack.or(file.rack).unwrap_or_default(),
+            data_dir,
+            shards,
+            min_threads,
+            claims_cores: shard_cores.is_empty() && !self.no_pinning && !file.no_pinning,
+            shard_cores,
+            other_cores: self.other_cores.or(file.other_cores).unwrap_or_default(),
+            log_bytes: self.log_size.or(file.log_size).unwrap_or(log_size).max(SIZE_MIN).as_u64(),
+            memory_limit,
+            disk_limit,
+            disk_limit_grows: given_disk_limit.is_none(),
+            catch_up_bytes_per_second: catch_up_rate.max(SIZE_MIN).as_u64(),
+            hot_partition_rate: self
+                .hot_partition_rate
+                .or(file.hot_partition_rate)
+                .map_or(HOT_PARTITION_RATE, NonZero::get),
+            fsync_delay: self.fsync_delay.or(file.fsync_delay).unwrap_or_default(),
+            fsync_delay_file: self.fsync_delay_file.or(file.fsync_delay_file),
+            network_delay: self.network_delay.or(file.network_delay).unwrap_or_default(),
+            fast_gets: self.fast_gets.or(file.fast_gets).unwrap_or_default(),
+            settings,
+        })
+    }
+
+    /// Wanted before anything is logged. [`Self::resolve`] reports a file that cannot be read.
+    pub fn log_format(&self) -> LogFormat {
+        let in_file = || Self::read(self.config.as_deref()?).ok()?.log_format;
+        self.log_format.or_else(in_file).unwrap_or_default()
+    }
+
+    fn read(path: &Path) -> Result<Self, Error> {
+        let problem = |why: String| Error::ConfigFile { path: path.into(), why };
+        let text = std::fs::read_to_string(path).map_err(|error| problem(error.to_string()))?;
+        toml::from_str(&text).map_err(|error| problem(error.to_string()))
+    }
+}
+
+impl Options {
+    /// A full disk is mended by making it larger, which must take no restart.
+    pub fn disk_limit_now(&self) -> u64 {
+        let size = self.disk_limit_grows.then(|| machine::disk_bytes(&self.data_dir)).flatten();
+        self.disk_limit.max(size.unwrap_or(0))
+    }
+
+    /// The address that goes in the cluster's map.
+    pub fn address(&self, bound: SocketAddr) -> Result<String, Error> {
+        let address = self.advertise.clone().unwrap_or_else(|| bound.to_string());
+        match address.parse::<SocketAddr>() {
+            Ok(parsed) if parsed.ip().is_unspecified() => Err(Error::Unreachable(address)),
+            _ => Ok(address),
+        }
+    }
+}
+
+fn check_address(address: &str) -> Result<(), Error> {
+    match address.rsplit_once(':') {
+        Some((host, port)) if !host.is_empty() && port.parse::<NonZero<u16>>().is_ok() => Ok(()),
+        _ => Err(Error::Address(address.into())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn resolve(flags: ServeArgs, file: &str) -> Result<Options, Error> {
+        let config = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&config, file).unwrap();
+        ServeArgs { config: Some(config.path().into()), ..flags }.resolve()
+    }
+
+    #[test]
+    fn a_flag_beats_the_file_and_the_file_beats_the_default() {
+        let flags = ServeArgs { partitions: Some(8), ..ServeArgs::default() };
+        let file = "partitions = 64\nid-window = '2m'\nseeds = ['a:1', 'b:1']";
+        let id_window = Duration::from_secs(120);
+        let expected = Settings { partitions: 8, nodes: 2, id_window, ..Settings::default() };
+        assert_eq!(resolve(flags, file).unwrap().settings, expected);
+    }
+
+    #[test]
+    fn mistakes_are_named() {
+        let error = |file| resolve(ServeArgs::default(), file).unwrap_err().to_string();
+        assert!(error("seed = ['a:1']").contains("unknown field `seed`"));
+        assert!(error("seeds = ['a']").contains("`a` is not an address"));
+        assert!(error("replicas = 2").contains("1, 3 or 5"));
+    }
+
+    #[test]
+    fn listening_everywhere_needs_an_address_to_advertise() {
+        let options = ServeArgs::default().resolve().unwrap();
+        let address = options.address("0.0.0.0:7420".parse().unwrap());
+        assert!(matches!(address, Err(Error::Unreachable(_))));
+    }
+}

@@ -1,0 +1,264 @@
+//! From a command line to a running node.
+
+pub mod bootstrap;
+pub mod flags;
+pub mod identity;
+pub mod joining;
+pub mod outage_log;
+pub mod planner;
+pub mod shutdown;
+pub mod threads;
+
+use std::io::Write;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use kore_budget::ClientMemory;
+use kore_control::DiskId;
+use kore_node::{Config, DiskState, Worker};
+use kore_storage::{
+    Checkpoints, Disk, EventStore, EventStoreConfig, WalHealth, RealDisk, Wal, WalConfig,
+};
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing::{info, warn};
+
+use self::flags::Options;
+use self::identity::{Identity, Membership};
+use self::threads::Runtimes;
+use crate::api::{self, Api, HttpGateway};
+use crate::error::halt_on_panic;
+use crate::listener::kafka::KafkaDoor;
+use crate::listener::native::{self, Door};
+use crate::os::{clock, machine};
+use crate::peer::{Fence, packet_loss};
+use crate::security::Security;
+use crate::shared::batching_delay::Servant;
+use crate::shared::load::NodeLoad;
+use crate::shared::network_delay::NetworkDelay;
+use crate::shared::node::Node;
+use crate::{Error, ServeArgs};
+
+/// For all shards together: a second or so at full load. Less under a small memory limit.
+const LOG_CACHE_BYTES: usize = 256 << 20;
+const SLICE_BYTES: usize = 256 << 10;
+/// More than arrive in a turn below capacity. With what they ask of peers, a few milliseconds.
+const JOBS_PER_TURN: usize = 128;
+/// For each shard. A larger batch is still taken when the shard holds less than this.
+const QUEUED_BYTES_MIN: usize = 2 << 20;
+/// A little over a second of the hottest partition that we expect.
+const QUEUED_BYTES_MAX: usize = 128 << 20;
+/// For each runtime's reads of the disk. Further reads wait their turn.
+const READERS_MAX: usize = 16;
+/// For gRPC, which consumers use, and again for Kafka. Fewer threads have fuller rounds, and so cost less.
+const SHARDS_PER_CLIENTS_THREAD: usize = 4;
+/// A smaller node would rather have the memory than the speed.
+const SHARDS_WORTH_WARMING: usize = 3;
+const READY_POLL: Duration = Duration::from_millis(10);
+/// Asking every worker for its status costs more.
+const TAKE_OVER_POLL: Duration = Duration::from_millis(100);
+
+/// Runs a node until it is sent SIGTERM, or returns why it cannot start. The caller must then end
+/// the process. It makes its own runtimes, so call it from outside any.
+///
+/// The node logs through `tracing`. On standard output it prints one line, which starts with
+/// `ready`, once every partition that it holds has a leader. A node that replaces another also
+/// waits until it has all the data, and votes.
+pub fn run(args: ServeArgs) -> Result<(), Error> {
+    let options = args.resolve()?;
+    halt_on_panic();
+    machine::keep_to(&options.other_cores);
+    if options.shards >= SHARDS_WORTH_WARMING {
+        kore_heap::start_prefaulter(options.memory_limit).map_err(Error::Thread)?;
+    }
+    let peers = runtime("kore-peers", 1, || {})?;
+    let signal =
+        peers.block_on(async { signal(SignalKind::terminate()) }).map_err(Error::Signal)?;
+    let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
+    let clients = runtime("kore-clients", threads, || Servant::Clients.nap())?;
+    let kafka = runtime("kore-kafka", threads, || Servant::Clients.nap())?;
+    let http = runtime("kore-http", threads, || {})?;
+    let runtimes = Runtimes {
+        http: http.handle().clone(),
+        clients: clients.handle().clone(),
+        kafka: kafka.handle().clone(),
+        peers: peers.handle().clone(),
+    };
+    let starting = peers.spawn_blocking(move || start(&options, &runtimes));
+    let stopped = peers.block_on(shutdown::on_signal(signal, starting));
+    // Peers take an orderly end of our connections for proof that the process has ended.
+    std::mem::forget((clients, kafka, http, peers));
+    stopped
+}
+
+/// It may wait for ever to join a cluster.
+fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
+    let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
+    let peers = &runtimes.peers;
+    let security = Security::start(options, || {
+        let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
+        Ok(Box::leak(Box::new(runtime("kore-tls", threads, || {})?)).handle().clone())
+    })?;
+    let listening = peers.block_on(native::listen(&options.listen));
+    let cannot_listen = |cause| Error::Listen { address: options.listen.clone(), cause };
+    let listener = listening.map_err(cannot_listen)?;
+    let bound = listener.local_addr().map_err(cannot_listen)?;
+    let address = options.address(bound)?;
+    security.check_exposure(bound)?;
+
+    let saved = Identity::load(&*disk)?;
+    // An identity found on disk may be an old copy, even one that has yet to join.
+    let is_new = saved.is_none();
+    let identity = saved.unwrap_or(Identity { disk: DiskId(rand::random()), membership: None });
+    let door = Arc::new(Door::new(
+        identity.disk,
+        address.clone(),
+        options.rack.clone(),
+        options.seeds.clone(),
+        security.clone(),
+    ));
+    let http = runtimes.http.block_on(HttpGateway::start(
+        options,
+        bound,
+        door.clone(),
+        security.clone(),
+    ))?;
+    let (Membership { node: id, map }, wal) = match identity.membership {
+        Some(membership) => {
+            door.identify(membership.map.clone());
+            peers.spawn(door.clone().accept(listener));
+            let fit =
+                peers.block_on(joining::check_fit(&security, &door.presence(), &membership.map));
+            fit.map_err(Error::Misfit)?;
+            (membership, Wal::open(disk.clone(), wal_config(options))?)
+        }
+        None => {
+            let wal = open_empty_log(&disk, options)?;
+            identity.save(&*disk)?;
+            peers.spawn(door.clone().accept(listener));
+            (peers.block_on(join(&door, &*disk, options))?, wal)
+        }
+    };
+    info!(node = %id, cluster = %map.cluster, %address, "starting");
+
+    let fence = Fence::open(disk.clone(), id, door.incarnation, clock::wall())?;
+    let config = Config {
+        id,
+        incarnation: door.incarnation,
+        previous: fence.previous(id),
+        disk: disk_state(&wal, is_new),
+        boot: clock::boot(),
+        shards: options.shards,
+        seed: rand::random(),
+        log_cache_bytes: LOG_CACHE_BYTES.min(options.memory_limit as usize / 16) / options.shards,
+        log_bytes: options.log_bytes,
+        slice_bytes: SLICE_BYTES,
+        jobs_per_turn: JOBS_PER_TURN,
+        queued_bytes: (options.memory_limit as usize / 32 / options.shards)
+            .clamp(QUEUED_BYTES_MIN, QUEUED_BYTES_MAX),
+        hot_batches_per_second: options.hot_partition_rate,
+        transfer_bytes_per_second: options.catch_up_bytes_per_second,
+    };
+    let checkpoints = Checkpoints::open(disk.clone())?;
+    let events = EventStore::open(disk, EventStoreConfig::default())?;
+    let node = Node::new(&config, map.clone(), fence, events, checkpoints, security);
+    let mut node = node.map_err(Error::Thread)?;
+    node.network_delay = NetworkDelay::start(options.network_delay).map_err(Error::Thread)?;
+    node.load = Arc::new(NodeLoad::new(options.fast_gets));
+    let node = Arc::new(node);
+    let api =
+        Api::new(node.clone(), runtimes.clients.clone(), ClientMemory::new(options.memory_limit));
+    let began = Instant::now();
+    threads::start(&node, &api, Worker::all(&config, map), wal, runtimes, options)?;
+    info!(took = ?began.elapsed(), "replayed the log");
+    // Only now, or its clients would wait for a replay when other nodes could serve them.
+    let kafka = runtimes.kafka.block_on(KafkaDoor::bind(options, &door, bound, &address))?;
+    let kafka_address = kafka.as_ref().map(|it| it.address.clone()).unwrap_or_default();
+    if let Some(kafka) = kafka {
+        runtimes.kafka.spawn(kafka.accept(door.clone(), node.clone(), api.clone()));
+    }
+    runtimes.clients.spawn(node.clone().follow_users(api.clone().catch_up_with_map()));
+    if let Some(http) = http {
+        http.open(api.clone());
+    }
+    // History is the less urgent part of catching up.
+    door.open(node.clone(), api.open(options.catch_up_bytes_per_second / 2));
+
+    runtimes.clients.spawn(node.bells.clone().ring(node.load.clone()));
+    runtimes.clients.spawn(node.bells.clone().sweep_boards(node.load.clone()));
+    runtimes.clients.spawn(planner::run(node.clone()));
+    runtimes.clients.spawn(outage_log::run(node.clone()));
+    runtimes.clients.spawn(packet_loss::run(node.clone()));
+    runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
+    runtimes.peers.spawn(joining::reclaim(node.clone(), door.presence()));
+    runtimes.peers.spawn(announce_when_ready(node.clone(), address, kafka_address));
+    Ok(node)
+}
+
+async fn announce_when_ready(node: Arc<Node>, address: String, kafka: String) {
+    while !node.is_ready()
+        || !node.view.map().advertises(node.id, &kafka)
+        || is_taking_over(&node).await
+    {
+        tokio::time::sleep(READY_POLL).await;
+    }
+    node.was_ready.store(true, Relaxed);
+    info!("ready");
+    let id = node.id;
+    let kafka = if kafka.is_empty() { kafka } else { format!(", and Kafka on {kafka}") };
+    _ = writeln!(std::io::stdout(), "ready: node {id} is serving on {address}{kafka}");
+}
+
+/// Whether the node has replaced another, and the cluster cannot yet spare a second.
+async fn is_taking_over(node: &Node) -> bool {
+    if !node.view.map().is_replacement(node.id) {
+        return false;
+    }
+    tokio::time::sleep(TAKE_OVER_POLL).await;
+    let replicas = api::status(node).await.conditions();
+    !node.view.map().has_taken_over(node.id, &replicas)
+}
+
+fn runtime(name: &str, threads: usize, rest: fn()) -> Result<Runtime, Error> {
+    let mut builder = Builder::new_multi_thread();
+    builder.thread_name(name).worker_threads(threads).max_blocking_threads(READERS_MAX);
+    builder.on_thread_park(rest).enable_all().build().map_err(Error::Thread)
+}
+
+/// The log is trimmed by whole segments, so they must be a small part of it.
+fn wal_config(options: &Options) -> WalConfig {
+    WalConfig { segment_bytes: WalConfig::default().segment_bytes.min(options.log_bytes / 32) }
+}
+
+/// A log with no member to own it holds another node's votes, which must not become this one's.
+/// Nor must that node's rows and events, which may be of another cluster altogether.
+fn open_empty_log(disk: &Arc<dyn Disk>, options: &Options) -> Result<Wal, Error> {
+    if let Some(found) = kore_storage::identity::find_data(&**disk)? {
+        return Err(Error::NoIdentity { found });
+    }
+    let wal = Wal::open(disk.clone(), wal_config(options))?;
+    let is_empty = wal.health() == WalHealth::Intact && wal.replay().next().is_none();
+    if is_empty { Ok(wal) } else { Err(Error::NoIdentity { found: "a write-ahead log".into() }) }
+}
+
+async fn join(door: &Door, disk: &dyn Disk, options: &Options) -> Result<Membership, Error> {
+    let settings = (!options.join_only).then_some(options.settings);
+    let map = joining::find_cluster(&door.security, &door.presence(), settings).await;
+    let node = map.node_with_disk(door.disk()).expect("it was found or joined with this disk");
+    let membership = Membership { node, map };
+    Identity { disk: door.disk(), membership: Some(membership.clone()) }.save(disk)?;
+    door.identify(membership.map.clone());
+    Ok(membership)
+}
+
+fn disk_state(wal: &Wal, is_new: bool) -> DiskState {
+    match wal.health() {
+        WalHealth::Intact if is_new => DiskState::New,
+        WalHealth::Intact => DiskState::Intact,
+        WalHealth::Damaged => {
+            warn!("the log was cut short at damage, and its peers must make up for the rest");
+            DiskState::Damaged
+        }
+    }
+}

@@ -1,0 +1,50 @@
+//! Logs each problem that this node can see, once when it begins and once when it ends.
+//!
+//! It asks no other node, so a node that has lost its quorum still says why.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_health::{Change, Tracker, own_problems};
+use kore_wire::NodeStatus;
+use tokio::time::{sleep, timeout};
+use tracing::{info, warn};
+
+use crate::api;
+use crate::os::clock;
+use crate::shared::node::Node;
+
+const PERIOD: Duration = Duration::from_millis(500);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub async fn run(node: Arc<Node>) {
+    let mut tracker = Tracker::default();
+    loop {
+        sleep(PERIOD).await;
+        let status = status(&node).await;
+        for change in tracker.observe(own_problems(&node.view.map(), &status), clock::instant()) {
+            match change {
+                Change::Began(problem) => {
+                    warn!("problem began: {}", problem.to_string().replace("\n ", ""));
+                }
+                Change::Ended { problem, lasted } => {
+                    info!(?lasted, "problem ended: {}", problem.summary());
+                }
+            }
+        }
+    }
+}
+
+/// A worker that is stuck cannot report that itself.
+async fn status(node: &Node) -> NodeStatus {
+    const STUCK: &str = "A worker thread does not respond, so its partitions are not served here.";
+    let (asked, mut status) = (clock::instant(), pin!(api::status(node)));
+    if let Ok(status) = timeout(STATUS_TIMEOUT, &mut status).await {
+        return status;
+    }
+    warn!("problem began: {STUCK}");
+    let status = status.await;
+    info!(lasted = ?(clock::instant() - asked), "problem ended: {STUCK}");
+    status
+}

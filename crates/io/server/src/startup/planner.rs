@@ -1,0 +1,67 @@
+//! Runs the [`Planner`] for as long as this node leads the control group.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use kore_client::Client;
+use kore_control::{Amendment, ClusterMap, GroupId, Planner, Proposal, Survey};
+use kore_model::{NodeId, Response};
+use kore_node::Job;
+use tokio::time::sleep;
+use tracing::{debug, info, warn};
+
+use crate::os::clock;
+use crate::shared::inbox::Charge;
+use crate::shared::node::Node;
+
+const PERIOD: Duration = Duration::from_secs(1);
+/// A large fleet is asked less often, so that the cost to this node stays the same.
+const PERIOD_PER_NODE: Duration = Duration::from_millis(10);
+/// For a node to answer, and for an amendment. What fails is planned again.
+const TIMEOUT: Duration = Duration::from_secs(2);
+
+pub async fn run(node: Arc<Node>) {
+    let client = node.security.client().timeout(TIMEOUT).with_map(node.view.map());
+    let mut planner = Planner::default();
+    loop {
+        sleep(PERIOD.max(PERIOD_PER_NODE * node.view.map().ring.len() as u32)).await;
+        if node.view.leader(GroupId::Control) != Some(node.id) {
+            planner = Planner::default();
+            continue;
+        }
+        let map = node.view.map();
+        let survey = survey(&client, &map, map.ring.clone()).await;
+        for amendment in planner.plan(clock::instant(), node.view.now(), &map, &survey) {
+            log(&amendment);
+            let job = Job::amend(Proposal { token: rand::random(), amendment });
+            match node.run(job, Charge::of(0), clock::instant() + TIMEOUT).await {
+                Response::Changed { .. } => {}
+                response => debug!(?response, "the map was not amended"),
+            }
+        }
+    }
+}
+
+pub async fn survey(client: &Client, map: &ClusterMap, nodes: Vec<NodeId>) -> Survey {
+    let ask =
+        async |node: NodeId| Some((node, client.member_status(map, node).await.ok()?.conditions()));
+    let questions: Vec<_> = nodes.into_iter().map(ask).collect();
+    join_all(questions).await.into_iter().flatten().collect()
+}
+
+fn log(amendment: &Amendment) {
+    match amendment {
+        Amendment::NoteSilence(changes) => {
+            for (node, since) in changes {
+                match since {
+                    Some(_) => warn!(%node, "a node has fallen silent"),
+                    None => info!(%node, "a silent node is back"),
+                }
+            }
+        }
+        Amendment::StartMoves(moves) => info!(groups = moves.len(), "moving replicas or leaders"),
+        Amendment::FinishMoves(groups) => info!(groups = groups.len(), "finished moving"),
+        other => info!(amendment = ?other, "amending the map"),
+    }
+}

@@ -1,0 +1,60 @@
+//! A planned stop. It only spares callers a wait for elections: a node must survive `kill -9`
+//! anyway, so nothing is saved or closed.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use kore_node::Input;
+use tokio::signal::unix::Signal;
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
+use tracing::{info, warn};
+
+use crate::Error;
+use crate::shared::node::Node;
+
+/// For groups whose other replicas are down, behind or stopping too.
+const PATIENCE: Duration = Duration::from_secs(3);
+const POLL: Duration = Duration::from_millis(10);
+/// For clients to get the news. A call that comes after it waits until the kernel has freed our
+/// memory, for only then does it close our sockets.
+const FAREWELL: Duration = Duration::from_millis(500);
+
+/// Waits for SIGTERM, and returns once other nodes lead in this one's place. One that is still
+/// starting leads nothing.
+pub async fn on_signal(
+    mut signal: Signal,
+    starting: JoinHandle<Result<Arc<Node>, Error>>,
+) -> Result<(), Error> {
+    let node = tokio::select! {
+        biased;
+        node = starting => node.expect("a panic ends the process")?,
+        _ = signal.recv() => return Ok(()),
+    };
+    signal.recv().await;
+    hand_over(&node).await;
+    Ok(())
+}
+
+async fn hand_over(node: &Node) {
+    info!("handing over the lead, in order to stop");
+    node.is_stopping.store(true, Relaxed);
+    node.inboxes.iter().for_each(|inbox| inbox.post([Input::Stopping]));
+    let handover = async {
+        while groups_to_hand_over(node) > 0 {
+            sleep(POLL).await;
+        }
+    };
+    match timeout(PATIENCE, handover).await {
+        Ok(()) => info!("other nodes have taken the lead"),
+        Err(_) => warn!(groups = groups_to_hand_over(node), "no replica took the lead in time"),
+    }
+    sleep(FAREWELL).await;
+}
+
+fn groups_to_hand_over(node: &Node) -> usize {
+    let map = node.view.map();
+    let shared = map.groups().filter(|(_, placement)| placement.holders().count() > 1);
+    shared.filter(|&(group, _)| node.view.leader(group) == Some(node.id)).count()
+}

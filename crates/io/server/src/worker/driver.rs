@@ -1,0 +1,233 @@
+//! Gives one worker its inputs, and carries out its effects.
+//!
+//! What is for other threads and for peers is left in the thread's [`Outgoing`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kore_control::GroupId;
+use kore_model::{Instant, NodeId, PartitionId, Response};
+use kore_node::{Caller, Effect, Envelope, Input, JobKind, Now, Span, Status, Worker, WorkerId};
+use kore_storage::WalReader;
+use kore_wire::Leadership;
+use slab::Slab;
+use tokio::sync::oneshot;
+use tracing::{debug, warn};
+
+use super::outgoing::Outgoing;
+use crate::disk::checkpointer::{Checkpointer, Task};
+use crate::disk::flush_queue::Chunks;
+use crate::disk::maintenance::{Needs, met_full_disk};
+use crate::disk::wal_scrub;
+use crate::os::clock;
+use crate::shared::inbox::Mail;
+use crate::shared::node::Node;
+use crate::shared::responses::ReplyTo;
+use crate::startup::bootstrap::Misfit;
+use crate::startup::threads::Runtimes;
+use crate::{Error, halt, metrics};
+
+/// The ways to the disk, which all workers share.
+#[derive(Clone)]
+pub struct Disks {
+    pub chunks: Arc<Chunks>,
+    pub log: WalReader,
+    pub needs: Arc<Needs>,
+    pub checkpointer: Arc<Checkpointer>,
+}
+
+pub struct Driver {
+    id: WorkerId,
+    worker: Worker,
+    effects: Vec<Effect>,
+    node: Arc<Node>,
+    disks: Disks,
+    runtimes: Runtimes,
+    /// By [`Caller`].
+    jobs: Slab<(ReplyTo, JobKind, Instant)>,
+    statuses: Slab<oneshot::Sender<Status>>,
+}
+
+impl Driver {
+    pub fn new(
+        id: WorkerId,
+        worker: Worker,
+        node: &Arc<Node>,
+        disks: Disks,
+        runtimes: &Runtimes,
+    ) -> Self {
+        Self {
+            id,
+            worker,
+            effects: Vec::new(),
+            node: node.clone(),
+            disks,
+            runtimes: runtimes.clone(),
+            jobs: Slab::new(),
+            statuses: Slab::new(),
+        }
+    }
+
+    pub fn load(&mut self, out: &mut Outgoing) {
+        let (node, id) = (self.node.clone(), self.id);
+        let ours = |&partition: &PartitionId| node.worker_of(partition.into()) == id;
+        for partition in node.checkpoints.partitions().into_iter().filter(ours) {
+            let blocks = node.checkpoints.load(partition).unwrap_or_else(|error| halt(error));
+            let blocks = blocks.map(|block| block.unwrap_or_else(|error| halt(error)));
+            if let Err(cause) = self.worker.load(partition, blocks, &mut self.effects) {
+                halt(Error::Checkpoint { partition, cause });
+            }
+            self.carry_out_effects(out);
+        }
+    }
+
+    pub fn replay(&mut self, chunks: &[(u64, Bytes)], out: &mut Outgoing) {
+        for &(position, ref chunk) in chunks {
+            if let Err(cause) = self.worker.replay(position, chunk, &mut self.effects) {
+                halt(Error::Replay { position, cause });
+            }
+            self.carry_out_effects(out);
+            // No consumer is listening yet.
+            out.forget_published();
+        }
+    }
+
+    pub fn step(&mut self, now: Now, input: Input) {
+        self.worker.step(now, input, &mut self.effects);
+    }
+
+    /// For a job's input. The worker's reply will go to `reply_to`.
+    pub fn name(&mut self, reply_to: ReplyTo, kind: JobKind, queued: Instant) -> Caller {
+        Caller((self.id.0 as u64) << u32::BITS | self.jobs.insert((reply_to, kind, queued)) as u64)
+    }
+
+    /// A job that we named may have ended on another shard, along with its partition.
+    pub fn reply(&mut self, caller: Caller, response: Response, out: &mut Outgoing) {
+        match WorkerId((caller.0 >> u32::BITS) as usize) {
+            ours if ours == self.id => {
+                let (reply_to, kind, queued) = self.jobs.remove(caller.0 as u32 as usize);
+                metrics::answered(kind, &response, clock::instant() - queued);
+                out.reply(reply_to, response);
+            }
+            theirs => self.node.inbox(theirs).post_mail(Mail::Reply(caller, response)),
+        }
+    }
+
+    pub fn report(&mut self, now: Now, to: oneshot::Sender<Status>) {
+        let caller = Caller(self.statuses.insert(to) as u64);
+        self.step(now, Input::Status { caller });
+    }
+
+    /// Returns how many envelopes there were.
+    pub fn open(&mut self, now: Now, from: NodeId, mut bytes: &[u8]) -> usize {
+        let (is_steward, mut count) = (self.id == WorkerId::STEWARD, 0);
+        while !bytes.is_empty() {
+            match Envelope::take(&mut bytes) {
+                Ok(envelope) if is_steward == envelope.group().partition().is_none() => {
+                    self.step(now, Input::Peer { from, envelope });
+                }
+                _ => {
+                    warn!(%from, "dropped envelopes that make no sense");
+                    break;
+                }
+            }
+            count += 1;
+        }
+        count
+    }
+
+    pub fn finish(&mut self, now: Now, out: &mut Outgoing) {
+        self.worker.finish(now, &mut self.effects);
+        self.carry_out_effects(out);
+    }
+
+    fn carry_out_effects(&mut self, out: &mut Outgoing) {
+        let mut effects = std::mem::take(&mut self.effects);
+        effects.drain(..).for_each(|effect| self.carry_out(effect, out));
+        self.effects = effects;
+    }
+
+    fn carry_out(&mut self, effect: Effect, out: &mut Outgoing) {
+        let node = &self.node;
+        match effect {
+            Effect::Reply { caller, mut response } => {
+                node.fence.name_processes(&mut response);
+                self.reply(caller, response, out);
+            }
+            Effect::Status { caller, status } => {
+                out.report(self.statuses.remove(caller.0 as usize), status);
+            }
+            Effect::Send { to, envelope } => out.send(to, envelope),
+            Effect::Tell { to, notice } if notice.is_routine() => {
+                node.inbox(to).post_routine(Input::Notice(notice));
+            }
+            Effect::Tell { to, notice } => node.inbox(to).post([Input::Notice(notice)]),
+            Effect::Cede { partition, to, parcel } => {
+                debug!(%partition, from = self.id.0, to = to.0, "ceded a partition");
+                node.set_worker(partition, to);
+                node.inbox(to).post([Input::Adopt(parcel)]);
+            }
+            Effect::Pass { to, input } => node.inbox(to).post([*input]),
+            Effect::Write(chunk) => {
+                metrics::local(|it| it.wal_bytes.add(chunk.len() as u64));
+                out.write(self.id, chunk);
+            }
+            Effect::Read { group, ticket, spans } => self.read(group, ticket, spans),
+            Effect::Trim { before } => self.disks.needs.set(self.id, before),
+            Effect::Save { partition, fresh, blocks, seal } => {
+                self.disks.checkpointer.queue(partition, Task::Save { fresh, blocks, seal });
+            }
+            Effect::ReadCheckpoint { partition, to, from, max_bytes } => {
+                self.disks.checkpointer.queue(partition, Task::Read { to, from, max_bytes });
+            }
+            Effect::Discard { partition } => {
+                node.events.set_epoch(partition, 0);
+                node.events.remove(|_, carrier| carrier == partition);
+                self.disks.checkpointer.queue(partition, Task::Remove);
+            }
+            Effect::Resume { partition, next_offsets } => {
+                for (stream, next) in next_offsets {
+                    node.events.extend_to(stream, partition, next);
+                    out.publish(stream, partition);
+                }
+            }
+            Effect::Time { now, skipped } => node.view.set_time(now, skipped),
+            Effect::Clocks(status) => node.view.set_clocks(status),
+            Effect::EventsEpoch { partition, epoch } => node.events.set_epoch(partition, epoch),
+            Effect::Truncate { partition, next_offsets } => {
+                node.events.truncate(partition, &next_offsets).unwrap_or_else(|error| halt(error));
+            }
+            Effect::Publish { stream, partition, first, time, events } => {
+                metrics::local(|it| it.events_appended.add(events.len() as u64));
+                // On a full disk they stay in memory, and the sweeper stops the flow.
+                met_full_disk(node.events.append(stream, partition, first, time, &events));
+                out.publish(stream, partition);
+            }
+            Effect::Unpublish { stream, partition } => {
+                node.events.remove(|id, carrier| (id, carrier) == (stream, partition));
+            }
+            Effect::Map(map) if map.is_retired(node.id) => halt(Error::Misfit(Misfit::Retired)),
+            Effect::Map(map) => node.view.set_map(map),
+            Effect::Leader { group, leader, term } => {
+                metrics::local(|it| it.elections_won.add((leader == Some(node.id)).into()));
+                node.view.set_leader(Leadership { group, leader, term });
+            }
+            Effect::LeaderElsewhere { partition, leader, term } => {
+                let (group, leader) = (partition.into(), Some(leader));
+                node.view.add_news(Leadership { group, leader, term });
+            }
+            Effect::SlowNodes(nodes) => node.view.set_slow_nodes(nodes),
+            Effect::Hot(partition) => node.hot_homes.announce(partition),
+            Effect::Repaired => self.disks.chunks.forget_damage(),
+        }
+    }
+
+    fn read(&self, group: GroupId, ticket: u64, spans: Vec<Span>) {
+        let (id, node, log) = (self.id, self.node.clone(), self.disks.log.clone());
+        self.runtimes.peers.spawn_blocking(move || {
+            let spans = log.read(spans.iter().map(|span| (span.position, span.len)));
+            let spans = spans.inspect_err(wal_scrub::report).unwrap_or_default();
+            node.inbox(id).post([Input::Read { group, ticket, spans }]);
+        });
+    }
+}

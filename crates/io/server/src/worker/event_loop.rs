@@ -1,0 +1,191 @@
+//! The event loop of a thread that runs workers. It works in rounds: read the sockets of all its
+//! workers, drive each worker, write to peers, and answer clients.
+//!
+//! Workers on one thread share a round's wake-up, its packet to each peer and its flush. The steward
+//! always has a thread of its own, so that no shard's work delays a heartbeat.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use kore_node::{TICK, WorkerId};
+use tracing::{debug, warn};
+
+use super::outgoing::Outgoing;
+use super::pool::{Pool, ThreadReport};
+use super::task::WorkerTask;
+use crate::os::clock;
+use crate::os::machine::{RunQueueClock, thread_cpu};
+use crate::os::poller::Poller;
+use crate::shared::batching_delay::{self, Pace};
+use crate::{Error, halt, metrics};
+
+/// Long enough for clients to notice, and well on the way to an election.
+const ROUND_SLOW: Duration = Duration::from_millis(200);
+/// Raft's timers count ticks of at least 50 ms, so on an idle node they run at half speed. Its
+/// heartbeats still come three times within a busy follower's election timeout.
+const IDLE_TICK: Duration = Duration::from_millis(100);
+
+/// One thread's workers, and all that they share.
+pub struct EventLoop {
+    /// The thread's number in the pool.
+    thread: usize,
+    poller: Poller,
+    pool: Arc<Pool>,
+    out: Outgoing,
+    #[expect(clippy::vec_box, reason = "they are large, and move between threads")]
+    tasks: Vec<Box<WorkerTask>>,
+    pace: Pace,
+    run_queue: RunQueueClock,
+    /// The CPU time that it has reported, and the core that it keeps to.
+    cpu: Duration,
+    core: Option<usize>,
+    next_tick: Instant,
+    is_idle: bool,
+    readable: Vec<WorkerId>,
+}
+
+impl EventLoop {
+    /// Call it on the thread itself.
+    pub fn new(thread: usize, poller: Poller, pool: Arc<Pool>, out: Outgoing) -> Self {
+        let (pace, run_queue, next_tick) = (Pace::start(), RunQueueClock::open(), Instant::now());
+        let (tasks, readable) = Default::default();
+        Self {
+            thread,
+            poller,
+            pool,
+            out,
+            tasks,
+            pace,
+            run_queue,
+            cpu: thread_cpu(),
+            core: None,
+            next_tick,
+            is_idle: false,
+            readable,
+        }
+    }
+
+    pub fn run(mut self, first: Box<WorkerTask>) {
+        self.adopt(first);
+        loop {
+            self.wait();
+            let began = Instant::now();
+            let is_tick = began >= self.next_tick;
+            let inputs = self.round(began, is_tick);
+            if is_tick {
+                self.follow_pool();
+            }
+            self.set_next_tick(is_tick);
+            let took = began.elapsed();
+            metrics::local(|it| it.workers.set(self.tasks.len() as u64));
+            metrics::looped(clock::instant(), inputs, took);
+            if took > ROUND_SLOW {
+                warn!(thread = self.thread, inputs, ?took, "a round was slow");
+            }
+            self.pace.count(began);
+            if !self.is_stewards() && !self.tasks.iter().any(|task| task.can_read()) {
+                self.pace.nap(began);
+            }
+        }
+    }
+
+    /// An idle node's shards tick less often. The first activity brings the next tick forward.
+    fn set_next_tick(&mut self, has_ticked: bool) {
+        let was_active = !self.is_stewards() && self.tasks.iter().any(|task| task.was_active);
+        if has_ticked {
+            self.tasks.iter_mut().for_each(|task| task.was_active = false);
+        }
+        if was_active && (has_ticked || self.is_idle) {
+            batching_delay::note_activity();
+        }
+        if has_ticked || (was_active && self.is_idle) {
+            self.is_idle = !self.is_stewards() && batching_delay::is_idle();
+            self.next_tick = clock::next_tick(if self.is_idle { IDLE_TICK } else { TICK });
+        }
+    }
+
+    fn is_stewards(&self) -> bool {
+        self.thread == WorkerId::STEWARD.0
+    }
+
+    fn wait(&mut self) {
+        let Self { thread, pool, tasks, out, .. } = self;
+        let until = (!tasks.is_empty()).then_some(self.next_tick);
+        let has_work = || {
+            pool.has_arrivals(*thread)
+                || tasks
+                    .iter()
+                    .any(|it| it.can_read() || it.inbox.has_mail() || it.inbox.has_dues())
+        };
+        let due = tasks.iter().filter_map(|task| task.next_due()).chain(out.next_due()).min();
+        let mut readable = std::mem::take(&mut self.readable);
+        readable.extend(self.poller.wait(until, due, has_work));
+        for task in tasks {
+            task.is_readable |= readable.contains(&task.inbox.worker);
+        }
+        readable.clear();
+        self.readable = readable;
+        self.pool.take_arrivals(self.thread).into_iter().for_each(|task| self.adopt(task));
+    }
+
+    /// Returns how many inputs there were.
+    fn round(&mut self, began: Instant, is_tick: bool) -> usize {
+        let Self { tasks, out, pace, .. } = self;
+        let (mut inputs, mut lap, count) = (0, began, tasks.len());
+        let is_due = |task: &WorkerTask| task.next_due().is_some();
+        let charge = |task: &mut WorkerTask, lap: &mut Instant| {
+            let now = Instant::now();
+            task.spent += now - std::mem::replace(lap, now);
+        };
+        for task in tasks.iter_mut().filter(|task| is_tick || task.can_read() || is_due(task)) {
+            inputs += task.read();
+            charge(task, &mut lap);
+        }
+        for task in tasks.iter_mut().filter(|task| is_tick || task.inbox.has_mail()) {
+            let (now, taken) = task.take_mail(out);
+            inputs += taken + usize::from(is_tick);
+            // After the mail, so that a thread that was held up hears its peers before it judges
+            // their silence.
+            if is_tick {
+                task.tick(now, pace, count);
+            }
+            task.finish(now, out);
+            charge(task, &mut lap);
+        }
+        out.hand_over();
+        lap = Instant::now();
+        for task in tasks.iter_mut().filter(|task| task.inbox.has_dues() || is_due(task)) {
+            task.answer();
+            charge(task, &mut lap);
+        }
+        inputs
+    }
+
+    /// Reports what the thread has done, and gives up the workers that are wanted elsewhere.
+    fn follow_pool(&mut self) {
+        if self.is_stewards() {
+            return self.pool.rescale();
+        }
+        let (rounds, waited, cpu) =
+            (self.pace.take_round_time(), self.run_queue.lap(), thread_cpu());
+        let cpu = cpu - std::mem::replace(&mut self.cpu, cpu);
+        self.pool.report_thread(self.thread, ThreadReport { rounds, cpu, waited });
+        self.pool.follow_claim(self.thread, &mut self.core);
+        for task in &mut self.tasks {
+            self.pool.report_task(task.inbox.worker, std::mem::take(&mut task.spent));
+        }
+        let is_leaving = |it: &mut Box<WorkerTask>| self.pool.home(it.inbox.worker) != self.thread;
+        for task in self.tasks.extract_if(.., is_leaving) {
+            debug!(shard = task.inbox.worker.0, from = self.thread, "moved a shard");
+            task.inbox.detach(&self.poller);
+            self.pool.send_home(task);
+        }
+    }
+
+    fn adopt(&mut self, mut task: Box<WorkerTask>) {
+        task.inbox.attach(&self.poller).unwrap_or_else(|error| halt(Error::Thread(error)));
+        // The thread that had it may have taken the notice of events that are still there.
+        task.is_readable = true;
+        self.tasks.push(task);
+    }
+}

@@ -1,0 +1,108 @@
+//! What the workers of one thread have for others, gathered over a round.
+//!
+//! A round hands over once to each peer, each worker and the flusher, however many workers ran in it
+//! and however much they have. So the longer the rounds, the less a request pays.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use kore_model::{NodeId, PartitionId, Response, StreamId};
+use kore_node::{Envelope, Input, Status, WorkerId};
+use tokio::runtime::Handle;
+use tokio::sync::oneshot;
+
+use crate::disk::flush_queue::Chunks;
+use crate::peer::Outbox;
+use crate::shared::node::Node;
+use crate::shared::responses::{Replies, ReplyTo};
+use crate::startup::threads::Runtimes;
+
+/// For one of our own workers in one round. Further envelopes go as they are, and so share their
+/// values: small reads can ask for gigabytes.
+const ENCODED_BYTES_MAX: usize = 256 << 10;
+
+/// One thread's buffers for peers, other workers, clients and consumers.
+pub struct Outgoing {
+    node: Arc<Node>,
+    clients: Handle,
+    chunks: Arc<Chunks>,
+    has_written: bool,
+    outbox: Outbox,
+    /// Envelopes for this node, by worker.
+    local: Vec<Vec<u8>>,
+    replies: Replies,
+    statuses: Vec<(oneshot::Sender<Status>, Status)>,
+    published: Vec<(StreamId, PartitionId)>,
+}
+
+impl Outgoing {
+    /// For the thread that starts with this worker.
+    pub fn new(id: WorkerId, node: &Arc<Node>, chunks: Arc<Chunks>, runtimes: &Runtimes) -> Self {
+        Self {
+            node: node.clone(),
+            clients: runtimes.clients.clone(),
+            chunks,
+            has_written: false,
+            outbox: Outbox::new(node.clone(), id, runtimes.peers.clone()),
+            local: node.inboxes.iter().map(|_| Vec::new()).collect(),
+            replies: Replies::default(),
+            statuses: Vec::new(),
+            published: Vec::new(),
+        }
+    }
+
+    pub fn send(&mut self, to: NodeId, envelope: Envelope) {
+        if to != self.node.id {
+            return self.outbox.put(to, &envelope);
+        }
+        let worker = self.node.worker_of(envelope.group());
+        match &mut self.local[worker.0] {
+            encoded if encoded.len() < ENCODED_BYTES_MAX => envelope.encode(encoded),
+            _ => self.node.inbox(worker).post([Input::Peer { from: to, envelope }]),
+        }
+    }
+
+    /// The chunk takes its place in the log at once, ahead of whatever the worker causes later.
+    pub fn write(&mut self, writer: WorkerId, chunk: Bytes) {
+        self.chunks.write(writer, chunk);
+        self.has_written = true;
+    }
+
+    pub fn reply(&mut self, to: ReplyTo, response: Response) {
+        self.replies.put(to, response);
+    }
+
+    pub fn report(&mut self, to: oneshot::Sender<Status>, status: Status) {
+        self.statuses.push((to, status));
+    }
+
+    pub fn publish(&mut self, stream: StreamId, partition: PartitionId) {
+        self.published.push((stream, partition));
+    }
+
+    pub fn forget_published(&mut self) {
+        self.published.clear();
+    }
+
+    /// When it must next hand over, for envelopes that are waiting to share a packet.
+    pub fn next_due(&self) -> Option<std::time::Instant> {
+        self.outbox.next_due()
+    }
+
+    pub fn hand_over(&mut self) {
+        if std::mem::take(&mut self.has_written) {
+            self.chunks.submit();
+        }
+        for (inbox, envelopes) in self.node.inboxes.iter().zip(&mut self.local) {
+            if !envelopes.is_empty() {
+                inbox.offer_envelopes(self.node.id, envelopes);
+            }
+        }
+        self.outbox.send();
+        self.statuses.drain(..).for_each(|(to, status)| _ = to.send(status));
+        self.replies.send(&self.clients);
+        self.published
+            .drain(..)
+            .for_each(|(stream, carrier)| self.node.bells.pull(stream, carrier));
+    }
+}
