@@ -8,12 +8,14 @@ use std::time::Duration;
 
 use hashbrown::HashMap;
 use kore_model::{Doubt, Instant, NodeId, PartitionId, Refusal, Response, Timestamp};
-use kore_partition::{Attempt, IdShare, Priority, Record, Ruling, SessionId, Unordered, Vote, rare};
+use kore_partition::{
+    Attempt, RequestIdPart, Priority, TxnRecord, DecideResult, SessionId, Unordered, Vote, rare,
+};
 use smallvec::SmallVec;
 
 use crate::run::{Next, Run, answer_to, send_home};
 use crate::session::Session;
-use crate::{Action, Context, Plan};
+use crate::{TxnAction, TxnContext, BatchPlan};
 
 /// About 100 ms of the hottest partition that we expect. Beyond either, batches are refused.
 const RUNS_MAX: usize = 8192;
@@ -46,7 +48,7 @@ pub(crate) struct Coordinator<C> {
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Submission<C> {
     pub caller: C,
-    pub plan: Plan,
+    pub plan: BatchPlan,
     pub arrived: Timestamp,
     pub deadline: Instant,
 }
@@ -54,7 +56,7 @@ pub(crate) struct Submission<C> {
 /// A request ID's digest and fingerprint, which every true copy of a batch shares.
 type Body = ([u8; 16], [u8; 8]);
 
-fn body(id: &IdShare) -> Body {
+fn body(id: &RequestIdPart) -> Body {
     (id.digest, id.fingerprint)
 }
 
@@ -81,7 +83,7 @@ impl<C> Coordinator<C> {
         self.runs.get(&attempt.sequence).is_some_and(|run| !run.is_resting())
     }
 
-    pub fn submit(&mut self, submission: Submission<C>, cx: &mut Context<C>) {
+    pub fn submit(&mut self, submission: Submission<C>, cx: &mut TxnContext<C>) {
         if submission.plan.home() != cx.partition.id() {
             return self.submit_remote(submission, cx);
         }
@@ -97,14 +99,14 @@ impl<C> Coordinator<C> {
         if (self.runs.len() >= RUNS_MAX / 2 || self.bytes >= BYTES_MAX / 2)
             && let Some(late) = self.silent_participant(plan)
         {
-            return cx.actions.push(Action::Refuse { caller: submission.caller, late });
+            return cx.actions.push(TxnAction::Refuse { caller: submission.caller, late });
         }
         self.bytes += plan.bytes;
         self.start(submission, cx);
     }
 
     /// Other homes' batches may take a quarter of the room, so that ours go on whatever they meet.
-    fn submit_remote(&mut self, submission: Submission<C>, cx: &mut Context<C>) {
+    fn submit_remote(&mut self, submission: Submission<C>, cx: &mut TxnContext<C>) {
         let Submission { plan, .. } = &submission;
         let home = plan.home();
         assert!(plan.suits_remote(cx.partition.id()), "the batch was routed by its plan");
@@ -115,7 +117,7 @@ impl<C> Coordinator<C> {
         if (self.remote >= RUNS_MAX / 8 || self.bytes >= BYTES_MAX / 8)
             && let Some(late) = self.silent_participant(plan)
         {
-            return cx.actions.push(Action::Refuse { caller: submission.caller, late });
+            return cx.actions.push(TxnAction::Refuse { caller: submission.caller, late });
         }
         (self.remote, self.bytes) = (self.remote + 1, self.bytes + plan.bytes);
         let session = self.sessions.entry(home).or_insert_with(|| Session::new(home, cx.now));
@@ -123,12 +125,12 @@ impl<C> Coordinator<C> {
         self.admit(home, cx);
     }
 
-    fn silent_participant(&self, plan: &Plan) -> Option<PartitionId> {
+    fn silent_participant(&self, plan: &BatchPlan) -> Option<PartitionId> {
         plan.away.iter().map(|away| away.partition).find(|it| self.silent.contains(it))
     }
 
     /// Starts as many of the session's batches as its window has room for.
-    fn admit(&mut self, home: PartitionId, cx: &mut Context<C>) {
+    fn admit(&mut self, home: PartitionId, cx: &mut TxnContext<C>) {
         while let Some(submission) = self.session(home).admit() {
             let bytes = submission.plan.bytes;
             match self.join(submission, cx) {
@@ -142,7 +144,7 @@ impl<C> Coordinator<C> {
     }
 
     /// Gives the submission back, unless it is a copy of a batch in flight.
-    fn join(&mut self, submission: Submission<C>, cx: &mut Context<C>) -> Option<Submission<C>> {
+    fn join(&mut self, submission: Submission<C>, cx: &mut TxnContext<C>) -> Option<Submission<C>> {
         let in_flight = submission.plan.id.and_then(|id| self.sequences.get(&body(&id)));
         let Some(run) = in_flight.and_then(|sequence| self.runs.get_mut(sequence)) else {
             return Some(submission);
@@ -156,7 +158,7 @@ impl<C> Coordinator<C> {
         None
     }
 
-    fn start(&mut self, submission: Submission<C>, cx: &mut Context<C>) {
+    fn start(&mut self, submission: Submission<C>, cx: &mut TxnContext<C>) {
         let Submission { caller, plan, arrived, deadline } = submission;
         let first = self.next_attempt(plan.home(), cx);
         let run = Run::new(plan, Priority { arrived, first }, caller, deadline);
@@ -170,7 +172,7 @@ impl<C> Coordinator<C> {
         term: u64,
         id: Option<SessionId>,
         window: u32,
-        cx: &mut Context<C>,
+        cx: &mut TxnContext<C>,
     ) {
         let Some(session) = self.sessions.get_mut(&home) else { return };
         let Some(id) = id else {
@@ -188,7 +190,7 @@ impl<C> Coordinator<C> {
         self.admit(home, cx);
     }
 
-    pub fn reopen(&mut self, attempt: Attempt, cx: &mut Context<C>) {
+    pub fn reopen(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
         if attempt.is_remote() && self.run(attempt).is_some() {
             self.sessions[&attempt.home].probe(self.term, false, cx);
         }
@@ -198,22 +200,30 @@ impl<C> Coordinator<C> {
     pub fn decided(
         &mut self,
         attempt: Attempt,
-        ruling: Ruling,
+        ruling: DecideResult,
         window: u32,
-        cx: &mut Context<C>,
-    ) -> Option<Record> {
+        cx: &mut TxnContext<C>,
+    ) -> Option<TxnRecord> {
         let run = self.run(attempt).filter(|run| run.is_sent())?;
         let record = match &ruling {
-            Ruling::Verdict(verdict) => Some(Record::settling(run.participants(), verdict)),
-            Ruling::Repeat(_) | Ruling::Conflict => None,
-            Ruling::Placing | Ruling::Queued | Ruling::Reserved => return None,
+            DecideResult::Verdict(verdict) => {
+                Some(TxnRecord::settling(run.participants(), verdict))
+            }
+            DecideResult::Duplicate(_) | DecideResult::Conflict => None,
+            DecideResult::Placing | DecideResult::Queued | DecideResult::Reserved => return None,
         };
         self.session(attempt.home).hear(window, cx.now);
         self.ruled(attempt, ruling, cx);
         record.filter(|record| !record.participants.is_empty())
     }
 
-    pub fn count(&mut self, attempt: Attempt, from: PartitionId, vote: Vote, cx: &mut Context<C>) {
+    pub fn count(
+        &mut self,
+        attempt: Attempt,
+        from: PartitionId,
+        vote: Vote,
+        cx: &mut TxnContext<C>,
+    ) {
         let room = BYTES_MAX - self.bytes;
         if let Some(run) = self.run(attempt) {
             let before = run.read_bytes;
@@ -223,7 +233,7 @@ impl<C> Coordinator<C> {
         }
     }
 
-    pub fn ruled(&mut self, attempt: Attempt, ruling: Ruling, cx: &mut Context<C>) {
+    pub fn ruled(&mut self, attempt: Attempt, ruling: DecideResult, cx: &mut TxnContext<C>) {
         if let Some(run) = self.run(attempt) {
             let next = run.ruled(ruling, cx);
             let is_over = matches!(next, Next::Answer(_));
@@ -235,7 +245,7 @@ impl<C> Coordinator<C> {
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context<C>) {
+    pub fn tick(&mut self, cx: &mut TxnContext<C>) {
         self.thin_out(cx);
         let (now, mut moved) = (cx.now, Vec::new());
         self.silent.clear();
@@ -270,7 +280,7 @@ impl<C> Coordinator<C> {
 
     /// Batches that wait for locks may have a quarter of the room, or one key that an outage holds
     /// would close this home to all. The oldest stay, so a contended key still has its winners.
-    fn thin_out(&mut self, cx: &mut Context<C>) {
+    fn thin_out(&mut self, cx: &mut TxnContext<C>) {
         let is_crowd = |runs, bytes| runs >= RUNS_MAX / 4 || bytes >= BYTES_MAX / 4;
         if !is_crowd(self.runs.len(), self.bytes) {
             return;
@@ -290,14 +300,14 @@ impl<C> Coordinator<C> {
         }
     }
 
-    pub fn follow_leaders(&self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
+    pub fn follow_leaders(&self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
         self.runs.values().for_each(|run| run.ask_anew(moved, cx));
         for session in moved.iter().filter_map(|home| self.sessions.get(home)) {
             session.probe(self.term, false, cx);
         }
     }
 
-    pub fn resign(self, leader: Option<NodeId>, cx: &mut Context<C>) {
+    pub fn resign(self, leader: Option<NodeId>, cx: &mut TxnContext<C>) {
         let partition = Some(cx.partition.id());
         let not_leader = Response::Refused(Refusal::NotLeader { partition, leader });
         for mut session in self.sessions.into_values() {
@@ -329,7 +339,7 @@ impl<C> Coordinator<C> {
         self.sessions.get_mut(&home).expect("a session lasts for the term")
     }
 
-    fn next_attempt(&mut self, home: PartitionId, cx: &Context<C>) -> Attempt {
+    fn next_attempt(&mut self, home: PartitionId, cx: &TxnContext<C>) -> Attempt {
         self.last_sequence += 1;
         let sequence = self.last_sequence;
         if home == cx.partition.id() {
@@ -339,13 +349,13 @@ impl<C> Coordinator<C> {
         }
     }
 
-    fn begin(&mut self, mut run: Box<Run<C>>, attempt: Attempt, cx: &mut Context<C>) {
+    fn begin(&mut self, mut run: Box<Run<C>>, attempt: Attempt, cx: &mut TxnContext<C>) {
         run.begin(attempt, cx);
         self.sequences.extend(run.plan.id.map(|id| (body(&id), attempt.sequence)));
         self.runs.insert(attempt.sequence, run);
     }
 
-    fn follow(&mut self, sequence: u64, next: Next, cx: &mut Context<C>) {
+    fn follow(&mut self, sequence: u64, next: Next, cx: &mut TxnContext<C>) {
         match next {
             Next::Continue => {}
             Next::Rest => _ = self.resting.insert(self.runs[&sequence].priority, sequence),
@@ -377,7 +387,7 @@ impl<C> Coordinator<C> {
     }
 }
 
-fn reply_to_all<C>(run: Run<C>, response: Response, cx: &mut Context<C>) {
+fn reply_to_all<C>(run: Run<C>, response: Response, cx: &mut TxnContext<C>) {
     let is_refusal = matches!(response, Response::Refused(_));
     let response = if is_refusal && run.is_in_doubt { INTERRUPTED } else { response };
     let responses = std::iter::repeat_n(response, run.callers.len());

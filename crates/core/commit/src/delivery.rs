@@ -12,11 +12,11 @@ use std::time::Duration;
 
 use hashbrown::{HashMap, HashSet};
 use kore_model::{Instant, PartitionId};
-use kore_partition::{Ack, Attempt, Command, Record, Results, Unordered, rare};
+use kore_partition::{Ack, Attempt, PartitionCommand, TxnRecord, PartResults, Unordered, rare};
 use smallvec::SmallVec;
 
 use crate::message::Reminder;
-use crate::{Action, Context, Message};
+use crate::{TxnAction, TxnContext, Message};
 
 /// Finished records are forgotten together this often, rather than by a command each.
 const FORGET_PERIOD: Duration = Duration::from_millis(100);
@@ -38,22 +38,22 @@ pub(crate) struct Deliveries {
 struct Round {
     unheard: SmallVec<[PartitionId; 4]>,
     /// The offsets so far, in a round that places events.
-    placed: Option<Box<Results>>,
+    placed: Option<Box<PartResults>>,
     reminder: Reminder,
     /// A remote coordinator's copy of the record.
-    copy: Option<Record>,
+    copy: Option<TxnRecord>,
 }
 
 impl Deliveries {
     /// Starts the round that the attempt's record calls for, if it has a record.
-    pub fn start<C>(&mut self, attempt: Attempt, cx: &mut Context<C>) {
+    pub fn start<C>(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
         let Some(record) = cx.partition.record(attempt) else { return };
         let round = Round::new(record, cx.now);
         round.send(attempt, record, false, cx);
         self.rounds.insert(attempt, round);
     }
 
-    pub fn start_remote<C>(&mut self, attempt: Attempt, record: Record, cx: &mut Context<C>) {
+    pub fn start_remote<C>(&mut self, attempt: Attempt, record: TxnRecord, cx: &mut TxnContext<C>) {
         let round = Round::new(&record, cx.now);
         round.send(attempt, &record, false, cx);
         self.rounds.insert(attempt, Round { copy: Some(record), ..round });
@@ -69,7 +69,7 @@ impl Deliveries {
         attempt: Attempt,
         from: PartitionId,
         ack: Ack,
-        cx: &mut Context<C>,
+        cx: &mut TxnContext<C>,
     ) {
         let Some(round) = self.rounds.get_mut(&attempt) else { return };
         let Some(place) = round.unheard.iter().position(|&partition| partition == from) else {
@@ -83,13 +83,13 @@ impl Deliveries {
         round.unheard.swap_remove(place);
         if round.unheard.is_empty() {
             match self.rounds.remove(&attempt).and_then(|round| round.placed) {
-                Some(placed) => cx.propose(Command::Complete { attempt, placed: *placed }),
+                Some(placed) => cx.propose(PartitionCommand::Complete { attempt, placed: *placed }),
                 None => self.finished.push(attempt),
             }
         }
     }
 
-    pub fn tick<C>(&mut self, cx: &mut Context<C>) {
+    pub fn tick<C>(&mut self, cx: &mut TxnContext<C>) {
         let now = cx.now;
         self.repeat(|round| round.reminder.is_due(now), true, cx);
         if now >= self.next_forget {
@@ -100,11 +100,11 @@ impl Deliveries {
         }
     }
 
-    pub fn follow<C>(&mut self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
+    pub fn follow<C>(&mut self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
         self.repeat(|round| round.unheard.iter().any(|it| moved.contains(it)), false, cx);
     }
 
-    pub fn forget<C>(&mut self, cx: &mut Context<C>) {
+    pub fn forget<C>(&mut self, cx: &mut TxnContext<C>) {
         if !self.finished.is_empty() {
             self.next_forget = cx.now + FORGET_PERIOD;
             let mut by_home = BTreeMap::<_, Vec<_>>::new();
@@ -113,7 +113,7 @@ impl Deliveries {
             }
             for (home, attempts) in by_home {
                 if home == cx.partition.id() {
-                    cx.propose(Command::Forget(attempts));
+                    cx.propose(PartitionCommand::Forget(attempts));
                 } else {
                     cx.send(home, Message::Delivered(attempts));
                 }
@@ -121,7 +121,7 @@ impl Deliveries {
         }
     }
 
-    fn take_over<C>(&mut self, cx: &mut Context<C>) {
+    fn take_over<C>(&mut self, cx: &mut TxnContext<C>) {
         let earlier = take(&mut self.remote);
         self.remote.extend(cx.partition.recorded_in_any_order().filter(|it| it.is_remote()));
         let is_left = |it: &Attempt| earlier.contains(it) && !self.rounds.contains_key(it);
@@ -134,7 +134,12 @@ impl Deliveries {
         self.next_takeover = cx.now + TAKEOVER_PERIOD;
     }
 
-    fn repeat<C>(&mut self, is_due: impl Fn(&mut Round) -> bool, again: bool, cx: &mut Context<C>) {
+    fn repeat<C>(
+        &mut self,
+        is_due: impl Fn(&mut Round) -> bool,
+        again: bool,
+        cx: &mut TxnContext<C>,
+    ) {
         let rounds = self.rounds.iter_mut();
         let mut due: Vec<_> =
             rounds.filter_map(|(&by, round)| is_due(round).then_some(by)).collect();
@@ -152,7 +157,7 @@ impl Deliveries {
 }
 
 impl Round {
-    fn new(record: &Record, now: Instant) -> Self {
+    fn new(record: &TxnRecord, now: Instant) -> Self {
         let placing = record.is_placing();
         let concerned = record.participants.iter().filter(|p| p.has_events || !placing);
         Self {
@@ -163,14 +168,14 @@ impl Round {
         }
     }
 
-    fn send<C>(&self, attempt: Attempt, record: &Record, again: bool, cx: &mut Context<C>) {
+    fn send<C>(&self, attempt: Attempt, record: &TxnRecord, again: bool, cx: &mut TxnContext<C>) {
         for participant in &record.participants {
             let (to, position) = (participant.partition, participant.position);
             if self.unheard.contains(&to)
                 && let Some(decision) = record.decision(to, position)
             {
                 let message = Message::Resolve { attempt, position: Some(position), decision };
-                cx.actions.push(Action::Send { to, message, again });
+                cx.actions.push(TxnAction::Send { to, message, again });
             }
         }
     }

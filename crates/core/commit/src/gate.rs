@@ -11,9 +11,9 @@ use std::collections::{BTreeSet, VecDeque};
 
 use hashbrown::HashMap;
 use kore_model::PartitionId;
-use kore_partition::{Attempt, Command, Decide, Ruling, SessionId, Unordered, rare};
+use kore_partition::{Attempt, PartitionCommand, Decide, DecideResult, SessionId, Unordered, rare};
 
-use crate::{Context, Message};
+use crate::{TxnContext, Message};
 
 /// The batches that all remote coordinators together may run. At 75,000 a second that lets each
 /// take 400 ms, and under overload it is how long the queue at home can grow.
@@ -59,7 +59,7 @@ impl DecideGate {
     }
 
     /// `coordinator_term` is that of the leader of `from`, who asks.
-    pub fn open<C>(&mut self, from: PartitionId, coordinator_term: u64, cx: &mut Context<C>) {
+    pub fn open<C>(&mut self, from: PartitionId, coordinator_term: u64, cx: &mut TxnContext<C>) {
         let id = match self.sessions.get(&from) {
             Some(known) if known.term > coordinator_term => return,
             Some(known) if known.term == coordinator_term => Some(known.id),
@@ -78,7 +78,7 @@ impl DecideGate {
     }
 
     /// A Decide that may be a copy of an earlier one gets no result.
-    pub fn propose<C>(&mut self, decide: Decide, serial: u64, floor: u64, cx: &mut Context<C>) {
+    pub fn propose<C>(&mut self, decide: Decide, serial: u64, floor: u64, cx: &mut TxnContext<C>) {
         let attempt = decide.attempt;
         if attempt.term < self.term {
             return cx.send(attempt.coordinator(), Message::Reopen { attempt });
@@ -96,14 +96,14 @@ impl DecideGate {
         if has_room && remote.is_open(attempt.sequence) {
             remote.deciding.push_back(attempt);
             self.deciding += 1;
-            cx.propose(Command::Decide(decide));
+            cx.propose(PartitionCommand::Decide(decide));
         } else {
             rare!("a remote Decide came after its attempt was aborted");
-            self.answer(attempt, Ruling::Conflict, cx);
+            self.answer(attempt, DecideResult::Conflict, cx);
         }
     }
 
-    pub fn ruled<C>(&mut self, attempt: Attempt, ruling: Ruling, cx: &mut Context<C>) {
+    pub fn ruled<C>(&mut self, attempt: Attempt, ruling: DecideResult, cx: &mut TxnContext<C>) {
         let remote = self.sessions.get_mut(&attempt.coordinator());
         let proposed = remote.and_then(|remote| remote.deciding.pop_front());
         assert_eq!(proposed, Some(attempt), "Decides are applied as they were proposed");
@@ -111,7 +111,7 @@ impl DecideGate {
         self.answer(attempt, ruling, cx);
     }
 
-    fn answer<C>(&self, attempt: Attempt, ruling: Ruling, cx: &mut Context<C>) {
+    fn answer<C>(&self, attempt: Attempt, ruling: DecideResult, cx: &mut TxnContext<C>) {
         let window = self.window();
         cx.send(attempt.coordinator(), Message::Decided { attempt, ruling, window });
     }

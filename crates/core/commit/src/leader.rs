@@ -4,16 +4,16 @@
 use std::collections::BTreeSet;
 
 use kore_model::{Instant, NodeId, PartitionId, Timestamp};
-use kore_partition::{Attempt, Decision, Output, Position, Ruling, Vote, rare};
+use kore_partition::{Attempt, Decision, ApplyOutput, ApplyPosition, DecideResult, Vote, rare};
 
 use crate::coordinator::{Coordinator, Submission};
 use crate::delivery::Deliveries;
 use crate::gate::DecideGate;
 use crate::voter::Voter;
-use crate::{Context, Message, Plan};
+use crate::{TxnContext, Message, BatchPlan};
 
 #[derive(Clone, Debug, Hash)]
-pub struct Leader<C> {
+pub struct TxnLeader<C> {
     term: u64,
     coordinator: Coordinator<C>,
     deliveries: Deliveries,
@@ -21,10 +21,10 @@ pub struct Leader<C> {
     gate: DecideGate,
 }
 
-impl<C> Leader<C> {
+impl<C> TxnLeader<C> {
     /// To be made once the leader has applied an entry of its own `term`: it then has every
     /// record that an earlier leader could have made, and takes over their delivery.
-    pub fn new(term: u64, cx: &mut Context<C>) -> Self {
+    pub fn new(term: u64, cx: &mut TxnContext<C>) -> Self {
         let mut deliveries = Deliveries::default();
         for attempt in cx.partition.recorded() {
             rare!("a new leader took over a record");
@@ -44,10 +44,10 @@ impl<C> Leader<C> {
     pub fn submit(
         &mut self,
         caller: C,
-        plan: Plan,
+        plan: BatchPlan,
         arrived: Timestamp,
         deadline: Instant,
-        cx: &mut Context<C>,
+        cx: &mut TxnContext<C>,
     ) {
         self.coordinator.submit(Submission { caller, plan, arrived, deadline }, cx);
     }
@@ -57,7 +57,7 @@ impl<C> Leader<C> {
         self.coordinator.bytes()
     }
 
-    pub fn receive(&mut self, from: PartitionId, message: Message, cx: &mut Context<C>) {
+    pub fn receive(&mut self, from: PartitionId, message: Message, cx: &mut TxnContext<C>) {
         match message {
             Message::Prepare { attempt, priority, share } => {
                 self.voter.prepare(attempt, priority, share, cx);
@@ -102,24 +102,24 @@ impl<C> Leader<C> {
     }
 
     /// Takes what came of a command, before the next command is applied.
-    pub fn observe(&mut self, output: Output, cx: &mut Context<C>) {
+    pub fn observe(&mut self, output: ApplyOutput, cx: &mut TxnContext<C>) {
         match output {
-            Output::Prepared { attempt, vote } => self.voter.prepared(attempt, vote, cx),
-            Output::Resolved { attempt, ack } => self.voter.resolved(attempt, ack, cx),
-            Output::Ruled { attempt, ruling } if attempt.is_remote() => {
+            ApplyOutput::Prepared { attempt, vote } => self.voter.prepared(attempt, vote, cx),
+            ApplyOutput::Resolved { attempt, ack } => self.voter.resolved(attempt, ack, cx),
+            ApplyOutput::Ruled { attempt, ruling } if attempt.is_remote() => {
                 self.gate.ruled(attempt, ruling, cx);
             }
-            Output::Ruled { attempt, ruling } => {
-                if matches!(ruling, Ruling::Verdict(_) | Ruling::Placing) {
+            ApplyOutput::Ruled { attempt, ruling } => {
+                if matches!(ruling, DecideResult::Verdict(_) | DecideResult::Placing) {
                     self.deliveries.start(attempt, cx);
                 }
                 self.coordinator.ruled(attempt, ruling, cx);
             }
-            Output::Published { .. } | Output::Unpublished { .. } => {}
+            ApplyOutput::Published { .. } | ApplyOutput::Unpublished { .. } => {}
         }
     }
 
-    pub fn tick(&mut self, cx: &mut Context<C>) {
+    pub fn tick(&mut self, cx: &mut TxnContext<C>) {
         self.coordinator.tick(cx);
         self.deliveries.tick(cx);
         self.voter.tick(cx);
@@ -127,19 +127,19 @@ impl<C> Leader<C> {
 
     /// These partitions have new leaders, who know nothing of what the old ones were told. Waiting
     /// for reminders would do as well, but for the time.
-    pub fn follow(&mut self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
+    pub fn on_leader_changes(&mut self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
         self.coordinator.follow_leaders(moved, cx);
         self.deliveries.follow(moved, cx);
         self.voter.follow(moved, cx);
     }
 
     /// Spares a successor from delivering again what has been delivered.
-    pub fn tidy(&mut self, cx: &mut Context<C>) {
+    pub fn flush_forgets(&mut self, cx: &mut TxnContext<C>) {
         self.deliveries.forget(cx);
     }
 
     /// Answers every caller, pointing at `successor` where that is safe. Proposes nothing.
-    pub fn resign(self, successor: Option<NodeId>, cx: &mut Context<C>) {
+    pub fn resign(self, successor: Option<NodeId>, cx: &mut TxnContext<C>) {
         self.coordinator.resign(successor, cx);
     }
 
@@ -149,8 +149,8 @@ impl<C> Leader<C> {
         &mut self,
         attempt: Attempt,
         partition: PartitionId,
-        position: Position,
-        cx: &Context<C>,
+        position: ApplyPosition,
+        cx: &TxnContext<C>,
     ) -> Option<Decision> {
         if let Some(record) = cx.partition.record(attempt) {
             return record.decision(partition, position);

@@ -25,6 +25,6 @@ mod run;
 mod session;
 mod voter;
 
-pub use leader::Leader;
-pub use message::{Action, Context, Message};
-pub use plan::Plan;
+pub use leader::TxnLeader;
+pub use message::{TxnAction, TxnContext, Message};
+pub use plan::BatchPlan;

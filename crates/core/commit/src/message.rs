@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use kore_model::{Instant, PartitionId, Response};
 use kore_partition::{
-    Ack, Attempt, Command, Decide, Decision, Partition, Position, Priority, Ruling, SessionId,
-    Share, Vote,
+    Ack, Attempt, PartitionCommand, Decide, Decision, Partition, ApplyPosition, Priority,
+    DecideResult, SessionId, SubBatch, Vote,
 };
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ pub enum Message {
     Prepare {
         attempt: Attempt,
         priority: Priority,
-        share: Share,
+        share: SubBatch,
     },
     Vote {
         attempt: Attempt,
@@ -23,7 +23,7 @@ pub enum Message {
     },
     Resolve {
         attempt: Attempt,
-        position: Option<Position>,
+        position: Option<ApplyPosition>,
         decision: Decision,
     },
     Ack {
@@ -33,7 +33,7 @@ pub enum Message {
     /// Asks home what became of an old intent. The answer, if there is one yet, is a Resolve.
     Inquire {
         attempt: Attempt,
-        position: Position,
+        position: ApplyPosition,
     },
     /// From a remote coordinator, which leads its own partition in `term`, to a home.
     Open {
@@ -56,7 +56,7 @@ pub enum Message {
     /// What came of that, and how many batches the coordinator may now run at once.
     Decided {
         attempt: Attempt,
-        ruling: Ruling,
+        ruling: DecideResult,
         window: u32,
     },
     /// Instead of that: the attempt is of an earlier term, so its coordinator needs a new session.
@@ -69,9 +69,9 @@ pub enum Message {
 
 /// `C` is the node's name for a caller.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Action<C> {
+pub enum TxnAction<C> {
     /// Append this to our own log, in order, in this term or never.
-    Propose(Command),
+    Propose(PartitionCommand),
     /// To the leader of a partition, which may be our own. `again` hints that an earlier one went
     /// unanswered, so the route may be wrong.
     Send {
@@ -92,23 +92,23 @@ pub enum Action<C> {
 }
 
 /// What a leader may look at, and where it puts what it wants done.
-pub struct Context<'a, C> {
+pub struct TxnContext<'a, C> {
     pub now: Instant,
     pub partition: &'a Partition,
-    pub actions: &'a mut Vec<Action<C>>,
+    pub actions: &'a mut Vec<TxnAction<C>>,
 }
 
-impl<C> Context<'_, C> {
-    pub(crate) fn propose(&mut self, command: Command) {
-        self.actions.push(Action::Propose(command));
+impl<C> TxnContext<'_, C> {
+    pub(crate) fn propose(&mut self, command: PartitionCommand) {
+        self.actions.push(TxnAction::Propose(command));
     }
 
     pub(crate) fn send(&mut self, to: PartitionId, message: Message) {
-        self.actions.push(Action::Send { to, message, again: false });
+        self.actions.push(TxnAction::Send { to, message, again: false });
     }
 
     pub(crate) fn reply(&mut self, caller: C, response: Response) {
-        self.actions.push(Action::Reply { caller, response });
+        self.actions.push(TxnAction::Reply { caller, response });
     }
 }
 

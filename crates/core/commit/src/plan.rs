@@ -11,7 +11,7 @@ use kore_model::{
     Advance, Batch, Catalog, Condition, GroupTable, Invalid, Key, PRODUCERS, PartitionId,
     RequestId, limits,
 };
-use kore_partition::{Head, IdLifetime, IdShare, KeyRef, Part, RowKey, Share};
+use kore_partition::{SubBatchHeader, IdLifetime, RequestIdPart, KeyRef, BatchPart, RowKey, SubBatch};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -25,12 +25,12 @@ const FRAMING_BYTES: usize = 32;
 const REMOTE_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Clone, Debug, Hash)]
-pub struct Plan {
+pub struct BatchPlan {
     shares: Bytes,
     pub(crate) own: Portion,
     /// In order of their partitions.
     pub(crate) away: SmallVec<[Portion; 2]>,
-    pub(crate) id: Option<IdShare>,
+    pub(crate) id: Option<RequestIdPart>,
     has_reads: bool,
     pub(crate) read_bytes_max: usize,
     /// What it counts for against the bound on batches in flight.
@@ -48,27 +48,27 @@ pub(crate) struct Portion {
 }
 
 /// A batch's parts, each with its partition and its number.
-type Parts<'a> = SmallVec<[(PartitionId, (u32, Part<'a>)); 8]>;
+type Parts<'a> = SmallVec<[(PartitionId, (u32, BatchPart<'a>)); 8]>;
 
 /// The stored form of those of a batch's keys that have one of their own. See [`Key::qualified`].
 type Qualified<'a> = BTreeMap<&'a Key, Bytes>;
 
 /// One of a batch's positions, with the bytes that its parts borrow.
-struct Position {
+struct OffsetCommitParts {
     partition: PartitionId,
     key: Bytes,
     claim: Bytes,
     advance: Advance,
 }
 
-impl Plan {
+impl BatchPlan {
     pub fn new(catalog: &Catalog, batch: &Batch) -> Result<Self, Invalid> {
         let size = limits::check_batch(batch)?;
         let bytes = size + batch.parts() * PART_BYTES + batch.headers() * HEADER_BYTES;
         if batch.id.is_none() && !batch.is_read_only() {
             return Err(Invalid::Malformed("a batch that writes needs a request ID".into()));
         }
-        let positions = Position::all(catalog, batch)?;
+        let positions = OffsetCommitParts::all(catalog, batch)?;
         let qualified: Qualified =
             batch.keys().filter_map(|key| Some((key, key.qualified()?))).collect();
         let (home, mut parts) = (catalog.home(batch)?, Parts::new());
@@ -79,7 +79,7 @@ impl Plan {
         let id = batch.id.as_ref().map(|id| id_share(id, batch, &mut shares));
         let keeps_reads = id.is_some() && !batch.reads.is_empty();
         let read_limit = limits::READ_BYTES.min(size + limits::KEPT_BYTES) as u32;
-        let head = Head { id, read_limit: keeps_reads.then_some(read_limit) };
+        let head = SubBatchHeader { id, read_limit: keeps_reads.then_some(read_limit) };
 
         let mut partitions = SmallVec::<[_; 8]>::from_iter(parts.iter().map(|(at, _)| *at));
         partitions.extend(id_at.into_iter().chain([home]));
@@ -91,7 +91,7 @@ impl Plan {
         let portions = partitions.iter().map(|&partition| {
             let own;
             (own, rest) = rest.split_at(rest.partition_point(|(at, _)| *at == partition));
-            let head = Head { id: id.filter(|_| id_at == Some(partition)), ..head };
+            let head = SubBatchHeader { id: id.filter(|_| id_at == Some(partition)), ..head };
             Portion::encode(partition, head, own.iter().map(|(_, part)| part), &mut shares)
         });
         let (mut own, mut away) = (None, SmallVec::new());
@@ -110,8 +110,8 @@ impl Plan {
 
     /// A get that has to lock its key.
     pub fn read(home: PartitionId, key: RowKey) -> Self {
-        let (head, mut shares) = (Head::default(), Vec::new());
-        let own = Portion::encode(home, head, [&(0, Part::Read((&key).into()))], &mut shares);
+        let (head, mut shares) = (SubBatchHeader::default(), Vec::new());
+        let own = Portion::encode(home, head, [&(0, BatchPart::Read((&key).into()))], &mut shares);
         let (read_bytes_max, bytes) = (head.read_bytes_max(), key.bytes.len());
         Self {
             shares: shares.into(),
@@ -126,18 +126,19 @@ impl Plan {
 
     /// A plan that changes nothing, and only asks for the verdict of this one's minted ID.
     pub fn lookup(&self) -> Self {
-        let Some(id @ IdShare { lifetime: IdLifetime::Minted { created }, .. }) = self.id else {
+        let Some(id @ RequestIdPart { lifetime: IdLifetime::Minted { created }, .. }) = self.id
+        else {
             panic!("only a minted ID is looked up");
         };
-        let id = Some(IdShare { lifetime: IdLifetime::Lookup { created }, ..id });
+        let id = Some(RequestIdPart { lifetime: IdLifetime::Lookup { created }, ..id });
         let mut shares = Vec::new();
         let mut bare = |portion: &Portion| {
-            let head = Head { id: id.filter(|_| portion.has_id), read_limit: None };
+            let head = SubBatchHeader { id: id.filter(|_| portion.has_id), read_limit: None };
             Portion::encode(portion.partition, head, [], &mut shares)
         };
         let own = bare(&self.own);
         let away = self.away.iter().filter(|portion| portion.has_id).map(bare).collect();
-        let (read_bytes_max, bytes) = (Head::default().read_bytes_max(), shares.len());
+        let (read_bytes_max, bytes) = (SubBatchHeader::default().read_bytes_max(), shares.len());
         Self { shares: shares.into(), own, away, id, has_reads: false, read_bytes_max, bytes }
     }
 
@@ -149,7 +150,8 @@ impl Plan {
         let none = Qualified::new();
         let (catalog, mut parts) = (Catalog { tables, ..Catalog::new(1) }, Parts::new());
         locate_parts(&catalog, batch, &none, &mut parts).expect("it names only the groups' tables");
-        let (head, mut shares) = (Head { id: None, read_limit: Some(u32::MAX) }, Vec::new());
+        let (head, mut shares) =
+            (SubBatchHeader { id: None, read_limit: Some(u32::MAX) }, Vec::new());
         let own = Portion::encode(home, head, parts.iter().map(|(_, part)| part), &mut shares);
         let own = Portion { adds: false, ..own };
         let (read_bytes_max, bytes) = (head.read_bytes_max(), shares.len());
@@ -185,34 +187,36 @@ impl Plan {
         self.away.iter().chain([&self.own]).filter(|it| it.adds).map(|it| it.partition)
     }
 
-    pub fn id(&self) -> Option<&IdShare> {
+    pub fn id(&self) -> Option<&RequestIdPart> {
         self.id.as_ref()
     }
 
-    pub(crate) fn id_at_home(&self) -> Option<IdShare> {
+    pub(crate) fn id_at_home(&self) -> Option<RequestIdPart> {
         self.id.filter(|_| self.own.has_id)
     }
 
-    pub(crate) fn share(&self, portion: &Portion) -> Share {
-        Share::encoded(&self.shares, portion.at.start as usize..portion.at.end as usize)
+    pub(crate) fn share(&self, portion: &Portion) -> SubBatch {
+        SubBatch::encoded(&self.shares, portion.at.start as usize..portion.at.end as usize)
     }
 }
 
 impl Portion {
     fn encode<'a>(
         partition: PartitionId,
-        head: Head,
-        parts: impl IntoIterator<Item = &'a (u32, Part<'a>)> + Clone,
+        head: SubBatchHeader,
+        parts: impl IntoIterator<Item = &'a (u32, BatchPart<'a>)> + Clone,
         shares: &mut Vec<u8>,
     ) -> Self {
-        let has = |what: fn(&Part<'a>) -> bool| parts.clone().into_iter().any(|it| what(&it.1));
-        let (has_id, has_events, adds) = (head.id.is_some(), has(Part::is_event), has(Part::adds));
+        let has =
+            |what: fn(&BatchPart<'a>) -> bool| parts.clone().into_iter().any(|it| what(&it.1));
+        let (has_id, has_events, adds) =
+            (head.id.is_some(), has(BatchPart::is_event), has(BatchPart::adds));
         let at = head.encode(parts, shares);
         Self { partition, at: at.start as u32..at.end as u32, has_id, has_events, adds }
     }
 }
 
-impl Position {
+impl OffsetCommitParts {
     fn all(catalog: &Catalog, batch: &Batch) -> Result<Vec<Self>, Invalid> {
         let mut all = Vec::new();
         for progress in &batch.progress {
@@ -230,8 +234,9 @@ impl Position {
 
     fn add<'a>(&'a self, number: u32, parts: &mut Parts<'a>) {
         let row = |table: GroupTable| KeyRef { table: table.id(), bytes: &self.key };
-        let claim = Part::Claim(row(GroupTable::Claims), &self.claim);
-        let advance = Part::Advance(row(GroupTable::Positions), self.advance.from, self.advance.to);
+        let claim = BatchPart::Claim(row(GroupTable::Claims), &self.claim);
+        let advance =
+            BatchPart::Advance(row(GroupTable::Positions), self.advance.from, self.advance.to);
         parts.extend([claim, advance].map(|part| (self.partition, (number, part))));
     }
 }
@@ -250,34 +255,34 @@ fn locate_parts<'a>(
         let (partition, part) = match condition {
             Condition::Key { key, expect } => {
                 let (partition, row) = locate(key)?;
-                (partition, Part::Expect(row, expect.into()))
+                (partition, BatchPart::Expect(row, expect.into()))
             }
             Condition::NextOffset { stream, partition, offset } => {
                 let stream = catalog.stream(stream)?;
-                (catalog.locate(stream, *partition)?, Part::NextOffset(stream.id, *offset))
+                (catalog.locate(stream, *partition)?, BatchPart::NextOffset(stream.id, *offset))
             }
         };
         parts.push((partition, (number, part)));
     }
     for (number, key) in (0..).zip(&batch.reads) {
         let (partition, row) = locate(key)?;
-        parts.push((partition, (number, Part::Read(row))));
+        parts.push((partition, (number, BatchPart::Read(row))));
     }
     for (number, write) in (0..).zip(&batch.writes) {
         let (partition, row) = locate(&write.key)?;
-        parts.push((partition, (number, Part::Write(row, (&write.change).into()))));
+        parts.push((partition, (number, BatchPart::Write(row, (&write.change).into()))));
     }
     for (number, append) in (0..).zip(&batch.events) {
         let stream = catalog.stream(&append.stream)?;
         let partition = stream.partition_of(append);
-        let event = Part::Event(stream.id, partition, (&append.event).into());
+        let event = BatchPart::Event(stream.id, partition, (&append.event).into());
         parts.push((catalog.locate(stream, partition)?, (number, event)));
     }
     Ok(())
 }
 
 /// Leaves `scratch` empty.
-fn id_share(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> IdShare {
+fn id_share(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> RequestIdPart {
     // Without the ID or the home, which do not change what the batch does.
     let body = (&batch.conditions, &batch.reads, &batch.writes, &batch.events, &batch.progress);
     let body = match &batch.writes[..] {
@@ -292,5 +297,5 @@ fn id_share(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> IdShare {
     };
     let (digest, fingerprint) = (id.digest().to_be_bytes(), xxh3_64(body).to_le_bytes());
     body.clear();
-    IdShare { digest, fingerprint, lifetime }
+    RequestIdPart { digest, fingerprint, lifetime }
 }

@@ -9,15 +9,15 @@ use std::time::Duration;
 
 use kore_model::{Doubt, Instant, Invalid, PartitionId, Refusal, Rejection, Response};
 use kore_partition::{
-    Attempt, Command, Decide, Decision, IdLifetime, Participant, Participants, Priority, Repeat,
-    Results, Ruling, Share, Vote, rare,
+    Attempt, PartitionCommand, Decide, Decision, IdLifetime, Participant, Participants, Priority,
+    Duplicate, PartResults, DecideResult, SubBatch, Vote, rare,
 };
 use smallvec::SmallVec;
 
 use crate::coordinator::{BUSY, INTERRUPTED};
 use crate::message::Reminder;
 use crate::plan::Portion;
-use crate::{Action, Context, Message, Plan};
+use crate::{TxnAction, TxnContext, Message, BatchPlan};
 
 /// How long an attempt may hold keys on some partitions while it waits for another. It grows
 /// with each such failure, so that a slow cluster still commits.
@@ -32,7 +32,7 @@ const REST_MAX: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Run<C> {
-    pub plan: Plan,
+    pub plan: BatchPlan,
     /// With their deadlines. A retry of a batch in flight joins it.
     pub callers: SmallVec<[(C, Instant); 1]>,
     pub attempt: Attempt,
@@ -90,7 +90,7 @@ pub(crate) enum Next {
 }
 
 impl<C> Run<C> {
-    pub fn new(plan: Plan, priority: Priority, caller: C, deadline: Instant) -> Self {
+    pub fn new(plan: BatchPlan, priority: Priority, caller: C, deadline: Instant) -> Self {
         Self {
             plan,
             callers: smallvec::smallvec![(caller, deadline)],
@@ -132,7 +132,7 @@ impl<C> Run<C> {
         matches!(self.stage, Stage::Resting { .. })
     }
 
-    pub fn begin(&mut self, attempt: Attempt, cx: &mut Context<C>) {
+    pub fn begin(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
         self.attempt = attempt;
         if self.plan.away.is_empty() {
             return self.propose(cx);
@@ -150,7 +150,7 @@ impl<C> Run<C> {
         from: PartitionId,
         mut vote: Vote,
         room: usize,
-        cx: &mut Context<C>,
+        cx: &mut TxnContext<C>,
     ) -> Next {
         let patience = self.patience();
         let Stage::Voting { until, .. } = &mut self.stage else { return Next::Continue };
@@ -173,7 +173,7 @@ impl<C> Run<C> {
         let slot = &mut self.votes[voter];
         match vote {
             Vote::Conflict => return self.conflict(cx),
-            Vote::Repeat(repeat) => return self.repeated(repeat, cx),
+            Vote::Duplicate(repeat) => return self.repeated(repeat, cx),
             Vote::Yes { .. } | Vote::No { .. } => *slot = Some(vote),
         }
         // Even a No waits for the rest: the request ID's vote may yet outrank it.
@@ -191,27 +191,27 @@ impl<C> Run<C> {
         Next::Continue
     }
 
-    pub fn ruled(&mut self, ruling: Ruling, cx: &mut Context<C>) -> Next {
+    pub fn ruled(&mut self, ruling: DecideResult, cx: &mut TxnContext<C>) -> Next {
         match (std::mem::replace(&mut self.stage, Stage::Placing), ruling) {
-            (_, Ruling::Verdict(verdict)) => {
+            (_, DecideResult::Verdict(verdict)) => {
                 if verdict.is_err() {
                     self.abort_away(|has_id| !has_id, cx);
                 }
                 return Next::Answer(Response::Verdict(verdict));
             }
-            (_, Ruling::Repeat(repeat)) => return self.repeated(repeat, cx),
-            (_, Ruling::Conflict) => return self.conflict(cx),
-            (_, Ruling::Placing) => {}
-            (Stage::Deciding, Ruling::Queued) => {
+            (_, DecideResult::Duplicate(repeat)) => return self.repeated(repeat, cx),
+            (_, DecideResult::Conflict) => return self.conflict(cx),
+            (_, DecideResult::Placing) => {}
+            (Stage::Deciding, DecideResult::Queued) => {
                 self.stage = Stage::Queued { until: cx.now + self.patience() };
             }
-            (Stage::Queued { .. }, Ruling::Reserved) => self.propose(cx),
-            (stage, Ruling::Queued | Ruling::Reserved) => self.stage = stage,
+            (Stage::Queued { .. }, DecideResult::Reserved) => self.propose(cx),
+            (stage, DecideResult::Queued | DecideResult::Reserved) => self.stage = stage,
         }
         Next::Continue
     }
 
-    pub fn tick(&mut self, cx: &mut Context<C>) -> Next {
+    pub fn tick(&mut self, cx: &mut TxnContext<C>) -> Next {
         let holds_keys_elsewhere = self.suspect.is_none() && self.plan.away.len() > 1;
         match &self.stage {
             Stage::Resting { until } if cx.now >= *until => return Next::Retry,
@@ -243,7 +243,7 @@ impl<C> Run<C> {
 
     /// Its home has a new leader, who will decide no attempt of an earlier term. If the last one may
     /// have committed, the next is a retry like a caller's, which the request ID makes safe.
-    pub fn end_session(&mut self, cx: &mut Context<C>) -> Next {
+    pub fn end_session(&mut self, cx: &mut TxnContext<C>) -> Next {
         if !self.is_irrevocable() {
             self.give_up(cx);
             return Next::Retry;
@@ -257,7 +257,7 @@ impl<C> Run<C> {
     }
 
     /// Asks again for those of its missing votes that are to come from `moved`.
-    pub fn ask_anew(&self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
+    pub fn ask_anew(&self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
         if let Stage::Voting { .. } = self.stage {
             self.ask_some(|partition| moved.contains(&partition), false, cx);
         }
@@ -278,7 +278,7 @@ impl<C> Run<C> {
     }
 
     /// Frees what the attempt holds. Should a message be lost, the intent's inquiry does it.
-    pub fn give_up(&self, cx: &mut Context<C>) {
+    pub fn give_up(&self, cx: &mut TxnContext<C>) {
         if matches!(self.stage, Stage::Queued { .. }) {
             cx.send(self.plan.home(), self.abort());
         }
@@ -287,23 +287,23 @@ impl<C> Run<C> {
         }
     }
 
-    fn ask(&self, again: bool, cx: &mut Context<C>) {
+    fn ask(&self, again: bool, cx: &mut TxnContext<C>) {
         self.ask_some(|_| true, again, cx);
     }
 
-    fn ask_some(&self, chosen: impl Fn(PartitionId) -> bool, again: bool, cx: &mut Context<C>) {
+    fn ask_some(&self, chosen: impl Fn(PartitionId) -> bool, again: bool, cx: &mut TxnContext<C>) {
         for (away, vote) in self.plan.away.iter().zip(&self.votes) {
             let is_asked = self.suspect.is_none_or(|suspect| suspect == away.partition);
             if vote.is_none() && is_asked && chosen(away.partition) {
                 let (attempt, priority) = (self.attempt, self.priority);
                 let message = Message::Prepare { attempt, priority, share: self.plan.share(away) };
-                cx.actions.push(Action::Send { to: away.partition, message, again });
+                cx.actions.push(TxnAction::Send { to: away.partition, message, again });
             }
         }
     }
 
-    fn propose(&mut self, cx: &mut Context<C>) {
-        cx.propose(Command::Decide(self.decide()));
+    fn propose(&mut self, cx: &mut TxnContext<C>) {
+        cx.propose(PartitionCommand::Decide(self.decide()));
         self.stage = Stage::Deciding;
     }
 
@@ -314,7 +314,7 @@ impl<C> Run<C> {
             let position = match *vote {
                 Vote::Yes { position, .. } => position,
                 Vote::No { position, .. } => position?,
-                Vote::Repeat(_) | Vote::Conflict => unreachable!("these end the voting"),
+                Vote::Duplicate(_) | Vote::Conflict => unreachable!("these end the voting"),
             };
             Some(Participant { partition, position, has_id, has_events })
         };
@@ -323,24 +323,24 @@ impl<C> Run<C> {
 
     /// What the votes come to.
     fn decide(&self) -> Decide {
-        let (mut results, mut refusal) = (Results::default(), None);
+        let (mut results, mut refusal) = (PartResults::default(), None);
         for vote in self.votes.iter().flatten() {
             match vote {
                 Vote::Yes { results: theirs, .. } => results.merge(theirs),
                 Vote::No { rejection, .. } => _ = refusal.get_or_insert(rejection),
-                Vote::Repeat(_) | Vote::Conflict => unreachable!("these end the voting"),
+                Vote::Duplicate(_) | Vote::Conflict => unreachable!("these end the voting"),
             }
         }
         let (tally, share) = match refusal {
             None => (Ok(results), self.plan.share(&self.plan.own)),
-            Some(rejection) => (Err(rejection.clone()), Share::id_alone(self.plan.id_at_home())),
+            Some(rejection) => (Err(rejection.clone()), SubBatch::id_alone(self.plan.id_at_home())),
         };
         let (attempt, priority) = (self.attempt, self.priority);
         Decide { attempt, priority, share, tally, participants: self.participants() }
     }
 
     /// Never reported to the caller as a failed condition, for the batch in the way may abort.
-    fn conflict(&mut self, cx: &mut Context<C>) -> Next {
+    fn conflict(&mut self, cx: &mut TxnContext<C>) -> Next {
         self.abort_away(|_| true, cx);
         self.conflicts += 1;
         if self.attempt.is_remote() && self.conflicts == REMOTE_CONFLICTS_MAX {
@@ -354,13 +354,13 @@ impl<C> Run<C> {
         Next::Rest
     }
 
-    fn repeated(&self, repeat: Repeat, cx: &mut Context<C>) -> Next {
+    fn repeated(&self, repeat: Duplicate, cx: &mut TxnContext<C>) -> Next {
         rare!("the log recognised a repeated request ID");
         self.abort_away(|_| true, cx);
         Next::Answer(answer_to(repeat))
     }
 
-    fn abort_away(&self, chosen: impl Fn(bool) -> bool, cx: &mut Context<C>) {
+    fn abort_away(&self, chosen: impl Fn(bool) -> bool, cx: &mut TxnContext<C>) {
         for away in self.plan.away.iter().filter(|away| chosen(away.has_id)) {
             cx.send(away.partition, self.abort());
         }
@@ -388,11 +388,11 @@ pub(crate) fn send_home(home: PartitionId) -> Response {
     Response::Refused(Refusal::NotLeader { partition: Some(home), leader: None })
 }
 
-pub(crate) fn answer_to(repeat: Repeat) -> Response {
+pub(crate) fn answer_to(repeat: Duplicate) -> Response {
     match repeat {
-        Repeat::Answered(verdict) => Response::Verdict(verdict),
-        Repeat::Reused => Response::Refused(Invalid::IdReused.into()),
-        Repeat::FromFuture => Response::Refused(Invalid::IdFromFuture.into()),
-        Repeat::TooOld => Response::Unknown(Doubt::TooOld),
+        Duplicate::Answered(verdict) => Response::Verdict(verdict),
+        Duplicate::Reused => Response::Refused(Invalid::IdReused.into()),
+        Duplicate::FromFuture => Response::Refused(Invalid::IdFromFuture.into()),
+        Duplicate::TooOld => Response::Unknown(Doubt::TooOld),
     }
 }

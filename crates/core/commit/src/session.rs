@@ -14,7 +14,7 @@ use kore_model::{Instant, PartitionId, Refusal, Response};
 use kore_partition::{Attempt, Decide, SessionId, rare};
 
 use crate::coordinator::{BUSY, Submission};
-use crate::{Action, Context, Message};
+use crate::{TxnAction, TxnContext, Message};
 
 /// While batches wait for a home that says nothing, it is asked this often who leads it.
 const PROBE_PERIOD: Duration = Duration::from_millis(50);
@@ -66,7 +66,7 @@ impl<C> Session<C> {
     }
 
     /// `term` is the coordinator's own.
-    pub fn enqueue(&mut self, submission: Submission<C>, term: u64, cx: &mut Context<C>) {
+    pub fn enqueue(&mut self, submission: Submission<C>, term: u64, cx: &mut TxnContext<C>) {
         if self.is_idle() {
             self.next_probe = cx.now + 2 * PROBE_PERIOD;
             if self.opened.is_none() {
@@ -99,19 +99,19 @@ impl<C> Session<C> {
     }
 
     /// No attempt before `floor` will have a Decide that counts.
-    pub fn send(&mut self, decide: Box<Decide>, floor: u64, cx: &mut Context<C>) {
+    pub fn send(&mut self, decide: Box<Decide>, floor: u64, cx: &mut TxnContext<C>) {
         assert_eq!(decide.attempt, self.attempt(decide.attempt.sequence), "its session has ended");
         self.serial += 1;
         cx.send(self.home, Message::Decide { decide, serial: self.serial, floor });
     }
 
     /// Asks home to open the session. If it is open already, the answer only says so.
-    pub fn probe(&self, term: u64, again: bool, cx: &mut Context<C>) {
-        cx.actions.push(Action::Send { to: self.home, message: Message::Open { term }, again });
+    pub fn probe(&self, term: u64, again: bool, cx: &mut TxnContext<C>) {
+        cx.actions.push(TxnAction::Send { to: self.home, message: Message::Open { term }, again });
     }
 
     /// Refuses the batches that cannot wait any longer. Returns how many there were, and their bytes.
-    pub fn tick(&mut self, term: u64, cx: &mut Context<C>) -> (usize, usize) {
+    pub fn tick(&mut self, term: u64, cx: &mut TxnContext<C>) -> (usize, usize) {
         let now = cx.now;
         if !self.is_idle() && now >= self.next_probe {
             rare!("a remote coordinator probed a silent home");
@@ -138,7 +138,7 @@ impl<C> Session<C> {
     }
 
     /// Returns how many batches were waiting, and their bytes.
-    pub fn refuse_all(&mut self, refusal: &Response, cx: &mut Context<C>) -> (usize, usize) {
+    pub fn refuse_all(&mut self, refusal: &Response, cx: &mut TxnContext<C>) -> (usize, usize) {
         refuse(take(&mut self.waiting), |_| refusal.clone(), cx)
     }
 }
@@ -146,7 +146,7 @@ impl<C> Session<C> {
 fn refuse<C>(
     refused: VecDeque<(Instant, Submission<C>)>,
     refusal: impl Fn(&Submission<C>) -> Response,
-    cx: &mut Context<C>,
+    cx: &mut TxnContext<C>,
 ) -> (usize, usize) {
     let (count, mut bytes) = (refused.len(), 0);
     for (_, submission) in refused {

@@ -9,10 +9,11 @@ use std::time::Duration;
 use hashbrown::{HashMap, HashSet};
 use kore_model::{Instant, PartitionId};
 use kore_partition::{
-    Ack, Attempt, Command, Decision, Position, Priority, Share, Unordered, Vote, rare,
+    Ack, Attempt, PartitionCommand, Decision, ApplyPosition, Priority, SubBatch, Unordered, Vote,
+    rare,
 };
 
-use crate::{Action, Context, Message};
+use crate::{TxnAction, TxnContext, Message};
 
 /// An intent is asked about once it has seen two of these go by. Nearly all are settled within
 /// a few milliseconds, unasked.
@@ -29,11 +30,11 @@ pub(crate) struct Voter {
     resolving: Unordered<HashMap<Attempt, PartitionId>>,
     next_inquiry: Instant,
     /// The partition's positions at the last few rounds of inquiries, the latest first.
-    old: [Position; REMOTE_INQUIRY_PERIODS],
+    old: [ApplyPosition; REMOTE_INQUIRY_PERIODS],
 }
 
 impl Voter {
-    pub fn new<C>(cx: &Context<C>) -> Self {
+    pub fn new<C>(cx: &TxnContext<C>) -> Self {
         let (preparing, resolving) = Default::default();
         Self {
             preparing,
@@ -47,18 +48,18 @@ impl Voter {
         &mut self,
         attempt: Attempt,
         priority: Priority,
-        share: Share,
-        cx: &mut Context<C>,
+        share: SubBatch,
+        cx: &mut TxnContext<C>,
     ) {
         if let Some(vote) = cx.partition.standing_vote(attempt) {
             rare!("a vote was repeated");
             cx.send(attempt.coordinator(), Message::Vote { attempt, vote: vote.clone() });
         } else if !cx.partition.has_intent(attempt) && self.preparing.insert(attempt) {
-            cx.propose(Command::Prepare { attempt, priority, share });
+            cx.propose(PartitionCommand::Prepare { attempt, priority, share });
         }
     }
 
-    pub fn prepared<C>(&mut self, attempt: Attempt, vote: Option<Vote>, cx: &mut Context<C>) {
+    pub fn prepared<C>(&mut self, attempt: Attempt, vote: Option<Vote>, cx: &mut TxnContext<C>) {
         self.preparing.remove(&attempt);
         // It may have met its own first try, which a former leader of its home or of its coordinator's
         // partition left behind.
@@ -79,33 +80,33 @@ impl Voter {
         &mut self,
         from: PartitionId,
         attempt: Attempt,
-        position: Option<Position>,
+        position: Option<ApplyPosition>,
         decision: Decision,
-        cx: &mut Context<C>,
+        cx: &mut TxnContext<C>,
     ) {
         let is_here = cx.partition.has_intent(attempt) || self.preparing.contains(&attempt);
         if (is_here || decision != Decision::Abort)
             && self.resolving.try_insert(attempt, from).is_ok()
         {
-            cx.propose(Command::Resolve { attempt, position, decision });
+            cx.propose(PartitionCommand::Resolve { attempt, position, decision });
         }
     }
 
-    pub fn resolved<C>(&mut self, attempt: Attempt, ack: Option<Ack>, cx: &mut Context<C>) {
+    pub fn resolved<C>(&mut self, attempt: Attempt, ack: Option<Ack>, cx: &mut TxnContext<C>) {
         let sender = self.resolving.remove(&attempt);
         if let Some(ack) = ack {
             cx.send(sender.unwrap_or(attempt.home), Message::Ack { attempt, ack });
         }
     }
 
-    pub fn follow<C>(&self, moved: &BTreeSet<PartitionId>, cx: &mut Context<C>) {
+    pub fn follow<C>(&self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
         self.inquire(
             |attempt| moved.contains(&attempt.home) || moved.contains(&attempt.coordinator()),
             cx,
         );
     }
 
-    pub fn tick<C>(&mut self, cx: &mut Context<C>) {
+    pub fn tick<C>(&mut self, cx: &mut TxnContext<C>) {
         if cx.now < self.next_inquiry {
             return;
         }
@@ -113,7 +114,7 @@ impl Voter {
             let is_due = !attempt.is_remote() || position <= self.old[REMOTE_INQUIRY_PERIODS - 1];
             if is_due && !self.resolving.contains_key(&attempt) {
                 let message = Message::Inquire { attempt, position };
-                cx.actions.push(Action::Send { to: attempt.home, message, again: true });
+                cx.actions.push(TxnAction::Send { to: attempt.home, message, again: true });
             }
         }
         self.old.rotate_right(1);
@@ -121,7 +122,7 @@ impl Voter {
     }
 
     /// Asks about some intents now, however young they are.
-    fn inquire<C>(&self, chosen: impl Fn(Attempt) -> bool, cx: &mut Context<C>) {
+    fn inquire<C>(&self, chosen: impl Fn(Attempt) -> bool, cx: &mut TxnContext<C>) {
         for (attempt, position) in cx.partition.unsettled(cx.partition.position()) {
             if chosen(attempt) && !self.resolving.contains_key(&attempt) {
                 cx.send(attempt.home, Message::Inquire { attempt, position });

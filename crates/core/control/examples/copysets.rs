@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use kore_control::{ClusterId, ClusterMap, DiskId, Member, Settings};
+use kore_control::{ClusterId, ClusterMap, DiskId, ClusterMember, ClusterSettings};
 use rand::SeedableRng;
 use rand::seq::index::sample;
 use rand_chacha::ChaCha8Rng;
@@ -18,10 +18,11 @@ fn main() {
     };
     println!("at random: {:.1}%", (0..DRAWS).map(random).sum::<f64>() / DRAWS as f64);
     for racks in [1, 3, 4, 10] {
-        let member =
-            |n: usize| Member::new(DiskId(n as u64), format!("{n}:1"), (n % racks).to_string());
-        let settings = Settings { nodes: NODES as u32, ..Settings::default() };
-        let map = ClusterMap::found(ClusterId(1), settings, (0..NODES).map(member).collect());
+        let member = |n: usize| {
+            ClusterMember::new(DiskId(n as u64), format!("{n}:1"), (n % racks).to_string())
+        };
+        let settings = ClusterSettings { nodes: NODES as u32, ..ClusterSettings::default() };
+        let map = ClusterMap::bootstrap(ClusterId(1), settings, (0..NODES).map(member).collect());
         let sets = map.partitions.iter().map(|it| it.holders().map(|it| it.0 as usize).collect());
         println!("copysets in {racks} racks: {:.1}%", chance(sets));
     }

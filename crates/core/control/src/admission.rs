@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use derive_more::Display;
 use kore_model::NodeId;
 
-use crate::{Amendment, ClusterMap, Condition, GroupId, Member, Survey};
+use crate::{MetadataChange, ClusterMap, ReplicaReport, GroupId, ClusterMember, ReplicaReports};
 
 /// Why a directory may not yet take the place of the member at its address.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq)]
@@ -30,7 +30,7 @@ pub enum ReplacementBlocked {
 
 impl ClusterMap {
     /// The nodes whose replicas [`Self::admission`] needs to know of.
-    pub fn nodes_to_survey(&self, address: &str) -> Vec<NodeId> {
+    pub fn nodes_to_poll(&self, address: &str) -> Vec<NodeId> {
         let with_neighbours = |old| self.neighbours(old).into_iter().chain([old]);
         self.node_at(address).into_iter().flat_map(with_neighbours).collect()
     }
@@ -38,12 +38,12 @@ impl ClusterMap {
     /// The amendment that admits the newcomer. The survey must be no older than this map.
     pub fn admission(
         &self,
-        newcomer: Member,
-        survey: &Survey,
-    ) -> Result<Amendment, ReplacementBlocked> {
-        let Member { disk, address, rack, .. } = newcomer;
+        newcomer: ClusterMember,
+        survey: &ReplicaReports,
+    ) -> Result<MetadataChange, ReplacementBlocked> {
+        let ClusterMember { disk, address, rack, .. } = newcomer;
         let Some(old) = self.node_at(&address) else {
-            return Ok(Amendment::Join { disk, address, rack });
+            return Ok(MetadataChange::Join { disk, address, rack });
         };
         if survey.contains_key(&old) {
             return Err(ReplacementBlocked::StillAnswers(old));
@@ -51,7 +51,7 @@ impl ClusterMap {
         for (group, placement) in self.groups().filter(|(_, it)| it.is_held_by(old)) {
             let condition = |node: &NodeId| survey.get(node)?.get(&group);
             let is_complete = |node: &&NodeId| condition(node).is_some_and(|it| it.is_whole);
-            let has_majority = |leader: &Condition| {
+            let has_majority = |leader: &ReplicaReport| {
                 leader.voters.iter().filter(is_complete).count() > leader.voters.len() / 2
             };
             let conditions = placement.holders().filter_map(|node| condition(&node));
@@ -59,7 +59,7 @@ impl ClusterMap {
                 return Err(ReplacementBlocked::NoMajority { old, group });
             }
         }
-        Ok(Amendment::Replace { disk, address, rack, members: self.ring.clone() })
+        Ok(MetadataChange::Replace { disk, address, rack, members: self.ring.clone() })
     }
 
     /// Whether the node is retired, and another member has its address. It may then come back.
@@ -75,8 +75,12 @@ impl ClusterMap {
 
     /// Whether the node votes, with a complete copy, in every group that it has been given, and no
     /// retired member does. Only then may the next node be replaced.
-    pub fn has_taken_over(&self, node: NodeId, replicas: &BTreeMap<GroupId, Condition>) -> bool {
-        let is_done = |it: &Condition| {
+    pub fn has_taken_over(
+        &self,
+        node: NodeId,
+        replicas: &BTreeMap<GroupId, ReplicaReport>,
+    ) -> bool {
+        let is_done = |it: &ReplicaReport| {
             it.is_whole
                 && it.voters.contains(&node)
                 && !it.voters.iter().any(|&voter| self.is_retired(voter))
@@ -91,27 +95,27 @@ mod tests {
     use kore_model::PartitionId;
 
     use super::*;
-    use crate::{ClusterId, DiskId, Proposal, Settings};
+    use crate::{ClusterId, DiskId, MetadataProposal, ClusterSettings};
 
     const P0: GroupId = GroupId::Partition(PartitionId(0));
 
-    fn disk_at(disk: u64, host: u64) -> Member {
-        Member::new(DiskId(disk), format!("host{host}:1"), "")
+    fn disk_at(disk: u64, host: u64) -> ClusterMember {
+        ClusterMember::new(DiskId(disk), format!("host{host}:1"), "")
     }
 
     /// The one partition is on nodes 1, 2 and 3, and all five are in the control group.
     fn five_nodes() -> ClusterMap {
-        let settings = Settings { partitions: 1, ..Settings::default() };
-        ClusterMap::found(ClusterId(1), settings, (1..=5).map(|n| disk_at(n, n)).collect())
+        let settings = ClusterSettings { partitions: 1, ..ClusterSettings::default() };
+        ClusterMap::bootstrap(ClusterId(1), settings, (1..=5).map(|n| disk_at(n, n)).collect())
     }
 
     /// These answer, and are complete. Each group is led by the first of them that holds it.
-    fn survey(map: &ClusterMap, nodes: &[u32]) -> Survey {
-        let mut survey = Survey::new();
+    fn survey(map: &ClusterMap, nodes: &[u32]) -> ReplicaReports {
+        let mut survey = ReplicaReports::new();
         for (group, placement) in map.groups() {
             let holders = placement.holders().filter(|node| nodes.contains(&node.0));
             for (nth, node) in holders.enumerate() {
-                let condition = Condition {
+                let condition = ReplicaReport {
                     is_demoted: false,
                     leads: nth == 0,
                     moves: placement.moves,
@@ -126,13 +130,13 @@ mod tests {
         survey
     }
 
-    fn amend(map: &mut ClusterMap, amendment: Amendment) -> bool {
-        map.amend(Proposal { token: map.version, amendment }).is_ok()
+    fn apply(map: &mut ClusterMap, change: MetadataChange) -> bool {
+        map.apply(MetadataProposal { token: map.version, change }).is_ok()
     }
 
-    fn admit(map: &mut ClusterMap, newcomer: Member, answering: &[u32]) {
-        let amendment = map.admission(newcomer, &survey(map, answering)).unwrap();
-        assert!(amend(map, amendment));
+    fn admit(map: &mut ClusterMap, newcomer: ClusterMember, answering: &[u32]) {
+        let change = map.admission(newcomer, &survey(map, answering)).unwrap();
+        assert!(apply(map, change));
     }
 
     #[test]
@@ -151,8 +155,9 @@ mod tests {
         let mut map = five_nodes();
         let blocked = map.admission(disk_at(9, 1), &survey(&map, &[1, 2, 3, 4, 5]));
         assert_eq!(blocked, Err(ReplacementBlocked::StillAnswers(NodeId(1))));
-        let join = Amendment::Join { disk: DiskId(9), address: "host1:1".into(), rack: "".into() };
-        assert!(!amend(&mut map, join));
+        let join =
+            MetadataChange::Join { disk: DiskId(9), address: "host1:1".into(), rack: "".into() };
+        assert!(!apply(&mut map, join));
     }
 
     #[test]
@@ -160,7 +165,7 @@ mod tests {
         let mut map = five_nodes();
         let late = map.admission(disk_at(9, 1), &survey(&map, &[2, 3, 4, 5])).unwrap();
         admit(&mut map, disk_at(8, 2), &[1, 3, 4, 5]);
-        assert!(!amend(&mut map, late) && !map.is_retired(NodeId(1)));
+        assert!(!apply(&mut map, late) && !map.is_retired(NodeId(1)));
     }
 
     #[test]
@@ -181,7 +186,7 @@ mod tests {
         let done = survey(&map, &[6]).remove(&new).unwrap();
         assert!(map.has_taken_over(new, &done));
         assert!(!map.has_taken_over(new, &BTreeMap::new()));
-        let flaws: [fn(&mut Condition); 3] = [
+        let flaws: [fn(&mut ReplicaReport); 3] = [
             |it| it.is_whole = false,
             |it| it.voters.retain(|voter| voter.0 != 6),
             |it| it.voters.push(NodeId(1)),

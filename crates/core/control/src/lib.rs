@@ -5,7 +5,7 @@
 //! The [`Planner`] works out how the map should change as nodes come and go.
 
 mod admission;
-mod amendment;
+mod change;
 mod map;
 mod membership;
 mod placement;
@@ -15,10 +15,10 @@ mod ring;
 mod users;
 
 pub use admission::ReplacementBlocked;
-pub use amendment::{Amendment, Proposal};
-pub use map::{ClusterId, ClusterMap, DiskId, GroupId, Settings};
-pub use membership::{Member, Standing};
-pub use placement::{Move, Placement};
-pub use planner::{Condition, Planner, Survey};
+pub use change::{MetadataChange, MetadataProposal};
+pub use map::{ClusterId, ClusterMap, DiskId, GroupId, ClusterSettings};
+pub use membership::{ClusterMember, NodeState};
+pub use placement::{PlacementChange, Placement};
+pub use planner::{ReplicaReport, Planner, ReplicaReports};
 pub use rights::{Grant, Permission, Right, Scope};
 pub use users::{Quotas, ROOT, ROOT_HASH_FILE, Token, TokenHash, TokenId, User, UserChange, Users};

@@ -7,7 +7,7 @@ use derive_more::{Display, From};
 use kore_model::{Catalog, Collection, Invalid, Name, NodeId, PartitionId, limits};
 use serde::{Deserialize, Serialize};
 
-use crate::{Member, Placement, Users};
+use crate::{ClusterMember, Placement, Users};
 
 /// Drawn at random when a cluster is founded.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,7 +32,7 @@ pub enum GroupId {
 
 /// Fixed when the cluster is founded.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Settings {
+pub struct ClusterSettings {
     pub partitions: u32,
     /// Copies of each partition. A cluster of fewer nodes keeps one on each.
     pub replicas: u32,
@@ -49,8 +49,8 @@ pub struct ClusterMap {
     pub cluster: ClusterId,
     /// Rises with every amendment. Two maps of one version are equal.
     pub version: u64,
-    pub settings: Settings,
-    pub members: BTreeMap<NodeId, Member>,
+    pub settings: ClusterSettings,
+    pub members: BTreeMap<NodeId, ClusterMember>,
     /// Members up to this number were in the first map.
     pub last_founder: NodeId,
     /// The members that are not retired, in the order that decides which may share a partition.
@@ -81,7 +81,7 @@ impl GroupId {
     }
 }
 
-impl Default for Settings {
+impl Default for ClusterSettings {
     fn default() -> Self {
         Self {
             partitions: 512,
@@ -93,7 +93,7 @@ impl Default for Settings {
     }
 }
 
-impl Settings {
+impl ClusterSettings {
     pub fn check(&self) -> Result<(), Invalid> {
         let problem = if !(1..=limits::PARTITIONS).contains(&self.partitions) {
             "a cluster has 1 to 65,536 partitions"
@@ -113,7 +113,11 @@ impl Settings {
 impl ClusterMap {
     /// The first map of a cluster. The founders become nodes 1, 2 and so on, and five
     /// of them at most are the control group.
-    pub fn found(cluster: ClusterId, settings: Settings, founders: Vec<Member>) -> Self {
+    pub fn bootstrap(
+        cluster: ClusterId,
+        settings: ClusterSettings,
+        founders: Vec<ClusterMember>,
+    ) -> Self {
         assert!(!founders.is_empty(), "a cluster needs a founder");
         let members: BTreeMap<_, _> = (1..).map(NodeId).zip(founders).collect();
         let voters = if members.len() >= 5 { 5 } else { 3 };
@@ -141,8 +145,8 @@ impl ClusterMap {
     /// The first map, from which the control group's log starts.
     pub fn first(&self) -> Self {
         let founders = self.members.range(..=self.last_founder).map(|(_, member)| member);
-        let founders = founders.map(|it| Member::new(it.disk, &it.address, &it.rack));
-        Self::found(self.cluster, self.settings, founders.collect())
+        let founders = founders.map(|it| ClusterMember::new(it.disk, &it.address, &it.rack));
+        Self::bootstrap(self.cluster, self.settings, founders.collect())
     }
 
     pub fn is_formed(&self) -> bool {
@@ -168,7 +172,7 @@ impl ClusterMap {
     }
 
     /// The members that have not been retired.
-    pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &Member)> {
+    pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &ClusterMember)> {
         self.members
             .iter()
             .filter(|(_, member)| !member.is_retired())
@@ -185,7 +189,7 @@ impl ClusterMap {
     }
 
     pub fn is_retired(&self, node: NodeId) -> bool {
-        self.members.get(&node).is_some_and(Member::is_retired)
+        self.members.get(&node).is_some_and(ClusterMember::is_retired)
     }
 
     /// Whether so many holders are silent that the network is the likelier cause. None is then

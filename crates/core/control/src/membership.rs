@@ -13,7 +13,7 @@ use crate::{ClusterMap, DiskId};
 const LABEL_BYTES_MAX: usize = 300;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Member {
+pub struct ClusterMember {
     pub disk: DiskId,
     /// `host:port`, for clients and peers alike.
     pub address: String,
@@ -21,14 +21,14 @@ pub struct Member {
     pub kafka: Option<String>,
     /// Nodes that are likely to fail together have the same one.
     pub rack: String,
-    pub standing: Standing,
+    pub state: NodeState,
     /// Since when it has not answered the planner.
     pub silent_since: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Standing {
+pub enum NodeState {
     Active,
     /// Its replicas move to other nodes, and it is given none.
     Draining,
@@ -39,19 +39,19 @@ pub enum Standing {
     Retired,
 }
 
-impl Member {
+impl ClusterMember {
     pub fn new(disk: DiskId, address: impl Into<String>, rack: impl Into<String>) -> Self {
         let (address, rack) = (address.into(), rack.into());
-        Self { disk, address, kafka: None, rack, standing: Standing::Active, silent_since: None }
+        Self { disk, address, kafka: None, rack, state: NodeState::Active, silent_since: None }
     }
 
     pub fn is_retired(&self) -> bool {
-        self.standing == Standing::Retired
+        self.state == NodeState::Retired
     }
 
     /// Whether it may be given replicas.
     pub fn is_available(&self) -> bool {
-        self.standing == Standing::Active && self.silent_since.is_none()
+        self.state == NodeState::Active && self.silent_since.is_none()
     }
 
     fn check(&self) -> Result<(), Invalid> {
@@ -65,7 +65,7 @@ impl Member {
 }
 
 impl ClusterMap {
-    pub(crate) fn join(&mut self, member: Member) -> Result<(), Invalid> {
+    pub(crate) fn join(&mut self, member: ClusterMember) -> Result<(), Invalid> {
         member.check()?;
         if self.node_with_disk(member.disk).is_some() {
             return Ok(());
@@ -80,10 +80,14 @@ impl ClusterMap {
     }
 
     /// A disk that was a member before gets its old number back, since its logs are that node's.
-    pub(crate) fn replace(&mut self, member: Member, members: &[NodeId]) -> Result<(), Invalid> {
+    pub(crate) fn replace(
+        &mut self,
+        member: ClusterMember,
+        members: &[NodeId],
+    ) -> Result<(), Invalid> {
         member.check()?;
         let new = self.node_with_disk(member.disk).unwrap_or(self.next_node());
-        let is_free = |it: &Member| it.is_retired() && it.address == member.address;
+        let is_free = |it: &ClusterMember| it.is_retired() && it.address == member.address;
         if !self.members.get(&new).is_none_or(is_free) {
             return Ok(());
         }
@@ -91,11 +95,11 @@ impl ClusterMap {
             return Err(Invalid::Malformed("the members have changed meanwhile".into()));
         };
         let member = self.members.entry(new).or_insert(member);
-        (member.standing, member.silent_since) = (Standing::Active, None);
+        (member.state, member.silent_since) = (NodeState::Active, None);
         let groups = self.partitions.iter_mut().chain([&mut self.control]);
         groups.for_each(|placement| placement.replace(old, new));
         self.ring.iter_mut().filter(|node| **node == old).for_each(|node| *node = new);
-        self.members.entry(old).and_modify(|old| old.standing = Standing::Retired);
+        self.members.entry(old).and_modify(|old| old.state = NodeState::Retired);
         self.place_when_ready();
         Ok(())
     }
@@ -117,21 +121,21 @@ impl ClusterMap {
         Ok(())
     }
 
-    pub(crate) fn set_standing(&mut self, node: NodeId, standing: Standing) -> Result<(), Invalid> {
+    pub(crate) fn set_node_state(&mut self, node: NodeId, state: NodeState) -> Result<(), Invalid> {
         let holds_any = self.groups().any(|(_, placement)| placement.is_held_by(node));
-        match (self.member(node)?.standing, standing) {
-            (Standing::Removing, Standing::Retired) if !holds_any => {
+        match (self.member(node)?.state, state) {
+            (NodeState::Removing, NodeState::Retired) if !holds_any => {
                 self.ring.retain(|other| *other != node);
             }
-            (_, Standing::Retired) => {
+            (_, NodeState::Retired) => {
                 return Err(Invalid::Malformed("only an emptied node can be retired".into()));
             }
-            (Standing::Active, Standing::Draining | Standing::Removing) if holds_any => {
+            (NodeState::Active, NodeState::Draining | NodeState::Removing) if holds_any => {
                 self.check_spare(node)?;
             }
             _ => {}
         }
-        self.members.entry(node).and_modify(|member| member.standing = standing);
+        self.members.entry(node).and_modify(|member| member.state = state);
         self.place_when_ready();
         Ok(())
     }
@@ -172,7 +176,7 @@ impl ClusterMap {
         Ok(())
     }
 
-    fn member(&self, node: NodeId) -> Result<&Member, Invalid> {
+    fn member(&self, node: NodeId) -> Result<&ClusterMember, Invalid> {
         let member = self.members.get(&node).filter(|member| !member.is_retired());
         member.ok_or(Invalid::UnknownNode(node))
     }

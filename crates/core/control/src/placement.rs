@@ -6,7 +6,7 @@
 use kore_model::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, GroupId, Member};
+use crate::{ClusterMap, GroupId, ClusterMember};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
@@ -22,7 +22,7 @@ pub struct Placement {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Move {
+pub struct PlacementChange {
     pub group: GroupId,
     /// The [`Placement::moves`] that it was planned from. At any other, it is passed over.
     pub after: u32,
@@ -64,9 +64,9 @@ impl Placement {
 }
 
 impl ClusterMap {
-    pub(crate) fn start_move(&mut self, Move { group, after, to }: Move) {
+    pub(crate) fn start_move(&mut self, PlacementChange { group, after, to }: PlacementChange) {
         let is_fit = |node: &NodeId| {
-            self.members.get(node).is_some_and(Member::is_available)
+            self.members.get(node).is_some_and(ClusterMember::is_available)
                 || self.placement(group).is_some_and(|it| it.replicas.contains(node))
         };
         if to.iter().all(is_fit)

@@ -6,7 +6,7 @@ use derive_more::Display;
 use kore_model::{Batch, Change, Condition, Invalid, Name, Request, RequestId, limits};
 use serde::{Deserialize, Serialize};
 
-use crate::Amendment;
+use crate::MetadataChange;
 
 /// `Admin` includes the other two. `Write` does not include `Read`.
 #[derive(Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -116,13 +116,13 @@ impl<'a> Permission<'a> {
     }
 
     /// `None` if any user may make the amendment.
-    pub fn for_amendment(amendment: &'a Amendment) -> Option<Self> {
-        Some(match amendment {
-            Amendment::Nothing => return None,
-            Amendment::CreateTable { name } | Amendment::DropTable { name } => {
+    pub fn for_change(change: &'a MetadataChange) -> Option<Self> {
+        Some(match change {
+            MetadataChange::Barrier => return None,
+            MetadataChange::CreateTable { name } | MetadataChange::DropTable { name } => {
                 Self::table(Right::Admin, name)
             }
-            Amendment::CreateStream { name, .. } | Amendment::DropStream { name } => {
+            MetadataChange::CreateStream { name, .. } | MetadataChange::DropStream { name } => {
                 Self::stream(Right::Admin, name)
             }
             _ => Self::cluster(Right::Admin),

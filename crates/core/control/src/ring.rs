@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 
 use kore_model::NodeId;
 
-use crate::{ClusterMap, Placement, Standing};
+use crate::{ClusterMap, Placement, NodeState};
 
 impl ClusterMap {
     pub(crate) fn place_when_ready(&mut self) {
         let mut nodes = self.ring.clone();
-        nodes.retain(|node| self.members[node].standing == Standing::Active);
+        nodes.retain(|node| self.members[node].state == NodeState::Active);
         if self.is_formed() || nodes.len() < self.settings.nodes.max(1) as usize {
             return;
         }

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use kore_control::{
-    Amendment, ClusterId, ClusterMap, Condition, DiskId, GroupId, Member, Move, Planner, Proposal,
-    Settings, Standing, Survey,
+    MetadataChange, ClusterId, ClusterMap, ReplicaReport, DiskId, GroupId, ClusterMember,
+    PlacementChange, Planner, MetadataProposal, ClusterSettings, NodeState, ReplicaReports,
 };
 use kore_model::{Instant, Invalid, NodeId, PartitionId, Refusal, Timestamp};
 
@@ -28,27 +28,33 @@ struct Fleet {
 impl Fleet {
     fn new(nodes: u32, racks: u32) -> Self {
         let member = |n: u32| {
-            Member::new(DiskId(n.into()), format!("{n}:1"), (n * racks / nodes).to_string())
+            ClusterMember::new(DiskId(n.into()), format!("{n}:1"), (n * racks / nodes).to_string())
         };
-        let settings =
-            Settings { nodes, replace_after: Duration::from_secs(60), ..Settings::default() };
-        let map = ClusterMap::found(ClusterId(1), settings, (0..nodes).map(member).collect());
+        let settings = ClusterSettings {
+            nodes,
+            replace_after: Duration::from_secs(60),
+            ..ClusterSettings::default()
+        };
+        let map = ClusterMap::bootstrap(ClusterId(1), settings, (0..nodes).map(member).collect());
         let (planner, seconds, down, slow, served, copied) = Default::default();
         Self { map, planner, seconds, down, slow, demoted: None, rate: |_, _| 0, served, copied }
     }
 
-    fn amend(&mut self, amendment: Amendment) -> Result<(), Refusal> {
-        if let Amendment::StartMoves(moves) = &amendment {
-            let is_new = |it: &Move, node| !self.map.placement(it.group).unwrap().is_held_by(node);
-            let copies = |it: &Move| it.to.iter().filter(|&&node| is_new(it, node)).count();
+    fn apply(&mut self, change: MetadataChange) -> Result<(), Refusal> {
+        if let MetadataChange::StartMoves(moves) = &change {
+            let is_new = |it: &PlacementChange, node| {
+                !self.map.placement(it.group).unwrap().is_held_by(node)
+            };
+            let copies =
+                |it: &PlacementChange| it.to.iter().filter(|&&node| is_new(it, node)).count();
             self.copied += moves.iter().map(copies).sum::<usize>();
         }
-        self.map.amend(Proposal { token: self.map.version, amendment })
+        self.map.apply(MetadataProposal { token: self.map.version, change })
     }
 
     fn join(&mut self, rack: &str) {
         let n = self.map.members.len() as u64;
-        self.amend(Amendment::Join {
+        self.apply(MetadataChange::Join {
             disk: DiskId(n),
             address: format!("{n}:1"),
             rack: rack.into(),
@@ -56,8 +62,8 @@ impl Fleet {
         .unwrap();
     }
 
-    fn set(&mut self, node: u32, standing: Standing) -> Result<(), Refusal> {
-        self.amend(Amendment::SetStanding { node: NodeId(node), standing })
+    fn set(&mut self, node: u32, state: NodeState) -> Result<(), Refusal> {
+        self.apply(MetadataChange::SetNodeState { node: NodeId(node), state })
     }
 
     /// Returns how many amendments were made.
@@ -67,16 +73,16 @@ impl Fleet {
             self.seconds += 1;
             let (now, wall) = (Instant(self.seconds * 1_000_000), Timestamp(self.seconds * 1000));
             let survey = self.survey();
-            for amendment in self.planner.plan(now, wall, &self.map, &survey) {
-                self.amend(amendment).unwrap();
+            for change in self.planner.plan(now, wall, &self.map, &survey) {
+                self.apply(change).unwrap();
             }
         }
         self.map.version - before
     }
 
-    fn survey(&mut self) -> Survey {
+    fn survey(&mut self) -> ReplicaReports {
         let up = self.map.nodes().map(|(node, _)| node).filter(|node| !self.down.contains(node));
-        let mut survey: Survey = up.map(|node| (node, BTreeMap::new())).collect();
+        let mut survey: ReplicaReports = up.map(|node| (node, BTreeMap::new())).collect();
         for (group, placement) in self.map.groups() {
             let mut live: Vec<_> =
                 placement.holders().filter(|it| !self.down.contains(it)).collect();
@@ -85,7 +91,7 @@ impl Fleet {
                 let leads = node == live[0] && 2 * live.len() > placement.replicas.len();
                 let requests = self.served.entry((group, node)).or_default();
                 *requests += u64::from(leads) * (self.rate)(group, self.seconds);
-                let condition = Condition {
+                let condition = ReplicaReport {
                     is_demoted: self.demoted == Some(node),
                     leads,
                     moves: placement.moves,
@@ -196,7 +202,7 @@ fn no_copy_is_dropped_until_the_newcomer_has_everything() {
     let mut fleet = Fleet::new(3, 1);
     fleet.join("0");
     fleet.slow.insert(NodeId(4));
-    fleet.set(1, Standing::Removing).unwrap();
+    fleet.set(1, NodeState::Removing).unwrap();
     fleet.run(50);
     assert_eq!((fleet.held(1), fleet.held(4)), (512, 32));
     fleet.slow.clear();
@@ -209,11 +215,15 @@ fn no_copy_is_dropped_until_the_newcomer_has_everything() {
 fn a_plan_from_an_older_placement_is_passed_over() {
     let mut fleet = Fleet::new(5, 1);
     let to = |nodes: [u32; 3], after| {
-        Amendment::StartMoves(vec![Move { group: HOT, after, to: nodes.map(NodeId).into() }])
+        MetadataChange::StartMoves(vec![PlacementChange {
+            group: HOT,
+            after,
+            to: nodes.map(NodeId).into(),
+        }])
     };
-    let finish = Amendment::FinishMoves(vec![(HOT, 1)]);
-    for amendment in [to([2, 3, 4], 0), to([1, 2, 5], 0), to([3, 4, 5], 1), finish] {
-        fleet.amend(amendment).unwrap();
+    let finish = MetadataChange::FinishMoves(vec![(HOT, 1)]);
+    for change in [to([2, 3, 4], 0), to([1, 2, 5], 0), to([3, 4, 5], 1), finish] {
+        fleet.apply(change).unwrap();
     }
     assert_eq!(fleet.map.partitions[0].holders().collect::<Vec<_>>(), [3, 4, 5, 2, 1].map(NodeId));
 }
@@ -221,13 +231,13 @@ fn a_plan_from_an_older_placement_is_passed_over() {
 #[test]
 fn a_node_that_cannot_be_spared_is_not_drained() {
     let too_few = Invalid::TooFewNodes { left: 2, needed: 3 };
-    assert_eq!(Fleet::new(3, 1).set(1, Standing::Draining), Err(too_few.into()));
+    assert_eq!(Fleet::new(3, 1).set(1, NodeState::Draining), Err(too_few.into()));
     let mut fleet = Fleet::new(9, 1);
     fleet.down.insert(NodeId(2));
     fleet.run(5);
     let costly = Invalid::CostsMajority { partition: Some(PartitionId(0)) };
-    assert_eq!(fleet.set(1, Standing::Removing), Err(costly.into()));
-    assert_eq!(fleet.set(2, Standing::Removing), Ok(()));
+    assert_eq!(fleet.set(1, NodeState::Removing), Err(costly.into()));
+    assert_eq!(fleet.set(2, NodeState::Removing), Ok(()));
 }
 
 #[test]

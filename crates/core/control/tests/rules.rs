@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kore_control::{
-    Amendment, ClusterId, ClusterMap, Condition, DiskId, GroupId, Member, Move, Planner, Proposal,
-    Settings, Standing, Survey,
+    MetadataChange, ClusterId, ClusterMap, ReplicaReport, DiskId, GroupId, ClusterMember,
+    PlacementChange, Planner, MetadataProposal, ClusterSettings, NodeState, ReplicaReports,
 };
 use kore_model::{Instant, Invalid, NodeId, PartitionId, Refusal, Timestamp};
 
@@ -13,14 +13,15 @@ const REPLACE_AFTER: u64 = 60;
 
 /// Partition 0 is on nodes 1, 2 and 3.
 fn cluster(nodes: u32) -> ClusterMap {
-    let member = |n: u32| Member::new(DiskId(n.into()), format!("{n}:1"), "");
+    let member = |n: u32| ClusterMember::new(DiskId(n.into()), format!("{n}:1"), "");
     let replace_after = Duration::from_secs(REPLACE_AFTER);
-    let settings = Settings { nodes, partitions: nodes, replace_after, ..Settings::default() };
-    ClusterMap::found(ClusterId(1), settings, (1..=nodes).map(member).collect())
+    let settings =
+        ClusterSettings { nodes, partitions: nodes, replace_after, ..ClusterSettings::default() };
+    ClusterMap::bootstrap(ClusterId(1), settings, (1..=nodes).map(member).collect())
 }
 
-fn amend(map: &mut ClusterMap, amendment: Amendment) -> Result<(), Refusal> {
-    map.amend(Proposal { token: map.version, amendment })
+fn apply(map: &mut ClusterMap, change: MetadataChange) -> Result<(), Refusal> {
+    map.apply(MetadataProposal { token: map.version, change })
 }
 
 fn nodes(numbers: &[u32]) -> Vec<NodeId> {
@@ -29,23 +30,28 @@ fn nodes(numbers: &[u32]) -> Vec<NodeId> {
 
 fn start_move(map: &mut ClusterMap, to: &[u32]) {
     let after = map.partitions[0].moves;
-    amend(map, Amendment::StartMoves(vec![Move { group: P0, after, to: nodes(to) }])).unwrap();
+    apply(
+        map,
+        MetadataChange::StartMoves(vec![PlacementChange { group: P0, after, to: nodes(to) }]),
+    )
+    .unwrap();
 }
 
-fn set(map: &mut ClusterMap, node: u32, standing: Standing) -> Result<(), Refusal> {
-    amend(map, Amendment::SetStanding { node: NodeId(node), standing })
+fn set(map: &mut ClusterMap, node: u32, state: NodeState) -> Result<(), Refusal> {
+    apply(map, MetadataChange::SetNodeState { node: NodeId(node), state })
 }
 
 fn silence(map: &mut ClusterMap, node: u32) {
-    amend(map, Amendment::NoteSilence(vec![(NodeId(node), Some(Timestamp(0)))])).unwrap();
+    apply(map, MetadataChange::RecordLiveness(vec![(NodeId(node), Some(Timestamp(0)))])).unwrap();
 }
 
 /// Every node answers, and every replica is as the map says.
-fn survey(map: &ClusterMap) -> Survey {
-    let mut survey: Survey = map.nodes().map(|(node, _)| (node, Default::default())).collect();
+fn survey(map: &ClusterMap) -> ReplicaReports {
+    let mut survey: ReplicaReports =
+        map.nodes().map(|(node, _)| (node, Default::default())).collect();
     for (group, placement) in map.groups() {
         for node in placement.holders() {
-            let condition = Condition {
+            let condition = ReplicaReport {
                 is_demoted: false,
                 leads: node == placement.replicas[0],
                 moves: placement.moves,
@@ -60,30 +66,30 @@ fn survey(map: &ClusterMap) -> Survey {
     survey
 }
 
-fn condition(survey: &mut Survey, node: u32, group: GroupId) -> &mut Condition {
+fn condition(survey: &mut ReplicaReports, node: u32, group: GroupId) -> &mut ReplicaReport {
     survey.get_mut(&NodeId(node)).unwrap().get_mut(&group).unwrap()
 }
 
 /// What a new planner makes of it, at this second.
-fn plan(second: u64, map: &ClusterMap, survey: &Survey) -> Vec<Amendment> {
+fn plan(second: u64, map: &ClusterMap, survey: &ReplicaReports) -> Vec<MetadataChange> {
     Planner::default().plan(Instant(0), Timestamp(second * 1000), map, survey)
 }
 
-fn moves(second: u64, map: &ClusterMap, survey: &Survey) -> Vec<GroupId> {
-    let started = plan(second, map, survey).into_iter().flat_map(|amendment| match amendment {
-        Amendment::StartMoves(moves) => moves,
+fn moves(second: u64, map: &ClusterMap, survey: &ReplicaReports) -> Vec<GroupId> {
+    let started = plan(second, map, survey).into_iter().flat_map(|change| match change {
+        MetadataChange::StartMoves(moves) => moves,
         _ => Vec::new(),
     });
     started.map(|it| it.group).collect()
 }
 
 /// Whether node 1 may drop partition 0, which has moved to nodes 2, 3 and 4.
-fn finishes_move(tamper: impl FnOnce(&mut Survey)) -> bool {
+fn finishes_move(tamper: impl FnOnce(&mut ReplicaReports)) -> bool {
     let mut map = cluster(5);
     start_move(&mut map, &[2, 3, 4]);
     let mut survey = survey(&map);
     tamper(&mut survey);
-    plan(0, &map, &survey).contains(&Amendment::FinishMoves(vec![(P0, 1)]))
+    plan(0, &map, &survey).contains(&MetadataChange::FinishMoves(vec![(P0, 1)]))
 }
 
 #[test]
@@ -100,7 +106,7 @@ fn a_move_is_finished_only_when_every_replica_needs_nobody_else() {
 #[test]
 fn a_group_with_no_leader_is_not_moved() {
     let mut map = cluster(6);
-    set(&mut map, 2, Standing::Draining).unwrap();
+    set(&mut map, 2, NodeState::Draining).unwrap();
     for group in [P0, GroupId::Control] {
         let mut survey = survey(&map);
         assert!(moves(0, &map, &survey).contains(&group));
@@ -132,7 +138,7 @@ fn a_new_planner_counts_a_silence_from_the_time_in_the_map() {
 fn nothing_is_rebalanced_while_a_holder_does_not_answer() {
     let mut map = cluster(9);
     start_move(&mut map, &[1, 3, 5]);
-    amend(&mut map, Amendment::FinishMoves(vec![(P0, 1)])).unwrap();
+    apply(&mut map, MetadataChange::FinishMoves(vec![(P0, 1)])).unwrap();
     let mut survey = survey(&map);
     assert_eq!(moves(0, &map, &survey), [P0]);
     survey.remove(&NodeId(8));
@@ -143,8 +149,9 @@ fn nothing_is_rebalanced_while_a_holder_does_not_answer() {
 #[test]
 fn a_partition_spans_racks_of_unequal_size() {
     let racks = (1..).zip(["a", "a", "a", "a", "b", "c"]);
-    let members = racks.map(|(n, rack)| Member::new(DiskId(n), format!("{n}:1"), rack)).collect();
-    let map = ClusterMap::found(ClusterId(1), Settings::default(), members);
+    let members =
+        racks.map(|(n, rack)| ClusterMember::new(DiskId(n), format!("{n}:1"), rack)).collect();
+    let map = ClusterMap::bootstrap(ClusterId(1), ClusterSettings::default(), members);
     for placement in &map.partitions {
         assert!(nodes(&[5, 6]).iter().all(|it| placement.replicas.contains(it)), "{placement:?}");
     }
@@ -161,11 +168,11 @@ fn a_quick_restart_leaves_the_map_alone() {
 #[test]
 fn voters_that_an_operator_chose_are_left_alone() {
     let mut map = cluster(6);
-    amend(&mut map, Amendment::ChooseVoters(nodes(&[1, 2, 3]))).unwrap();
-    let arrived = Amendment::FinishMoves(vec![(GroupId::Control, map.control.moves)]);
-    amend(&mut map, arrived).unwrap();
+    apply(&mut map, MetadataChange::ChooseVoters(nodes(&[1, 2, 3]))).unwrap();
+    let arrived = MetadataChange::FinishMoves(vec![(GroupId::Control, map.control.moves)]);
+    apply(&mut map, arrived).unwrap();
     assert_eq!(moves(0, &map, &survey(&map)), []);
-    amend(&mut map, Amendment::ChooseVoters(Vec::new())).unwrap();
+    apply(&mut map, MetadataChange::ChooseVoters(Vec::new())).unwrap();
     assert_eq!(moves(0, &map, &survey(&map)), [GroupId::Control]);
 }
 
@@ -174,7 +181,10 @@ fn the_voters_are_three_or_five_distinct_nodes_that_answer() {
     let mut map = cluster(6);
     silence(&mut map, 6);
     for voters in [&[1, 2][..], &[1, 2, 2], &[1, 2, 6]] {
-        assert!(amend(&mut map, Amendment::ChooseVoters(nodes(voters))).is_err(), "{voters:?}");
+        assert!(
+            apply(&mut map, MetadataChange::ChooseVoters(nodes(voters))).is_err(),
+            "{voters:?}"
+        );
     }
 }
 
@@ -196,37 +206,37 @@ fn a_change_of_leader_is_not_counted_as_a_move() {
 #[test]
 fn a_node_that_holds_a_replica_is_not_retired() {
     let mut map = cluster(6);
-    set(&mut map, 1, Standing::Removing).unwrap();
-    assert!(set(&mut map, 1, Standing::Retired).is_err());
-    let is_retirement = |it: &Amendment| matches!(it, Amendment::SetStanding { .. });
+    set(&mut map, 1, NodeState::Removing).unwrap();
+    assert!(set(&mut map, 1, NodeState::Retired).is_err());
+    let is_retirement = |it: &MetadataChange| matches!(it, MetadataChange::SetNodeState { .. });
     assert!(!plan(0, &map, &survey(&map)).iter().any(is_retirement));
 }
 
 #[test]
 fn a_join_that_is_sent_again_admits_nobody() {
     let mut map = cluster(3);
-    let join = Amendment::Join { disk: DiskId(9), address: "9:1".into(), rack: "".into() };
-    (0..2).for_each(|_| amend(&mut map, join.clone()).unwrap());
+    let join = MetadataChange::Join { disk: DiskId(9), address: "9:1".into(), rack: "".into() };
+    (0..2).for_each(|_| apply(&mut map, join.clone()).unwrap());
     assert_eq!(map.members.len(), 4);
 }
 
 #[test]
 fn a_name_is_taken_once_and_its_number_never_again() {
     let mut map = cluster(3);
-    let create = Amendment::CreateTable { name: "t".into() };
-    amend(&mut map, create.clone()).unwrap();
-    assert_eq!(amend(&mut map, create), Err(Invalid::AlreadyExists("t".into()).into()));
-    amend(&mut map, Amendment::DropTable { name: "t".into() }).unwrap();
-    amend(&mut map, Amendment::CreateTable { name: "u".into() }).unwrap();
+    let create = MetadataChange::CreateTable { name: "t".into() };
+    apply(&mut map, create.clone()).unwrap();
+    assert_eq!(apply(&mut map, create), Err(Invalid::AlreadyExists("t".into()).into()));
+    apply(&mut map, MetadataChange::DropTable { name: "t".into() }).unwrap();
+    apply(&mut map, MetadataChange::CreateTable { name: "u".into() }).unwrap();
     assert_eq!(map.catalog.tables["u"].0, 2);
 }
 
 #[test]
 fn only_a_newer_map_is_restored() {
     let (old, mut new) = (cluster(3), cluster(3));
-    amend(&mut new, Amendment::CreateTable { name: "t".into() }).unwrap();
+    apply(&mut new, MetadataChange::CreateTable { name: "t".into() }).unwrap();
     for (mut map, other) in [(old.clone(), new.clone()), (new.clone(), old)] {
-        amend(&mut map, Amendment::Restore(other.into())).unwrap();
+        apply(&mut map, MetadataChange::Restore(other.into())).unwrap();
         assert_eq!(map, new);
     }
 }

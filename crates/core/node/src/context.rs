@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_commit::Plan;
+use kore_commit::BatchPlan;
 use kore_control::{ClusterMap, GroupId, Placement};
 use kore_model::{Instant, NodeId, PartitionId, Refusal, Resource, Response, Timestamp};
-use kore_partition::Stamp;
+use kore_partition::TimeBounds;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -136,7 +136,7 @@ impl Context<'_> {
         self.state.config.id
     }
 
-    pub fn stamp(&self) -> Option<Stamp> {
+    pub fn stamp(&self) -> Option<TimeBounds> {
         self.state.clock.map(|clocks| clocks.cluster.stamp(self.now.instant))
     }
 
@@ -180,7 +180,7 @@ impl Context<'_> {
     }
 
     /// Why this node may not begin the batch.
-    pub fn lack_of_room(&self, plan: &Plan) -> Option<Refusal> {
+    pub fn lack_of_room(&self, plan: &BatchPlan) -> Option<Refusal> {
         if self.state.cramped.is_empty() && !self.state.disk_full {
             return None;
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kore_control::{ClusterId, ClusterMap, DiskId, Member, Settings};
+use kore_control::{ClusterId, ClusterMap, DiskId, ClusterMember, ClusterSettings};
 use kore_model::{Instant, NodeId, Timestamp};
 
 use crate::context::WorkerState;
@@ -13,8 +13,8 @@ pub const NOW: Now = Now { instant: Instant(0), wall: Timestamp(0) };
 
 /// A worker of node 3, which has a new disk, in a cluster of three nodes and one partition.
 pub fn worker_state(worker: WorkerId) -> WorkerState {
-    let members = (1..=3).map(|disk| Member::new(DiskId(disk), "unused:1", "")).collect();
-    let settings = Settings { partitions: 1, nodes: 3, ..Settings::default() };
+    let members = (1..=3).map(|disk| ClusterMember::new(DiskId(disk), "unused:1", "")).collect();
+    let settings = ClusterSettings { partitions: 1, nodes: 3, ..ClusterSettings::default() };
     let config = Config {
         boot: None,
         previous: None,
@@ -31,5 +31,9 @@ pub fn worker_state(worker: WorkerId) -> WorkerState {
         hot_batches_per_second: u32::MAX,
         transfer_bytes_per_second: 1,
     };
-    WorkerState::new(&config, worker, Arc::new(ClusterMap::found(ClusterId(1), settings, members)))
+    WorkerState::new(
+        &config,
+        worker,
+        Arc::new(ClusterMap::bootstrap(ClusterId(1), settings, members)),
+    )
 }

@@ -1,7 +1,7 @@
 //! A request made ready for the worker that will answer it.
 
-use kore_commit::Plan;
-use kore_control::{ClusterMap, GroupId, Proposal};
+use kore_commit::BatchPlan;
+use kore_control::{ClusterMap, GroupId, MetadataProposal};
 use kore_model::{Batch, Invalid, Name, PartitionId, Request, StreamId, limits};
 use kore_partition::RowKey;
 
@@ -28,13 +28,13 @@ pub enum JobKind {
 
 #[derive(Debug)]
 pub(crate) enum Work {
-    Batch(Plan),
+    Batch(BatchPlan),
     Read(Query),
     /// A get that its client will confirm.
     UnconfirmedRead(Query),
     /// Any replica answers it.
     Term,
-    Amend(Proposal),
+    Amend(MetadataProposal),
 }
 
 /// The name is for the refusal, should it turn out to have been dropped.
@@ -65,7 +65,7 @@ impl Job {
         let catalog = &map.catalog;
         let (partition, work) = match request {
             Request::Batch(batch) => {
-                let plan = Plan::new(catalog, batch)?;
+                let plan = BatchPlan::new(catalog, batch)?;
                 (plan.home(), Work::Batch(plan))
             }
             Request::Get(key) => {
@@ -95,7 +95,7 @@ impl Job {
 
     /// For a group coordinator, which alone may name the groups' tables.
     pub fn of_groups(partition: PartitionId, batch: &Batch) -> Self {
-        let work = Work::Batch(Plan::of_groups(partition, batch));
+        let work = Work::Batch(BatchPlan::of_groups(partition, batch));
         Self { group: partition.into(), work, is_coordinators: true }
     }
 
@@ -116,7 +116,7 @@ impl Job {
         Ok(Self { group: partition.into(), work: Work::Term, is_coordinators: false })
     }
 
-    pub fn amend(proposal: Proposal) -> Self {
+    pub fn amend(proposal: MetadataProposal) -> Self {
         Self { group: GroupId::Control, work: Work::Amend(proposal), is_coordinators: false }
     }
 

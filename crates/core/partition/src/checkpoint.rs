@@ -20,7 +20,7 @@ use crate::intent::{Intent, Intents};
 use crate::locks::{Lock, Locks, Mode, Target};
 use crate::request_ids::UnsavedId;
 use crate::table::{Expiry, RowRef, Table, Unsaved};
-use crate::{Attempt, Collection, Partition, Position, Record, Stamp, Unordered};
+use crate::{Attempt, Collection, Partition, ApplyPosition, TxnRecord, TimeBounds, Unordered};
 
 /// A block is closed once it is this large. So only a large item makes it outgrow its room.
 const BLOCK_BYTES: usize = BLOCK_ROOM - (4 << 10);
@@ -34,7 +34,7 @@ enum Item<'a> {
     RequestId(UnsavedId),
     Intent(Attempt, Intent),
     Claim(Target, Attempt, Mode),
-    Record(Attempt, Record),
+    TxnRecord(Attempt, TxnRecord),
     Seal(Seal),
     Expired(TableId, Expiry),
     Membership(#[serde(with = "serde_bytes")] &'a [u8]),
@@ -44,31 +44,31 @@ enum Item<'a> {
 struct Seal {
     index: u64,
     term: u64,
-    stamp: Stamp,
-    position: Position,
+    stamp: TimeBounds,
+    position: ApplyPosition,
     tables: BTreeSet<TableId>,
     next_offsets: BTreeMap<StreamId, Offset>,
     dropped: BTreeSet<Collection>,
 }
 
 #[derive(Debug, Default)]
-pub struct Slice {
+pub struct CheckpointSlice {
     pub blocks: Vec<Vec<u8>>,
-    pub is_sealed: bool,
+    pub is_complete: bool,
 }
 
 /// Builds a partition from blocks.
 #[derive(Debug)]
-pub struct Loader {
+pub struct CheckpointLoader {
     partition: Partition,
     /// These are saved whole each time, and take effect at the seal.
     intents: Intents,
     locks: Locks,
-    records: Unordered<HashMap<Attempt, Record>>,
-    is_sealed: bool,
+    records: Unordered<HashMap<Attempt, TxnRecord>>,
+    is_complete: bool,
 }
 
-impl Slice {
+impl CheckpointSlice {
     /// Returns the item's size.
     fn push(&mut self, item: &Item) -> usize {
         if self.blocks.last().is_none_or(|block| block.len() >= BLOCK_BYTES) {
@@ -83,19 +83,19 @@ impl Slice {
 
 impl Partition {
     /// Makes the next checkpoint a whole one, which needs no earlier blocks.
-    pub fn unsave(&mut self) {
+    pub fn start_full_checkpoint(&mut self) {
         self.tables.values_mut().for_each(Table::unsave);
         self.request_ids.unsave();
     }
 
     /// How many changes the next seal must wait for.
-    pub fn unsaved(&self) -> usize {
+    pub fn dirty_count(&self) -> usize {
         self.tables.values().map(Table::unsaved).sum::<usize>() + self.request_ids.unsaved()
     }
 
     /// The next slice, of about `budget` bytes. To be called between entries.
-    pub fn save(&mut self, budget: usize) -> Slice {
-        let (mut slice, mut spent) = (Slice::default(), 0);
+    pub fn checkpoint_slice(&mut self, budget: usize) -> CheckpointSlice {
+        let (mut slice, mut spent) = (CheckpointSlice::default(), 0);
         let mut push = |item: Item| {
             spent += slice.push(&item);
             spent < budget
@@ -125,10 +125,11 @@ impl Partition {
         slice
     }
 
-    fn seal(&self, slice: &mut Slice) {
+    fn seal(&self, slice: &mut CheckpointSlice) {
         let intents = self.intents.all.sorted().map(|(by, it)| Item::Intent(by, it.clone()));
         let claims = self.locks.claims().map(|(target, by, mode)| Item::Claim(target, by, mode));
-        let records = self.records.sorted().map(|(attempt, it)| Item::Record(attempt, it.clone()));
+        let records =
+            self.records.sorted().map(|(attempt, it)| Item::TxnRecord(attempt, it.clone()));
         let seal = Item::Seal(Seal {
             index: self.index,
             term: self.term,
@@ -142,21 +143,27 @@ impl Partition {
             slice.push(&Item::Membership(&self.membership));
         }
         intents.chain(claims).chain(records).chain([seal]).for_each(|item| _ = slice.push(&item));
-        slice.is_sealed = true;
+        slice.is_complete = true;
     }
 }
 
-impl Loader {
+impl CheckpointLoader {
     pub fn new(id: PartitionId, id_window: Duration) -> Self {
         let (intents, locks, records) = Default::default();
-        Self { partition: Partition::new(id, id_window), intents, locks, records, is_sealed: true }
+        Self {
+            partition: Partition::new(id, id_window),
+            intents,
+            locks,
+            records,
+            is_complete: true,
+        }
     }
 
     pub fn load(&mut self, mut block: &[u8]) -> postcard::Result<()> {
         while !block.is_empty() {
             let item;
             (item, block) = postcard::take_from_bytes(block)?;
-            self.is_sealed = matches!(item, Item::Seal(_));
+            self.is_complete = matches!(item, Item::Seal(_));
             let tables = &mut self.partition.tables;
             match item {
                 Item::Row(table, row) => tables.entry(table).or_default().load(row),
@@ -170,7 +177,7 @@ impl Loader {
                 Item::Claim(target, attempt, mode) => {
                     self.locks.enqueue(attempt, Lock { target, mode })
                 }
-                Item::Record(attempt, record) => _ = self.records.insert(attempt, record),
+                Item::TxnRecord(attempt, record) => _ = self.records.insert(attempt, record),
                 Item::Membership(entry) => self.partition.set_membership(entry),
                 Item::Seal(seal) => self.seal(seal),
             }
@@ -180,12 +187,12 @@ impl Loader {
 
     /// The index of the log that the blocks so far come to, if they end at a seal.
     pub fn index(&self) -> Option<u64> {
-        self.is_sealed.then_some(self.partition.index)
+        self.is_complete.then_some(self.partition.index)
     }
 
     /// `None` unless the blocks ended at a seal.
     pub fn finish(self) -> Option<Partition> {
-        self.is_sealed.then_some(self.partition)
+        self.is_complete.then_some(self.partition)
     }
 
     fn seal(&mut self, seal: Seal) {

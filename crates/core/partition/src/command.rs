@@ -1,4 +1,4 @@
-//! What a partition's log holds. Each entry is one [`Stamp`] and any number of commands.
+//! What a partition's log holds. Each entry is one [`TimeBounds`] and any number of commands.
 
 use std::fmt;
 
@@ -6,12 +6,12 @@ use derive_more::Display;
 use kore_model::{PartitionId, Receipt, Rejection, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use crate::{Collection, Participants, Results, Share};
+use crate::{Collection, Participants, PartResults, SubBatch};
 
 /// The leader's bounds on the true time. Lifetimes start from `latest` and end by `earliest`, so
 /// doubt about the time only ever makes them longer.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct TimeBounds {
     pub earliest: Timestamp,
     pub latest: Timestamp,
 }
@@ -92,20 +92,20 @@ pub struct Priority {
     Serialize,
     Deserialize,
 )]
-pub struct Position(pub u64);
+pub struct ApplyPosition(pub u64);
 
 /// `S` is a share, or its bytes where they lie in an entry.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Command<S = Share> {
+pub enum PartitionCommand<S = SubBatch> {
     /// Away from home: lock a share, check it and vote.
     Prepare { attempt: Attempt, priority: Priority, share: S },
     /// At home: the one command that decides a batch.
     Decide(Decide<S>),
     /// At home: the events away from home have these offsets, so the batch's keys may open.
-    Complete { attempt: Attempt, placed: Results },
+    Complete { attempt: Attempt, placed: PartResults },
     /// Away from home: settle the intent made at `position`. An attempt that can never commit is
     /// aborted with none, wherever its intent was made.
-    Resolve { attempt: Attempt, position: Option<Position>, decision: Decision },
+    Resolve { attempt: Attempt, position: Option<ApplyPosition>, decision: Decision },
     /// At home: every participant has applied these records.
     Forget(Vec<Attempt>),
     /// Delete rows and request IDs whose time has come.
@@ -115,12 +115,12 @@ pub enum Command<S = Share> {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Decide<S = Share> {
+pub struct Decide<S = SubBatch> {
     pub attempt: Attempt,
     pub priority: Priority,
     pub share: S,
     /// What the votes came to.
-    pub tally: Result<Results, Rejection>,
+    pub tally: Result<PartResults, Rejection>,
     /// Those that hold an intent for the attempt.
     pub participants: Participants,
 }

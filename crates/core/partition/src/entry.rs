@@ -5,7 +5,7 @@ use kore_model::Timestamp;
 
 use crate::output::Outputs;
 use crate::share::ShareRef;
-use crate::{Command, Decide, Output, Partition, Stamp, epoch};
+use crate::{PartitionCommand, Decide, ApplyOutput, Partition, TimeBounds, epoch};
 
 /// Fixed, so that it can be filled in last.
 const STAMP_BYTES: usize = 16;
@@ -14,17 +14,17 @@ const COMMAND_BYTES: usize = 64;
 
 /// An entry in the making.
 #[derive(Debug)]
-pub struct Draft(Vec<u8>);
+pub struct EntryBuilder(Vec<u8>);
 
-impl Draft {
-    pub fn new(first: &Command) -> Self {
+impl EntryBuilder {
+    pub fn new(first: &PartitionCommand) -> Self {
         let mut draft = Self(Vec::with_capacity(STAMP_BYTES + room_for(first)));
         draft.0.extend([0; STAMP_BYTES]);
         draft.push(first);
         draft
     }
 
-    pub fn push(&mut self, command: &Command) {
+    pub fn push(&mut self, command: &PartitionCommand) {
         self.0.reserve(room_for(command));
         crate::encode(command, &mut self.0);
     }
@@ -33,7 +33,7 @@ impl Draft {
         self.0.len()
     }
 
-    pub fn seal(mut self, Stamp { earliest, latest }: Stamp) -> Vec<u8> {
+    pub fn finish(mut self, TimeBounds { earliest, latest }: TimeBounds) -> Vec<u8> {
         let stamp = u128::from(latest.0) << 64 | u128::from(earliest.0);
         self.0[..STAMP_BYTES].copy_from_slice(&stamp.to_le_bytes());
         self.0
@@ -42,7 +42,7 @@ impl Draft {
 
 impl Partition {
     /// Applies an entry that has nothing for the partition, such as the one that opens a term.
-    pub fn pass(&mut self, term: u64) {
+    pub fn apply_empty(&mut self, term: u64) {
         if epoch(term) > epoch(self.term) {
             // Lost entries gave out versions that a client may still hold, and must not meet again.
             self.position.0 = self.position.0.max(term);
@@ -56,15 +56,15 @@ impl Partition {
         &mut self,
         term: u64,
         entry: &Bytes,
-        mut observe: impl FnMut(Output, &Self),
+        mut observe: impl FnMut(ApplyOutput, &Self),
     ) -> postcard::Result<()> {
         let (stamp, mut rest) =
             entry.split_first_chunk().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
         let stamp = u128::from_le_bytes(*stamp);
         let (earliest, latest) = (Timestamp(stamp as u64), Timestamp((stamp >> 64) as u64));
         let earliest = earliest.max(self.stamp.earliest);
-        self.stamp = Stamp { earliest, latest: latest.max(earliest) };
-        self.pass(term);
+        self.stamp = TimeBounds { earliest, latest: latest.max(earliest) };
+        self.apply_empty(term);
         let mut out = Outputs::new();
         while !rest.is_empty() {
             rest = self.apply_next(rest, entry, &mut out)?;
@@ -80,40 +80,39 @@ impl Partition {
         entry: &Bytes,
         out: &mut Outputs,
     ) -> postcard::Result<&'a [u8]> {
-        let (command, rest) = postcard::take_from_bytes::<Command<&[u8]>>(commands)?;
+        let (command, rest) = postcard::take_from_bytes::<PartitionCommand<&[u8]>>(commands)?;
         match command {
-            Command::Prepare { attempt, priority, share } => {
+            PartitionCommand::Prepare { attempt, priority, share } => {
                 let vote = self.prepare(attempt, priority, &ShareRef::open(share, entry)?);
-                out.push(Output::Prepared { attempt, vote });
+                out.push(ApplyOutput::Prepared { attempt, vote });
             }
-            Command::Decide(decide @ Decide { attempt, share, .. }) => {
+            PartitionCommand::Decide(decide @ Decide { attempt, share, .. }) => {
                 let ruling = self.decide(decide, &ShareRef::open(share, entry)?, out);
-                out.push(Output::Ruled { attempt, ruling });
+                out.push(ApplyOutput::Ruled { attempt, ruling });
             }
-            Command::Complete { attempt, placed } => {
+            PartitionCommand::Complete { attempt, placed } => {
                 let ruling = self.complete(attempt, placed);
-                out.extend(ruling.map(|ruling| Output::Ruled { attempt, ruling }));
+                out.extend(ruling.map(|ruling| ApplyOutput::Ruled { attempt, ruling }));
             }
-            Command::Resolve { attempt, position, decision } => {
+            PartitionCommand::Resolve { attempt, position, decision } => {
                 let ack = self.resolve(attempt, position, decision, out);
-                out.push(Output::Resolved { attempt, ack });
+                out.push(ApplyOutput::Resolved { attempt, ack });
             }
-            Command::Forget(attempts) => {
+            PartitionCommand::Forget(attempts) => {
                 attempts.iter().for_each(|attempt| drop(self.records.remove(attempt)));
             }
-            Command::Expire => self.expire(),
-            Command::Drop(collection) => self.drop_collection(collection, out),
+            PartitionCommand::Expire => self.expire(),
+            PartitionCommand::Drop(collection) => self.drop_collection(collection, out),
         }
         self.wake(out);
         Ok(rest)
     }
 }
 
-fn room_for(command: &Command) -> usize {
+fn room_for(command: &PartitionCommand) -> usize {
     match command {
-        Command::Prepare { share, .. } | Command::Decide(Decide { share, .. }) => {
-            COMMAND_BYTES + share.len()
-        }
+        PartitionCommand::Prepare { share, .. }
+        | PartitionCommand::Decide(Decide { share, .. }) => COMMAND_BYTES + share.len(),
         _ => COMMAND_BYTES,
     }
 }

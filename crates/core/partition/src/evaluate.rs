@@ -13,12 +13,12 @@ use crate::part::{ChangeRef, ExpectRef};
 use crate::results::Yield;
 use crate::share::ShareRef;
 use crate::table::RowRef;
-use crate::{Attempt, IdLifetime, KeyRef, Part, Partition, Repeat, Results, rare};
+use crate::{Attempt, IdLifetime, KeyRef, BatchPart, Partition, Duplicate, PartResults, rare};
 
 #[derive(Debug, From)]
 pub(crate) enum Obstacle {
     Rejection(Rejection),
-    Repeat(Repeat),
+    Duplicate(Duplicate),
     /// The answer depends on how undecided batches end.
     Conflict,
 }
@@ -29,13 +29,13 @@ impl Partition {
         &mut self,
         attempt: Attempt,
         share: &ShareRef,
-    ) -> Result<Results, Obstacle> {
+    ) -> Result<PartResults, Obstacle> {
         if let Some(repeat) = share.id.and_then(|id| self.repeat(&id)) {
             return Err(repeat.into());
         }
         // Only here, under the ID's lock, is it known that no earlier copy is about to commit.
         if share.id.is_some_and(|id| matches!(id.lifetime, IdLifetime::Lookup { .. })) {
-            return Err(Repeat::FromFuture.into());
+            return Err(Duplicate::FromFuture.into());
         }
         if !self.dropped.is_empty()
             && share.parts().any(|(_, part)| self.dropped.contains(&part.collection()))
@@ -44,15 +44,15 @@ impl Partition {
             return Err(Rejection::Dropped.into());
         }
         self.expire_for(share)?;
-        let (mut results, mut read_bytes) = (Results::default(), 0);
+        let (mut results, mut read_bytes) = (PartResults::default(), 0);
         for (number, part) in share.parts() {
             let failed = |found| Rejection::ConditionFailed { condition: number, found };
             match part {
-                Part::Expect(key, expect) => self.check(key, expect).map_err(failed)?,
-                Part::NextOffset(stream, expected) if self.next_offset(stream) != expected => {
+                BatchPart::Expect(key, expect) => self.check(key, expect).map_err(failed)?,
+                BatchPart::NextOffset(stream, expected) if self.next_offset(stream) != expected => {
                     return Err(failed(Found::NextOffset(self.next_offset(stream))).into());
                 }
-                Part::Read(key) => {
+                BatchPart::Read(key) => {
                     let row = self.read(key);
                     read_bytes += row.as_ref().map_or(0, |row| row.value.len());
                     if read_bytes > share.read_bytes_max {
@@ -60,24 +60,29 @@ impl Partition {
                     }
                     results.push(number, Yield::Read(row.map(Box::new)));
                 }
-                Part::Write(key, change) => {
+                BatchPart::Write(key, change) => {
                     let written = match change {
                         ChangeRef::Add(add) => self.evaluate_add(attempt, number, key, &add)?,
                         _ => Written::Version(self.next_version()),
                     };
                     results.push(number, Yield::Write(written));
                 }
-                Part::Claim(key, claim) if self.check(key, ExpectRef::Value(claim)).is_err() => {
+                BatchPart::Claim(key, claim)
+                    if self.check(key, ExpectRef::Value(claim)).is_err() =>
+                {
                     rare!("a replaced member was fenced");
                     return Err(Rejection::Fenced { position: number }.into());
                 }
-                Part::Advance(key, Some(from), _) if self.saved(key) != from => {
+                BatchPart::Advance(key, Some(from), _) if self.saved(key) != from => {
                     rare!("a position had moved");
                     return Err(
                         Rejection::Moved { position: number, found: self.saved(key) }.into()
                     );
                 }
-                Part::NextOffset(..) | Part::Event(..) | Part::Claim(..) | Part::Advance(..) => {}
+                BatchPart::NextOffset(..)
+                | BatchPart::Event(..)
+                | BatchPart::Claim(..)
+                | BatchPart::Advance(..) => {}
             }
         }
         Ok(results)
@@ -150,29 +155,32 @@ impl Partition {
     pub(crate) fn perform(
         &mut self,
         share: &ShareRef,
-        evaluated: &Results,
+        evaluated: &PartResults,
         out: &mut Outputs,
-    ) -> Results {
-        let (mut writes, mut placed) = (evaluated.writes(), Results::default());
+    ) -> PartResults {
+        let (mut writes, mut placed) = (evaluated.writes(), PartResults::default());
         for (number, part) in share.parts() {
             match part {
-                Part::Write(key, change) => {
+                BatchPart::Write(key, change) => {
                     let version = match writes.next().expect("each write was evaluated") {
                         Written::Version(version) | Written::Counter { version, .. } => version,
                         Written::Added => self.next_version(),
                     };
                     self.write(key, change, version);
                 }
-                Part::Event(stream, partition, event) => {
+                BatchPart::Event(stream, partition, event) => {
                     let offset = self.publish(stream, event.keep(share.within), out);
                     placed.push(number, Yield::Event(Placed { partition, offset }));
                 }
-                Part::Advance(key, _, to) => {
+                BatchPart::Advance(key, _, to) => {
                     let value = &Saved::at(self.saved(key).max(to)).encode();
                     let version = self.next_version();
                     self.write(key, ChangeRef::Put { value, ttl: None }, version);
                 }
-                Part::Expect(..) | Part::NextOffset(..) | Part::Read(_) | Part::Claim(..) => {}
+                BatchPart::Expect(..)
+                | BatchPart::NextOffset(..)
+                | BatchPart::Read(_)
+                | BatchPart::Claim(..) => {}
             }
         }
         placed

@@ -11,14 +11,14 @@ use crate::locks::Target;
 use crate::part::ChangeRef;
 use crate::share::ShareRef;
 use crate::table::Table;
-use crate::{KeyRef, Part, Partition, rare};
+use crate::{KeyRef, BatchPart, Partition, rare};
 
 /// Rows, and request IDs, that one command may expire: a few milliseconds of work. Part of what
 /// the log means, so replicas must agree on it.
 const EXPIRED_MAX: usize = 8192;
 
 impl Partition {
-    /// Whether [`crate::Command::Expire`] would do anything at `now`.
+    /// Whether [`crate::PartitionCommand::Expire`] would do anything at `now`.
     pub fn has_expired(&self, now: Timestamp) -> bool {
         let has_rows = |(&table, rows): (_, &Table)| {
             rows.has_expired(now, |bytes| self.locks.is_free(KeyRef { table, bytes }))
@@ -56,13 +56,13 @@ impl Partition {
 }
 
 /// The row on whose present state the part depends. A put or a delete depends on none.
-fn row_observed<'a>(part: &Part<'a>) -> Option<KeyRef<'a>> {
+fn row_observed<'a>(part: &BatchPart<'a>) -> Option<KeyRef<'a>> {
     match *part {
-        Part::Expect(key, _)
-        | Part::Read(key)
-        | Part::Claim(key, _)
-        | Part::Advance(key, ..)
-        | Part::Write(key, ChangeRef::Add(_)) => Some(key),
-        Part::Write(..) | Part::NextOffset(..) | Part::Event(..) => None,
+        BatchPart::Expect(key, _)
+        | BatchPart::Read(key)
+        | BatchPart::Claim(key, _)
+        | BatchPart::Advance(key, ..)
+        | BatchPart::Write(key, ChangeRef::Add(_)) => Some(key),
+        BatchPart::Write(..) | BatchPart::NextOffset(..) | BatchPart::Event(..) => None,
     }
 }

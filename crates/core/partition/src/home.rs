@@ -12,7 +12,7 @@ use crate::intent::{Intent, Turn};
 use crate::output::Outputs;
 use crate::record::Phase;
 use crate::share::ShareRef;
-use crate::{Attempt, Decide, Participants, Partition, Record, Results, Ruling};
+use crate::{Attempt, Decide, Participants, Partition, TxnRecord, PartResults, DecideResult};
 
 impl Partition {
     pub(crate) fn decide(
@@ -20,26 +20,26 @@ impl Partition {
         decide: Decide<&[u8]>,
         share: &ShareRef,
         out: &mut Outputs,
-    ) -> Ruling {
+    ) -> DecideResult {
         let Decide { attempt, priority, tally, participants, .. } = decide;
         // Once a later term has begun, home may already have called this attempt aborted.
         if attempt.term != self.term {
-            return Ruling::Conflict;
+            return DecideResult::Conflict;
         }
         // Ahead of the tally, for a retry of a committed batch fails its own conditions.
         if let Some(repeat) = share.id.and_then(|id| self.repeat(&id)) {
             self.release(attempt);
-            return Ruling::Repeat(repeat);
+            return DecideResult::Duplicate(repeat);
         }
         match self.turn(attempt, priority, share) {
             Turn::Go => {}
-            Turn::Die => return Ruling::Conflict,
+            Turn::Die => return DecideResult::Conflict,
             // Queueing takes a second Decide, and a remote coordinator sends only one.
-            Turn::Wait if attempt.is_remote() => return Ruling::Conflict,
+            Turn::Wait if attempt.is_remote() => return DecideResult::Conflict,
             Turn::Wait => {
                 let intent = self.enqueue(attempt, priority, share);
                 self.intents.put(attempt, intent);
-                return Ruling::Queued;
+                return DecideResult::Queued;
             }
         }
         let judged = tally.map_err(Obstacle::Rejection).and_then(|away| {
@@ -58,23 +58,23 @@ impl Partition {
                         Some(reserved) => Intent { position: self.advance(), ..reserved },
                         None => self.enqueue(attempt, priority, share),
                     };
-                    self.keep_closed(attempt, intent, Results::default());
+                    self.keep_closed(attempt, intent, PartResults::default());
                     own.merge(&placed);
                     own.merge(&away);
-                    let record = Record { participants, phase: Phase::Placing(own.into()) };
+                    let record = TxnRecord { participants, phase: Phase::Placing(own.into()) };
                     self.records.insert(attempt, record);
-                    return Ruling::Placing;
+                    return DecideResult::Placing;
                 }
-                Ok(Results::receipt(&[&own, &placed, &away]))
+                Ok(PartResults::receipt(&[&own, &placed, &away]))
             }
             Err(Obstacle::Rejection(rejection)) => Err(rejection),
-            Err(Obstacle::Repeat(repeat)) => {
+            Err(Obstacle::Duplicate(repeat)) => {
                 self.release(attempt);
-                return Ruling::Repeat(repeat);
+                return DecideResult::Duplicate(repeat);
             }
             Err(Obstacle::Conflict) => {
                 self.release(attempt);
-                return Ruling::Conflict;
+                return DecideResult::Conflict;
             }
         };
         self.release(attempt);
@@ -86,10 +86,14 @@ impl Partition {
     }
 
     /// Does nothing the second time.
-    pub(crate) fn complete(&mut self, attempt: Attempt, placed: Results) -> Option<Ruling> {
+    pub(crate) fn complete(
+        &mut self,
+        attempt: Attempt,
+        placed: PartResults,
+    ) -> Option<DecideResult> {
         let record = self.records.get_mut(&attempt)?;
         let Phase::Placing(results) = &mut record.phase else { return None };
-        let verdict = Ok(Results::receipt(&[results, &placed]));
+        let verdict = Ok(PartResults::receipt(&[results, &placed]));
         let participants = take(&mut record.participants);
         let intent = self.intents.take(attempt).expect("home's share was kept closed");
         self.settle(attempt, &intent.share.open(), Some(&verdict));
@@ -101,11 +105,11 @@ impl Partition {
         attempt: Attempt,
         participants: Participants,
         verdict: Verdict,
-    ) -> Ruling {
-        let record = Record::settling(participants, &verdict);
+    ) -> DecideResult {
+        let record = TxnRecord::settling(participants, &verdict);
         if !record.participants.is_empty() {
             self.records.insert(attempt, record);
         }
-        Ruling::Verdict(verdict)
+        DecideResult::Verdict(verdict)
     }
 }

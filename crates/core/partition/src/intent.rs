@@ -15,7 +15,8 @@ use crate::locks::{Lock, Mode};
 use crate::output::Outputs;
 use crate::share::ShareRef;
 use crate::{
-    Attempt, Output, Partition, Position, Priority, Results, Ruling, Share, Unordered, Vote, rare,
+    Attempt, ApplyOutput, Partition, ApplyPosition, Priority, PartResults, DecideResult, SubBatch,
+    Unordered, Vote, rare,
 };
 
 /// A command takes out the intent that it works on, and puts it back if it is to last.
@@ -28,10 +29,10 @@ pub(crate) struct Intents {
 
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
 pub(crate) struct Intent {
-    pub position: Position,
+    pub position: ApplyPosition,
     pub since: Timestamp,
     pub priority: Priority,
-    pub share: Share,
+    pub share: SubBatch,
     pub state: State,
 }
 
@@ -44,7 +45,7 @@ pub(crate) enum State {
     /// Has voted so, and holds what the vote promises.
     Voted(Vote),
     /// Applied, with these offsets. It holds only what must stay closed.
-    Placed(Results),
+    Placed(PartResults),
 }
 
 /// What a share may do about the locks that it needs.
@@ -102,7 +103,7 @@ impl Partition {
     }
 
     /// Once the share is applied, opens all but what it put or deleted, and its ID.
-    pub(crate) fn keep_closed(&mut self, attempt: Attempt, intent: Intent, placed: Results) {
+    pub(crate) fn keep_closed(&mut self, attempt: Attempt, intent: Intent, placed: PartResults) {
         let locks = intent.share.open().locks();
         self.unlock(attempt, locks.filter(|lock| lock.mode != Mode::Replace));
         self.intents.put(attempt, Intent { state: State::Placed(placed), ..intent });
@@ -138,17 +139,17 @@ impl Partition {
             if attempt.home == self.id {
                 rare!("a queued home entry got its locks");
                 self.intents.put(attempt, Intent { state: State::Reserved, ..intent });
-                out.push(Output::Ruled { attempt, ruling: Ruling::Reserved });
+                out.push(ApplyOutput::Ruled { attempt, ruling: DecideResult::Reserved });
             } else {
                 rare!("a queued prepare got its locks");
                 let vote = self.vote(attempt, intent.clone(), &intent.share.open());
-                out.push(Output::Prepared { attempt, vote: Some(vote) });
+                out.push(ApplyOutput::Prepared { attempt, vote: Some(vote) });
             }
         }
     }
 
     /// The intents made by `position` that wait for word from their home.
-    pub fn unsettled(&self, by: Position) -> impl Iterator<Item = (Attempt, Position)> {
+    pub fn unsettled(&self, by: ApplyPosition) -> impl Iterator<Item = (Attempt, ApplyPosition)> {
         // Home's own closed share is opened by its record's Complete, not by a Resolve.
         let by_record = |attempt: &Attempt, intent: &Intent| {
             attempt.home == self.id && matches!(intent.state, State::Placed(_))

@@ -25,19 +25,21 @@ mod share;
 mod table;
 mod unordered;
 
-pub use checkpoint::{Loader, Slice};
-pub use command::{Attempt, Command, Decide, Decision, Position, Priority, SessionId, Stamp};
-pub use entry::Draft;
+pub use checkpoint::{CheckpointLoader, CheckpointSlice};
+pub use command::{
+    Attempt, PartitionCommand, Decide, Decision, ApplyPosition, Priority, SessionId, TimeBounds,
+};
+pub use entry::EntryBuilder;
 pub use epoch::{epoch, first_term};
 pub use kore_model::Collection;
-pub use lookup::Lookup;
-pub use output::{Ack, Output, Ruling, Vote};
-pub use part::{KeyRef, Part, RowKey};
-pub use partition::{Census, Partition};
-pub use record::{Participant, Participants, Record};
-pub use request_ids::Repeat;
-pub use results::Results;
-pub use share::{Head, IdLifetime, IdShare, Share};
+pub use lookup::LocalRead;
+pub use output::{Ack, ApplyOutput, DecideResult, Vote};
+pub use part::{KeyRef, BatchPart, RowKey};
+pub use partition::{PartitionStats, Partition};
+pub use record::{Participant, Participants, TxnRecord};
+pub use request_ids::Duplicate;
+pub use results::PartResults;
+pub use share::{SubBatchHeader, IdLifetime, RequestIdPart, SubBatch};
 pub use unordered::Unordered;
 
 fn encode(value: &impl serde::Serialize, out: &mut Vec<u8>) {

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::part::ChangeRef;
-use crate::{Attempt, IdShare, KeyRef, Part, Unordered};
+use crate::{Attempt, RequestIdPart, KeyRef, BatchPart, Unordered};
 
 /// The hash of what is locked. A collision only makes two batches take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -62,8 +62,8 @@ impl Lock {
     /// Those of a share: each once, and no other for what it replaces, since that lock excludes
     /// all and is held the longest.
     pub fn all<'a>(
-        id: Option<IdShare>,
-        parts: impl Iterator<Item = &'a Part<'a>>,
+        id: Option<RequestIdPart>,
+        parts: impl Iterator<Item = &'a BatchPart<'a>>,
     ) -> SmallVec<[Self; 4]> {
         let mut locks = SmallVec::<[_; 4]>::from_iter(id.map(Self::of_id));
         locks.extend(parts.map(Self::of_part));
@@ -72,19 +72,19 @@ impl Lock {
         locks
     }
 
-    pub fn of_id(id: IdShare) -> Self {
+    pub fn of_id(id: RequestIdPart) -> Self {
         Self { target: Target(xxh3_64_with_seed(&id.digest, u64::MAX)), mode: Mode::Replace }
     }
 
-    fn of_part(part: &Part) -> Self {
+    fn of_part(part: &BatchPart) -> Self {
         let (target, mode) = match *part {
-            Part::Expect(key, _) | Part::Read(key) | Part::Claim(key, _) => {
+            BatchPart::Expect(key, _) | BatchPart::Read(key) | BatchPart::Claim(key, _) => {
                 (Target::row(key), Mode::Read)
             }
-            Part::NextOffset(stream, _) => (Target::stream(stream), Mode::Read),
-            Part::Write(key, change) => (Target::row(key), Mode::of(change)),
-            Part::Advance(key, ..) => (Target::row(key), Mode::Replace),
-            Part::Event(stream, ..) => (Target::stream(stream), Mode::Add(0)),
+            BatchPart::NextOffset(stream, _) => (Target::stream(stream), Mode::Read),
+            BatchPart::Write(key, change) => (Target::row(key), Mode::of(change)),
+            BatchPart::Advance(key, ..) => (Target::row(key), Mode::Replace),
+            BatchPart::Event(stream, ..) => (Target::stream(stream), Mode::Add(0)),
         };
         Self { target, mode }
     }

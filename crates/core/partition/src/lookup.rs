@@ -7,10 +7,10 @@
 use kore_model::{Offset, Row, StreamId};
 
 use crate::locks::{Mode, Target};
-use crate::{Collection, KeyRef, Partition, Position, RowKey};
+use crate::{Collection, KeyRef, Partition, ApplyPosition, RowKey};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Lookup<T> {
+pub enum LocalRead<T> {
     Found(T),
     /// Ask again after the next entry.
     Wait,
@@ -22,33 +22,33 @@ pub enum Lookup<T> {
 
 impl Partition {
     /// `began` is a position reached after the read arrived, by a leader then still leading.
-    pub fn get(&self, key: &RowKey, began: Position) -> Lookup<Option<Row>> {
+    pub fn get(&self, key: &RowKey, began: ApplyPosition) -> LocalRead<Option<Row>> {
         let key = KeyRef::from(key);
         if self.dropped.contains(&Collection::Table(key.table)) {
-            return Lookup::Dropped;
+            return LocalRead::Dropped;
         }
         for (position, mode) in self.pending_writes(Target::row(key)) {
             if matches!(mode, Mode::Add(_)) {
-                return Lookup::Lock;
+                return LocalRead::Lock;
             } else if position <= began {
-                return Lookup::Wait;
+                return LocalRead::Wait;
             }
         }
-        Lookup::Found(self.read(key))
+        LocalRead::Found(self.read(key))
     }
 
-    pub fn end_offset(&self, stream: StreamId, began: Position) -> Lookup<Offset> {
+    pub fn end_offset(&self, stream: StreamId, began: ApplyPosition) -> LocalRead<Offset> {
         if self.dropped.contains(&Collection::Stream(stream)) {
-            Lookup::Dropped
+            LocalRead::Dropped
         } else if self.pending_writes(Target::stream(stream)).any(|(staged, _)| staged <= began) {
-            Lookup::Wait
+            LocalRead::Wait
         } else {
-            Lookup::Found(self.next_offset(stream))
+            LocalRead::Found(self.next_offset(stream))
         }
     }
 
     /// The writes to `target` that have been voted for, and not yet applied.
-    fn pending_writes(&self, target: Target) -> impl Iterator<Item = (Position, Mode)> {
+    fn pending_writes(&self, target: Target) -> impl Iterator<Item = (ApplyPosition, Mode)> {
         let queue = self.locks.queue(target).iter();
         queue
             .filter(|(attempt, mode)| *mode != Mode::Read && self.standing_vote(*attempt).is_some())
@@ -56,13 +56,13 @@ impl Partition {
     }
 }
 
-impl<T> Lookup<T> {
-    pub fn map<U>(self, f: impl FnOnce(T) -> U) -> Lookup<U> {
+impl<T> LocalRead<T> {
+    pub fn map<U>(self, f: impl FnOnce(T) -> U) -> LocalRead<U> {
         match self {
-            Self::Found(found) => Lookup::Found(f(found)),
-            Self::Wait => Lookup::Wait,
-            Self::Lock => Lookup::Lock,
-            Self::Dropped => Lookup::Dropped,
+            Self::Found(found) => LocalRead::Found(f(found)),
+            Self::Wait => LocalRead::Wait,
+            Self::Lock => LocalRead::Lock,
+            Self::Dropped => LocalRead::Dropped,
         }
     }
 }

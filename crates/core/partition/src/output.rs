@@ -4,13 +4,13 @@ use kore_model::{Event, Offset, Rejection, StreamId, Timestamp, Verdict};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Attempt, Position, Repeat, Results};
+use crate::{Attempt, ApplyPosition, Duplicate, PartResults};
 
 /// Of one command.
-pub(crate) type Outputs = SmallVec<[Output; 2]>;
+pub(crate) type Outputs = SmallVec<[ApplyOutput; 2]>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Output {
+pub enum ApplyOutput {
     /// Of a Prepare. With no vote it is queued for locks, and votes when it gets them.
     Prepared {
         attempt: Attempt,
@@ -19,7 +19,7 @@ pub enum Output {
     /// Of a Decide or a Complete.
     Ruled {
         attempt: Attempt,
-        ruling: Ruling,
+        ruling: DecideResult,
     },
     /// Of a Resolve. Nobody waits to hear of an abort.
     Resolved {
@@ -40,23 +40,23 @@ pub enum Output {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Vote {
     /// The intent at `position` holds the share, and nothing can now stop it from applying.
-    Yes { position: Position, results: Results },
+    Yes { position: ApplyPosition, results: PartResults },
     /// If the share has the request ID, the intent at `position` holds it for the rejection.
-    No { position: Option<Position>, rejection: Rejection },
+    No { position: Option<ApplyPosition>, rejection: Rejection },
     /// The request ID settles the matter, whatever the other votes say.
-    Repeat(Repeat),
+    Duplicate(Duplicate),
     /// An older batch is in the way. This says nothing of the conditions: that batch may abort.
     Conflict,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Ruling {
+pub enum DecideResult {
     /// Final. There is a record if any participant must be told.
     Verdict(Verdict),
     /// Committed, with a record, but events away from home need offsets before the reply.
     Placing,
     /// The command did nothing, as the request ID settles the matter.
-    Repeat(Repeat),
+    Duplicate(Duplicate),
     /// The command did nothing, as an older batch is in the way.
     Conflict,
     /// The command did nothing but take a place in the queue behind younger batches.
@@ -68,7 +68,7 @@ pub enum Ruling {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ack {
     /// The share's events have these offsets.
-    Placed(Results),
+    Placed(PartResults),
     /// The intent is gone for good.
     Settled,
 }

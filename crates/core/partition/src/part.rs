@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(bound(deserialize = "'de: 'a"))]
-pub enum Part<'a> {
+pub enum BatchPart<'a> {
     Expect(KeyRef<'a>, ExpectRef<'a>),
     NextOffset(StreamId, Offset),
     Read(KeyRef<'a>),
@@ -67,7 +67,7 @@ pub struct EventRef<'a> {
 
 type Field<'a> = Option<&'a serde_bytes::Bytes>;
 
-impl Part<'_> {
+impl BatchPart<'_> {
     pub fn is_event(&self) -> bool {
         matches!(self, Self::Event(..))
     }

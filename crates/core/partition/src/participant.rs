@@ -7,7 +7,10 @@ use crate::intent::{Intent, State, Turn};
 use crate::locks::Lock;
 use crate::output::Outputs;
 use crate::share::ShareRef;
-use crate::{Ack, Attempt, Decision, Partition, Position, Priority, Results, Share, Vote, epoch, rare};
+use crate::{
+    Ack, Attempt, Decision, Partition, ApplyPosition, Priority, PartResults, SubBatch, Vote, epoch,
+    rare,
+};
 
 impl Partition {
     /// The vote that the attempt's intent stands for, if it has voted and is not yet applied.
@@ -19,7 +22,7 @@ impl Partition {
     }
 
     /// The position of the attempt's intent, if its share is applied and its keys are still closed.
-    pub fn placed_at(&self, attempt: Attempt) -> Option<Position> {
+    pub fn placed_at(&self, attempt: Attempt) -> Option<ApplyPosition> {
         let intent = self.intents.get(attempt)?;
         matches!(intent.state, State::Placed(_)).then_some(intent.position)
     }
@@ -34,7 +37,7 @@ impl Partition {
             return self.standing_vote(attempt).cloned();
         }
         if let Some(repeat) = share.id.and_then(|id| self.repeat(&id)) {
-            return Some(Vote::Repeat(repeat));
+            return Some(Vote::Duplicate(repeat));
         }
         let turn = self.turn(attempt, priority, share);
         if turn == Turn::Die {
@@ -56,7 +59,7 @@ impl Partition {
             Err(Obstacle::Rejection(rejection)) => {
                 Vote::No { position: share.id.map(|_| position), rejection }
             }
-            Err(Obstacle::Repeat(repeat)) => Vote::Repeat(repeat),
+            Err(Obstacle::Duplicate(repeat)) => Vote::Duplicate(repeat),
             Err(Obstacle::Conflict) => Vote::Conflict,
         };
         match vote {
@@ -64,7 +67,7 @@ impl Partition {
             Vote::No { position: Some(_), .. } => {
                 let id = share.id.map(Lock::of_id);
                 self.unlock(attempt, share.locks().filter(|&lock| Some(lock) != id));
-                intent.share = Share::id_alone(share.id);
+                intent.share = SubBatch::id_alone(share.id);
             }
             _ => {
                 self.unlock(attempt, share.locks());
@@ -80,18 +83,18 @@ impl Partition {
     pub(crate) fn resolve(
         &mut self,
         attempt: Attempt,
-        position: Option<Position>,
+        position: Option<ApplyPosition>,
         decision: Decision,
         out: &mut Outputs,
     ) -> Option<Ack> {
-        let ours = |at: &Position| position.is_none_or(|position| position == *at);
+        let ours = |at: &ApplyPosition| position.is_none_or(|position| position == *at);
         if self.intents.get(attempt).map(|intent| intent.position).filter(ours).is_none() {
             rare!("a resolve found its intent gone");
             return match decision {
                 Decision::Commit(_) | Decision::Reject(_) => Some(Ack::Settled),
                 // This is a late copy, and home has logged the offsets and ignores the answer. Or
                 // else a trusted disk lost entries, and home would keep the batch's keys locked.
-                Decision::Place => Some(Ack::Placed(Results::default())),
+                Decision::Place => Some(Ack::Placed(PartResults::default())),
                 Decision::Abort => None,
             };
         }
@@ -134,7 +137,7 @@ impl Partition {
     }
 
     /// Applies an intent's share unless that has been done, and returns its offsets.
-    fn apply_intent(&mut self, state: &State, share: &ShareRef, out: &mut Outputs) -> Results {
+    fn apply_intent(&mut self, state: &State, share: &ShareRef, out: &mut Outputs) -> PartResults {
         match state {
             State::Voted(Vote::Yes { results, .. }) => self.perform(share, results, out),
             State::Placed(placed) => placed.clone(),
@@ -159,17 +162,17 @@ mod tests {
     use super::*;
     use crate::locks::Target;
     use crate::part::ExpectRef;
-    use crate::{Head, IdLifetime, IdShare, KeyRef, Part};
+    use crate::{SubBatchHeader, IdLifetime, RequestIdPart, KeyRef, BatchPart};
 
     /// The hash of a lock is not secret, so a client can make a key collide with its own ID.
     #[test]
     fn a_vote_against_frees_a_key_that_collides_with_the_id() {
         let lifetime = IdLifetime::Minted { created: Timestamp(0) };
-        let id = IdShare { digest: [0; 16], fingerprint: [0; 8], lifetime };
+        let id = RequestIdPart { digest: [0; 16], fingerprint: [0; 8], lifetime };
         let key = KeyRef { table: TableId(1), bytes: &0xfc68_cca3_6bd4_aac8_u64.to_le_bytes() };
         assert_eq!(Target::row(key), Lock::of_id(id).target);
-        let head = Head { id: Some(id), read_limit: None };
-        let share = Share::new(head, &[(0, Part::Expect(key, ExpectRef::Present))]);
+        let head = SubBatchHeader { id: Some(id), read_limit: None };
+        let share = SubBatch::new(head, &[(0, BatchPart::Expect(key, ExpectRef::Present))]);
 
         let mut partition = Partition::new(PartitionId(1), Default::default());
         let attempt =

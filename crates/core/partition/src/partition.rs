@@ -12,7 +12,8 @@ use crate::output::Outputs;
 use crate::request_ids::RequestIds;
 use crate::table::{RowRef, Table};
 use crate::{
-    Attempt, Collection, IdShare, KeyRef, Output, Position, Record, Repeat, Stamp, Unordered, rare,
+    Attempt, Collection, RequestIdPart, KeyRef, ApplyOutput, ApplyPosition, TxnRecord, Duplicate,
+    TimeBounds, Unordered, rare,
 };
 
 #[derive(Clone, Debug, Hash)]
@@ -22,9 +23,9 @@ pub struct Partition {
     pub(crate) index: u64,
     pub(crate) term: u64,
     /// Of the entry being applied, but `earliest` never goes back.
-    pub(crate) stamp: Stamp,
+    pub(crate) stamp: TimeBounds,
     /// The last one given out, as a position or as a version.
-    pub(crate) position: Position,
+    pub(crate) position: ApplyPosition,
     pub(crate) tables: BTreeMap<TableId, Table>,
     pub(crate) next_offsets: BTreeMap<StreamId, Offset>,
     pub(crate) dropped: BTreeSet<Collection>,
@@ -33,14 +34,14 @@ pub struct Partition {
     pub(crate) locks: Locks,
     /// Queued intents that the current command may have made way for.
     pub(crate) stirred: BTreeSet<Attempt>,
-    pub(crate) records: Unordered<HashMap<Attempt, Record>>,
+    pub(crate) records: Unordered<HashMap<Attempt, TxnRecord>>,
     /// See [`Self::membership`].
     pub(crate) membership: Vec<u8>,
 }
 
 /// How much a partition holds.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Census {
+pub struct PartitionStats {
     /// Of rows and request IDs: about what a whole checkpoint takes.
     pub bytes: usize,
     pub keys: usize,
@@ -56,8 +57,8 @@ impl Partition {
             id,
             index: 0,
             term: 0,
-            stamp: Stamp::default(),
-            position: Position::default(),
+            stamp: TimeBounds::default(),
+            position: ApplyPosition::default(),
             tables: BTreeMap::new(),
             next_offsets: BTreeMap::new(),
             dropped: BTreeSet::new(),
@@ -94,11 +95,11 @@ impl Partition {
         self.membership = entry.into();
     }
 
-    pub fn position(&self) -> Position {
+    pub fn position(&self) -> ApplyPosition {
         self.position
     }
 
-    pub fn record(&self, attempt: Attempt) -> Option<&Record> {
+    pub fn record(&self, attempt: Attempt) -> Option<&TxnRecord> {
         self.records.get(&attempt)
     }
 
@@ -117,7 +118,7 @@ impl Partition {
     }
 
     /// Why a batch under this ID must not run. An answer stays true on any replica, however late.
-    pub fn repeat(&self, id: &IdShare) -> Option<Repeat> {
+    pub fn repeat(&self, id: &RequestIdPart) -> Option<Duplicate> {
         self.request_ids.repeat(id, self.stamp.earliest)
     }
 
@@ -127,13 +128,13 @@ impl Partition {
         tables.chain(self.next_offsets.keys().copied().map(Collection::Stream))
     }
 
-    /// Whether the log has had a [`crate::Command::Drop`] for it, so that no later batch can use it.
+    /// Whether the log has had a [`crate::PartitionCommand::Drop`] for it, so that no later batch can use it.
     pub fn has_dropped(&self, collection: Collection) -> bool {
         self.dropped.contains(&collection)
     }
 
-    pub fn census(&self) -> Census {
-        Census {
+    pub fn stats(&self) -> PartitionStats {
+        PartitionStats {
             bytes: self.tables.values().map(Table::bytes).sum::<usize>() + self.request_ids.bytes(),
             keys: self.tables.values().map(Table::len).sum(),
             request_ids: self.request_ids.len(),
@@ -143,7 +144,7 @@ impl Partition {
         }
     }
 
-    pub(crate) fn advance(&mut self) -> Position {
+    pub(crate) fn advance(&mut self) -> ApplyPosition {
         self.position.0 += 1;
         self.position
     }
@@ -164,7 +165,7 @@ impl Partition {
         let next = self.next_offsets.entry(to).or_default();
         let offset = std::mem::replace(next, Offset(next.0 + 1));
         let time = self.stamp.earliest;
-        out.push(Output::Published { stream: to, offset, time, event });
+        out.push(ApplyOutput::Published { stream: to, offset, time, event });
         offset
     }
 
@@ -179,7 +180,7 @@ impl Partition {
             Collection::Table(table) => drop(self.tables.remove(&table)),
             Collection::Stream(stream) => {
                 self.next_offsets.remove(&stream);
-                out.push(Output::Unpublished { stream });
+                out.push(ApplyOutput::Unpublished { stream });
             }
         }
     }

@@ -7,20 +7,20 @@ use kore_model::{PartitionId, Verdict};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Decision, Position, Results};
+use crate::{Decision, ApplyPosition, PartResults};
 
 pub type Participants = SmallVec<[Participant; 2]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Participant {
     pub partition: PartitionId,
-    pub position: Position,
+    pub position: ApplyPosition,
     pub has_id: bool,
     pub has_events: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Record {
+pub struct TxnRecord {
     pub participants: Participants,
     pub(crate) phase: Phase,
 }
@@ -28,12 +28,12 @@ pub struct Record {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Phase {
     /// Committed, with every result but the offsets of events away from home.
-    Placing(Box<Results>),
+    Placing(Box<PartResults>),
     /// The verdict is kept only if a participant has the request ID to store it under.
     Settling(Option<Box<Verdict>>),
 }
 
-impl Record {
+impl TxnRecord {
     /// It has no participants if nobody need be told.
     pub fn settling(mut participants: Participants, verdict: &Verdict) -> Self {
         participants.retain(|participant| verdict.is_ok() || participant.has_id);
@@ -46,7 +46,7 @@ impl Record {
     }
 
     /// What to do with the intent at `position` of `partition`, or `None` to keep it for now.
-    pub fn decision(&self, partition: PartitionId, position: Position) -> Option<Decision> {
+    pub fn decision(&self, partition: PartitionId, position: ApplyPosition) -> Option<Decision> {
         let voted = |p: &&Participant| p.partition == partition && p.position == position;
         let Some(participant) = self.participants.iter().find(voted) else {
             return Some(Decision::Abort);

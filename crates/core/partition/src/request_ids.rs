@@ -16,7 +16,7 @@ use kore_model::{Timestamp, Verdict};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{IdLifetime, IdShare, Stamp, Unordered};
+use crate::{IdLifetime, RequestIdPart, TimeBounds, Unordered};
 
 const COHORT_MILLIS: u64 = 250;
 /// Enough for the verdict of a batch of a few parts.
@@ -24,7 +24,7 @@ const INLINE_BYTES: usize = 24;
 
 /// Why a batch is not run.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Repeat {
+pub enum Duplicate {
     /// It was run before, with this result.
     Answered(Verdict),
     /// Another batch was run under its ID.
@@ -120,23 +120,23 @@ impl RequestIds {
         self.bytes
     }
 
-    pub fn repeat(&self, id: &IdShare, now: Timestamp) -> Option<Repeat> {
+    pub fn repeat(&self, id: &RequestIdPart, now: Timestamp) -> Option<Duplicate> {
         match (self.answer(id), id.lifetime) {
             (Some(answer), _) if answer.fingerprint == id.fingerprint => {
                 let verdict = postcard::from_bytes(&answer.verdict).expect("we encoded it");
-                Some(Repeat::Answered(verdict))
+                Some(Duplicate::Answered(verdict))
             }
-            (Some(_), _) => Some(Repeat::Reused),
+            (Some(_), _) => Some(Duplicate::Reused),
             (None, IdLifetime::Minted { created } | IdLifetime::Lookup { created })
                 if created + self.window < now =>
             {
-                Some(Repeat::TooOld)
+                Some(Duplicate::TooOld)
             }
             (None, _) => None,
         }
     }
 
-    pub fn remember(&mut self, id: &IdShare, verdict: &Verdict, stamp: Stamp) {
+    pub fn remember(&mut self, id: &RequestIdPart, verdict: &Verdict, stamp: TimeBounds) {
         assert!(self.answer(id).is_none(), "a request ID gets one verdict");
         let (due, until, is_chosen) = match id.lifetime {
             IdLifetime::Minted { created } | IdLifetime::Lookup { created } => {
@@ -210,7 +210,7 @@ impl RequestIds {
         }
     }
 
-    fn answer(&self, id: &IdShare) -> Option<&Answer> {
+    fn answer(&self, id: &RequestIdPart) -> Option<&Answer> {
         let due = match id.lifetime {
             IdLifetime::Minted { created } | IdLifetime::Lookup { created } => {
                 Due::after(created + self.window)

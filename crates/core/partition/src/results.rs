@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 
 /// The results of some of a batch's parts, each with its number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Results(SmallVec<[(u32, Yield); 2]>);
+pub struct PartResults(SmallVec<[(u32, Yield); 2]>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Yield {
@@ -15,7 +15,7 @@ pub(crate) enum Yield {
     Event(Placed),
 }
 
-impl Results {
+impl PartResults {
     pub fn merge(&mut self, other: &Self) {
         other.0.iter().for_each(|result| self.0.push(result.clone()));
     }

@@ -7,7 +7,7 @@
 //! head | number of locks | locks | parts
 //! ```
 //!
-//! Each [`Part`] has its number among the batch's parts of that kind. Conditions come first, then
+//! Each [`BatchPart`] has its number among the batch's parts of that kind. Conditions come first, then
 //! reads, writes, events and positions.
 
 use std::ops::Range;
@@ -17,23 +17,23 @@ use bytes::Bytes;
 use kore_model::{Timestamp, limits};
 use serde::{Deserialize, Deserializer, Serialize, de};
 
-use crate::Part;
+use crate::BatchPart;
 use crate::locks::{Lock, PackedLock};
 
 /// Its bytes are always sound: they were encoded here, or checked as they arrived.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
-pub struct Share(Bytes);
+pub struct SubBatch(Bytes);
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Head {
-    pub id: Option<IdShare>,
+pub struct SubBatchHeader {
+    pub id: Option<RequestIdPart>,
     /// For the whole batch, if its request ID will keep what it reads.
     pub read_limit: Option<u32>,
 }
 
 /// The request ID, which the batch writes like any key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct IdShare {
+pub struct RequestIdPart {
     #[serde(with = "serde_bytes")]
     pub digest: [u8; 16],
     /// Of the batch's body, to tell a retry from a reuse.
@@ -58,7 +58,7 @@ pub enum IdLifetime {
 
 /// A share that has been opened, borrowed from wherever it is.
 pub(crate) struct ShareRef<'a> {
-    pub id: Option<IdShare>,
+    pub id: Option<RequestIdPart>,
     pub read_bytes_max: usize,
     locks: &'a [PackedLock],
     parts: &'a [u8],
@@ -67,11 +67,11 @@ pub(crate) struct ShareRef<'a> {
     pub within: &'a Bytes,
 }
 
-impl Head {
+impl SubBatchHeader {
     /// Appends a share to `out`, and says where it is.
     pub fn encode<'a>(
         &self,
-        parts: impl IntoIterator<Item = &'a (u32, Part<'a>)> + Clone,
+        parts: impl IntoIterator<Item = &'a (u32, BatchPart<'a>)> + Clone,
         out: &mut Vec<u8>,
     ) -> Range<usize> {
         let start = out.len();
@@ -88,21 +88,21 @@ impl Head {
     }
 }
 
-impl Share {
-    pub fn new(head: Head, parts: &[(u32, Part)]) -> Self {
+impl SubBatch {
+    pub fn new(head: SubBatchHeader, parts: &[(u32, BatchPart)]) -> Self {
         let mut bytes = Vec::new();
         head.encode(parts, &mut bytes);
         Self(bytes.into())
     }
 
-    /// The share that [`Head::encode`] put `at` a place in `bytes`.
+    /// The share that [`SubBatchHeader::encode`] put `at` a place in `bytes`.
     pub fn encoded(bytes: &Bytes, at: Range<usize>) -> Self {
         Self(bytes.slice(at))
     }
 
     /// All that a rejected batch writes.
-    pub fn id_alone(id: Option<IdShare>) -> Self {
-        Self::new(Head { id, read_limit: None }, &[])
+    pub fn id_alone(id: Option<RequestIdPart>) -> Self {
+        Self::new(SubBatchHeader { id, read_limit: None }, &[])
     }
 
     pub(crate) fn len(&self) -> usize {
@@ -114,7 +114,7 @@ impl Share {
     }
 }
 
-impl<'de> Deserialize<'de> for Share {
+impl<'de> Deserialize<'de> for SubBatch {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes = Bytes::deserialize(deserializer)?;
         ShareRef::open(&bytes, &bytes).and_then(|it| it.check()).map_err(de::Error::custom)?;
@@ -124,7 +124,7 @@ impl<'de> Deserialize<'de> for Share {
 
 impl<'a> ShareRef<'a> {
     pub fn open(bytes: &'a [u8], within: &'a Bytes) -> postcard::Result<Self> {
-        let ((head, locks), rest) = postcard::take_from_bytes::<(Head, usize)>(bytes)?;
+        let ((head, locks), rest) = postcard::take_from_bytes::<(SubBatchHeader, usize)>(bytes)?;
         let locks =
             rest.as_chunks().0.get(..locks).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
         let (id, read_bytes_max) = (head.id, head.read_bytes_max());
@@ -135,7 +135,7 @@ impl<'a> ShareRef<'a> {
         self.locks.iter().map(Lock::unpack)
     }
 
-    pub fn parts(&self) -> impl Iterator<Item = (u32, Part<'a>)> + use<'a> {
+    pub fn parts(&self) -> impl Iterator<Item = (u32, BatchPart<'a>)> + use<'a> {
         let mut rest = self.parts;
         std::iter::from_fn(move || {
             let part;
@@ -147,14 +147,14 @@ impl<'a> ShareRef<'a> {
     fn check(&self) -> postcard::Result<()> {
         let mut rest = self.parts;
         while !rest.is_empty() {
-            rest = postcard::take_from_bytes::<(u32, Part)>(rest)?.1;
+            rest = postcard::take_from_bytes::<(u32, BatchPart)>(rest)?.1;
         }
         Ok(())
     }
 
     /// Copies nothing, and so keeps all that the share lies within.
-    pub fn keep(&self) -> Share {
-        Share(self.within.slice_ref(self.bytes))
+    pub fn keep(&self) -> SubBatch {
+        SubBatch(self.within.slice_ref(self.bytes))
     }
 }
 
@@ -164,9 +164,9 @@ mod tests {
 
     #[test]
     fn a_share_that_makes_no_sense_is_turned_away_as_it_arrives() {
-        let sound = Share::id_alone(None);
-        let arrive = |share: &Share| postcard::from_bytes(&postcard::to_stdvec(share).unwrap());
+        let sound = SubBatch::id_alone(None);
+        let arrive = |share: &SubBatch| postcard::from_bytes(&postcard::to_stdvec(share).unwrap());
         assert_eq!(arrive(&sound), Ok(sound.clone()));
-        assert!(arrive(&Share([&sound.0[..], &[0, 99]].concat().into())).is_err());
+        assert!(arrive(&SubBatch([&sound.0[..], &[0, 99]].concat().into())).is_err());
     }
 }

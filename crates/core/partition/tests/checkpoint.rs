@@ -6,8 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_model::{Change, PartitionId, TableId, Timestamp};
 use kore_partition::{
-    Attempt, Command, Decide, Draft, Head, IdLifetime, IdShare, Loader, Lookup, Part, Participants,
-    Partition, Position, Priority, Results, RowKey, Share, Stamp,
+    Attempt, PartitionCommand, Decide, EntryBuilder, SubBatchHeader, IdLifetime, RequestIdPart,
+    CheckpointLoader, LocalRead, BatchPart, Participants, Partition, ApplyPosition, Priority,
+    PartResults, RowKey, SubBatch, TimeBounds,
 };
 use proptest::prelude::*;
 
@@ -40,21 +41,23 @@ fn row_key(key: u8) -> RowKey {
     RowKey { table: TableId(u32::from(key % 2)), bytes: vec![key].into() }
 }
 
-fn write(sequence: u64, key: u8, change: Change, id: IdShare) -> Command {
+fn write(sequence: u64, key: u8, change: Change, id: RequestIdPart) -> PartitionCommand {
     let attempt = Attempt { home: ID, term: 1, session: kore_partition::SessionId::HOME, sequence };
-    let (head, key) = (Head { id: Some(id), read_limit: None }, row_key(key));
-    let share = Share::new(head, &[(0, Part::Write((&key).into(), (&change).into()))]);
-    Command::Decide(Decide {
+    let (head, key) = (SubBatchHeader { id: Some(id), read_limit: None }, row_key(key));
+    let share = SubBatch::new(head, &[(0, BatchPart::Write((&key).into(), (&change).into()))]);
+    PartitionCommand::Decide(Decide {
         attempt,
         priority: Priority { arrived: Timestamp(0), first: attempt },
         share,
-        tally: Ok(Results::default()),
+        tally: Ok(PartResults::default()),
         participants: Participants::new(),
     })
 }
 
 fn value(partition: &Partition, key: u8) -> Option<Bytes> {
-    let Lookup::Found(row) = partition.get(&row_key(key), Position(0)) else { panic!("no locks") };
+    let LocalRead::Found(row) = partition.get(&row_key(key), ApplyPosition(0)) else {
+        panic!("no locks")
+    };
     row.map(|row| row.value)
 }
 
@@ -71,7 +74,7 @@ proptest! {
                     true => (u128::MAX - u128::from(sequence % 5), IdLifetime::Chosen { keep: WINDOW }),
                     false => (sequence.into(), IdLifetime::Minted { created: now }),
                 };
-                let id = IdShare { digest: digest.to_be_bytes(), fingerprint: [0; 8], lifetime };
+                let id = RequestIdPart { digest: digest.to_be_bytes(), fingerprint: [0; 8], lifetime };
                 ids.push(id);
                 id
             };
@@ -89,22 +92,22 @@ proptest! {
                 }
                 Step::Expire { after_ms } => {
                     now.0 += after_ms;
-                    Command::Expire
+                    PartitionCommand::Expire
                 }
                 Step::StartAfresh => {
-                    partition.unsave();
+                    partition.start_full_checkpoint();
                     blocks.clear();
                     continue;
                 }
                 Step::Save { budget } => {
-                    let slice = partition.save(budget);
+                    let slice = partition.checkpoint_slice(budget);
                     blocks.extend(slice.blocks);
-                    let mut loader = Loader::new(ID, WINDOW);
+                    let mut loader = CheckpointLoader::new(ID, WINDOW);
                     blocks.iter().for_each(|block| loader.load(block).unwrap());
                     let loaded = loader.finish();
-                    prop_assert_eq!(loaded.is_some(), slice.is_sealed);
+                    prop_assert_eq!(loaded.is_some(), slice.is_complete);
                     if let Some(loaded) = loaded {
-                        prop_assert_eq!(loaded.census(), partition.census());
+                        prop_assert_eq!(loaded.stats(), partition.stats());
                         prop_assert!((0..KEYS).all(|key| value(&loaded, key) == value(&partition, key)));
                         prop_assert!(ids.iter().all(|id| loaded.repeat(id) == partition.repeat(id)));
                         // It goes on from the same blocks, as after a restart.
@@ -113,7 +116,7 @@ proptest! {
                     continue;
                 }
             };
-            let entry = Draft::new(&command).seal(Stamp { earliest: now, latest: now });
+            let entry = EntryBuilder::new(&command).finish(TimeBounds { earliest: now, latest: now });
             partition.apply(1, &entry.into(), |_, _| {}).unwrap();
             for (&key, expected) in &lasting {
                 prop_assert!(expected.as_ref().is_none_or(|it| *it == value(&partition, key)));

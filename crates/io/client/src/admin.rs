@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
-use kore_control::{Amendment, ClusterMap, GroupId, Proposal, Standing};
+use kore_control::{MetadataChange, ClusterMap, GroupId, MetadataProposal, NodeState};
 use kore_health::Health;
 use kore_model::{Name, NodeId, Response, Retention, Stream, StreamPartition, Timestamp};
 use kore_wire::{Leadership, NodeStatus};
@@ -48,11 +48,11 @@ impl ClusterStatus {
 
 impl Client {
     pub async fn create_table(&self, name: impl Into<Name>) -> Result<(), Error> {
-        self.change(Amendment::CreateTable { name: name.into() }).await
+        self.change(MetadataChange::CreateTable { name: name.into() }).await
     }
 
     pub async fn drop_table(&self, name: impl Into<Name>) -> Result<(), Error> {
-        self.change(Amendment::DropTable { name: name.into() }).await
+        self.change(MetadataChange::DropTable { name: name.into() }).await
     }
 
     /// With no count of partitions, the stream spans all the cluster's.
@@ -62,21 +62,21 @@ impl Client {
         partitions: Option<u32>,
         retention: Retention,
     ) -> Result<(), Error> {
-        self.change(Amendment::CreateStream { name: name.into(), partitions, retention }).await
+        self.change(MetadataChange::CreateStream { name: name.into(), partitions, retention }).await
     }
 
     pub async fn drop_stream(&self, name: impl Into<Name>) -> Result<(), Error> {
-        self.change(Amendment::DropStream { name: name.into() }).await
+        self.change(MetadataChange::DropStream { name: name.into() }).await
     }
 
     /// Drains a node, removes it, or takes either back. The replicas move afterwards.
-    pub async fn set_standing(&self, node: NodeId, standing: Standing) -> Result<(), Error> {
-        self.change(Amendment::SetStanding { node, standing }).await
+    pub async fn set_standing(&self, node: NodeId, state: NodeState) -> Result<(), Error> {
+        self.change(MetadataChange::SetNodeState { node, state }).await
     }
 
     /// For the control group. With none, the cluster chooses again.
     pub async fn choose_voters(&self, voters: Vec<NodeId>) -> Result<(), Error> {
-        self.change(Amendment::ChooseVoters(voters)).await
+        self.change(MetadataChange::ChooseVoters(voters)).await
     }
 
     pub async fn tables(&self) -> Result<Vec<Name>, Error> {
@@ -157,7 +157,7 @@ impl Client {
     }
 
     /// What creating and dropping are made of.
-    pub async fn amend(&self, proposal: Proposal, timeout: Duration) -> Response {
+    pub async fn amend(&self, proposal: MetadataProposal, timeout: Duration) -> Response {
         self.driver.run(Task::Amend(proposal), timeout).await
     }
 
@@ -166,8 +166,8 @@ impl Client {
         MemberStatus { node, status, address: map.members[&node].address.clone() }
     }
 
-    async fn change(&self, amendment: Amendment) -> Result<(), Error> {
-        let proposal = Proposal { token: rand::random_range(1..=u64::MAX), amendment };
+    async fn change(&self, change: MetadataChange) -> Result<(), Error> {
+        let proposal = MetadataProposal { token: rand::random_range(1..=u64::MAX), change };
         match self.amend(proposal, self.timeout).await {
             // The change is made. Should the map not come now, it will when it is missed.
             Response::Changed { .. } => self.describe().await.map(drop).or(Ok(())),

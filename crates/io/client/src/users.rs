@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use kore_control::{Amendment, ClusterMap, Grant, GroupId, Proposal, Quotas, Token, User, UserChange};
+use kore_control::{
+    MetadataChange, ClusterMap, Grant, GroupId, MetadataProposal, Quotas, Token, User, UserChange,
+};
 use kore_model::{Invalid, Name, NodeId, Refusal, Response};
 use tokio::time::{sleep, timeout};
 
@@ -47,8 +49,8 @@ impl Client {
 
     /// Returns once every node that can be reached enforces the change.
     pub async fn alter_user(&self, name: &str, change: UserChange) -> Result<UserAltered, Error> {
-        let amendment = Amendment::AlterUser { name: name.into(), change };
-        let proposal = Proposal { token: rand::random_range(1..=u64::MAX), amendment };
+        let change = MetadataChange::AlterUser { name: name.into(), change };
+        let proposal = MetadataProposal { token: rand::random_range(1..=u64::MAX), change };
         let version = match self.amend(proposal, self.timeout).await {
             Response::Changed { map_version } => map_version,
             other => return Err(Error::instead(other)),

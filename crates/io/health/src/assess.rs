@@ -4,11 +4,11 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_control::{ClusterMap, GroupId, Placement, Standing};
+use kore_control::{ClusterMap, GroupId, Placement, NodeState};
 use kore_model::{NodeId, Resource, Timestamp};
 use kore_wire::{NodeStatus, ReplicaStatus};
 
-use crate::{Cause, Fate, Groups, Problem, clocks};
+use crate::{ProblemCause, ReplacementStatus, AffectedGroups, Problem, clocks};
 
 /// Recovery looks into an intent after about 100 ms, so one of this age is stuck.
 const INTENT_AGE_MAX: Duration = Duration::from_secs(2);
@@ -35,7 +35,7 @@ impl Health {
 
     /// Whether it is healthy, and is not excused by having been set up with too few replicas.
     pub fn can_stop_any_node(&self) -> bool {
-        self.is_healthy() && self.problems.iter().all(|it| it.cause != Cause::NoRedundancy)
+        self.is_healthy() && self.problems.iter().all(|it| it.cause != ProblemCause::NoRedundancy)
     }
 }
 
@@ -52,13 +52,18 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Hea
             Ok(status) => format!("node {} answers at its address", status.node),
             Err(why) => why.clone(),
         };
-        findings.add([Cause::Unreachable { node: *node, why, fate: Fate::of(*node, map, now) }]);
+        findings.add([ProblemCause::Unreachable {
+            node: *node,
+            why,
+            fate: ReplacementStatus::of(*node, map, now),
+        }]);
     }
     let survey = Survey::new(map, statuses);
     findings.add(survey.broken_links());
     for (group, placement) in map.groups() {
-        let is_draining = |node: &NodeId| map.members[node].standing != Standing::Active;
-        let draining = placement.holders().filter(is_draining).map(|node| Cause::Draining { node });
+        let is_draining = |node: &NodeId| map.members[node].state != NodeState::Active;
+        let draining =
+            placement.holders().filter(is_draining).map(|node| ProblemCause::Draining { node });
         findings.add_for(group, survey.causes(group, placement).into_iter().chain(draining));
     }
     Health { problems: findings.into_problems(), leaders: survey.leaders }
@@ -69,7 +74,9 @@ pub fn own_problems(map: &ClusterMap, status: &NodeStatus) -> Vec<Problem> {
     let (mut findings, node) = (Findings::new(map), status.node);
     findings.add(node_causes(status));
     // One for each peer, so that each has its own beginning and end.
-    findings.add(status.silent_peers.iter().map(|&peer| Cause::CutOff { node, peers: vec![peer] }));
+    findings.add(
+        status.silent_peers.iter().map(|&peer| ProblemCause::CutOff { node, peers: vec![peer] }),
+    );
     for replica in &status.replicas {
         let mut causes = Vec::from_iter(replica_cause(map, node, replica));
         let is_out = |&voter: &NodeId| match voter == node {
@@ -79,13 +86,13 @@ pub fn own_problems(map: &ClusterMap, status: &NodeStatus) -> Vec<Problem> {
         let missing: Vec<_> = replica.voters.iter().copied().filter(is_out).collect();
         let leads = replica.leader == Some(node);
         if replica.leader.is_none() && blocks(&missing, &replica.voters) {
-            causes.push(Cause::NoMajority { missing });
+            causes.push(ProblemCause::NoMajority { missing });
         } else if replica.leader.is_none() || (leads && !replica.serving) {
-            causes.push(Cause::NoLeader);
+            causes.push(ProblemCause::NoLeader);
         } else if leads {
             let heard = replica.voters.iter().filter(|it| !status.silent_peers.contains(it));
             causes.extend(heard.filter_map(|&voter| follower_cause(voter, replica)));
-            causes.extend(has_stuck_intent(replica).then_some(Cause::Undecided));
+            causes.extend(has_stuck_intent(replica).then_some(ProblemCause::Undecided));
         }
         findings.add_for(replica.group, causes);
     }
@@ -104,43 +111,46 @@ pub fn leaders<'a>(statuses: impl Iterator<Item = &'a NodeStatus>) -> BTreeMap<G
 }
 
 /// What is wrong with a node as a whole, by its own account.
-fn node_causes(status: &NodeStatus) -> impl Iterator<Item = Cause> {
+fn node_causes(status: &NodeStatus) -> impl Iterator<Item = ProblemCause> {
     let node = status.node;
     let causes = [
-        status.disk_is_hung.then_some(Cause::DiskHung { node }),
-        status.disk_is_full.then_some(Cause::DiskFull { node }),
-        status.is_stopping.then_some(Cause::Stopping { node }),
+        status.disk_is_hung.then_some(ProblemCause::DiskHung { node }),
+        status.disk_is_full.then_some(ProblemCause::DiskFull { node }),
+        status.is_stopping.then_some(ProblemCause::Stopping { node }),
         clocks::cause(node, status.clocks),
         status
             .slowness
             .filter(|_| !status.disk_is_hung)
-            .map(|slowness| Cause::Slow { node, slowness }),
-        status.memory.is_near.then_some(Cause::NearLimit { node, resource: Resource::Memory }),
-        status.disk.is_near.then_some(Cause::NearLimit { node, resource: Resource::Disk }),
+            .map(|slowness| ProblemCause::Slow { node, slowness }),
+        status
+            .memory
+            .is_near
+            .then_some(ProblemCause::NearLimit { node, resource: Resource::Memory }),
+        status.disk.is_near.then_some(ProblemCause::NearLimit { node, resource: Resource::Disk }),
     ];
     causes.into_iter().flatten()
 }
 
 /// What is wrong with a replica, by its own account.
-fn replica_cause(map: &ClusterMap, node: NodeId, replica: &ReplicaStatus) -> Option<Cause> {
+fn replica_cause(map: &ClusterMap, node: NodeId, replica: &ReplicaStatus) -> Option<ProblemCause> {
     if !replica.waiting_for.is_empty() {
         let address = map.members.get(&node).map(|it| it.address.clone()).unwrap_or_default();
-        Some(Cause::Waiting { node, address, waiting_for: replica.waiting_for.clone() })
+        Some(ProblemCause::Waiting { node, address, waiting_for: replica.waiting_for.clone() })
     } else if replica.restoring {
-        Some(Cause::Restoring { node })
+        Some(ProblemCause::Restoring { node })
     } else if replica.on_probation {
-        Some(Cause::CatchingUp { node })
+        Some(ProblemCause::CatchingUp { node })
     } else {
-        (replica.missing_events > 0).then_some(Cause::MissingHistory { node })
+        (replica.missing_events > 0).then_some(ProblemCause::MissingHistory { node })
     }
 }
 
 /// What is wrong with a voter, by its leader's account.
-fn follower_cause(node: NodeId, leader: &ReplicaStatus) -> Option<Cause> {
+fn follower_cause(node: NodeId, leader: &ReplicaStatus) -> Option<ProblemCause> {
     if leader.silent_voters.contains(&node) {
-        Some(Cause::NotFollowing { node })
+        Some(ProblemCause::NotFollowing { node })
     } else {
-        leader.lagging_voters.contains(&node).then_some(Cause::CatchingUp { node })
+        leader.lagging_voters.contains(&node).then_some(ProblemCause::CatchingUp { node })
     }
 }
 
@@ -159,21 +169,23 @@ fn has_stuck_intent(leader: &ReplicaStatus) -> bool {
 }
 
 /// Causes, each with the groups that it affects.
-struct Findings(BTreeMap<Cause, Groups>);
+struct Findings(BTreeMap<ProblemCause, AffectedGroups>);
 
 impl Findings {
     fn new(map: &ClusterMap) -> Self {
         let mut findings = Self(BTreeMap::new());
-        findings
-            .add((!map.is_formed()).then_some(Cause::Forming { nodes_needed: map.settings.nodes }));
+        findings.add(
+            (!map.is_formed())
+                .then_some(ProblemCause::Forming { nodes_needed: map.settings.nodes }),
+        );
         findings
     }
 
-    fn add(&mut self, causes: impl IntoIterator<Item = Cause>) {
+    fn add(&mut self, causes: impl IntoIterator<Item = ProblemCause>) {
         causes.into_iter().for_each(|cause| _ = self.0.entry(cause).or_default());
     }
 
-    fn add_for(&mut self, group: GroupId, causes: impl IntoIterator<Item = Cause>) {
+    fn add_for(&mut self, group: GroupId, causes: impl IntoIterator<Item = ProblemCause>) {
         for cause in BTreeSet::from_iter(causes) {
             let groups = self.0.entry(cause).or_default();
             groups.control |= group == GroupId::Control;
@@ -208,7 +220,7 @@ impl<'a> Survey<'a> {
 
     /// Links between running nodes that carry no heartbeats. Two followers need theirs as soon as
     /// their leader stops. Each is put down to the end that has more of them.
-    fn broken_links(&self) -> Vec<Cause> {
+    fn broken_links(&self) -> Vec<ProblemCause> {
         // A node sends heartbeats only as its disk syncs.
         let should_send = |peer| self.statuses.get(peer).is_some_and(|it| !it.disk_is_hung);
         let mut links: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
@@ -224,12 +236,12 @@ impl<'a> Survey<'a> {
         let blame = |(node, peers): (NodeId, BTreeSet<NodeId>)| {
             let peers: Vec<_> = peers.difference(&blamed).copied().collect();
             blamed.insert(node);
-            (!peers.is_empty()).then_some(Cause::CutOff { node, peers })
+            (!peers.is_empty()).then_some(ProblemCause::CutOff { node, peers })
         };
         links.into_iter().filter_map(blame).collect()
     }
 
-    fn causes(&self, group: GroupId, placement: &Placement) -> Vec<Cause> {
+    fn causes(&self, group: GroupId, placement: &Placement) -> Vec<ProblemCause> {
         let replica = |node: &NodeId| self.replicas.get(&(group, *node)).copied();
         let leader = self.leaders.get(&group).and_then(replica);
         let is_moving = !placement.leaving.is_empty();
@@ -241,16 +253,17 @@ impl<'a> Survey<'a> {
             .extend(leader.iter().flat_map(|it| it.silent_voters.iter().chain(&it.lagging_voters)));
 
         let (mut causes, mut missing) =
-            (Vec::from_iter(is_moving.then_some(Cause::Moving)), Vec::new());
+            (Vec::from_iter(is_moving.then_some(ProblemCause::Moving)), Vec::new());
         for &node in needed {
             let is_member = self.map.members.contains_key(&node) && !self.map.is_retired(node);
             let (takes_part, cause) = match (self.statuses.get(&node), replica(&node)) {
                 // A member that gave no answer has a problem of its own.
                 (None, _) => (
                     false,
-                    (!is_member || !placement.is_held_by(node)).then_some(Cause::UnderReplicated),
+                    (!is_member || !placement.is_held_by(node))
+                        .then_some(ProblemCause::UnderReplicated),
                 ),
-                (Some(_), None) => (false, Some(Cause::CatchingUp { node })),
+                (Some(_), None) => (false, Some(ProblemCause::CatchingUp { node })),
                 (Some(status), Some(_)) if status.disk_is_hung => (false, None),
                 (Some(status), Some(replica)) => (
                     takes_part(status, replica),
@@ -261,17 +274,17 @@ impl<'a> Survey<'a> {
             causes.extend(cause);
         }
         match leader {
-            _ if blocks(&missing, voters) => causes.push(Cause::NoMajority { missing }),
+            _ if blocks(&missing, voters) => causes.push(ProblemCause::NoMajority { missing }),
             Some(leader) if leader.serving => {
-                causes.extend(has_stuck_intent(leader).then_some(Cause::Undecided));
+                causes.extend(has_stuck_intent(leader).then_some(ProblemCause::Undecided));
             }
-            _ => causes.push(Cause::NoLeader),
+            _ => causes.push(ProblemCause::NoLeader),
         }
         if voters.len() < VOTERS_MIN {
             causes.push(if self.is_redundant {
-                Cause::UnderReplicated
+                ProblemCause::UnderReplicated
             } else {
-                Cause::NoRedundancy
+                ProblemCause::NoRedundancy
             });
         }
         causes
@@ -283,10 +296,11 @@ impl<'a> Survey<'a> {
         replica: &ReplicaStatus,
         leader: Option<&ReplicaStatus>,
         is_moving: bool,
-    ) -> Option<Cause> {
+    ) -> Option<ProblemCause> {
         // Those who leave keep the old events until the newcomers have them.
-        let is_expected =
-            |cause: &Cause| is_moving && matches!(cause, Cause::MissingHistory { .. });
+        let is_expected = |cause: &ProblemCause| {
+            is_moving && matches!(cause, ProblemCause::MissingHistory { .. })
+        };
         let own = replica_cause(self.map, node, replica).filter(|cause| !is_expected(cause));
         own.or_else(|| {
             let leader = leader?;
@@ -295,8 +309,8 @@ impl<'a> Survey<'a> {
             // Its own word is newer than its leader's, which may be a second old.
             let has_left = replica.leader != leader.leader;
             follower_cause(node, leader)
-                .or(is_behind.then_some(Cause::CatchingUp { node }))
-                .or(has_left.then_some(Cause::NotFollowing { node }))
+                .or(is_behind.then_some(ProblemCause::CatchingUp { node }))
+                .or(has_left.then_some(ProblemCause::NotFollowing { node }))
         })
     }
 }

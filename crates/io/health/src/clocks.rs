@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use kore_model::{ClockState, ClockStatus, NodeId};
 
-use crate::Cause;
+use crate::ProblemCause;
 
 /// A node's own clock is mentioned once it is this far off, which NTP would never leave it.
 const OWN_ERROR_MAX_MS: u64 = 2000;
@@ -15,13 +15,17 @@ const ACCEPT: &str = "`kore cluster accept-clocks`";
 #[derive(Clone, Copy, Debug)]
 pub struct ClockOffset(pub i64);
 
-pub fn cause(node: NodeId, clocks: ClockStatus) -> Option<Cause> {
+pub fn cause(node: NodeId, clocks: ClockStatus) -> Option<ProblemCause> {
     let ClockStatus { state, own_ahead_ms, vote_ahead_ms } = clocks;
     match state {
         ClockState::Unknown => None,
         ClockState::Following => (own_ahead_ms.unsigned_abs() >= OWN_ERROR_MAX_MS)
-            .then_some(Cause::WrongClock { node, ahead_seconds: seconds(own_ahead_ms) }),
-        _ => Some(Cause::ClocksDisagree { node, state, ahead_seconds: seconds(vote_ahead_ms) }),
+            .then_some(ProblemCause::WrongClock { node, ahead_seconds: seconds(own_ahead_ms) }),
+        _ => Some(ProblemCause::ClocksDisagree {
+            node,
+            state,
+            ahead_seconds: seconds(vote_ahead_ms),
+        }),
     }
 }
 

@@ -3,14 +3,14 @@
 use std::fmt;
 use std::time::Duration;
 
-use kore_control::{ClusterMap, Standing};
+use kore_control::{ClusterMap, NodeState};
 use kore_model::{NodeId, Timestamp};
 use serde::Serialize;
 
 /// What will become of the replicas of a node that does not answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(tag = "fate", rename_all = "snake_case")]
-pub enum Fate {
+pub enum ReplacementStatus {
     /// The control group has not found it silent: not yet, or it is down itself.
     Unnoticed,
     NowhereToGo,
@@ -23,7 +23,7 @@ pub enum Fate {
     Replaced,
 }
 
-impl Fate {
+impl ReplacementStatus {
     pub(crate) fn of(node: NodeId, map: &ClusterMap, now: Timestamp) -> Self {
         let member = &map.members[&node];
         let held = || map.groups().map(|(_, placement)| placement).filter(|it| it.is_held_by(node));
@@ -32,7 +32,7 @@ impl Fate {
         match left {
             _ if held().next().is_none() && map.is_formed() => Self::Replaced,
             _ if held().all(|placement| placement.replicas.len() > room) => Self::NowhereToGo,
-            _ if member.standing != Standing::Active => Self::BeingReplaced,
+            _ if member.state != NodeState::Active => Self::BeingReplaced,
             None => Self::Unnoticed,
             Some(_) if map.is_mass_silence() => Self::MassSilence,
             Some(Duration::ZERO) => Self::BeingReplaced,
@@ -41,7 +41,7 @@ impl Fate {
     }
 }
 
-impl fmt::Display for Fate {
+impl fmt::Display for ReplacementStatus {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
             Self::Unnoticed => "The control group has yet to find it silent.",

@@ -4,7 +4,7 @@
 //! That takes positive and recent evidence for every voter of every group: it answers, it is out of
 //! probation, its leader hears from it, and it keeps up. The one exception is a cluster that is set
 //! up with fewer than three replicas. No wait would make it safe to stop a node there, so it is
-//! healthy when it can commit, and [`Cause::NoRedundancy`] says what it lacks.
+//! healthy when it can commit, and [`ProblemCause::NoRedundancy`] says what it lacks.
 //!
 //! The caller asks the nodes, so the command line and the server reach the same verdict.
 
@@ -16,6 +16,6 @@ mod tracker;
 
 pub use assess::{Health, StatusAnswer, assess, leaders, own_problems};
 pub use clocks::ClockOffset;
-pub use fate::Fate;
-pub use problem::{Cause, Groups, Problem, nodes};
-pub use tracker::{Change, Tracker};
+pub use fate::ReplacementStatus;
+pub use problem::{ProblemCause, AffectedGroups, Problem, nodes};
+pub use tracker::{ProblemChange, ProblemTracker};

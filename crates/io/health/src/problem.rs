@@ -6,7 +6,7 @@ use std::fmt::{self, Display};
 use kore_model::{ClockState, NodeId, PartitionId, Resource, Slowness};
 use serde::Serialize;
 
-use crate::{ClockOffset, Fate, clocks};
+use crate::{ClockOffset, ReplacementStatus, clocks};
 
 const PARTITIONS_NAMED: usize = 6;
 
@@ -14,15 +14,15 @@ const PARTITIONS_NAMED: usize = 6;
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct Problem {
     #[serde(flatten)]
-    pub cause: Cause,
+    pub cause: ProblemCause,
     #[serde(flatten)]
-    pub groups: Groups,
+    pub groups: AffectedGroups,
 }
 
 /// A kind of problem. The order of the variants is the order in which they are shown.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
-pub enum Cause {
+pub enum ProblemCause {
     Forming {
         nodes_needed: u32,
     },
@@ -39,7 +39,7 @@ pub enum Cause {
         node: NodeId,
         why: String,
         #[serde(flatten)]
-        fate: Fate,
+        fate: ReplacementStatus,
     },
     DiskHung {
         node: NodeId,
@@ -102,7 +102,7 @@ pub enum Cause {
 
 /// A set of Raft groups. It is empty for a problem of a whole node.
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
-pub struct Groups {
+pub struct AffectedGroups {
     pub control: bool,
     pub partitions: Vec<PartitionId>,
 }
@@ -111,7 +111,7 @@ impl Problem {
     /// Whether it makes the cluster unhealthy. The others are things that it is meant to do, or
     /// to live with.
     pub fn is_fault(&self) -> bool {
-        use Cause::{Draining, Moving, NoRedundancy, Slow, Unreachable, WrongClock};
+        use ProblemCause::{Draining, Moving, NoRedundancy, Slow, Unreachable, WrongClock};
         !matches!(
             self.cause,
             Draining { .. }
@@ -119,7 +119,7 @@ impl Problem {
                 | NoRedundancy
                 | WrongClock { .. }
                 | Slow { .. }
-                | Unreachable { fate: Fate::Replaced, .. }
+                | Unreachable { fate: ReplacementStatus::Replaced, .. }
         )
     }
 
@@ -133,18 +133,18 @@ impl Display for Problem {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let groups = &self.groups;
         match &self.cause {
-            Cause::Forming { nodes_needed } => {
+            ProblemCause::Forming { nodes_needed } => {
                 write!(f, "No partition is placed until {nodes_needed} nodes have joined.")
             }
-            Cause::NoMajority { missing } => {
+            ProblemCause::NoMajority { missing } => {
                 write!(f, "No majority in {groups}.\n  ")?;
                 write!(f, "Requests there wait for the return of {}.", nodes(missing))
             }
-            Cause::NoLeader => {
+            ProblemCause::NoLeader => {
                 write!(f, "No leader in {groups}.\n  ")?;
                 write!(f, "If this lasts, check that the nodes can reach each other.")
             }
-            Cause::Waiting { node, address, waiting_for } => {
+            ProblemCause::Waiting { node, address, waiting_for } => {
                 writeln!(f, "Node {node} waits to hear from {}, in {groups}.", nodes(waiting_for))?;
                 writeln!(
                     f,
@@ -152,71 +152,75 @@ impl Display for Problem {
                 )?;
                 write!(f, "  Start what it waits for, or see `kore cluster trust-disk {address}`.")
             }
-            Cause::Unreachable { node, why, fate } => {
+            ProblemCause::Unreachable { node, why, fate } => {
                 write!(f, "Node {node} is unreachable: {why}.\n  {fate}")
             }
-            Cause::DiskHung { node } => {
+            ProblemCause::DiskHung { node } => {
                 write!(f, "Node {node}'s disk has not finished a write for over two seconds.\n  ")?;
                 write!(f, "Its replicas take no part until it does.")
             }
-            Cause::DiskFull { node } => {
+            ProblemCause::DiskFull { node } => {
                 write!(f, "Node {node}'s disk is full, so it refuses new data.\n  ")?;
                 write!(f, "Make room on it, or drop data.")
             }
-            Cause::CutOff { node, peers } => {
+            ProblemCause::CutOff { node, peers } => {
                 write!(f, "Node {node} has lost contact with {}.\n  ", nodes(peers))?;
                 write!(f, "If they are running, check the network between them.")
             }
-            Cause::Stopping { node } => write!(f, "Node {node} is stopping."),
-            Cause::NotFollowing { node } => {
+            ProblemCause::Stopping { node } => write!(f, "Node {node} is stopping."),
+            ProblemCause::NotFollowing { node } => {
                 write!(f, "Node {node} does not answer its leader in {groups}.")
             }
-            Cause::UnderReplicated => {
+            ProblemCause::UnderReplicated => {
                 write!(f, "Too few voters to spare one in {groups}.\n  ")?;
                 write!(f, "The cluster adds more by itself, if it has nodes for them.")
             }
-            Cause::NoRedundancy => {
+            ProblemCause::NoRedundancy => {
                 write!(f, "Fewer than three replicas in {groups}.\n  ")?;
                 write!(f, "They are unavailable while a node that holds them is stopped.")
             }
-            Cause::NearLimit { node, resource } => {
+            ProblemCause::NearLimit { node, resource } => {
                 write!(
                     f,
                     "Node {node} is near its {resource} limit, so new data may be refused.\n  "
                 )?;
                 write!(f, "Delete or drop data, add nodes, or raise its --{resource}-limit.")
             }
-            Cause::ClocksDisagree { node, state, ahead_seconds } => {
+            ProblemCause::ClocksDisagree { node, state, ahead_seconds } => {
                 let offset = ClockOffset(ahead_seconds.saturating_mul(1000));
                 write!(f, "Node {node} finds most wall clocks {offset} cluster time.\n  ")?;
                 clocks::explain(f, *state)
             }
-            Cause::WrongClock { node, ahead_seconds } => {
+            ProblemCause::WrongClock { node, ahead_seconds } => {
                 let offset = ClockOffset(ahead_seconds.saturating_mul(1000));
                 write!(f, "Node {node}'s wall clock is {offset} cluster time. Check its NTP.")
             }
-            Cause::Slow { node, slowness } => {
+            ProblemCause::Slow { node, slowness } => {
                 write!(f, "Node {node} is slow: {slowness}.\n  ")?;
                 write!(f, "Other nodes lead its partitions until it has been well for a while.")
             }
-            Cause::Undecided => {
+            ProblemCause::Undecided => {
                 write!(f, "Undecided batches hold keys in {groups}.\n  ")?;
                 write!(f, "They settle by themselves once their home partitions have a majority.")
             }
-            Cause::CatchingUp { node } => write!(f, "Node {node} is catching up in {groups}."),
-            Cause::Restoring { node } => {
+            ProblemCause::CatchingUp { node } => {
+                write!(f, "Node {node} is catching up in {groups}.")
+            }
+            ProblemCause::Restoring { node } => {
                 write!(f, "Node {node} is fetching the table from its peers, in {groups}.")
             }
-            Cause::MissingHistory { node } => {
+            ProblemCause::MissingHistory { node } => {
                 write!(f, "Node {node} is fetching old events from its peers, in {groups}.")
             }
-            Cause::Draining { node } => write!(f, "Node {node} has yet to give up {groups}."),
-            Cause::Moving => write!(f, "Replicas are moving in {groups}."),
+            ProblemCause::Draining { node } => {
+                write!(f, "Node {node} has yet to give up {groups}.")
+            }
+            ProblemCause::Moving => write!(f, "Replicas are moving in {groups}."),
         }
     }
 }
 
-impl Display for Groups {
+impl Display for AffectedGroups {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         if !self.partitions.is_empty() {
             let named = &self.partitions[..self.partitions.len().min(PARTITIONS_NAMED)];

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterMap, Permission};
+use kore_control::{MetadataChange, ClusterMap, Permission};
 use kore_model::group::{Reply, Summary};
 use kore_model::{
     Invalid, Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId, Timestamp,
@@ -57,7 +57,7 @@ pub trait BrokerBackend: Send + Sync + 'static {
 
     fn alter_cluster(
         &self,
-        change: Amendment,
+        change: MetadataChange,
         timeout: Duration,
     ) -> impl Future<Output = Response> + Send;
 

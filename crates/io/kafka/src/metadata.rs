@@ -10,7 +10,7 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::metadata_request::MetadataRequestTopic;
 use kafka_protocol::messages::metadata_response::*;
 use kafka_protocol::messages::{BrokerId, MetadataRequest, TopicName};
-use kore_control::{ClusterMap, Member};
+use kore_control::{ClusterMap, ClusterMember};
 use kore_model::NodeId;
 
 use crate::leaders::{Leaders, replicas};
@@ -64,7 +64,7 @@ pub fn broker_id(node: NodeId) -> BrokerId {
 }
 
 /// `None` until the node has said where it listens.
-pub fn broker(node: NodeId, member: &Member) -> Option<MetadataResponseBroker> {
+pub fn broker(node: NodeId, member: &ClusterMember) -> Option<MetadataResponseBroker> {
     let (host, port) = member.kafka.as_ref()?.rsplit_once(':')?;
     let broker = MetadataResponseBroker::default()
         .with_node_id(broker_id(node))

@@ -9,7 +9,7 @@ use kafka_protocol::messages::delete_topics_response::DeletableTopicResult;
 use kafka_protocol::messages::{
     CreateTopicsRequest, CreateTopicsResponse, DeleteTopicsRequest, DeleteTopicsResponse,
 };
-use kore_control::{Amendment, ClusterMap, Right};
+use kore_control::{MetadataChange, ClusterMap, Right};
 use kore_model::{Invalid, Refusal, Response, limits};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
@@ -29,7 +29,7 @@ impl<H: BrokerBackend> Broker<H> {
             let allowed = self.authorize(Right::Admin, &topic.name).map_err(Failure::from);
             let created = match allowed.and_then(|()| creation(&self.host.map(), &topic)) {
                 Ok(_) if request.validate_only => self.check_free(&topic.name),
-                Ok(amendment) => self.amend(amendment, deadline).await,
+                Ok(change) => self.amend(change, deadline).await,
                 Err(failure) => Err(failure),
             };
             let ((code, why), map) = (Failure::fields(&created), self.host.map());
@@ -51,8 +51,9 @@ impl<H: BrokerBackend> Broker<H> {
         let map = self.map_that(|_| false).await;
         for (name, id) in asked {
             let topic = Topic::find(&map, name.as_ref(), id);
-            let dropped = match topic.map(|it| Amendment::DropStream { name: it.name.clone() }) {
-                Ok(amendment) => self.amend(amendment, deadline).await,
+            let dropped = match topic.map(|it| MetadataChange::DropStream { name: it.name.clone() })
+            {
+                Ok(change) => self.amend(change, deadline).await,
                 Err(code) => Err(code.into()),
             };
             let (code, why) = Failure::fields(&dropped);
@@ -69,9 +70,9 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     /// Waits, if need be, for the name of a topic that was just deleted to become free.
-    async fn amend(&self, amendment: Amendment, deadline: Instant) -> Result<(), Failure> {
+    async fn amend(&self, change: MetadataChange, deadline: Instant) -> Result<(), Failure> {
         while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-            match self.host.alter_cluster(amendment.clone(), left).await {
+            match self.host.alter_cluster(change.clone(), left).await {
                 Response::Changed { .. } => return Ok(()),
                 Response::Refused(Refusal::Busy { retry_after }) => sleep(retry_after).await,
                 Response::Refused(refusal) if refusal.is_retryable() => break,
@@ -83,7 +84,7 @@ impl<H: BrokerBackend> Broker<H> {
 }
 
 /// A topic that asks for fewer replicas gets as many as all others have.
-fn creation(map: &ClusterMap, topic: &CreatableTopic) -> Result<Amendment, Failure> {
+fn creation(map: &ClusterMap, topic: &CreatableTopic) -> Result<MetadataChange, Failure> {
     limits::check_name(&topic.name)
         .map_err(|why| Failure::new(Code::InvalidTopicException, why))?;
     let (all, copies) = (map.settings.partitions, copies(map));
@@ -99,7 +100,7 @@ fn creation(map: &ClusterMap, topic: &CreatableTopic) -> Result<Amendment, Failu
         return Err(Failure::new(Code::InvalidReplicaAssignment, why));
     }
     let retention = configs::retention(map, &topic.configs)?;
-    Ok(Amendment::CreateStream { name: topic.name.as_str().into(), partitions, retention })
+    Ok(MetadataChange::CreateStream { name: topic.name.as_str().into(), partitions, retention })
 }
 
 pub fn copies(map: &ClusterMap) -> i16 {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterId, ClusterMap, Condition, GroupId, Proposal};
+use kore_control::{MetadataChange, ClusterId, ClusterMap, ReplicaReport, GroupId, MetadataProposal};
 use kore_model::{Bottleneck, ClockState, ClockStatus, Invalid, NodeId, Slowness, Timestamp, limits};
 use prost::Message;
 use serde::Serialize;
@@ -20,7 +20,7 @@ const AMENDMENT_BYTES: usize = 4 << 10;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Amend {
     /// A token of 0 asks the node to draw one.
-    pub proposal: Proposal,
+    pub proposal: MetadataProposal,
     pub options: Options,
 }
 
@@ -120,8 +120,8 @@ pub struct ReplicaStatus {
 
 impl NodeStatus {
     /// What the planner needs to know.
-    pub fn conditions(self) -> BTreeMap<GroupId, Condition> {
-        let condition = |replica: ReplicaStatus| Condition {
+    pub fn conditions(self) -> BTreeMap<GroupId, ReplicaReport> {
+        let condition = |replica: ReplicaStatus| ReplicaReport {
             leads: replica.leader == Some(self.node),
             moves: replica.moves,
             has_learners: !replica.learners.is_empty(),
@@ -144,32 +144,34 @@ impl ReplicaStatus {
 impl From<Amend> for pb::AmendRequest {
     fn from(Amend { proposal, options }: Amend) -> Self {
         use amend_request::{Amendment as Kind, ChooseVoters, CreateStream, SetStanding};
-        let amendment = match proposal.amendment {
-            Amendment::Nothing => Kind::Nothing(pb::Unit {}),
-            Amendment::SetStanding { node, standing } => Kind::SetStanding(SetStanding {
-                node: node.0,
-                standing: pb::Standing::from(standing).into(),
-            }),
-            Amendment::ChooseVoters(voters) => {
+        let amendment = match proposal.change {
+            MetadataChange::Barrier => Kind::Nothing(pb::Unit {}),
+            MetadataChange::SetNodeState { node, state: standing } => {
+                Kind::SetStanding(SetStanding {
+                    node: node.0,
+                    standing: pb::Standing::from(standing).into(),
+                })
+            }
+            MetadataChange::ChooseVoters(voters) => {
                 Kind::ChooseVoters(ChooseVoters { nodes: node_numbers(&voters) })
             }
-            Amendment::CreateTable { name } => Kind::CreateTable(name.into()),
-            Amendment::DropTable { name } => Kind::DropTable(name.into()),
-            Amendment::CreateStream { name, partitions, retention } => {
+            MetadataChange::CreateTable { name } => Kind::CreateTable(name.into()),
+            MetadataChange::DropTable { name } => Kind::DropTable(name.into()),
+            MetadataChange::CreateStream { name, partitions, retention } => {
                 let retention = Some(retention.into());
                 Kind::CreateStream(CreateStream { name: name.into(), partitions, retention })
             }
-            Amendment::DropStream { name } => Kind::DropStream(name.into()),
-            Amendment::AlterUser { name, change } => Kind::AlterUser((name, change).into()),
+            MetadataChange::DropStream { name } => Kind::DropStream(name.into()),
+            MetadataChange::AlterUser { name, change } => Kind::AlterUser((name, change).into()),
             // No client may ask for these, so the API has no words for them, and they are refused.
-            Amendment::Join { .. }
-            | Amendment::Replace { .. }
-            | Amendment::Advertise { .. }
-            | Amendment::FreeName { .. }
-            | Amendment::Restore(_)
-            | Amendment::NoteSilence(_)
-            | Amendment::StartMoves(_)
-            | Amendment::FinishMoves(_) => return Self::default(),
+            MetadataChange::Join { .. }
+            | MetadataChange::Replace { .. }
+            | MetadataChange::Advertise { .. }
+            | MetadataChange::FreeName { .. }
+            | MetadataChange::Restore(_)
+            | MetadataChange::RecordLiveness(_)
+            | MetadataChange::StartMoves(_)
+            | MetadataChange::FinishMoves(_) => return Self::default(),
         };
         Self { token: proposal.token, options: Some(options.into()), amendment: Some(amendment) }
     }
@@ -182,24 +184,25 @@ impl TryFrom<pb::AmendRequest> for Amend {
         limits::at_most("an amendment's size in bytes", request.encoded_len(), AMENDMENT_BYTES)?;
         use amend_request::{Amendment as Kind, CreateStream};
         let amendment = match required(request.amendment, "the amendment")? {
-            Kind::Nothing(_) => Amendment::Nothing,
-            Kind::SetStanding(set) => {
-                Amendment::SetStanding { node: NodeId(set.node), standing: standing(set.standing)? }
-            }
-            Kind::ChooseVoters(voters) => Amendment::ChooseVoters(nodes(voters.nodes)),
-            Kind::CreateTable(name) => Amendment::CreateTable { name: name.into() },
-            Kind::DropTable(name) => Amendment::DropTable { name: name.into() },
+            Kind::Nothing(_) => MetadataChange::Barrier,
+            Kind::SetStanding(set) => MetadataChange::SetNodeState {
+                node: NodeId(set.node),
+                state: standing(set.standing)?,
+            },
+            Kind::ChooseVoters(voters) => MetadataChange::ChooseVoters(nodes(voters.nodes)),
+            Kind::CreateTable(name) => MetadataChange::CreateTable { name: name.into() },
+            Kind::DropTable(name) => MetadataChange::DropTable { name: name.into() },
             Kind::CreateStream(CreateStream { name, partitions, retention }) => {
                 let retention = retention.map(Into::into).unwrap_or_default();
-                Amendment::CreateStream { name: name.into(), partitions, retention }
+                MetadataChange::CreateStream { name: name.into(), partitions, retention }
             }
-            Kind::DropStream(name) => Amendment::DropStream { name: name.into() },
+            Kind::DropStream(name) => MetadataChange::DropStream { name: name.into() },
             Kind::AlterUser(alter) => {
                 let (name, change) = alter.try_into()?;
-                Amendment::AlterUser { name, change }
+                MetadataChange::AlterUser { name, change }
             }
         };
-        let proposal = Proposal { token: request.token, amendment };
+        let proposal = MetadataProposal { token: request.token, change: amendment };
         Ok(Self { proposal, options: request.options.into() })
     }
 }

@@ -44,15 +44,15 @@ impl Destination {
 
 #[cfg(test)]
 mod tests {
-    use kore_control::{DiskId, Member, Settings};
+    use kore_control::{DiskId, ClusterMember, ClusterSettings};
 
     use super::*;
 
     #[test]
     fn a_node_serves_only_connections_for_its_own_address_and_cluster() {
-        let at = |(disk, address)| Member::new(DiskId(disk), address, "");
+        let at = |(disk, address)| ClusterMember::new(DiskId(disk), address, "");
         let members = [(1, "a:1"), (2, "b:1"), (3, "a:1")].map(at).into();
-        let map = ClusterMap::found(ClusterId(7), Settings::default(), members);
+        let map = ClusterMap::bootstrap(ClusterId(7), ClusterSettings::default(), members);
         for (cluster, node, is_served) in
             [(7, 3, true), (7, 1, true), (7, 2, false), (7, 9, false), (8, 3, false)]
         {

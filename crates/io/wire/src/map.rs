@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kore_control::{ClusterId, ClusterMap, DiskId, Member, Placement, Settings, Standing};
+use kore_control::{
+    ClusterId, ClusterMap, DiskId, ClusterMember, Placement, ClusterSettings, NodeState,
+};
 use kore_model::{
     Catalog, Collection, Invalid, Name, NodeId, PartitionId, Retention, Stream, StreamId, TableId,
     Timestamp,
@@ -19,7 +21,7 @@ impl From<&ClusterMap> for pb::ClusterMap {
             address: member.address.clone(),
             kafka: member.kafka.clone(),
             rack: member.rack.clone(),
-            standing: pb::Standing::from(member.standing).into(),
+            standing: pb::Standing::from(member.state).into(),
             silent_since_ms: member.silent_since.map(|since| since.0),
         });
         let tables = map.catalog.tables.iter();
@@ -56,7 +58,7 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
     type Error = Invalid;
 
     fn try_from(map: pb::ClusterMap) -> Result<Self, Invalid> {
-        let settings = Settings::try_from(required(map.settings, "the map's settings")?)?;
+        let settings = ClusterSettings::try_from(required(map.settings, "the map's settings")?)?;
         if ![0, settings.partitions as usize].contains(&map.partitions.len()) {
             return Err(Invalid::Malformed("the map places only some partitions".into()));
         }
@@ -93,34 +95,37 @@ fn catalog(all: u32, tables: Vec<pb::Table>, streams: Vec<pb::Stream>) -> Result
     Ok(catalog)
 }
 
-impl TryFrom<pb::Member> for (NodeId, Member) {
+impl TryFrom<pb::Member> for (NodeId, ClusterMember) {
     type Error = Invalid;
 
     fn try_from(member: pb::Member) -> Result<Self, Invalid> {
         let (standing, silent_since) =
             (standing(member.standing)?, member.silent_since_ms.map(Timestamp));
-        let joined = Member::new(DiskId(member.disk), member.address, member.rack);
-        Ok((NodeId(member.node), Member { kafka: member.kafka, standing, silent_since, ..joined }))
+        let joined = ClusterMember::new(DiskId(member.disk), member.address, member.rack);
+        Ok((
+            NodeId(member.node),
+            ClusterMember { kafka: member.kafka, state: standing, silent_since, ..joined },
+        ))
     }
 }
 
-impl From<Standing> for pb::Standing {
-    fn from(standing: Standing) -> Self {
+impl From<NodeState> for pb::Standing {
+    fn from(standing: NodeState) -> Self {
         match standing {
-            Standing::Active => Self::Active,
-            Standing::Draining => Self::Draining,
-            Standing::Removing => Self::Removing,
-            Standing::Retired => Self::Retired,
+            NodeState::Active => Self::Active,
+            NodeState::Draining => Self::Draining,
+            NodeState::Removing => Self::Removing,
+            NodeState::Retired => Self::Retired,
         }
     }
 }
 
-pub fn standing(number: i32) -> Result<Standing, Invalid> {
+pub fn standing(number: i32) -> Result<NodeState, Invalid> {
     Ok(match required(pb::Standing::try_from(number).ok(), "a node's standing")? {
-        pb::Standing::Active => Standing::Active,
-        pb::Standing::Draining => Standing::Draining,
-        pb::Standing::Removing => Standing::Removing,
-        pb::Standing::Retired => Standing::Retired,
+        pb::Standing::Active => NodeState::Active,
+        pb::Standing::Draining => NodeState::Draining,
+        pb::Standing::Removing => NodeState::Removing,
+        pb::Standing::Retired => NodeState::Retired,
     })
 }
 
@@ -146,8 +151,10 @@ impl TryFrom<pb::Dropping> for (Collection, Name) {
     }
 }
 
-impl From<Settings> for pb::Settings {
-    fn from(Settings { partitions, replicas, nodes, id_window, replace_after }: Settings) -> Self {
+impl From<ClusterSettings> for pb::Settings {
+    fn from(
+        ClusterSettings { partitions, replicas, nodes, id_window, replace_after }: ClusterSettings,
+    ) -> Self {
         Self {
             partitions,
             replicas,
@@ -158,7 +165,7 @@ impl From<Settings> for pb::Settings {
     }
 }
 
-impl TryFrom<pb::Settings> for Settings {
+impl TryFrom<pb::Settings> for ClusterSettings {
     type Error = Invalid;
 
     fn try_from(settings: pb::Settings) -> Result<Self, Invalid> {

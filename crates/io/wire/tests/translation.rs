@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{
-    Amendment, ClusterId, ClusterMap, DiskId, GroupId, Member, Proposal, Settings, Standing,
+    MetadataChange, ClusterId, ClusterMap, DiskId, GroupId, ClusterMember, MetadataProposal,
+    ClusterSettings, NodeState,
 };
 use kore_model::*;
 use kore_wire::*;
@@ -140,31 +141,31 @@ fn answers() -> Vec<Answer> {
         .collect()
 }
 
-fn proposals() -> impl Iterator<Item = Proposal> {
+fn proposals() -> impl Iterator<Item = MetadataProposal> {
     let retention = Retention { age: Duration::from_secs(1), bytes: Some(0) };
     let amendments = [
-        Amendment::Join { disk: DiskId(9), address: "a:1".into(), rack: "r".into() },
-        Amendment::SetStanding { node: NodeId(2), standing: Standing::Draining },
-        Amendment::ChooseVoters(vec![NodeId(1), NodeId(3), NodeId(4)]),
-        Amendment::CreateTable { name: "t".into() },
-        Amendment::DropTable { name: "t".into() },
-        Amendment::CreateStream { name: "s".into(), partitions: None, retention },
-        Amendment::DropStream { name: "s".into() },
-        Amendment::CreateTable { name: "u".into() },
-        Amendment::CreateStream { name: "r".into(), partitions: Some(3), retention },
+        MetadataChange::Join { disk: DiskId(9), address: "a:1".into(), rack: "r".into() },
+        MetadataChange::SetNodeState { node: NodeId(2), state: NodeState::Draining },
+        MetadataChange::ChooseVoters(vec![NodeId(1), NodeId(3), NodeId(4)]),
+        MetadataChange::CreateTable { name: "t".into() },
+        MetadataChange::DropTable { name: "t".into() },
+        MetadataChange::CreateStream { name: "s".into(), partitions: None, retention },
+        MetadataChange::DropStream { name: "s".into() },
+        MetadataChange::CreateTable { name: "u".into() },
+        MetadataChange::CreateStream { name: "r".into(), partitions: Some(3), retention },
     ];
-    (1..).zip(amendments).map(|(token, amendment)| Proposal { token, amendment })
+    (1..).zip(amendments).map(|(token, change)| MetadataProposal { token, change })
 }
 
-fn is_join(proposal: &Proposal) -> bool {
-    matches!(proposal.amendment, Amendment::Join { .. })
+fn is_join(proposal: &MetadataProposal) -> bool {
+    matches!(proposal.change, MetadataChange::Join { .. })
 }
 
 fn description() -> Description {
-    let settings = Settings { partitions: 4, ..Settings::default() };
-    let founders = (1..=4).map(|n| Member::new(DiskId(n), format!("host{n}:1"), "r"));
-    let mut map = ClusterMap::found(ClusterId(1), settings, founders.collect());
-    proposals().for_each(|proposal| map.amend(proposal).unwrap());
+    let settings = ClusterSettings { partitions: 4, ..ClusterSettings::default() };
+    let founders = (1..=4).map(|n| ClusterMember::new(DiskId(n), format!("host{n}:1"), "r"));
+    let mut map = ClusterMap::bootstrap(ClusterId(1), settings, founders.collect());
+    proposals().for_each(|proposal| map.apply(proposal).unwrap());
     let leaders = [GroupId::Control, PartitionId(0).into()]
         .map(|group| Leadership { group, leader: Some(NodeId(2)), term: 3 })
         .into();
@@ -313,7 +314,7 @@ fn a_call_read_straight_into_the_model_is_what_the_generated_code_reads_whatever
 #[test]
 fn no_client_can_ask_for_a_join_or_fill_the_control_log() {
     let name = "n".repeat(1 << 20).into();
-    let huge = Proposal { token: 1, amendment: Amendment::DropTable { name } };
+    let huge = MetadataProposal { token: 1, change: MetadataChange::DropTable { name } };
     for proposal in proposals().filter(is_join).chain([huge]) {
         let request = pb::AmendRequest::from(Amend { proposal, options: OPTIONS });
         assert!(Amend::try_from(request).is_err());

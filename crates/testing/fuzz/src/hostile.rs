@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
-use kore_control::{Amendment, Proposal, Standing};
+use kore_control::{MetadataChange, MetadataProposal, NodeState};
 use kore_model::{
     Add, Advance, Append, Batch, Change, Condition, Event, Expect, Generation, Header, Key,
     MintedId, Name, NodeId, Offset, PartitionId, Progress, Request, RequestId, Retention,
@@ -15,8 +15,8 @@ use kore_model::{
 
 use crate::rig::{ID_WINDOW, PARTITIONS, STREAM, TABLE};
 
-const STANDINGS: [Standing; 4] =
-    [Standing::Active, Standing::Draining, Standing::Removing, Standing::Retired];
+const STANDINGS: [NodeState; 4] =
+    [NodeState::Active, NodeState::Draining, NodeState::Removing, NodeState::Retired];
 
 pub struct Hostile<'a>(pub Unstructured<'a>);
 
@@ -32,24 +32,25 @@ impl Hostile<'_> {
         })
     }
 
-    pub fn proposal(&mut self) -> Result<Proposal> {
-        let amendment = match self.choice(8)? {
-            0 => Amendment::DropTable { name: self.name(TABLE)? },
-            1 => Amendment::DropStream { name: self.name(STREAM)? },
-            2 | 3 => Amendment::CreateTable { name: self.name(TABLE)? },
-            4 => {
-                Amendment::SetStanding { node: self.node()?, standing: *self.0.choose(&STANDINGS)? }
-            }
-            5 => Amendment::ChooseVoters(
+    pub fn proposal(&mut self) -> Result<MetadataProposal> {
+        let change = match self.choice(8)? {
+            0 => MetadataChange::DropTable { name: self.name(TABLE)? },
+            1 => MetadataChange::DropStream { name: self.name(STREAM)? },
+            2 | 3 => MetadataChange::CreateTable { name: self.name(TABLE)? },
+            4 => MetadataChange::SetNodeState {
+                node: self.node()?,
+                state: *self.0.choose(&STANDINGS)?,
+            },
+            5 => MetadataChange::ChooseVoters(
                 (0..self.choice(6)?).map(|_| self.node()).collect::<Result<_>>()?,
             ),
-            _ => Amendment::CreateStream {
+            _ => MetadataChange::CreateStream {
                 name: self.name(STREAM)?,
                 partitions: self.maybe(Self::partition)?,
                 retention: Retention { age: self.span()?, bytes: self.maybe(Self::number)? },
             },
         };
-        Ok(Proposal { token: self.choice(32)?.into(), amendment })
+        Ok(MetadataProposal { token: self.choice(32)?.into(), change })
     }
 
     /// One of `count`, from 0.

@@ -3,7 +3,7 @@
 use std::io;
 
 use futures::executor::block_on;
-use kore_control::{Amendment, DiskId, Proposal};
+use kore_control::{MetadataChange, DiskId, MetadataProposal};
 use kore_node::{Envelope, Epoch, Incarnation};
 use kore_server::formats::{Answer, Frames, Hello, put_frame};
 
@@ -16,9 +16,9 @@ pub fn run(bytes: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let histories = batches::histories();
-    let amendment =
-        Amendment::Join { disk: DiskId(4), address: "newcomer:1".into(), rack: "".into() };
-    let hello = Hello::Admit(histories[0].map.cluster, Proposal { token: 1, amendment });
+    let change =
+        MetadataChange::Join { disk: DiskId(4), address: "newcomer:1".into(), rack: "".into() };
+    let hello = Hello::Admit(histories[0].map.cluster, MetadataProposal { token: 1, change });
     let epoch = Epoch { number: 1, incarnation: Incarnation(1) };
     let welcome = Answer::Welcome { epoch, accepted_before: Some(epoch) };
     let greetings = [postcard::to_stdvec(&hello), postcard::to_stdvec(&welcome)];

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_control::{Amendment, ClusterId, ClusterMap, DiskId, Member, Proposal, Settings};
+use kore_control::{
+    MetadataChange, ClusterId, ClusterMap, DiskId, ClusterMember, MetadataProposal, ClusterSettings,
+};
 use kore_model::{
     Event, Instant, NodeId, Offset, PartitionId, Request, Response, Retention, StreamId, Timestamp,
 };
@@ -49,10 +51,15 @@ pub struct Node {
 }
 
 pub fn first_map(nodes: u32) -> ClusterMap {
-    let settings =
-        Settings { partitions: PARTITIONS, nodes, id_window: ID_WINDOW, ..Settings::default() };
-    let founders = (1..=nodes).map(|n| Member::new(DiskId(n.into()), format!("node{n}:1"), ""));
-    ClusterMap::found(ClusterId(1), settings, founders.collect())
+    let settings = ClusterSettings {
+        partitions: PARTITIONS,
+        nodes,
+        id_window: ID_WINDOW,
+        ..ClusterSettings::default()
+    };
+    let founders =
+        (1..=nodes).map(|n| ClusterMember::new(DiskId(n.into()), format!("node{n}:1"), ""));
+    ClusterMap::bootstrap(ClusterId(1), settings, founders.collect())
 }
 
 pub fn workers(id: NodeId, nodes: u32, incarnation: Incarnation, disk: DiskState) -> Vec<Worker> {
@@ -92,10 +99,11 @@ impl Rig {
         };
         rig.boot(DiskState::New);
         let retention = Retention::default();
-        let table = Amendment::CreateTable { name: TABLE.into() };
-        let stream = Amendment::CreateStream { name: STREAM.into(), partitions: None, retention };
-        for (token, amendment) in [(u64::MAX, table), (u64::MAX - 1, stream)] {
-            rig.amend(&Proposal { token, amendment });
+        let table = MetadataChange::CreateTable { name: TABLE.into() };
+        let stream =
+            MetadataChange::CreateStream { name: STREAM.into(), partitions: None, retention };
+        for (token, change) in [(u64::MAX, table), (u64::MAX - 1, stream)] {
+            rig.amend(&MetadataProposal { token, change });
         }
         rig.settle();
         assert_eq!(rig.map.last_name_id, 2, "the names were not made: {:?}", rig.responses);
@@ -123,7 +131,7 @@ impl Rig {
         self.responses.last().expect("it has had its reply").clone()
     }
 
-    pub fn amend(&mut self, proposal: &Proposal) {
+    pub fn amend(&mut self, proposal: &MetadataProposal) {
         (0..self.nodes.len()).for_each(|node| self.offer(node, Job::amend(proposal.clone())));
     }
 

@@ -4,7 +4,7 @@
 use kore_control::DiskId;
 use kore_model::{NodeId, PartitionId};
 use kore_node::{DiskState, Incarnation};
-use kore_partition::{Command, Loader};
+use kore_partition::{PartitionCommand, CheckpointLoader};
 use kore_server::formats::Identity;
 
 use crate::batches;
@@ -17,8 +17,8 @@ pub fn run(bytes: &[u8]) {
     replay(bytes);
     let header = [bytes.len() as u32, crc_fast::crc32_iscsi(bytes)].map(u32::to_le_bytes);
     replay(&[header.as_flattened(), bytes].concat());
-    _ = postcard::from_bytes::<Command>(bytes);
-    _ = Loader::new(PartitionId(0), ID_WINDOW).load(bytes);
+    _ = postcard::from_bytes::<PartitionCommand>(bytes);
+    _ = CheckpointLoader::new(PartitionId(0), ID_WINDOW).load(bytes);
     _ = postcard::from_bytes::<Identity>(bytes);
 }
 

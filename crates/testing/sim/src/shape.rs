@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_control::Settings;
+use kore_control::ClusterSettings;
 use kore_node::TICK;
 
 use crate::HostId;
@@ -11,7 +11,7 @@ use crate::workload::FOR_EVER;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Shape {
-    pub settings: Settings,
+    pub settings: ClusterSettings,
     /// The other nodes join, and partitions are placed once they have.
     pub founders: u32,
     pub clients: usize,
@@ -48,7 +48,12 @@ impl Shape {
     /// For a script: three replicas of each partition, and nothing unusual.
     pub fn plain(nodes: u32, partitions: u32) -> Self {
         Self {
-            settings: Settings { partitions, nodes, id_window: FOR_EVER, ..Settings::default() },
+            settings: ClusterSettings {
+                partitions,
+                nodes,
+                id_window: FOR_EVER,
+                ..ClusterSettings::default()
+            },
             founders: nodes,
             clients: 1,
             tick: TICK,
@@ -75,12 +80,12 @@ impl Shape {
     pub(crate) fn draw(chance: &mut Chance) -> Self {
         let nodes = chance.pick(&[1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 5, 6, 7]);
         let short_window = chance.millis(1000..8000).as_millis() as u64;
-        let settings = Settings {
+        let settings = ClusterSettings {
             nodes,
             partitions: chance.pick(&[1, 2, 2, 3, 3, 3, 4, 4, 5, 6, 7, 8]),
             replicas: chance.pick(&[1, 3, 3, 3, 3, 3, 3, 5, 5]),
             id_window: chance.pick(&[FOR_EVER, Duration::from_millis(short_window)]),
-            ..Settings::default()
+            ..ClusterSettings::default()
         };
         Self {
             settings,
@@ -107,7 +112,7 @@ impl Shape {
     pub(crate) fn with_churn(self, chance: &mut Chance) -> Self {
         let replace_after = chance.millis(1000..4000);
         Self {
-            settings: Settings { replace_after, ..self.settings },
+            settings: ClusterSettings { replace_after, ..self.settings },
             churns: true,
             spares: chance.within(1..=3),
             racks: chance.pick(&[1, 1, 2, 3]),

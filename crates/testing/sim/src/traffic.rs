@@ -111,8 +111,8 @@ impl Traffic {
         let (catalog, now) = (&world.cluster.map().catalog, world.now());
         let id = match self.chance.within(0..100) {
             0 if world.open_calls() < OPEN_CALLS_MAX => {
-                let (amendment, client) = (self.workload.amendment(), self.client(world));
-                world.begin_amendment(client, amendment, Duration::from_secs(2));
+                let (change, client) = (self.workload.change(), self.client(world));
+                world.begin_amendment(client, change, Duration::from_secs(2));
                 return;
             }
             0..10 if !self.recent.is_empty() => self.chance.pick(self.recent.make_contiguous()),

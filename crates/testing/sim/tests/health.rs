@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use kore_control::{Amendment, GroupId, Standing};
-use kore_health::{Cause, Health, assess, own_problems};
+use kore_control::{MetadataChange, GroupId, NodeState};
+use kore_health::{ProblemCause, Health, assess, own_problems};
 use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
 use kore_node::Status;
 use kore_sim::{FOR_EVER, HostId, Judgement, PATIENCE, Shape, TABLE, World, wall_clock};
@@ -25,11 +25,11 @@ fn a_node_that_is_cut_off_shows_though_nothing_is_written() -> Judgement {
     assert!(!health(&mut world).is_healthy());
     world.run_for(NOTICE)?;
     let (node, peers) = (node(&world, C), vec![node(&world, A), node(&world, B)]);
-    let cut_off = Cause::CutOff { node, peers: peers.clone() };
-    assert_eq!(causes(&mut world), [cut_off, Cause::NotFollowing { node }]);
+    let cut_off = ProblemCause::CutOff { node, peers: peers.clone() };
+    assert_eq!(causes(&mut world), [cut_off, ProblemCause::NotFollowing { node }]);
 
     let own = own_problems(&world.cluster.map().clone(), &status(&mut world, C));
-    assert_eq!(own[0].cause, Cause::NoMajority { missing: peers });
+    assert_eq!(own[0].cause, ProblemCause::NoMajority { missing: peers });
     world.cluster.network.heal();
     recovers(&mut world)
 }
@@ -39,7 +39,7 @@ fn a_follower_whose_answers_are_lost_shows() -> Judgement {
     let mut world = healthy(3)?;
     world.cluster.network.cut_one_way(C, A);
     world.run_for(Duration::from_millis(1100))?;
-    assert_eq!(causes(&mut world), [Cause::NotFollowing { node: node(&world, C) }]);
+    assert_eq!(causes(&mut world), [ProblemCause::NotFollowing { node: node(&world, C) }]);
     Ok(())
 }
 
@@ -49,7 +49,7 @@ fn a_broken_link_between_two_followers_shows() -> Judgement {
     let mut world = healthy(3)?;
     world.cluster.network.cut(B, C);
     world.run_for(NOTICE)?;
-    let cut_off = Cause::CutOff { node: node(&world, B), peers: vec![node(&world, C)] };
+    let cut_off = ProblemCause::CutOff { node: node(&world, B), peers: vec![node(&world, C)] };
     assert_eq!(causes(&mut world), [cut_off]);
     Ok(())
 }
@@ -59,7 +59,7 @@ fn a_hung_disk_shows() -> Judgement {
     let mut world = healthy(3)?;
     world.cluster[C].is_disk_hung = true;
     world.run_for(NOTICE)?;
-    assert_eq!(causes(&mut world), [Cause::DiskHung { node: node(&world, C) }]);
+    assert_eq!(causes(&mut world), [ProblemCause::DiskHung { node: node(&world, C) }]);
     world.cluster[C].is_disk_hung = false;
     recovers(&mut world)
 }
@@ -70,7 +70,7 @@ fn a_follower_that_answers_but_takes_no_entries_shows() -> Judgement {
     world.cluster.set_at_disk_limit(C, true);
     put(&mut world)?;
     world.run_for(NOTICE)?;
-    assert_eq!(causes(&mut world), [Cause::CatchingUp { node: node(&world, C) }]);
+    assert_eq!(causes(&mut world), [ProblemCause::CatchingUp { node: node(&world, C) }]);
     world.cluster.set_at_disk_limit(C, false);
     recovers(&mut world)
 }
@@ -80,7 +80,7 @@ fn a_node_that_is_stopping_shows() -> Judgement {
     let mut world = healthy(3)?;
     world.cluster.begin_stopping(C);
     world.run_for(Duration::from_millis(50))?;
-    assert_eq!(causes(&mut world), [Cause::Stopping { node: node(&world, C) }]);
+    assert_eq!(causes(&mut world), [ProblemCause::Stopping { node: node(&world, C) }]);
     Ok(())
 }
 
@@ -106,13 +106,16 @@ fn a_voter_that_is_leaving_still_counts() -> Judgement {
     let (leaver, newcomer) = (node(&world, C), HostId(3));
     // So that the newcomer never gets the log, and the move stays under way.
     world.cluster.set_at_disk_limit(newcomer, true);
-    world.amend(Amendment::SetStanding { node: leaver, standing: Standing::Draining }, PATIENCE)?;
+    world.amend(
+        MetadataChange::SetNodeState { node: leaver, state: NodeState::Draining },
+        PATIENCE,
+    )?;
     world.expect("the move begins", |it| !it.cluster.map().partitions[0].leaving.is_empty())?;
     recovers(&mut world)?;
     world.cluster.set_at_disk_limit(C, true);
     put(&mut world)?;
     world.run_for(NOTICE)?;
-    assert!(causes(&mut world).contains(&Cause::CatchingUp { node: leaver }));
+    assert!(causes(&mut world).contains(&ProblemCause::CatchingUp { node: leaver }));
     Ok(())
 }
 
@@ -128,10 +131,10 @@ fn what_a_node_says_of_its_disk_or_its_replicas_shows() -> Judgement {
         assert!(!health.is_healthy());
         health.problems[0].cause.clone()
     };
-    assert_eq!(shown(|it| it.disk_is_full = true), Cause::DiskFull { node });
-    assert_eq!(shown(|it| it.replicas[0].on_probation = true), Cause::CatchingUp { node });
-    assert_eq!(shown(|it| it.replicas[0].serving = false), Cause::NoLeader);
-    assert_eq!(shown(|it| it.replicas[0].voters.push(NodeId(9))), Cause::UnderReplicated);
+    assert_eq!(shown(|it| it.disk_is_full = true), ProblemCause::DiskFull { node });
+    assert_eq!(shown(|it| it.replicas[0].on_probation = true), ProblemCause::CatchingUp { node });
+    assert_eq!(shown(|it| it.replicas[0].serving = false), ProblemCause::NoLeader);
+    assert_eq!(shown(|it| it.replicas[0].voters.push(NodeId(9))), ProblemCause::UnderReplicated);
     shown(|it| it.node = NodeId(2));
     Ok(())
 }
@@ -161,7 +164,7 @@ fn node(world: &World, host: HostId) -> NodeId {
     world.cluster[host].node().expect("it has joined")
 }
 
-fn causes(world: &mut World) -> Vec<Cause> {
+fn causes(world: &mut World) -> Vec<ProblemCause> {
     health(world).problems.into_iter().map(|problem| problem.cause).collect()
 }
 

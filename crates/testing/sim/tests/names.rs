@@ -3,14 +3,14 @@
 
 use std::time::Duration;
 
-use kore_control::{Amendment, GroupId};
+use kore_control::{MetadataChange, GroupId};
 use kore_model::{PartitionId, Response};
 use kore_sim::{Fate, Judgement, PATIENCE, Shape, World};
 
 #[test]
 fn a_drop_is_acknowledged_only_once_no_partition_serves_the_table() -> Judgement {
     let mut world = World::new(Shape { founders: 3, ..Shape::plain(4, 4) }, 0)?;
-    assert!(is_done(world.amend(Amendment::CreateTable { name: "t".into() }, PATIENCE)?));
+    assert!(is_done(world.amend(MetadataChange::CreateTable { name: "t".into() }, PATIENCE)?));
     world.run_for(Duration::from_secs(2))?;
     let deaf = world.cluster.leaders(PartitionId(3).into())[0];
     let node = world.cluster[deaf].node();
@@ -19,10 +19,10 @@ fn a_drop_is_acknowledged_only_once_no_partition_serves_the_table() -> Judgement
         if is_news { Fate::Drop } else { Fate::Pass }
     });
 
-    let drop = Amendment::DropTable { name: "t".into() };
+    let drop = MetadataChange::DropTable { name: "t".into() };
     assert!(!is_done(world.amend(drop, Duration::from_secs(2))?));
     world.cluster.network.heal();
-    assert!(is_done(world.amend(Amendment::CreateTable { name: "t".into() }, PATIENCE)?));
+    assert!(is_done(world.amend(MetadataChange::CreateTable { name: "t".into() }, PATIENCE)?));
     world.settle()
 }
 

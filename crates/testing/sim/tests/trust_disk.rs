@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kore_control::{Amendment, GroupId, Standing};
+use kore_control::{MetadataChange, GroupId, NodeState};
 use kore_model::{Batch, Event, Key, PartitionId, Request, RequestId, Response, Row};
 
 use kore_sim::{DiskCopy, FOR_EVER, HostId, Judgement, PATIENCE, STREAM, Shape, TABLE, World};
@@ -117,7 +117,10 @@ fn old_and_new_replicas_that_both_form_majorities_come_to_agree() -> Judgement {
         let copies = Vec::from_iter(trusted.iter().map(|&it| (it, world.cluster.copy_disk(it))));
         let leavers = [A, B].map(|host| world.cluster[host].node().expect("it is a founder"));
         for node in leavers {
-            world.amend(Amendment::SetStanding { node, standing: Standing::Draining }, PATIENCE)?;
+            world.amend(
+                MetadataChange::SetNodeState { node, state: NodeState::Draining },
+                PATIENCE,
+            )?;
         }
         let has_moved = |world: &mut World| {
             leavers.iter().all(|node| !world.cluster.map().holders().contains(node))
@@ -146,7 +149,7 @@ fn old_and_new_replicas_that_both_form_majorities_come_to_agree() -> Judgement {
         // Where the old side has a control leader, this decides whose map wins.
         if seed % 2 == 0 {
             let leader = world.cluster.leaders(GroupId::Control)[0];
-            world.cluster.amend(leader, seed, Amendment::CreateTable { name: "cut".into() });
+            world.cluster.amend(leader, seed, MetadataChange::CreateTable { name: "cut".into() });
         }
         world.run_for(10 * A_MOMENT)?;
         world.converge()?;
@@ -171,7 +174,7 @@ fn a_lone_control_voter_on_an_old_disk_gives_out_no_version_twice() -> Judgement
         world.cluster.start(A);
         world.expect("A leads", |it| it.cluster.leaders(GroupId::Control) == [A])?;
         world.run_for(A_MOMENT)?;
-        world.cluster.amend(A, 1, Amendment::CreateTable { name: "later".into() });
+        world.cluster.amend(A, 1, MetadataChange::CreateTable { name: "later".into() });
         world.run_for(A_MOMENT)?;
         world.converge()?;
 
@@ -400,7 +403,7 @@ fn row(world: &mut World) -> Judgement<Row> {
 }
 
 fn create(world: &mut World, name: &str) -> Judgement {
-    let response = world.amend(Amendment::CreateTable { name: name.into() }, PATIENCE)?;
+    let response = world.amend(MetadataChange::CreateTable { name: name.into() }, PATIENCE)?;
     assert!(matches!(response, Response::Changed { .. }), "{name}: {response:?}");
     Ok(())
 }

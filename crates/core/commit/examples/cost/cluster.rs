@@ -6,9 +6,9 @@ use std::mem::take;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_commit::{Action, Context, Leader, Message, Plan};
+use kore_commit::{TxnAction, TxnContext, TxnLeader, Message, BatchPlan};
 use kore_model::{Batch, Instant, PartitionId, Response, Timestamp};
-use kore_partition::{Command, Draft, Partition, Stamp};
+use kore_partition::{PartitionCommand, EntryBuilder, Partition, TimeBounds};
 
 use crate::orders::{CATALOG, hot_partition};
 use crate::{Account, Accounts, LIFETIME, PARTITIONS, ROUND};
@@ -24,7 +24,7 @@ pub struct Cluster {
     rounds: usize,
     seats: Vec<Seat>,
     followers: [Vec<Partition>; 2],
-    actions: Vec<Action<()>>,
+    actions: Vec<TxnAction<()>>,
     /// For the hot partition, and for the others.
     mail: [Vec<u8>; 2],
     hot: PartitionId,
@@ -32,14 +32,14 @@ pub struct Cluster {
 
 struct Seat {
     partition: Partition,
-    leader: Leader<()>,
-    draft: Option<Draft>,
+    leader: TxnLeader<()>,
+    draft: Option<EntryBuilder>,
 }
 
 /// One round's work for some of the leaders.
 #[derive(Default)]
 struct Work {
-    plans: Vec<Plan>,
+    plans: Vec<BatchPlan>,
     letters: Vec<u8>,
     entries: Vec<(PartitionId, Bytes)>,
     ticks: Vec<PartitionId>,
@@ -50,8 +50,8 @@ impl Cluster {
         let partitions = || (0..PARTITIONS).map(|id| open(PartitionId(id)));
         let (now, mut actions) = (Instant::default(), Vec::new());
         let seat = |partition| {
-            let cx = &mut Context { now, partition: &partition, actions: &mut actions };
-            Seat { leader: Leader::new(TERM, cx), partition, draft: None }
+            let cx = &mut TxnContext { now, partition: &partition, actions: &mut actions };
+            Seat { leader: TxnLeader::new(TERM, cx), partition, draft: None }
         };
         let seats = partitions().map(seat).collect();
         let followers = [partitions().collect(), partitions().collect()];
@@ -70,13 +70,14 @@ impl Cluster {
         let hot = self.hot;
         let side = |id| usize::from(id != hot);
         accounts.charge(Account::Planning, || {
-            for plan in batches.iter().map(|it| Plan::new(&CATALOG, it).expect("it is sound")) {
+            for plan in batches.iter().map(|it| BatchPlan::new(&CATALOG, it).expect("it is sound"))
+            {
                 work[side(plan.home())].plans.push(plan);
             }
         });
-        let stamp = Stamp { earliest: self.time(), latest: self.time() };
+        let stamp = TimeBounds { earliest: self.time(), latest: self.time() };
         for (id, seat) in (0..).map(PartitionId).zip(&mut self.seats) {
-            let entry = seat.draft.take().map(|draft| (id, draft.seal(stamp).into()));
+            let entry = seat.draft.take().map(|draft| (id, draft.finish(stamp).into()));
             work[side(id)].entries.extend(entry);
             let ticks = (self.rounds + id.0 as usize).is_multiple_of(ROUNDS_PER_TICK);
             work[side(id)].ticks.extend(ticks.then_some(id));
@@ -96,7 +97,9 @@ impl Cluster {
         let followers = self.followers.iter_mut().filter_map(|replicas| replicas.get_mut(due));
         let replicas = followers.chain(self.seats.get_mut(due).map(|seat| &mut seat.partition));
         for partition in replicas {
-            accounts.charge(Account::Checkpoints, || while !partition.save(256 << 10).is_sealed {});
+            accounts.charge(Account::Checkpoints, || {
+                while !partition.checkpoint_slice(256 << 10).is_complete {}
+            });
         }
     }
 
@@ -115,7 +118,7 @@ impl Cluster {
             let (Seat { partition, leader, .. }, actions) =
                 (&mut self.seats[id.0 as usize], &mut self.actions);
             let observe = |output, partition: &Partition| {
-                leader.observe(output, &mut Context { now, partition, actions });
+                leader.observe(output, &mut TxnContext { now, partition, actions });
             };
             partition.apply(TERM, &entry, observe).expect("we wrote it");
             self.carry_out(id);
@@ -125,31 +128,31 @@ impl Cluster {
             self.act(id, |leader, cx| {
                 leader.tick(cx);
                 if sweeps && cx.partition.has_expired(time) {
-                    cx.actions.push(Action::Propose(Command::Expire));
+                    cx.actions.push(TxnAction::Propose(PartitionCommand::Expire));
                 }
             });
         }
     }
 
-    fn act(&mut self, id: PartitionId, deed: impl FnOnce(&mut Leader<()>, &mut Context<()>)) {
+    fn act(&mut self, id: PartitionId, deed: impl FnOnce(&mut TxnLeader<()>, &mut TxnContext<()>)) {
         let (now, Seat { partition, leader, .. }) = (self.now(), &mut self.seats[id.0 as usize]);
-        deed(leader, &mut Context { now, partition, actions: &mut self.actions });
+        deed(leader, &mut TxnContext { now, partition, actions: &mut self.actions });
         self.carry_out(id);
     }
 
     fn carry_out(&mut self, from: PartitionId) {
         for action in self.actions.drain(..) {
             match action {
-                Action::Propose(command) => match &mut self.seats[from.0 as usize].draft {
+                TxnAction::Propose(command) => match &mut self.seats[from.0 as usize].draft {
                     Some(draft) => draft.push(&command),
-                    none => *none = Some(Draft::new(&command)),
+                    none => *none = Some(EntryBuilder::new(&command)),
                 },
-                Action::Send { to, message, .. } => {
+                TxnAction::Send { to, message, .. } => {
                     let mail = &mut self.mail[usize::from(to != self.hot)];
                     postcard::to_io(&(from, to, &message), mail).expect("memory has no limit");
                 }
-                Action::Refuse { late, .. } => panic!("the votes of {late} are late"),
-                Action::Reply { response, .. } => {
+                TxnAction::Refuse { late, .. } => panic!("the votes of {late} are late"),
+                TxnAction::Reply { response, .. } => {
                     assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
                 }
             }
@@ -163,6 +166,6 @@ impl Cluster {
 
 fn open(id: PartitionId) -> Partition {
     let mut partition = Partition::new(id, LIFETIME);
-    partition.pass(TERM);
+    partition.apply_empty(TERM);
     partition
 }

@@ -7,9 +7,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_commit::{Action, Context, Leader, Message, Plan};
+use kore_commit::{TxnAction, TxnContext, TxnLeader, Message, BatchPlan};
 use kore_model::{Event, Instant, Offset, PartitionId, Response, Timestamp};
-use kore_partition::{Command, Decision, Draft, Output, Partition, Results, Stamp};
+use kore_partition::{
+    PartitionCommand, Decision, EntryBuilder, ApplyOutput, Partition, PartResults, TimeBounds,
+};
 
 pub const PARTITIONS: u32 = 4;
 const ID_WINDOW: Duration = Duration::from_secs(10);
@@ -43,8 +45,8 @@ pub enum News {
 pub struct Replica {
     pub partition: Partition,
     /// Proposed and not committed. A deposed leader's never will be.
-    pub tail: VecDeque<Command>,
-    leader: Leader<Caller>,
+    pub tail: VecDeque<PartitionCommand>,
+    leader: TxnLeader<Caller>,
 }
 
 #[derive(Clone, Debug)]
@@ -70,7 +72,7 @@ impl Cluster {
         Timestamp::default() + self.now
     }
 
-    pub fn submit(&mut self, seat: Seat, caller: Caller, plan: Plan, timeout: Duration) {
+    pub fn submit(&mut self, seat: Seat, caller: Caller, plan: BatchPlan, timeout: Duration) {
         let arrived = self.time();
         self.act(seat, |leader, cx| leader.submit(caller, plan, arrived, cx.now + timeout, cx));
     }
@@ -80,15 +82,15 @@ impl Cluster {
     }
 
     pub fn tick(&mut self, seat: Seat) {
-        self.act(seat, Leader::tick);
+        self.act(seat, TxnLeader::tick);
     }
 
-    pub fn propose(&mut self, partition: PartitionId, command: Command) {
+    pub fn propose(&mut self, partition: PartitionId, command: PartitionCommand) {
         self.replica(Seat::Leader(partition)).tail.push_back(command);
     }
 
     /// Commits and applies the next command, if there is one.
-    pub fn commit(&mut self, partition: PartitionId) -> Option<Command> {
+    pub fn commit(&mut self, partition: PartitionId) -> Option<PartitionCommand> {
         let seat = Seat::Leader(partition);
         let command = self.leader(partition).tail.front()?.clone();
         self.replica(seat).tail.pop_front();
@@ -124,8 +126,9 @@ impl Cluster {
 
     /// A participant that has lost its intent answers a Place with no offsets, which another
     /// participant's offsets would hide. That is harmless only once home has logged its Complete.
-    fn check_placed(&self, participant: &Partition, applied: &Command) {
-        if let Command::Resolve { attempt, position, decision: Decision::Place } = applied {
+    fn check_placed(&self, participant: &Partition, applied: &PartitionCommand) {
+        if let PartitionCommand::Resolve { attempt, position, decision: Decision::Place } = applied
+        {
             let record = self.leader(attempt.home).partition.record(*attempt);
             let placed = participant.placed_at(*attempt);
             let is_placed = placed.is_some_and(|at| position.is_none_or(|named| named == at));
@@ -136,43 +139,49 @@ impl Cluster {
 
     fn open_term(&mut self, mut partition: Partition) {
         let (id, term) = (partition.id(), partition.term() + 1);
-        partition.pass(term);
+        partition.apply_empty(term);
         let (now, mut actions) = (self.instant(), Vec::new());
-        let leader =
-            Leader::new(term, &mut Context { now, partition: &partition, actions: &mut actions });
+        let leader = TxnLeader::new(
+            term,
+            &mut TxnContext { now, partition: &partition, actions: &mut actions },
+        );
         let replica = Replica { partition, tail: VecDeque::new(), leader };
         self.seats.insert(Seat::Leader(id), Arc::new(replica));
         self.carry_out(Seat::Leader(id), actions);
     }
 
-    fn act(&mut self, seat: Seat, deed: impl FnOnce(&mut Leader<Caller>, &mut Context<Caller>)) {
+    fn act(
+        &mut self,
+        seat: Seat,
+        deed: impl FnOnce(&mut TxnLeader<Caller>, &mut TxnContext<Caller>),
+    ) {
         let (now, mut actions) = (self.instant(), Vec::new());
         let Replica { partition, leader, .. } = self.replica(seat);
-        deed(leader, &mut Context { now, partition, actions: &mut actions });
+        deed(leader, &mut TxnContext { now, partition, actions: &mut actions });
         self.carry_out(seat, actions);
     }
 
-    fn carry_out(&mut self, seat: Seat, actions: Vec<Action<Caller>>) {
+    fn carry_out(&mut self, seat: Seat, actions: Vec<TxnAction<Caller>>) {
         let (Seat::Leader(from) | Seat::Deposed(from)) = seat;
         for action in actions {
             match action {
-                Action::Propose(command) => self.replica(seat).tail.push_back(command),
-                Action::Send { to, message, .. } => {
+                TxnAction::Propose(command) => self.replica(seat).tail.push_back(command),
+                TxnAction::Send { to, message, .. } => {
                     self.news.push(News::Sent(Letter { from, to, message }));
                 }
-                Action::Refuse { caller, late } => {
+                TxnAction::Refuse { caller, late } => {
                     let refusal = kore_model::Refusal::Unavailable { partition: Some(late) };
                     self.news.push(News::Replied(caller, Response::Refused(refusal)));
                 }
-                Action::Reply { caller, response } => {
+                TxnAction::Reply { caller, response } => {
                     self.news.push(News::Replied(caller, response));
                 }
             }
         }
     }
 
-    fn publish(&mut self, partition: PartitionId, output: &Output) {
-        if let Output::Published { offset, event, .. } = output {
+    fn publish(&mut self, partition: PartitionId, output: &ApplyOutput) {
+        if let ApplyOutput::Published { offset, event, .. } = output {
             self.news.push(News::Published(partition, *offset, event.clone()));
         }
     }
@@ -181,8 +190,8 @@ impl Cluster {
         Arc::make_mut(self.seats.get_mut(&seat).expect("somebody has the seat"))
     }
 
-    fn stamp(&self) -> Stamp {
-        Stamp { earliest: self.time(), latest: self.time() }
+    fn stamp(&self) -> TimeBounds {
+        TimeBounds { earliest: self.time(), latest: self.time() }
     }
 
     fn instant(&self) -> Instant {
@@ -194,20 +203,24 @@ pub fn partitions() -> impl Iterator<Item = PartitionId> {
     (0..PARTITIONS).map(PartitionId)
 }
 
-fn apply(partition: &mut Partition, command: &Command, stamp: Stamp) -> Vec<Output> {
+fn apply(
+    partition: &mut Partition,
+    command: &PartitionCommand,
+    stamp: TimeBounds,
+) -> Vec<ApplyOutput> {
     // A partition puts up with these for the sake of disks that forget. None does here.
     match command {
-        Command::Resolve { attempt, position, decision: Decision::Abort } => {
+        PartitionCommand::Resolve { attempt, position, decision: Decision::Abort } => {
             let placed = partition.placed_at(*attempt);
             let is_hit = placed.is_some_and(|at| position.is_none_or(|named| named == at));
             assert!(!is_hit, "{attempt} had committed");
         }
-        Command::Complete { attempt, placed } => {
-            assert_ne!(*placed, Results::default(), "{attempt} was completed with no offsets");
+        PartitionCommand::Complete { attempt, placed } => {
+            assert_ne!(*placed, PartResults::default(), "{attempt} was completed with no offsets");
         }
         _ => {}
     }
-    let (entry, mut outputs) = (Draft::new(command).seal(stamp).into(), Vec::new());
+    let (entry, mut outputs) = (EntryBuilder::new(command).finish(stamp).into(), Vec::new());
     partition.apply(partition.term(), &entry, |output, _| outputs.push(output)).unwrap();
     outputs
 }

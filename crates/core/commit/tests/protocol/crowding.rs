@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_commit::Plan;
+use kore_commit::BatchPlan;
 use kore_model::{MintedId, PartitionId, RequestId, Response};
 
 use crate::cluster::{Caller, Cluster, News, Seat};
@@ -81,7 +81,7 @@ fn submit(cluster: &mut Cluster, home: PartitionId, caller: Caller, parts: &str)
     cluster.submit(Seat::Leader(home), caller, plan, Duration::from_secs(5));
 }
 
-fn plan(cluster: &Cluster, home: PartitionId, caller: Caller, parts: &str) -> Plan {
+fn plan(cluster: &Cluster, home: PartitionId, caller: Caller, parts: &str) -> BatchPlan {
     let id = RequestId::Minted(MintedId::new(cluster.time(), home, caller as u64));
-    Plan::new(&CATALOG, &notation::batch(parts).unwrap().with_id(id)).unwrap()
+    BatchPlan::new(&CATALOG, &notation::batch(parts).unwrap().with_id(id)).unwrap()
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use kore_model::{Instant, NodeId, PartitionId};
 
 use super::outlook::Outlook;
-use crate::{GroupId, Move};
+use crate::{GroupId, PlacementChange};
 
 /// How long a change of load takes to show for the most part.
 const MEMORY: Duration = Duration::from_secs(4);
@@ -61,7 +61,7 @@ impl Leaders {
         }
     }
 
-    pub fn plan(&mut self, now: Instant, outlook: &Outlook) -> Vec<Move> {
+    pub fn plan(&mut self, now: Instant, outlook: &Outlook) -> Vec<PlacementChange> {
         let moves = self.follow_takeovers(outlook);
         if !moves.is_empty() {
             // They went wherever was quickest, so the gaps that this leaves are no passing noise.
@@ -85,7 +85,7 @@ impl Leaders {
 
     /// Prefers the replicas that have taken over from a demoted node. A node that is only absent
     /// keeps its claim, except to a hot partition, which is better left where room is made for it.
-    fn follow_takeovers(&self, outlook: &Outlook) -> Vec<Move> {
+    fn follow_takeovers(&self, outlook: &Outlook) -> Vec<PlacementChange> {
         let mean = self.rates.iter().sum::<f64>() / outlook.available.len().max(1) as f64;
         let follow = |(partition, &rate): (u32, &f64)| {
             let group = PartitionId(partition).into();
@@ -101,7 +101,7 @@ impl Leaders {
     }
 
     /// Those after which the giver is still busier than the taker was, by `gap`.
-    fn handovers(&self, gap: f64, outlook: &Outlook) -> Vec<Move> {
+    fn handovers(&self, gap: f64, outlook: &Outlook) -> Vec<PlacementChange> {
         if outlook.map.is_mass_silence() {
             return Vec::new();
         }
@@ -147,9 +147,9 @@ impl Leaders {
 }
 
 /// The move that makes one of the group's replicas its preferred leader.
-fn prefer(node: NodeId, group: GroupId, outlook: &Outlook) -> Option<Move> {
+fn prefer(node: NodeId, group: GroupId, outlook: &Outlook) -> Option<PlacementChange> {
     let placement = outlook.placement(group);
     let mut to = placement.replicas.clone();
     to.swap(0, placement.replicas.iter().position(|&it| it == node)?);
-    Some(Move { group, after: placement.moves, to })
+    Some(PlacementChange { group, after: placement.moves, to })
 }

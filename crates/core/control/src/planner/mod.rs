@@ -1,6 +1,6 @@
 //! Works out how the map should change, from what the nodes say of their replicas.
 //!
-//! It runs beside the control group's leader, and is handed a [`Survey`] about once a second. All
+//! It runs beside the control group's leader, and is handed a [`ReplicaReports`] about once a second. All
 //! that it remembers is how long things have been so, so a new leader simply starts a new planner.
 //! It may be wrong, late or one of two: its amendments say what they were planned from.
 
@@ -16,17 +16,17 @@ use kore_model::{Instant, NodeId, Timestamp};
 
 use self::leaders::Leaders;
 use self::outlook::Outlook;
-use crate::{Amendment, ClusterMap, GroupId, Standing};
+use crate::{MetadataChange, ClusterMap, GroupId, NodeState};
 
 /// Silence goes in the map after this long, so that a quick restart leaves the map alone.
 const NOTICE: Duration = Duration::from_secs(3);
 
 /// The replicas of each node that answered.
-pub type Survey = BTreeMap<NodeId, BTreeMap<GroupId, Condition>>;
+pub type ReplicaReports = BTreeMap<NodeId, BTreeMap<GroupId, ReplicaReport>>;
 
 /// What a node says of one replica.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Condition {
+pub struct ReplicaReport {
     pub leads: bool,
     /// [`crate::Placement::moves`] in the map that it goes by.
     pub moves: u32,
@@ -54,15 +54,15 @@ impl Planner {
         now: Instant,
         wall: Timestamp,
         map: &ClusterMap,
-        survey: &Survey,
-    ) -> Vec<Amendment> {
-        let mut amendments = self.note_silence(now, wall, map, survey);
+        survey: &ReplicaReports,
+    ) -> Vec<MetadataChange> {
+        let mut changes = self.record_liveness(now, wall, map, survey);
         let outlook = Outlook::new(map, survey, |node| self.is_dead(node, now, wall, map));
 
         let moving = map.groups().filter(|(_, placement)| !placement.leaving.is_empty());
         let arrived = moving.filter(|(group, _)| outlook.has_arrived(*group));
         let finished: Vec<_> = arrived.map(|(group, it)| (group, it.moves)).collect();
-        amendments.extend((!finished.is_empty()).then_some(Amendment::FinishMoves(finished)));
+        changes.extend((!finished.is_empty()).then_some(MetadataChange::FinishMoves(finished)));
 
         let mut moves = replicas::plan(&outlook);
         self.leaders.measure(now, &outlook);
@@ -70,14 +70,14 @@ impl Planner {
             moves = self.leaders.plan(now, &outlook);
         }
         moves.extend(voters::plan(&outlook));
-        amendments.extend((!moves.is_empty()).then_some(Amendment::StartMoves(moves)));
+        changes.extend((!moves.is_empty()).then_some(MetadataChange::StartMoves(moves)));
 
         for (node, member) in map.nodes() {
-            if member.standing == Standing::Removing && !outlook.holders.contains(&node) {
-                amendments.push(Amendment::SetStanding { node, standing: Standing::Retired });
+            if member.state == NodeState::Removing && !outlook.holders.contains(&node) {
+                changes.push(MetadataChange::SetNodeState { node, state: NodeState::Retired });
             }
         }
-        amendments
+        changes
     }
 
     /// The map's time lets a new leader go on where the last left off. Our own is for when that one's
@@ -89,13 +89,13 @@ impl Planner {
         })
     }
 
-    fn note_silence(
+    fn record_liveness(
         &mut self,
         now: Instant,
         wall: Timestamp,
         map: &ClusterMap,
-        survey: &Survey,
-    ) -> Vec<Amendment> {
+        survey: &ReplicaReports,
+    ) -> Vec<MetadataChange> {
         self.absent.retain(|node, _| !survey.contains_key(node) && !map.is_retired(*node));
         let mut changes = Vec::new();
         for (node, member) in map.nodes() {
@@ -109,6 +109,6 @@ impl Planner {
                 changes.push((node, Some(since)));
             }
         }
-        Vec::from_iter((!changes.is_empty()).then_some(Amendment::NoteSilence(changes)))
+        Vec::from_iter((!changes.is_empty()).then_some(MetadataChange::RecordLiveness(changes)))
     }
 }

@@ -4,12 +4,12 @@ use std::collections::BTreeSet;
 
 use kore_model::NodeId;
 
-use super::{Condition, Survey};
-use crate::{ClusterMap, GroupId, Placement, Standing};
+use super::{ReplicaReport, ReplicaReports};
+use crate::{ClusterMap, GroupId, Placement, NodeState};
 
 pub(super) struct Outlook<'a> {
     pub map: &'a ClusterMap,
-    survey: &'a Survey,
+    survey: &'a ReplicaReports,
     /// The nodes that may be given replicas, in the ring's order.
     pub available: Vec<NodeId>,
     /// The nodes that have any.
@@ -19,12 +19,16 @@ pub(super) struct Outlook<'a> {
 }
 
 impl<'a> Outlook<'a> {
-    pub fn new(map: &'a ClusterMap, survey: &'a Survey, is_dead: impl Fn(NodeId) -> bool) -> Self {
+    pub fn new(
+        map: &'a ClusterMap,
+        survey: &'a ReplicaReports,
+        is_dead: impl Fn(NodeId) -> bool,
+    ) -> Self {
         let mut available = map.ring.clone();
         available.retain(|node| map.members[node].is_available() && survey.contains_key(node));
         let replaces = !map.is_mass_silence();
         let unwanted = map.nodes().filter(|(node, member)| {
-            member.standing != Standing::Active || (is_dead(*node) && replaces)
+            member.state != NodeState::Active || (is_dead(*node) && replaces)
         });
         let unwanted = unwanted.map(|(node, _)| node).collect();
         Self { map, survey, available, holders: map.holders(), unwanted }
@@ -40,7 +44,7 @@ impl<'a> Outlook<'a> {
         self.holders.iter().all(|node| self.survey.contains_key(node) && is_back(node))
     }
 
-    pub fn condition(&self, node: NodeId, group: GroupId) -> Option<&Condition> {
+    pub fn condition(&self, node: NodeId, group: GroupId) -> Option<&ReplicaReport> {
         self.survey.get(&node)?.get(&group)
     }
 
@@ -108,7 +112,7 @@ impl<'a> Outlook<'a> {
 }
 
 /// Whether the replica is whole, and its voters are the placement's and no others.
-fn is_final(replica: &Condition, placement: &Placement) -> bool {
+fn is_final(replica: &ReplicaReport, placement: &Placement) -> bool {
     replica.is_whole
         && replica.moves == placement.moves
         && placement.is_on(&replica.voters)

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use kore_model::NodeId;
 
 use super::outlook::Outlook;
-use crate::{GroupId, Move, Placement};
+use crate::{GroupId, PlacementChange, Placement};
 
 /// The replicas that a node may have on their way to it. It paces their bytes itself.
 const ARRIVALS_MAX: usize = 32;
@@ -23,7 +23,7 @@ struct Mover<'a> {
     copysets: Vec<Vec<NodeId>>,
     /// Of the available nodes, as it will be after the moves so far.
     shares: BTreeMap<NodeId, Share>,
-    moves: BTreeMap<GroupId, Move>,
+    moves: BTreeMap<GroupId, PlacementChange>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -33,7 +33,7 @@ struct Share {
     arrivals: usize,
 }
 
-pub(super) fn plan(outlook: &Outlook) -> Vec<Move> {
+pub(super) fn plan(outlook: &Outlook) -> Vec<PlacementChange> {
     let Outlook { map, available, .. } = outlook;
     let size = available.len().min(map.settings.replicas as usize);
     let mut mover = Mover::new(outlook, map.copysets(available, size));
@@ -127,7 +127,7 @@ impl<'a> Mover<'a> {
         to.iter().for_each(|&node| self.count(node, |it| it.replicas += 1));
         self.count(from[0], |it| it.leads -= 1);
         self.count(to[0], |it| it.leads += 1);
-        self.moves.insert(group, Move { group, after: *moves, to });
+        self.moves.insert(group, PlacementChange { group, after: *moves, to });
         true
     }
 

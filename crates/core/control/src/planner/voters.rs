@@ -4,9 +4,9 @@
 use kore_model::NodeId;
 
 use super::outlook::Outlook;
-use crate::{GroupId, Move, Standing};
+use crate::{GroupId, PlacementChange, NodeState};
 
-pub(super) fn plan(outlook: &Outlook) -> Option<Move> {
+pub(super) fn plan(outlook: &Outlook) -> Option<PlacementChange> {
     let (map, group) = (outlook.map, GroupId::Control);
     let present = &map.control.replicas;
     let mut to = present.clone();
@@ -17,7 +17,7 @@ pub(super) fn plan(outlook: &Outlook) -> Option<Move> {
         return None;
     }
 
-    let active = map.nodes().filter(|(_, member)| member.standing == Standing::Active).count();
+    let active = map.nodes().filter(|(_, member)| member.state == NodeState::Active).count();
     let size = match present.len() {
         5 if active < 5 => 3,
         _ if is_free && outlook.available.len() >= 5 => 5,
@@ -44,5 +44,5 @@ pub(super) fn plan(outlook: &Outlook) -> Option<Move> {
         let is_better = |&node: &NodeId| map.rack_mates(node, &to) < map.rack_mates(crowded, &to);
         to.push(best_spare(&to).filter(is_better)?);
     }
-    Some(Move { group, after: map.control.moves, to })
+    Some(PlacementChange { group, after: map.control.moves, to })
 }

@@ -153,7 +153,7 @@ impl Replica {
 mod tests {
     use std::sync::Arc;
 
-    use kore_control::{ClusterId, ClusterMap, DiskId, GroupId, Member, Settings};
+    use kore_control::{ClusterId, ClusterMap, DiskId, GroupId, ClusterMember, ClusterSettings};
 
     use super::*;
     use crate::replica::Log;
@@ -163,8 +163,10 @@ mod tests {
     /// It takes a lost append and a probe that cut nothing off, which the simulator seldom finds.
     #[test]
     fn an_entry_does_not_follow_one_that_an_earlier_leader_left_in_its_place() {
-        let members = (1..=3).map(|disk| Member::new(DiskId(disk), "unused:1", "")).collect();
-        let map = Arc::new(ClusterMap::found(ClusterId(1), Settings::default(), members));
+        let members =
+            (1..=3).map(|disk| ClusterMember::new(DiskId(disk), "unused:1", "")).collect();
+        let map =
+            Arc::new(ClusterMap::bootstrap(ClusterId(1), ClusterSettings::default(), members));
         let config = Config {
             boot: None,
             previous: None,

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use kore_model::{Instant, Offset, PartitionId};
-use kore_partition::{Command, Decision, Draft, Output, Partition, Stamp};
+use kore_partition::{PartitionCommand, Decision, EntryBuilder, ApplyOutput, Partition, TimeBounds};
 
 use crate::replica::LogEntry;
 use crate::{Corrupt, Effect};
@@ -19,23 +19,23 @@ const LINGER: Duration = Duration::from_millis(10);
 /// turn share one, and those that nobody waits for ride with the next that somebody does.
 #[derive(Debug, Default)]
 pub(super) struct Drafts {
-    drafts: VecDeque<Draft>,
+    drafts: VecDeque<EntryBuilder>,
     /// When they must go, if there are any.
     due: Option<Instant>,
 }
 
 impl Drafts {
-    pub fn push(&mut self, command: &Command, now: Instant) {
+    pub fn push(&mut self, command: &PartitionCommand, now: Instant) {
         match self.drafts.back_mut().filter(|draft| draft.bytes() < ENTRY_BYTES) {
             Some(draft) => draft.push(command),
-            None => self.drafts.push_back(Draft::new(command)),
+            None => self.drafts.push_back(EntryBuilder::new(command)),
         }
         // The caller has had its answer by the time of these.
         let can_wait = matches!(
             command,
-            Command::Resolve { decision: Decision::Commit(None), .. }
-                | Command::Forget(_)
-                | Command::Expire
+            PartitionCommand::Resolve { decision: Decision::Commit(None), .. }
+                | PartitionCommand::Forget(_)
+                | PartitionCommand::Expire
         );
         let due = if can_wait { now + LINGER } else { now };
         self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
@@ -55,10 +55,10 @@ impl Drafts {
     }
 
     /// The stamp is given now, so that no TTL counts from before its command arrived.
-    pub fn pop(&mut self, stamp: Stamp) -> Option<Vec<u8>> {
+    pub fn pop(&mut self, stamp: TimeBounds) -> Option<Vec<u8>> {
         let draft = self.drafts.pop_front()?;
         self.due = self.due.filter(|_| !self.is_empty());
-        Some(draft.seal(stamp))
+        Some(draft.finish(stamp))
     }
 }
 
@@ -68,10 +68,10 @@ pub(super) fn apply(
     entry: &LogEntry,
     partition: &mut Partition,
     effects: &mut Vec<Effect>,
-    mut observe: impl FnMut(Output, &Partition),
+    mut observe: impl FnMut(ApplyOutput, &Partition),
 ) -> Result<(), Corrupt> {
     if entry.business().is_none() {
-        partition.pass(entry.term);
+        partition.apply_empty(entry.term);
         if entry.is_roster {
             partition.set_membership(&entry.payload);
         }
@@ -88,23 +88,23 @@ pub(super) fn apply(
 /// Gathers a run of one stream's events into one effect, after the `earlier` entries' effects.
 /// Returns an output of any other kind.
 fn publish(
-    output: Output,
+    output: ApplyOutput,
     partition: PartitionId,
     effects: &mut Vec<Effect>,
     earlier: usize,
-) -> Option<Output> {
+) -> Option<ApplyOutput> {
     match (output, effects[earlier..].last_mut()) {
         (
-            Output::Published { stream, offset, event, .. },
+            ApplyOutput::Published { stream, offset, event, .. },
             Some(Effect::Publish { stream: last, first, events, .. }),
         ) if stream == *last => {
             assert_eq!(offset, Offset(first.0 + events.len() as u64), "offsets have no gaps");
             events.push(event);
         }
-        (Output::Published { stream, offset: first, time, event }, _) => {
+        (ApplyOutput::Published { stream, offset: first, time, event }, _) => {
             effects.push(Effect::Publish { stream, partition, first, time, events: vec![event] });
         }
-        (Output::Unpublished { stream }, _) => {
+        (ApplyOutput::Unpublished { stream }, _) => {
             effects.push(Effect::Unpublish { stream, partition })
         }
         (other, _) => return Some(other),

@@ -192,7 +192,7 @@ impl Host {
     }
 
     pub fn status(&self, cx: &Context) -> ReplicaStatus {
-        let census = self.ledger.partition.census();
+        let census = self.ledger.partition.stats();
         let now = cx.stamp().map(|stamp| stamp.earliest);
         ReplicaStatus {
             bytes: census.bytes as u64,

@@ -9,7 +9,7 @@
 
 use std::collections::VecDeque;
 
-use kore_partition::{Output, Partition, epoch};
+use kore_partition::{ApplyOutput, Partition, epoch};
 
 use super::entry;
 use crate::replica::{Gap, LogEntry, Tip};
@@ -56,7 +56,7 @@ impl Ledger {
         &mut self,
         entry: &LogEntry,
         effects: &mut Vec<Effect>,
-        observe: impl FnMut(Output, &Partition),
+        observe: impl FnMut(ApplyOutput, &Partition),
     ) -> Result<(), Corrupt> {
         // Replay also meets the entries of a log that had diverged, and was given up.
         if entry.term < self.partition.term() {

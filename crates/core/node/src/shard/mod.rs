@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{NodeId, PartitionId, Refusal, Response};
-use kore_partition::{Loader, Partition, rare};
+use kore_partition::{CheckpointLoader, Partition, rare};
 use rand::Rng;
 
 use self::ceding::Ceded;
@@ -90,7 +90,7 @@ impl Shard {
         node: &WorkerState,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Corrupt> {
-        let (mut loader, mut bytes) = (Loader::new(id, node.map.settings.id_window), 0);
+        let (mut loader, mut bytes) = (CheckpointLoader::new(id, node.map.settings.id_window), 0);
         for block in blocks {
             loader.load(&block)?;
             bytes += block.len();

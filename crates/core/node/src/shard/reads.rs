@@ -10,9 +10,9 @@
 use std::collections::VecDeque;
 use std::mem::take;
 
-use kore_commit::Plan;
+use kore_commit::BatchPlan;
 use kore_model::{Instant, Invalid, Refusal, Response};
-use kore_partition::{Lookup, Partition, Position, rare};
+use kore_partition::{LocalRead, Partition, ApplyPosition, rare};
 
 use super::tenure::BUSY;
 use crate::Caller;
@@ -40,7 +40,7 @@ pub(super) struct Reads {
     /// With the index that must be applied first.
     confirmed: VecDeque<(u64, Vec<Read>)>,
     /// For intents made by this position.
-    waiting: Vec<(Position, Read)>,
+    waiting: Vec<(ApplyPosition, Read)>,
 }
 
 impl Reads {
@@ -88,7 +88,7 @@ impl Reads {
         partition: &Partition,
         replica: &Replica,
         cx: &mut Context,
-    ) -> Vec<(Caller, Plan, Instant)> {
+    ) -> Vec<(Caller, BatchPlan, Instant)> {
         while self.confirmed.front().is_some_and(|(index, _)| *index <= replica.applied()) {
             let (_, reads) = self.confirmed.pop_front().expect("it is there");
             self.waiting.extend(reads.into_iter().map(|read| (partition.position(), read)));
@@ -105,25 +105,29 @@ impl Reads {
                 }
             };
             match (lookup, query) {
-                (Lookup::Found(Response::Row(row)), _) if *is_unconfirmed => {
+                (LocalRead::Found(Response::Row(row)), _) if *is_unconfirmed => {
                     cx.reply(
                         *caller,
                         Response::Unconfirmed(replica.unconfirmed_read(row, cx).into()),
                     );
                 }
-                (Lookup::Found(response), _) => cx.reply(*caller, response),
-                (Lookup::Dropped, Query::Row(name, _) | Query::EndOffset(name, _)) => {
+                (LocalRead::Found(response), _) => cx.reply(*caller, response),
+                (LocalRead::Dropped, Query::Row(name, _) | Query::EndOffset(name, _)) => {
                     cx.refuse(*caller, dropped(name.clone()).into());
                 }
-                (Lookup::Lock, Query::Row(_, key)) => {
+                (LocalRead::Lock, Query::Row(_, key)) => {
                     rare!("a get met pending adds, and locked");
-                    locking.push((*caller, Plan::read(partition.id(), key.clone()), *deadline));
+                    locking.push((
+                        *caller,
+                        BatchPlan::read(partition.id(), key.clone()),
+                        *deadline,
+                    ));
                 }
                 // Or one key that an outage holds would leave no room to read the others.
-                (Lookup::Wait | Lookup::Lock, _) if blocked == READS_MAX / 4 => {
+                (LocalRead::Wait | LocalRead::Lock, _) if blocked == READS_MAX / 4 => {
                     cx.refuse(*caller, BUSY);
                 }
-                (Lookup::Wait | Lookup::Lock, _) => {
+                (LocalRead::Wait | LocalRead::Lock, _) => {
                     rare!("a read waited for an intent");
                     blocked += 1;
                     return true;

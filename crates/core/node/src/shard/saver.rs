@@ -86,7 +86,7 @@ impl Saver {
 
     pub fn begin(&mut self, partition: &mut Partition, cx: &mut Context) {
         let slice = cx.state.config.slice_bytes;
-        let bytes_max = (self.growth_max * partition.census().bytes as f64) as usize + slice;
+        let bytes_max = (self.growth_max * partition.stats().bytes as f64) as usize + slice;
         self.is_void |= self.file_bytes > bytes_max && cx.now.instant >= self.lent_until;
         self.write(
             Pass { is_fresh: false, budget: slice, unsaved: usize::MAX, sealed: None },
@@ -111,16 +111,16 @@ impl Saver {
     fn write(&mut self, mut pass: Pass, partition: &mut Partition, cx: &mut Context) {
         let fresh = std::mem::take(&mut self.is_void);
         if fresh {
-            partition.unsave();
+            partition.start_full_checkpoint();
             (self.file_bytes, pass.is_fresh, pass.unsaved) = (0, true, usize::MAX);
         }
-        let slice = partition.save(pass.budget);
-        let unsaved = partition.unsaved();
+        let slice = partition.checkpoint_slice(pass.budget);
+        let unsaved = partition.dirty_count();
         if unsaved >= pass.unsaved {
             rare!("a checkpoint had to outrun its partition");
             pass.budget *= 2;
         }
-        let sealed = slice.is_sealed.then(|| partition.index());
+        let sealed = slice.is_complete.then(|| partition.index());
         self.pass = Some(Pass { unsaved, sealed, ..pass });
         self.file_bytes += slice.blocks.iter().map(Vec::len).sum::<usize>();
         cx.effects.push(Effect::Save {

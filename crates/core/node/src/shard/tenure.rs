@@ -4,10 +4,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use kore_commit::{Action, Leader, Message, Plan};
+use kore_commit::{TxnAction, TxnContext, TxnLeader, Message, BatchPlan};
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, PartitionId, Refusal, Response};
-use kore_partition::{Collection, Command, IdLifetime, Output, Partition, Stamp};
+use kore_partition::{Collection, PartitionCommand, IdLifetime, ApplyOutput, Partition, TimeBounds};
 
 use super::entry::Drafts;
 use super::heat::HeatGauge;
@@ -29,8 +29,8 @@ pub(super) struct Tenure {
     pub term: u64,
     drafts: Drafts,
     pub reads: Reads,
-    leader: Leader<Asker>,
-    actions: Vec<Action<Asker>>,
+    leader: TxnLeader<Asker>,
+    actions: Vec<TxnAction<Asker>>,
     sweeps: Interval,
     reports: Interval,
     heat: HeatGauge,
@@ -47,7 +47,7 @@ impl Tenure {
     pub fn new(term: u64, partition: &Partition, now: Instant) -> Self {
         let mut actions = Vec::new();
         let leader =
-            Leader::new(term, &mut kore_commit::Context { now, partition, actions: &mut actions });
+            TxnLeader::new(term, &mut TxnContext { now, partition, actions: &mut actions });
         let sweeps = Interval::staggered(partition.id(), now, SWEEP_PERIOD);
         let (drafts, reads, reports) = Default::default();
         Self { term, drafts, reads, leader, actions, sweeps, reports, heat: HeatGauge::default() }
@@ -101,15 +101,12 @@ impl Tenure {
         partition: &Partition,
         now: Instant,
     ) {
-        let commit_cx = &mut kore_commit::Context { now, partition, actions: &mut self.actions };
+        let commit_cx = &mut TxnContext { now, partition, actions: &mut self.actions };
         self.leader.receive(from, message, commit_cx);
     }
 
-    pub fn observe(&mut self, output: Output, partition: &Partition, now: Instant) {
-        self.leader.observe(
-            output,
-            &mut kore_commit::Context { now, partition, actions: &mut self.actions },
-        );
+    pub fn observe(&mut self, output: ApplyOutput, partition: &Partition, now: Instant) {
+        self.leader.observe(output, &mut TxnContext { now, partition, actions: &mut self.actions });
     }
 
     /// Returns whether there is now anything to carry out.
@@ -119,9 +116,9 @@ impl Tenure {
         partition: &Partition,
         now: Instant,
     ) -> bool {
-        self.leader.follow(
+        self.leader.on_leader_changes(
             moved,
-            &mut kore_commit::Context { now, partition, actions: &mut self.actions },
+            &mut TxnContext { now, partition, actions: &mut self.actions },
         );
         !self.actions.is_empty()
     }
@@ -129,7 +126,7 @@ impl Tenure {
     /// Makes due at once all that could wait, as the term is about to end.
     pub fn wind_down(&mut self, partition: &Partition, routes: &mut Routes, cx: &mut Context) {
         let now = cx.now.instant;
-        self.leader.tidy(&mut kore_commit::Context { now, partition, actions: &mut self.actions });
+        self.leader.flush_forgets(&mut TxnContext { now, partition, actions: &mut self.actions });
         self.carry_out(partition.id(), routes, cx);
         self.drafts.hasten(now);
     }
@@ -143,19 +140,21 @@ impl Tenure {
     /// Returns whether there is now anything to carry out.
     pub fn tick(&mut self, partition: &Partition, cx: &mut Context) -> bool {
         let now = cx.now.instant;
-        self.leader.tick(&mut kore_commit::Context { now, partition, actions: &mut self.actions });
+        self.leader.tick(&mut TxnContext { now, partition, actions: &mut self.actions });
         self.reads.refuse(now, &Refusal::Unavailable { partition: Some(partition.id()) }, cx);
         if self.heat.is_due(now, cx.state.config.hot_batches_per_second) {
             cx.effects.push(Effect::Hot(partition.id()));
         }
         if self.sweeps.is_due(now, SWEEP_PERIOD) {
-            let expire = partition.has_expired(stamp(cx).earliest).then_some(Command::Expire);
+            let expire =
+                partition.has_expired(stamp(cx).earliest).then_some(PartitionCommand::Expire);
             let dropped = partition.collections().filter(|it| is_dropped(*it, &cx.state.map));
             // Even what holds nothing here must be dropped, so that it never will.
             let (logged, unlogged): (Vec<_>, Vec<_>) =
                 cx.state.map.dropping.keys().partition(|it| partition.has_dropped(**it));
-            let commands = expire.into_iter().chain(dropped.chain(unlogged).map(Command::Drop));
-            self.actions.extend(commands.map(Action::Propose));
+            let commands =
+                expire.into_iter().chain(dropped.chain(unlogged).map(PartitionCommand::Drop));
+            self.actions.extend(commands.map(TxnAction::Propose));
             if !logged.is_empty() && self.reports.is_due(now, REPORT_PERIOD) {
                 for node in cx.replicas(GroupId::Control).to_vec() {
                     cx.send(node, GroupId::Control, Body::Dropped(partition.id(), logged.clone()));
@@ -177,7 +176,7 @@ impl Tenure {
     /// Does what the leader has asked for since the last call.
     pub fn carry_out(&mut self, from: PartitionId, routes: &mut Routes, cx: &mut Context) {
         for action in self.actions.drain(..) {
-            if matches!(&action, Action::Propose(Command::Decide(it)) if !it.participants.is_empty())
+            if matches!(&action, TxnAction::Propose(PartitionCommand::Decide(it)) if !it.participants.is_empty())
             {
                 self.heat.count();
             }
@@ -193,10 +192,7 @@ impl Tenure {
         cx: &mut Context,
     ) {
         let (now, id) = (cx.now.instant, partition.id());
-        self.leader.resign(
-            leader,
-            &mut kore_commit::Context { now, partition, actions: &mut self.actions },
-        );
+        self.leader.resign(leader, &mut TxnContext { now, partition, actions: &mut self.actions });
         for action in self.actions {
             carry_out(action, id, &mut self.drafts, routes, cx);
         }
@@ -207,30 +203,27 @@ impl Tenure {
     fn coordinate(
         &mut self,
         asker: Asker,
-        plan: Plan,
+        plan: BatchPlan,
         deadline: Instant,
         partition: &Partition,
         cx: &Context,
     ) {
-        let commit_cx = &mut kore_commit::Context {
-            now: cx.now.instant,
-            partition,
-            actions: &mut self.actions,
-        };
+        let commit_cx =
+            &mut TxnContext { now: cx.now.instant, partition, actions: &mut self.actions };
         self.leader.submit(asker, plan, stamp(cx).latest, deadline, commit_cx);
     }
 }
 
 fn carry_out(
-    action: Action<Asker>,
+    action: TxnAction<Asker>,
     from: PartitionId,
     drafts: &mut Drafts,
     routes: &mut Routes,
     cx: &mut Context,
 ) {
     match action {
-        Action::Propose(command) => drafts.push(&command, cx.now.instant),
-        Action::Send { to, message, again } => {
+        TxnAction::Propose(command) => drafts.push(&command, cx.now.instant),
+        TxnAction::Send { to, message, again } => {
             let node = match message {
                 _ if to == from => Some(cx.id()),
                 Message::Inquire { .. } if again => routes.sound_out(to, cx),
@@ -244,15 +237,15 @@ fn carry_out(
                 cx.send(node, to.into(), Body::Commit(letter));
             }
         }
-        Action::Refuse { caller: Asker::Batch(caller) | Asker::Get(caller), late } => {
+        TxnAction::Refuse { caller: Asker::Batch(caller) | Asker::Get(caller), late } => {
             let is_led = routes.is_led(late, cx.now.instant);
             cx.refuse(
                 caller,
                 if is_led { BUSY } else { Refusal::Unavailable { partition: Some(late) } },
             );
         }
-        Action::Reply { caller: Asker::Batch(caller), response } => cx.reply(caller, response),
-        Action::Reply { caller: Asker::Get(caller), response } => {
+        TxnAction::Reply { caller: Asker::Batch(caller), response } => cx.reply(caller, response),
+        TxnAction::Reply { caller: Asker::Get(caller), response } => {
             let response = match response {
                 Response::Verdict(Ok(mut receipt)) => Response::Row(receipt.reads.remove(0)),
                 Response::Refused(refusal) => Response::Refused(refusal),
@@ -264,11 +257,11 @@ fn carry_out(
     }
 }
 
-fn stamp(cx: &Context) -> Stamp {
+fn stamp(cx: &Context) -> TimeBounds {
     cx.stamp().expect("a tenure begins once the time is known")
 }
 
-fn is_from_future(plan: &Plan, cx: &Context) -> bool {
+fn is_from_future(plan: &BatchPlan, cx: &Context) -> bool {
     let now = cx.latest_client_time().expect("a tenure begins once the time is known");
     let horizon = now + cx.state.map.settings.id_window;
     let lifetime = plan.id().map(|id| id.lifetime);

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{Instant, NodeId, PartitionId};
-use kore_partition::{Loader, Partition, rare};
+use kore_partition::{CheckpointLoader, Partition, rare};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::Body;
@@ -50,7 +50,7 @@ pub(crate) struct Bookmark {
 
 pub(super) struct Transfer {
     id: PartitionId,
-    loader: Loader,
+    loader: CheckpointLoader,
     /// How many senders have been tried before this one.
     tries: usize,
     sender: Option<NodeId>,
@@ -78,7 +78,8 @@ impl Pace {
 
 impl Transfer {
     pub fn new(id: PartitionId, cx: &Context) -> Self {
-        let (now, loader) = (cx.now.instant, Loader::new(id, cx.state.map.settings.id_window));
+        let (now, loader) =
+            (cx.now.instant, CheckpointLoader::new(id, cx.state.map.settings.id_window));
         Self { id, loader, tries: 0, sender: None, bookmark: None, heard: now, ask_at: now }
     }
 

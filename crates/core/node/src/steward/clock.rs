@@ -8,7 +8,7 @@ use std::ops::Sub;
 use std::time::Duration;
 
 use kore_model::{Instant, Timestamp};
-use kore_partition::Stamp;
+use kore_partition::TimeBounds;
 
 /// A wall clock, as milliseconds ahead of our own monotonic one. It holds even if ours jumps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,8 +101,8 @@ impl Clock {
         Self { earliest: self.shift(-millis).earliest, latest: self.shift(millis).latest }
     }
 
-    pub fn stamp(self, now: Instant) -> Stamp {
-        Stamp { earliest: self.earliest.at(now), latest: self.latest.at(now) }
+    pub fn stamp(self, now: Instant) -> TimeBounds {
+        TimeBounds { earliest: self.earliest.at(now), latest: self.latest.at(now) }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterMap, GroupId, Proposal};
+use kore_control::{MetadataChange, ClusterMap, GroupId, MetadataProposal};
 use kore_model::{Collection, Doubt, Instant, Name, PartitionId, Refusal, Response};
 use kore_partition::epoch;
 use rand::Rng;
@@ -28,7 +28,7 @@ pub(super) struct Control {
     waiting: VecDeque<Waiting>,
     /// For each drop in the map, the partitions that are known to have logged it.
     drops: BTreeMap<Collection, BTreeSet<PartitionId>>,
-    /// The term and the version of the last [`Amendment::Restore`] that we proposed.
+    /// The term and the version of the last [`MetadataChange::Restore`] that we proposed.
     restored: (u64, u64),
 }
 
@@ -89,7 +89,7 @@ impl Control {
     pub fn submit(
         &mut self,
         caller: Caller,
-        proposal: Proposal,
+        proposal: MetadataProposal,
         deadline: Instant,
         cx: &mut Context,
     ) {
@@ -97,7 +97,7 @@ impl Control {
         match &mut self.replica {
             Some(replica) if replica.can_propose() && self.waiting.len() < WAITING_MAX => {
                 propose(replica, &proposal, cx);
-                let (token, dropped) = (proposal.token, proposal.amendment.dropped_name().cloned());
+                let (token, dropped) = (proposal.token, proposal.change.dropped_name().cloned());
                 self.waiting.push_back(Waiting {
                     token,
                     caller,
@@ -129,8 +129,8 @@ impl Control {
             logged.insert(partition);
             if logged.len() == self.map.partitions.len() && replica.can_propose() {
                 logged.clear();
-                let (token, amendment) = (cx.state.rng.random(), Amendment::FreeName { of });
-                propose(replica, &Proposal { token, amendment }, cx);
+                let (token, change) = (cx.state.rng.random(), MetadataChange::FreeName { of });
+                propose(replica, &MetadataProposal { token, change }, cx);
             }
         }
     }
@@ -190,20 +190,21 @@ impl Control {
             return Ok(None);
         }
         self.index = entry.index;
-        let proposal = entry.business().map(postcard::from_bytes::<Proposal>).transpose()?;
+        let proposal =
+            entry.business().map(postcard::from_bytes::<MetadataProposal>).transpose()?;
         Ok(proposal.map(|proposal| (proposal.token, self.amend(proposal, entry.term))))
     }
 
     /// A lost part of the log may have made later versions of the map, which some node still has.
     /// So the first change in a new epoch takes its term for its version, which is above them all.
-    fn amend(&mut self, proposal: Proposal, term: u64) -> Result<(), Refusal> {
-        let is_restore = matches!(proposal.amendment, Amendment::Restore(_));
+    fn amend(&mut self, proposal: MetadataProposal, term: u64) -> Result<(), Refusal> {
+        let is_restore = matches!(proposal.change, MetadataChange::Restore(_));
         if is_restore || epoch(term) <= epoch(self.map.version) {
-            return self.map.amend(proposal);
+            return self.map.apply(proposal);
         }
         let mut map = self.map.clone();
         map.skip_to_version(term);
-        map.amend(proposal)?;
+        map.apply(proposal)?;
         if map.version > term {
             self.map = map;
         }
@@ -217,8 +218,8 @@ impl Control {
         let restoring = (replica.term(), cx.state.map.version);
         if epoch(restoring.0) > 0 && restoring.1 > self.map.version && restoring > self.restored {
             self.restored = restoring;
-            let amendment = Amendment::Restore(ClusterMap::clone(&cx.state.map).into());
-            propose(replica, &Proposal { token: cx.state.rng.random(), amendment }, cx);
+            let change = MetadataChange::Restore(ClusterMap::clone(&cx.state.map).into());
+            propose(replica, &MetadataProposal { token: cx.state.rng.random(), change }, cx);
         }
     }
 
@@ -249,12 +250,12 @@ fn answer(
 
 /// After how many moves the control group has arrived, if the entry tells of that.
 fn arrival(entry: &LogEntry) -> Option<u32> {
-    let Proposal { amendment, .. } = postcard::from_bytes(entry.business()?).ok()?;
-    let Amendment::FinishMoves(groups) = amendment else { return None };
+    let MetadataProposal { change, .. } = postcard::from_bytes(entry.business()?).ok()?;
+    let MetadataChange::FinishMoves(groups) = change else { return None };
     groups.into_iter().find_map(|(group, moves)| (group == GroupId::Control).then_some(moves))
 }
 
-fn propose(replica: &mut Replica, proposal: &Proposal, cx: &mut Context) {
+fn propose(replica: &mut Replica, proposal: &MetadataProposal, cx: &mut Context) {
     replica.propose(postcard::to_stdvec(proposal).expect("memory has no limit"), cx);
 }
 

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterMap, GroupId, Proposal};
+use kore_control::{MetadataChange, ClusterMap, GroupId, MetadataProposal};
 use kore_model::{
     Batch, Catalog, Doubt, Instant, Invalid, NodeId, PartitionId, Refusal, Request, Response,
 };
@@ -102,7 +102,7 @@ impl Errand {
     pub fn message(&self) -> Task {
         match self.latest {
             Latest::Asking { token } => {
-                Task::Amend(Proposal { token, amendment: Amendment::Nothing })
+                Task::Amend(MetadataProposal { token, change: MetadataChange::Barrier })
             }
             Latest::Unasked | Latest::Version(_) => self.task.clone(),
         }

@@ -44,7 +44,7 @@ impl FollowerChoice {
 
     /// Where silences are usual, one says nothing of a follower that `had_pushed`. To avoid it would
     /// only crowd the others.
-    pub fn note_silence(&mut self, now: Instant, follower: NodeId, had_pushed: bool) {
+    pub fn record_liveness(&mut self, now: Instant, follower: NodeId, had_pushed: bool) {
         let is_usual = had_pushed && self.doublings(now) > 0;
         self.avoided = (!is_usual).then_some((follower, now + MEMORY));
         self.doublings = (self.doublings(now) + 1).min(DOUBLINGS_MAX);
@@ -70,7 +70,7 @@ mod tests {
         let mut choice = FollowerChoice::default();
         assert_eq!(choice.choose(START, Some(B), &[A, B]), Some(B));
         assert_eq!(choice.choose(START, Some(B), &[A]), Some(A));
-        choice.note_silence(START, B, true);
+        choice.record_liveness(START, B, true);
         assert_eq!(choice.choose(START, Some(B), &[A, B]), Some(A));
         assert_eq!(choice.choose(START, Some(B), &[B]), Some(B));
         assert_eq!(choice.choose(START + MEMORY, Some(B), &[A, B]), Some(B));
@@ -79,10 +79,10 @@ mod tests {
     #[test]
     fn where_silences_are_usual_only_a_follower_that_gave_nothing_is_avoided() {
         let mut choice = FollowerChoice::default();
-        choice.note_silence(START, A, true);
-        choice.note_silence(START, B, true);
+        choice.record_liveness(START, A, true);
+        choice.record_liveness(START, B, true);
         assert_eq!([A, B].map(|it| choice.choose(START, Some(it), &[A, B])), [A, B].map(Some));
-        choice.note_silence(START, B, false);
+        choice.record_liveness(START, B, false);
         assert_eq!(choice.choose(START, Some(B), &[A, B]), Some(A));
     }
 
@@ -90,7 +90,7 @@ mod tests {
     fn the_timeout_grows_with_silences_and_shrinks_without_them() {
         let mut choice = FollowerChoice::default();
         assert_eq!(choice.timeout(START), TIMEOUT_MIN);
-        (0..9).for_each(|_| choice.note_silence(START, A, true));
+        (0..9).for_each(|_| choice.record_liveness(START, A, true));
         let later = [0, 1, 3, 9].map(|periods| choice.timeout(START + periods * MEMORY));
         assert_eq!(later, [8, 4, 1, 1].map(|times| times * TIMEOUT_MIN));
     }

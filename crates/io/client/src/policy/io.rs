@@ -6,14 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::Proposal;
+use kore_control::MetadataProposal;
 use kore_model::{NodeId, PartitionId, Refusal, Request, Response, Timestamp};
 use kore_wire::{Amend, Call, Description, Leadership};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Task {
     Request(Arc<Request>),
-    Amend(Proposal),
+    Amend(MetadataProposal),
     /// Brings the map up to date, from the control group's leader if there is one. It is answered
     /// by [`Response::Changed`].
     Refresh,

@@ -111,7 +111,7 @@ impl Follower {
             News::Silence => self.subscriptions.fall_silent(id),
             // That is too little to suspect the node of anything, and so hold up calls to it.
             News::FollowerStalled { had_pushed } => {
-                self.choice.note_silence(self.client.driver.now(), node, had_pushed);
+                self.choice.record_liveness(self.client.driver.now(), node, had_pushed);
                 self.subscriptions.close(id);
                 self.next_assign = Some(Instant::now());
                 return Ok(());

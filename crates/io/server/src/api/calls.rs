@@ -146,7 +146,7 @@ impl Api {
         amend: Amend,
         charge: Charge,
     ) -> Response {
-        let amendment = amend.proposal.amendment.clone();
+        let change = amend.proposal.change.clone();
         let outcome = |response: &Response| match response {
             Response::Changed { .. } => "done".into(),
             Response::Refused(why) => format!("refused: {why}"),
@@ -156,13 +156,10 @@ impl Api {
             self.node.check_token(principal)?;
             self.node.charge(principal, charge.request_bytes())?;
             let proposal = self.propose(amend, charge);
-            let Some(needed) = Permission::for_amendment(&amendment) else {
+            let Some(needed) = Permission::for_change(&change) else {
                 return Ok(proposal.await);
             };
-            Ok(self
-                .node
-                .audited(principal, needed, describe(&amendment), proposal, outcome)
-                .await?)
+            Ok(self.node.audited(principal, needed, describe(&change), proposal, outcome).await?)
         };
         response.await.unwrap_or_else(Response::Refused)
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterMap, Permission, Proposal, Right};
+use kore_control::{MetadataChange, ClusterMap, Permission, MetadataProposal, Right};
 use kore_model::group::{Reply, Summary};
 use kore_kafka::{BrokerBackend, TopicPartition};
 use kore_model::{
@@ -104,9 +104,9 @@ impl BrokerBackend for KafkaHost {
         response.unwrap_or_else(Response::Refused)
     }
 
-    async fn alter_cluster(&self, amendment: Amendment, timeout: Duration) -> Response {
+    async fn alter_cluster(&self, change: MetadataChange, timeout: Duration) -> Response {
         let (proposal, options) = (
-            Proposal { token: 0, amendment },
+            MetadataProposal { token: 0, change },
             Options { timeout, direct: false, coordinator: None, unconfirmed: false },
         );
         self.0.amend(&self.1, Amend { proposal, options }, Charge::of(0)).await

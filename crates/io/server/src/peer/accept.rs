@@ -3,7 +3,7 @@
 use std::io;
 use std::time::Duration;
 
-use kore_control::Proposal;
+use kore_control::MetadataProposal;
 use kore_node::{Envelope, EpochOrder, Input, Job, Link, WorkerId};
 use kore_tls::MaybeTlsStream;
 use tracing::warn;
@@ -88,7 +88,7 @@ async fn refusal(sender: &Sender, node: &Node) -> io::Result<Option<Answer>> {
 }
 
 /// Only the control group's leader can. The newcomer asks all its voters.
-async fn admit(node: &Node, proposal: Proposal) {
+async fn admit(node: &Node, proposal: MetadataProposal) {
     let deadline = clock::instant() + ADMIT_TIMEOUT;
     node.run(Job::amend(proposal), Charge::of(0), deadline).await;
 }

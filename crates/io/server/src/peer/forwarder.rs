@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterMap, Proposal};
+use kore_control::{MetadataChange, ClusterMap, MetadataProposal};
 use kore_model::{Invalid, Refusal, Response};
 use tokio::time::{Instant, timeout_at};
 
@@ -64,7 +64,7 @@ impl Api {
     }
 
     pub async fn latest_map(&self, patience: Duration) -> Option<Arc<ClusterMap>> {
-        let question = Proposal { token: rand::random(), amendment: Amendment::Nothing };
+        let question = MetadataProposal { token: rand::random(), change: MetadataChange::Barrier };
         let answer = self.forwarder().amend(question, patience).await;
         let Response::Changed { map_version } = answer else { return None };
         Some(self.node.view.map_after(map_version.saturating_sub(1)).await)

@@ -7,7 +7,7 @@
 use std::io;
 use std::time::Duration;
 
-use kore_control::{ClusterId, DiskId, Proposal};
+use kore_control::{ClusterId, DiskId, MetadataProposal};
 use kore_model::NodeId;
 use kore_node::{Epoch, Incarnation};
 use kore_tls::MaybeTlsStream;
@@ -37,7 +37,7 @@ const ANSWER_BYTES_MAX: usize = 32 << 20;
 pub enum Hello {
     WhoAreYou,
     /// Answered like `WhoAreYou`, once the node has tried to admit the caller.
-    Admit(ClusterId, Proposal),
+    Admit(ClusterId, MetadataProposal),
     /// Envelopes will follow.
     Envelopes(Sender),
     /// Asks which process of the node with this disk is at the address.

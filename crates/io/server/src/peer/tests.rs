@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use kore_budget::ClientMemory;
-use kore_control::{ClusterId, ClusterMap, DiskId, Member, Settings};
+use kore_control::{ClusterId, ClusterMap, DiskId, ClusterMember, ClusterSettings};
 use kore_model::{NodeId, Timestamp};
 use kore_node::{
     Config, DiskState, Effect, Envelope, Epoch, Incarnation, Input, Link, Worker, WorkerId,
@@ -33,9 +33,15 @@ const LATER: Epoch = Epoch { number: 2, incarnation: Incarnation(3) };
 
 /// Node 1 sends, and node 2 is at `address`.
 pub fn map(address: &str) -> ClusterMap {
-    let founders =
-        vec![Member::new(DiskId(1), "unused:1", ""), Member::new(DiskId(2), address, "")];
-    ClusterMap::found(ClusterId(1), Settings { partitions: 1, ..Settings::default() }, founders)
+    let founders = vec![
+        ClusterMember::new(DiskId(1), "unused:1", ""),
+        ClusterMember::new(DiskId(2), address, ""),
+    ];
+    ClusterMap::bootstrap(
+        ClusterId(1),
+        ClusterSettings { partitions: 1, ..ClusterSettings::default() },
+        founders,
+    )
 }
 
 fn config(id: u32) -> Config {

@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
-use kore_control::{Amendment, Grant, TokenHash, UserChange};
+use kore_control::{MetadataChange, Grant, TokenHash, UserChange};
 use serde::Serialize;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
@@ -146,16 +146,16 @@ impl AuditLog {
 }
 
 /// An amendment as an entry's action.
-pub fn describe(amendment: &Amendment) -> String {
+pub fn describe(change: &MetadataChange) -> String {
     fn list<'a>(grants: impl IntoIterator<Item = &'a Grant>) -> String {
         grants.into_iter().map(Grant::to_string).collect::<Vec<_>>().join(" ")
     }
-    match amendment {
-        Amendment::CreateTable { name } => format!("create table {name}"),
-        Amendment::DropTable { name } => format!("drop table {name}"),
-        Amendment::CreateStream { name, .. } => format!("create stream {name}"),
-        Amendment::DropStream { name } => format!("drop stream {name}"),
-        Amendment::AlterUser { name, change } => match change {
+    match change {
+        MetadataChange::CreateTable { name } => format!("create table {name}"),
+        MetadataChange::DropTable { name } => format!("drop table {name}"),
+        MetadataChange::CreateStream { name, .. } => format!("create stream {name}"),
+        MetadataChange::DropStream { name } => format!("drop stream {name}"),
+        MetadataChange::AlterUser { name, change } => match change {
             UserChange::Create(user) => {
                 let tokens: Vec<_> = user.tokens.iter().map(|(hash, _)| hash).collect();
                 format!("create user {name} with [{}] and tokens {tokens:?}", list(&user.grants))

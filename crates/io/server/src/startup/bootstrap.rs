@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use kore_control::{ClusterId, ClusterMap, DiskId, Member};
+use kore_control::{ClusterId, ClusterMap, DiskId, ClusterMember};
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
@@ -22,15 +22,15 @@ pub struct Presence {
 }
 
 impl Presence {
-    pub fn member(&self) -> Member {
-        Member::new(self.disk, &self.address, &self.rack)
+    pub fn member(&self) -> ClusterMember {
+        ClusterMember::new(self.disk, &self.address, &self.rack)
     }
 }
 
 /// What a blank node should do next.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Step<'a> {
-    Found(Vec<Member>),
+    Found(Vec<ClusterMember>),
     /// This disk is in the map.
     Adopt(&'a ClusterMap),
     Join(&'a ClusterMap),
@@ -127,7 +127,7 @@ fn maps(answers: &[Option<Presence>]) -> impl Iterator<Item = &ClusterMap> {
 
 #[cfg(test)]
 mod tests {
-    use kore_control::{Amendment, Proposal, Settings, Standing};
+    use kore_control::{MetadataChange, MetadataProposal, ClusterSettings, NodeState};
     use kore_model::NodeId;
 
     use super::*;
@@ -146,12 +146,12 @@ mod tests {
         [blank(1, "a"), blank(2, "b"), blank(3, "c")].map(Some)
     }
 
-    fn founders() -> Vec<Member> {
+    fn founders() -> Vec<ClusterMember> {
         all_blank().into_iter().flatten().map(|seed| seed.member()).collect()
     }
 
     fn cluster(id: u64) -> ClusterMap {
-        ClusterMap::found(ClusterId(id), Settings::default(), founders())
+        ClusterMap::bootstrap(ClusterId(id), ClusterSettings::default(), founders())
     }
 
     #[test]
@@ -205,8 +205,8 @@ mod tests {
     fn a_disk_that_was_replaced_may_start() {
         let mut newer = cluster(7);
         let (address, rack, members) = ("c".into(), "".into(), newer.ring.clone());
-        let amendment = Amendment::Replace { disk: DiskId(9), address, rack, members };
-        newer.amend(Proposal { token: 1, amendment }).unwrap();
+        let change = MetadataChange::Replace { disk: DiskId(9), address, rack, members };
+        newer.apply(MetadataProposal { token: 1, change }).unwrap();
         let answers = [member(1, "a", &newer), None, None];
         assert_eq!(check(&blank(3, "c"), &cluster(7), &answers), Ok(()));
     }
@@ -215,7 +215,7 @@ mod tests {
     fn a_disk_that_was_removed_or_moved_stops() {
         let mut newer = cluster(7);
         newer.version += 1;
-        newer.members.get_mut(&NodeId(3)).unwrap().standing = Standing::Retired;
+        newer.members.get_mut(&NodeId(3)).unwrap().state = NodeState::Retired;
         let answers = [member(1, "a", &newer), None, None];
         assert_eq!(check(&blank(3, "c"), &cluster(7), &answers), Err(Misfit::Retired));
         let moved = check(&blank(2, "z"), &cluster(7), &answers);

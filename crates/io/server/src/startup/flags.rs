@@ -7,7 +7,7 @@ use std::thread::available_parallelism;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use kore_control::Settings;
+use kore_control::ClusterSettings;
 use serde::Deserialize;
 
 use crate::Error;
@@ -194,7 +194,7 @@ pub struct Options {
     pub fsync_delay_file: Option<PathBuf>,
     pub network_delay: Duration,
     pub fast_gets: FastGets,
-    pub settings: Settings,
+    pub settings: ClusterSettings,
 }
 
 impl ServeArgs {
@@ -209,8 +209,8 @@ impl ServeArgs {
         if certs.is_some() && insecure {
             return Err(Error::SecuredAndInsecure);
         }
-        let usual = Settings::default();
-        let settings = Settings {
+        let usual = ClusterSettings::default();
+        let settings = ClusterSettings {
             partitions: self.partitions.or(file.partitions).unwrap_or(usual.partitions),
             replicas: self.replicas.or(file.replicas).unwrap_or(usual.replicas),
             nodes: self.nodes.or(file.nodes).unwrap_or(seeds.len() as u32).max(1),
@@ -322,7 +322,8 @@ mod tests {
         let flags = ServeArgs { partitions: Some(8), ..ServeArgs::default() };
         let file = "partitions = 64\nid-window = '2m'\nseeds = ['a:1', 'b:1']";
         let id_window = Duration::from_secs(120);
-        let expected = Settings { partitions: 8, nodes: 2, id_window, ..Settings::default() };
+        let expected =
+            ClusterSettings { partitions: 8, nodes: 2, id_window, ..ClusterSettings::default() };
         assert_eq!(resolve(flags, file).unwrap().settings, expected);
     }
 

@@ -38,7 +38,7 @@ impl Identity {
 
 #[cfg(test)]
 mod tests {
-    use kore_control::{ClusterId, Member, Settings};
+    use kore_control::{ClusterId, ClusterMember, ClusterSettings};
     use kore_storage::{FORMAT, MemoryDisk};
 
     use super::*;
@@ -54,9 +54,9 @@ mod tests {
     /// The map is in the identity, in the log and in what peers say, and once changed unnoticed.
     #[test]
     fn the_maps_layout_changes_only_with_the_format() {
-        let founders = vec![Member::new(DiskId(1), "a:1", "rack")];
-        let settings = Settings { partitions: 1, ..Settings::default() };
-        let map = ClusterMap::found(ClusterId(1), settings, founders);
+        let founders = vec![ClusterMember::new(DiskId(1), "a:1", "rack")];
+        let settings = ClusterSettings { partitions: 1, ..ClusterSettings::default() };
+        let map = ClusterMap::bootstrap(ClusterId(1), settings, founders);
         let bytes = postcard::to_stdvec(&map).unwrap().len();
         let advice = "raise the format and the peer protocol's version, unless neither is released";
         assert_eq!((FORMAT, bytes), (2, 49), "{advice}");

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use kore_control::{Amendment, ClusterId, ClusterMap, Proposal, Settings};
+use kore_control::{MetadataChange, ClusterId, ClusterMap, MetadataProposal, ClusterSettings};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
@@ -28,14 +28,14 @@ const CHECK_PATIENCE: Duration = Duration::from_millis(500);
 pub async fn find_cluster(
     security: &Security,
     me: &Presence,
-    settings: Option<Settings>,
+    settings: Option<ClusterSettings>,
 ) -> ClusterMap {
     let (mut pause, mut complained) = (PAUSE_MIN, Instant::now());
     loop {
         let answers = ask_all(security, &me.seeds, &Hello::WhoAreYou, handshake::PATIENCE).await;
         let why = match (bootstrap::decide(me, &answers), settings) {
             (Step::Found(founders), Some(settings)) => {
-                return ClusterMap::found(ClusterId(rand::random()), settings, founders);
+                return ClusterMap::bootstrap(ClusterId(rand::random()), settings, founders);
             }
             (Step::Found(_), None) => "no seed has one, and --join-only forbids founding it".into(),
             (Step::Adopt(map), _) => return map.clone(),
@@ -99,9 +99,9 @@ async fn seek_admission(
     security: &Security,
 ) -> Result<ClusterMap, String> {
     let client = security.client().timeout(SURVEY_TIMEOUT).with_map(Arc::new(map.clone()));
-    let survey = planner::survey(&client, map, map.nodes_to_survey(&me.address)).await;
-    let amendment = map.admission(me.member(), &survey).map_err(|why| why.to_string())?;
-    let answers = propose(security, map, Proposal { token: rand::random(), amendment }).await;
+    let survey = planner::survey(&client, map, map.nodes_to_poll(&me.address)).await;
+    let change = map.admission(me.member(), &survey).map_err(|why| why.to_string())?;
+    let answers = propose(security, map, MetadataProposal { token: rand::random(), change }).await;
     let newest = bootstrap::newest(map, &answers);
     let is_member = newest.nodes().any(|(_, member)| member.disk == me.disk);
     let refused = || "the control group has yet to admit this node".into();
@@ -119,8 +119,8 @@ pub async fn advertise(node: Arc<Node>, kafka: String) {
             node.view.map_after(map.version).await;
             continue;
         }
-        let amendment = Amendment::Advertise { node: node.id, kafka: kafka.clone() };
-        propose(security, &map, Proposal { token: rand::random(), amendment }).await;
+        let change = MetadataChange::Advertise { node: node.id, kafka: kafka.clone() };
+        propose(security, &map, MetadataProposal { token: rand::random(), change }).await;
         sleep(pause).await;
         pause = PAUSE_MAX.min(pause + pause / 4);
     }
@@ -142,7 +142,7 @@ pub async fn check_fit(
 async fn propose(
     security: &Security,
     map: &ClusterMap,
-    proposal: Proposal,
+    proposal: MetadataProposal,
 ) -> Vec<Option<Presence>> {
     let voters = map.control.holders().filter_map(|id| map.members.get(&id));
     let voters: Vec<_> = voters.map(|member| member.address.clone()).collect();

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_health::{Change, Tracker, own_problems};
+use kore_health::{ProblemChange, ProblemTracker, own_problems};
 use kore_wire::NodeStatus;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -19,16 +19,16 @@ const PERIOD: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn run(node: Arc<Node>) {
-    let mut tracker = Tracker::default();
+    let mut tracker = ProblemTracker::default();
     loop {
         sleep(PERIOD).await;
         let status = status(&node).await;
         for change in tracker.observe(own_problems(&node.view.map(), &status), clock::instant()) {
             match change {
-                Change::Began(problem) => {
+                ProblemChange::Began(problem) => {
                     warn!("problem began: {}", problem.to_string().replace("\n ", ""));
                 }
-                Change::Ended { problem, lasted } => {
+                ProblemChange::Ended { problem, lasted } => {
                     info!(?lasted, "problem ended: {}", problem.summary());
                 }
             }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_client::Client;
-use kore_control::{Amendment, ClusterMap, GroupId, Planner, Proposal, Survey};
+use kore_control::{MetadataChange, ClusterMap, GroupId, Planner, MetadataProposal, ReplicaReports};
 use kore_model::{NodeId, Response};
 use kore_node::Job;
 use tokio::time::sleep;
@@ -32,9 +32,9 @@ pub async fn run(node: Arc<Node>) {
         }
         let map = node.view.map();
         let survey = survey(&client, &map, map.ring.clone()).await;
-        for amendment in planner.plan(clock::instant(), node.view.now(), &map, &survey) {
-            log(&amendment);
-            let job = Job::amend(Proposal { token: rand::random(), amendment });
+        for change in planner.plan(clock::instant(), node.view.now(), &map, &survey) {
+            log(&change);
+            let job = Job::amend(MetadataProposal { token: rand::random(), change });
             match node.run(job, Charge::of(0), clock::instant() + TIMEOUT).await {
                 Response::Changed { .. } => {}
                 response => debug!(?response, "the map was not amended"),
@@ -43,16 +43,16 @@ pub async fn run(node: Arc<Node>) {
     }
 }
 
-pub async fn survey(client: &Client, map: &ClusterMap, nodes: Vec<NodeId>) -> Survey {
+pub async fn survey(client: &Client, map: &ClusterMap, nodes: Vec<NodeId>) -> ReplicaReports {
     let ask =
         async |node: NodeId| Some((node, client.member_status(map, node).await.ok()?.conditions()));
     let questions: Vec<_> = nodes.into_iter().map(ask).collect();
     join_all(questions).await.into_iter().flatten().collect()
 }
 
-fn log(amendment: &Amendment) {
-    match amendment {
-        Amendment::NoteSilence(changes) => {
+fn log(change: &MetadataChange) {
+    match change {
+        MetadataChange::RecordLiveness(changes) => {
             for (node, since) in changes {
                 match since {
                     Some(_) => warn!(%node, "a node has fallen silent"),
@@ -60,8 +60,10 @@ fn log(amendment: &Amendment) {
                 }
             }
         }
-        Amendment::StartMoves(moves) => info!(groups = moves.len(), "moving replicas or leaders"),
-        Amendment::FinishMoves(groups) => info!(groups = groups.len(), "finished moving"),
-        other => info!(amendment = ?other, "amending the map"),
+        MetadataChange::StartMoves(moves) => {
+            info!(groups = moves.len(), "moving replicas or leaders")
+        }
+        MetadataChange::FinishMoves(groups) => info!(groups = groups.len(), "finished moving"),
+        other => info!(change = ?other, "amending the map"),
     }
 }

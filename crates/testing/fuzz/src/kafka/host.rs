@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterMap, Permission, Proposal};
+use kore_control::{MetadataChange, ClusterMap, Permission, MetadataProposal};
 use kore_groups::{Caller, Coordinator, Effect, Input, Outlook};
 use kore_model::group::{Denial, Reply, Summary};
 use kore_kafka::{PartitionWatcher, BrokerBackend, TopicPartition};
@@ -33,8 +33,8 @@ pub struct Mute;
 impl RigHost {
     pub fn new() -> Self {
         let mut rig = Rig::new(1);
-        let amendment = Amendment::Advertise { node: NODE, kafka: "broker:2".into() };
-        rig.run(Job::amend(Proposal { token: 0, amendment }));
+        let change = MetadataChange::Advertise { node: NODE, kafka: "broker:2".into() };
+        rig.run(Job::amend(MetadataProposal { token: 0, change }));
         Self { rig: rig.into(), coordinator: (Coordinator::new(0), Caller(0)).into() }
     }
 }
@@ -96,10 +96,10 @@ impl BrokerBackend for RigHost {
             .map_or_else(|it| Response::Refused(it.into()), |it| rig.run(it))
     }
 
-    async fn alter_cluster(&self, amendment: Amendment, _: Duration) -> Response {
+    async fn alter_cluster(&self, change: MetadataChange, _: Duration) -> Response {
         let mut rig = self.rig.lock();
         let token = rig.responses.len() as u64;
-        rig.run(Job::amend(Proposal { token, amendment }))
+        rig.run(Job::amend(MetadataProposal { token, change }))
     }
 
     async fn call_coordinator(&self, group: Name, request: kore_model::group::Request) -> Reply {

@@ -3,7 +3,7 @@
 use std::mem::{replace, take};
 use std::time::Duration;
 
-use kore_control::{ClusterMap, DiskId, Member, Survey};
+use kore_control::{ClusterMap, DiskId, ClusterMember, ReplicaReports};
 use kore_model::NodeId;
 use kore_node::{DiskState, Epochs, Incarnation};
 use kore_storage::MemoryDisk;
@@ -113,14 +113,15 @@ impl Cluster {
     }
 
     fn seek_admission(&mut self, host: HostId, map: &ClusterMap) {
-        let me = Member::new(self[host].disk_id, host.to_string(), self.shape.rack(host));
-        let nodes = map.nodes_to_survey(&me.address).into_iter();
-        let survey: Survey = nodes.filter_map(|node| Some((node, self.ask(host, node)?))).collect();
+        let me = ClusterMember::new(self[host].disk_id, host.to_string(), self.shape.rack(host));
+        let nodes = map.nodes_to_poll(&me.address).into_iter();
+        let survey: ReplicaReports =
+            nodes.filter_map(|node| Some((node, self.ask(host, node)?))).collect();
         match map.admission(me, &survey) {
-            Ok(amendment) => {
+            Ok(change) => {
                 let token = self.chance.bits();
                 for peer in self.peers_in_reach(host) {
-                    self.amend(peer, token, amendment.clone());
+                    self.amend(peer, token, change.clone());
                 }
             }
             Err(why) => info!("{host} is not admitted: {why}"),

@@ -20,7 +20,7 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{ClusterId, ClusterMap, DiskId, GroupId, Member};
+use kore_control::{ClusterId, ClusterMap, DiskId, GroupId, ClusterMember};
 use kore_model::{Event, NodeId, Offset, PartitionId, Response, StreamId, Timestamp};
 use kore_node::{Caller, DiskState, Epoch, Incarnation, Input, Job, WorkerId};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -119,9 +119,9 @@ impl Cluster {
         let disks = founders
             .iter()
             .zip(addresses)
-            .map(|(host, at)| Member::new(host.disk_id, at.to_string(), shape.rack(at)))
+            .map(|(host, at)| ClusterMember::new(host.disk_id, at.to_string(), shape.rack(at)))
             .collect();
-        let map = ClusterMap::found(ClusterId(chance.bits()), shape.settings, disks);
+        let map = ClusterMap::bootstrap(ClusterId(chance.bits()), shape.settings, disks);
         for (host, (node, _)) in founders.iter_mut().zip(map.nodes()) {
             host.identity = Some((node, map.clone()));
         }

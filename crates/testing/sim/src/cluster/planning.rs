@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterMap, Condition, GroupId, Planner, Proposal, Survey};
+use kore_control::{
+    MetadataChange, ClusterMap, ReplicaReport, GroupId, Planner, MetadataProposal, ReplicaReports,
+};
 use kore_model::NodeId;
 use kore_node::{Job, ReplicaStatus};
 use tracing::info;
@@ -25,13 +27,13 @@ pub(super) struct Planning {
 struct Round {
     map: Arc<ClusterMap>,
     unasked: Vec<NodeId>,
-    survey: Survey,
+    survey: ReplicaReports,
 }
 
 impl Cluster {
     /// Gives an amendment to the host's process, which must be running. Nobody hears the answer.
-    pub fn amend(&mut self, host: HostId, token: u64, amendment: Amendment) {
-        let caller = self.submit(host, Job::amend(Proposal { token, amendment }), PATIENCE);
+    pub fn amend(&mut self, host: HostId, token: u64, change: MetadataChange) {
+        let caller = self.submit(host, Job::amend(MetadataProposal { token, change }), PATIENCE);
         self.running(host).unheeded.insert(caller);
     }
 
@@ -47,7 +49,8 @@ impl Cluster {
             } else {
                 let map = process.map.clone();
                 let unasked = map.nodes().map(|(node, _)| node).collect();
-                process.planning.round = Some(Round { map, unasked, survey: Survey::new() });
+                process.planning.round =
+                    Some(Round { map, unasked, survey: ReplicaReports::new() });
             }
             return self.agenda.after(PERIOD, next);
         };
@@ -59,10 +62,10 @@ impl Cluster {
             let known = self.running(host).time;
             let time = known.map_or(now.wall, |(time, at)| time + (self.now() - at));
             let planner = &mut self.running(host).planning.planner;
-            for amendment in planner.plan(now.instant, time, &round.map, &round.survey) {
-                info!("plans {amendment:?}");
+            for change in planner.plan(now.instant, time, &round.map, &round.survey) {
+                info!("plans {change:?}");
                 let token = self.chance.bits();
-                self.amend(host, token, amendment);
+                self.amend(host, token, change);
             }
         }
         self.agenda.after(self.chance.micros(100..100_000), next);
@@ -72,7 +75,7 @@ impl Cluster {
         &mut self,
         asker: HostId,
         node: NodeId,
-    ) -> Option<BTreeMap<GroupId, Condition>> {
+    ) -> Option<BTreeMap<GroupId, ReplicaReport>> {
         let host = self.reached(asker, node);
         let answers = self[host].process().is_some_and(|it| it.node == node && !it.is_paused)
             && self.network.joins(asker.into(), host.into());
@@ -82,7 +85,7 @@ impl Cluster {
         }
         let short = self.short_of_history(host);
         let is_demoted = self.slowness(host).is_some();
-        let condition = |replica: ReplicaStatus| Condition {
+        let condition = |replica: ReplicaStatus| ReplicaReport {
             is_demoted,
             leads: replica.leader == Some(node),
             moves: replica.moves,

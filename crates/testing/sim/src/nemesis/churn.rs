@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_control::{Amendment, GroupId, Standing};
+use kore_control::{MetadataChange, GroupId, NodeState};
 use tracing::info;
 
 use super::{Fault, Nemesis};
@@ -23,18 +23,18 @@ impl Nemesis {
     ) {
         let members = cluster.map().nodes();
         let (active, leaving): (Vec<_>, Vec<_>) =
-            members.partition(|(_, member)| member.standing == Standing::Active);
+            members.partition(|(_, member)| member.state == NodeState::Active);
         let node = cluster[victim].node();
         let is_active = |&host: &HostId| {
             host != cluster.clone_host()
                 && active.iter().any(|(node, _)| cluster[host].node() == Some(*node))
         };
-        let set = |standing| move |node| Amendment::SetStanding { node, standing };
-        let amendment = match fault {
-            Fault::Drain => node.map(set(Standing::Draining)),
-            Fault::Remove => node.map(set(Standing::Removing)),
+        let set = |state| move |node| MetadataChange::SetNodeState { node, state };
+        let change = match fault {
+            Fault::Drain => node.map(set(NodeState::Draining)),
+            Fault::Remove => node.map(set(NodeState::Removing)),
             Fault::Undrain => {
-                self.chance.pick_if_any(&leaving).map(|(node, _)| node).map(set(Standing::Active))
+                self.chance.pick_if_any(&leaving).map(|(node, _)| node).map(set(NodeState::Active))
             }
             Fault::ChooseVoters => {
                 let mut voters: Vec<_> = active.iter().map(|(node, _)| *node).collect();
@@ -42,7 +42,7 @@ impl Nemesis {
                 while voters.len() > size {
                     voters.remove(self.chance.within(0..voters.len()));
                 }
-                Some(Amendment::ChooseVoters(voters))
+                Some(MetadataChange::ChooseVoters(voters))
             }
             Fault::AddNode => {
                 let spare = self.chance.pick_if_any(&cluster.shelved().collect::<Vec<_>>());
@@ -58,10 +58,9 @@ impl Nemesis {
                 });
             }
         };
-        if let Some((&leader, amendment)) = cluster.leaders(GroupId::Control).first().zip(amendment)
-        {
-            info!("the operator asks for {amendment:?}");
-            cluster.amend(leader, self.chance.bits(), amendment);
+        if let Some((&leader, change)) = cluster.leaders(GroupId::Control).first().zip(change) {
+            info!("the operator asks for {change:?}");
+            cluster.amend(leader, self.chance.bits(), change);
         }
     }
 }

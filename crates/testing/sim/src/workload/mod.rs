@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_control::Amendment;
+use kore_control::MetadataChange;
 use kore_model::{
     Batch, Catalog, Change, Condition, Found, Key, Name, Offset, Rejection, Request, RequestId,
     Response, Retention, Row, StreamPartition, Version, Written,
@@ -60,22 +60,22 @@ impl Workload {
     }
 
     /// The names that every run needs before its first request.
-    pub fn names(partitions: u32) -> [Amendment; 3] {
+    pub fn names(partitions: u32) -> [MetadataChange; 3] {
         [
-            Amendment::CreateTable { name: TABLE.into() },
+            MetadataChange::CreateTable { name: TABLE.into() },
             create_stream(STREAM.into(), None),
             create_stream(NARROW_STREAM.into(), Some(partitions.div_ceil(2))),
         ]
     }
 
-    pub fn amendment(&mut self) -> Amendment {
+    pub fn change(&mut self) -> MetadataChange {
         let (name, step) = (self.scratch_name(), self.scratch_steps % 4);
         self.scratch_steps += 1;
         match step {
-            0 => Amendment::CreateTable { name },
+            0 => MetadataChange::CreateTable { name },
             1 => create_stream(name, None),
-            2 => Amendment::DropTable { name },
-            _ => Amendment::DropStream { name },
+            2 => MetadataChange::DropTable { name },
+            _ => MetadataChange::DropStream { name },
         }
     }
 
@@ -138,6 +138,6 @@ impl Workload {
     }
 }
 
-fn create_stream(name: Name, partitions: Option<u32>) -> Amendment {
-    Amendment::CreateStream { name, partitions, retention: Retention::default() }
+fn create_stream(name: Name, partitions: Option<u32>) -> MetadataChange {
+    MetadataChange::CreateStream { name, partitions, retention: Retention::default() }
 }

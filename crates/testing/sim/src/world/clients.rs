@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_client::policy::{Dispatcher, Effect, Input, Task};
-use kore_control::{ClusterMap, Proposal};
+use kore_control::{ClusterMap, MetadataProposal};
 use kore_model::{Instant, NodeId, PartitionId, Response};
 use kore_node::{Incarnation, Job};
 use kore_wire::Options;
@@ -87,7 +87,7 @@ pub(super) enum Due {
 pub(super) enum Question {
     Call { number: u64, operation: OperationId, options: Options, sent: Time },
     Term { number: u64, partition: PartitionId },
-    Amend { number: u64, proposal: Proposal, timeout: Duration },
+    Amend { number: u64, proposal: MetadataProposal, timeout: Duration },
     Survey { known_version: u64 },
 }
 

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use kore_client::policy::Task;
-use kore_control::{Amendment, Proposal};
+use kore_control::{MetadataChange, MetadataProposal};
 use kore_groups::{Chore, Coordinator};
 use kore_model::group::{Reply};
 use kore_model::{Offset, PartitionId, Refusal, Request, Response, StreamId, StreamPartition};
@@ -92,8 +92,8 @@ impl World {
             cluster,
             chance,
         };
-        for amendment in Workload::names(settings.partitions) {
-            let response = world.amend(amendment, PATIENCE)?;
+        for change in Workload::names(settings.partitions) {
+            let response = world.amend(change, PATIENCE)?;
             require!(matches!(response, Response::Changed { .. }), "no names: {response:?}");
         }
         world.expect("every node has the names", |world| {
@@ -208,7 +208,7 @@ impl World {
         self.admit(host, operation, Some(coordinator), timeout, None);
     }
 
-    pub fn amend(&mut self, change: Amendment, timeout: Duration) -> Judgement<Response> {
+    pub fn amend(&mut self, change: MetadataChange, timeout: Duration) -> Judgement<Response> {
         let call = self.begin_amendment(0, change, timeout);
         self.finish(call)
     }
@@ -216,14 +216,14 @@ impl World {
     pub fn begin_amendment(
         &mut self,
         client: usize,
-        change: Amendment,
+        change: MetadataChange,
         timeout: Duration,
     ) -> CallId {
-        if let Amendment::DropTable { name } | Amendment::DropStream { name } = &change {
+        if let MetadataChange::DropTable { name } | MetadataChange::DropStream { name } = &change {
             self.history.doom(name.clone(), self.now());
         }
         debug!("client {client} asks for {change:?}");
-        let proposal = Proposal { token: self.chance.bits(), amendment: change };
+        let proposal = MetadataProposal { token: self.chance.bits(), change };
         self.submit(client, Task::Amend(proposal), None, timeout)
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_control::{Amendment, GroupId, Placement, Standing};
+use kore_control::{MetadataChange, GroupId, Placement, NodeState};
 use kore_model::{
     Append, Batch, Doubt, Event, Invalid, Key, Name, NodeId, Offset, PartitionId, Refusal, Request,
     RequestId, Response, StreamId, StreamPartition,
@@ -78,7 +78,7 @@ impl World {
         let map = running.map(|it| it.map.clone()).max_by_key(|map| map.version);
         let map = map.expect("the cluster has recovered");
         let name = Name::from(format!("after-{}", map.version));
-        let change = Amendment::CreateTable { name: name.clone() };
+        let change = MetadataChange::CreateTable { name: name.clone() };
         self.poll("a new table reaches every node", |world| {
             world.amend(change.clone(), PATIENCE)?;
             let cluster = &world.cluster;
@@ -246,7 +246,7 @@ impl World {
             let placement = map.placement(*group).expect("a group with replicas is placed");
             let wanted: BTreeSet<_> = placement.replicas.iter().collect();
             let room = map.nodes().filter(|(_, member)| member.is_available()).count();
-            let is_draining = wanted.iter().any(|it| map.members[it].standing != Standing::Active);
+            let is_draining = wanted.iter().any(|it| map.members[it].state != NodeState::Active);
             require!(!is_draining || room < wanted.len(), "{group} has not left a draining node");
             let essence =
                 |r: &ReplicaStatus| (r.leader, r.applied_index, r.keys, r.request_ids, r.bytes);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
 use kore_client::{ClusterStatus, Gauge, MemberStatus, NodeStatus, ReplicaStatus};
-use kore_control::{GroupId, Member, Standing};
+use kore_control::{GroupId, ClusterMember, NodeState};
 use kore_health::Problem;
 use kore_model::NodeId;
 use serde::Serialize;
@@ -94,14 +94,18 @@ impl Health {
 }
 
 impl Node {
-    fn of(member: &MemberStatus, Member { rack, standing, .. }: &Member, leads: usize) -> Self {
+    fn of(
+        member: &MemberStatus,
+        ClusterMember { rack, state, .. }: &ClusterMember,
+        leads: usize,
+    ) -> Self {
         let status = member.status.as_ref().ok();
         let waits = |replica: &ReplicaStatus| !replica.waiting_for.is_empty();
         let state = match status {
             None => "unreachable",
             Some(status) if status.replicas.iter().any(waits) => "waiting",
-            Some(_) if *standing == Standing::Draining => "draining",
-            Some(_) if *standing == Standing::Removing => "removing",
+            Some(_) if *state == NodeState::Draining => "draining",
+            Some(_) if *state == NodeState::Removing => "removing",
             Some(_) => "up",
         };
         Self {

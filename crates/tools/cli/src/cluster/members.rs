@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use kore_bench::Progress;
 use kore_client::{Client, ClusterStatus, Error};
-use kore_control::{ClusterMap, GroupId, Standing};
+use kore_control::{ClusterMap, GroupId, NodeState};
 use kore_health::nodes;
 use kore_model::NodeId;
 use serde::Serialize;
@@ -30,7 +30,7 @@ pub struct Target {
 #[derive(Serialize)]
 struct Changed {
     node: NodeId,
-    standing: Standing,
+    standing: NodeState,
     replicas: usize,
 }
 
@@ -43,22 +43,22 @@ struct Voters {
 impl Target {
     pub async fn set_standing(
         self,
-        standing: Standing,
+        standing: NodeState,
         client: &Client,
         output: Output,
     ) -> Result<(), Failure> {
         let node = find(&*client.describe().await?, &self.node)?;
         client.set_standing(node, standing).await.map_err(failure)?;
         let held = |map: &ClusterMap| map.groups().filter(|(_, it)| it.is_held_by(node)).count();
-        if !self.no_wait && standing != Standing::Active {
+        if !self.no_wait && standing != NodeState::Active {
             let left = |map: &ClusterMap| {
-                let is_done = standing == Standing::Draining && held(map) == 0;
-                (map.members[&node].standing == standing && !is_done).then(|| held(map))
+                let is_done = standing == NodeState::Draining && held(map) == 0;
+                (map.members[&node].state == standing && !is_done).then(|| held(map))
             };
             watch(client, left).await;
         }
         let map = client.map();
-        let standing = map.members[&node].standing;
+        let standing = map.members[&node].state;
         Ok(output.print(&Changed { node, standing, replicas: held(&map) })?)
     }
 }
@@ -137,11 +137,13 @@ impl fmt::Display for Changed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (node, replicas) = (self.node, count(self.replicas, "replica"));
         match self.standing {
-            Standing::Active => writeln!(f, "node {node} takes replicas again"),
-            Standing::Draining if self.replicas == 0 => writeln!(f, "node {node} is drained"),
-            Standing::Draining => writeln!(f, "node {node} is draining, with {replicas} left"),
-            Standing::Removing => writeln!(f, "node {node} is being removed, with {replicas} left"),
-            Standing::Retired => writeln!(f, "node {node} is removed"),
+            NodeState::Active => writeln!(f, "node {node} takes replicas again"),
+            NodeState::Draining if self.replicas == 0 => writeln!(f, "node {node} is drained"),
+            NodeState::Draining => writeln!(f, "node {node} is draining, with {replicas} left"),
+            NodeState::Removing => {
+                writeln!(f, "node {node} is being removed, with {replicas} left")
+            }
+            NodeState::Retired => writeln!(f, "node {node} is removed"),
         }
     }
 }

@@ -7,7 +7,7 @@ mod members;
 use std::fmt;
 use std::time::Duration;
 
-use kore_control::Standing;
+use kore_control::NodeState;
 use serde::Serialize;
 
 use self::members::Target;
@@ -81,13 +81,13 @@ impl Verb {
                 health::show(connection, wait.unwrap_or_default(), output).await
             }
             Self::Drain(node) => {
-                node.set_standing(Standing::Draining, &connection.open().await?, output).await
+                node.set_standing(NodeState::Draining, &connection.open().await?, output).await
             }
             Self::Undrain(node) => {
-                node.set_standing(Standing::Active, &connection.open().await?, output).await
+                node.set_standing(NodeState::Active, &connection.open().await?, output).await
             }
             Self::Remove(node) => {
-                node.set_standing(Standing::Removing, &connection.open().await?, output).await
+                node.set_standing(NodeState::Removing, &connection.open().await?, output).await
             }
             Self::Voters { nodes, auto } => {
                 let choice = (auto || !nodes.is_empty()).then_some(nodes);

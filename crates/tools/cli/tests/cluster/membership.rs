@@ -1,6 +1,6 @@
 //! Nodes that join, leave, restart and die for good, with the load running.
 
-use kore_control::{GroupId, Standing};
+use kore_control::{GroupId, NodeState};
 use kore_local::Options;
 use kore_model::NodeId;
 use tokio::task::block_in_place;
@@ -98,8 +98,8 @@ async fn a_drained_node_holds_nothing_until_it_is_undrained() {
     load.advance().await;
     assert_eq!(run(&kore, "cluster drain 2").text(), "node 2 is drained\n");
     assert_eq!(
-        kore.client.describe().await.unwrap().members[&NodeId(2)].standing,
-        Standing::Draining
+        kore.client.describe().await.unwrap().members[&NodeId(2)].state,
+        NodeState::Draining
     );
     until_at_rest(&kore, 3).await;
     run(&kore, "cluster voters 1,2,3").failed(4, &["node 2 is silent, draining"]);

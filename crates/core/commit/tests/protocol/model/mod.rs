@@ -1,6 +1,6 @@
 //! Checks every order in which a few batches can run, with a few faults among them.
 //!
-//! What is checked is the real `Partition` and `Leader`. Messages arrive in any order, and any one
+//! What is checked is the real `Partition` and `TxnLeader`. Messages arrive in any order, and any one
 //! log commits at any pace while the others keep up. A scenario allows so many faults beyond that,
 //! of any kind. `KORE_EXTRA_FAULTS=1` allows each one more, and takes far longer.
 
@@ -11,7 +11,7 @@ mod world;
 use std::collections::HashSet;
 use std::time::Duration;
 
-use kore_commit::Plan;
+use kore_commit::BatchPlan;
 use kore_model::{Batch, MintedId, PartitionId, RequestId, Timestamp};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
@@ -80,9 +80,9 @@ impl Scenario {
         self.batches[batch].home.expect("a batch is sent to a home")
     }
 
-    fn plan(&self, batch: usize, home: PartitionId) -> Plan {
+    fn plan(&self, batch: usize, home: PartitionId) -> BatchPlan {
         let batch = Batch { home: Some(home), ..self.batches[batch].clone() };
-        Plan::new(&notation::CATALOG, &batch).expect("the batch is valid")
+        BatchPlan::new(&notation::CATALOG, &batch).expect("the batch is valid")
     }
 
     fn check(mut self) {

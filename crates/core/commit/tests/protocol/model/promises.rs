@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{Batch, Change, Event, Key, PartitionId, Placed, Row, Verdict};
-use kore_partition::{Lookup, RowKey};
+use kore_partition::{LocalRead, RowKey};
 
 use super::Scenario;
 use super::world::{Step, World};
@@ -101,7 +101,7 @@ fn run_out(scenario: &Scenario, world: &mut World) -> Duration {
         }
         if world.callers.iter().all(|caller| caller.unanswered == 0) {
             let answered = *answered.get_or_insert(elapsed);
-            let mut censuses = partitions().map(|it| world.cluster.leader(it).partition.census());
+            let mut censuses = partitions().map(|it| world.cluster.leader(it).partition.stats());
             if censuses.all(|census| census.intents + census.records == 0) {
                 return answered;
             }
@@ -143,7 +143,7 @@ fn lacks(world: &World, batch: &Batch) -> bool {
         || unpublished.any(|append| {
             let partition = PartitionId(append.partition.expect("the notation names it").0);
             let partition = &world.cluster.leader(partition).partition;
-            partition.end_offset(STREAM, partition.position()) != Lookup::Wait
+            partition.end_offset(STREAM, partition.position()) != LocalRead::Wait
         })
 }
 
@@ -155,8 +155,8 @@ fn is_published(world: &World, event: &Event) -> bool {
 fn get(world: &World, key: &Key) -> Option<Option<Row>> {
     let partition = &world.cluster.leader(CATALOG.partition_of_key(&key.bytes)).partition;
     match partition.get(&RowKey { table: TABLE, bytes: key.bytes.clone() }, partition.position()) {
-        Lookup::Found(row) => Some(row),
-        Lookup::Wait | Lookup::Lock | Lookup::Dropped => None,
+        LocalRead::Found(row) => Some(row),
+        LocalRead::Wait | LocalRead::Lock | LocalRead::Dropped => None,
     }
 }
 

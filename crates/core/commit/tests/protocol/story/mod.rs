@@ -12,9 +12,9 @@ use std::mem::take;
 use std::path::Path;
 use std::time::Duration;
 
-use kore_commit::Plan;
+use kore_commit::BatchPlan;
 use kore_model::{Batch, MintedId, PartitionId, RequestId};
-use kore_partition::{Collection, Command};
+use kore_partition::{Collection, PartitionCommand};
 
 use self::reads::Read;
 use self::step::{Step, Who};
@@ -126,7 +126,7 @@ impl Story {
     fn submit(&mut self, name: &str, to: Who, via: Option<Who>, timeout: Duration) -> Result<()> {
         let batch = self.batches.get(name).ok_or("no such batch")?;
         let batch = Batch { home: Some(to.partition()), ..batch.clone() };
-        let plan = Plan::new(&notation::CATALOG, &batch)?;
+        let plan = BatchPlan::new(&notation::CATALOG, &batch)?;
         let copies = self.callers.iter().filter(|it| it.trim_end_matches('\'') == name).count();
         let caller = self.caller(format!("{name}{}", "'".repeat(copies)));
         self.cluster.submit(via.unwrap_or(to).0, caller, plan, timeout);
@@ -139,7 +139,7 @@ impl Story {
     }
 
     fn drop_collection(&mut self, who: Who, collection: Collection) {
-        self.cluster.propose(who.partition(), Command::Drop(collection));
+        self.cluster.propose(who.partition(), PartitionCommand::Drop(collection));
     }
 
     /// Takes the matching messages out of the network, held or not.
@@ -184,7 +184,7 @@ impl Story {
             }
             for partition in partitions() {
                 if self.cluster.leader(partition).partition.has_expired(self.cluster.time()) {
-                    self.cluster.propose(partition, Command::Expire);
+                    self.cluster.propose(partition, PartitionCommand::Expire);
                 }
             }
             self.listen();

@@ -4,7 +4,7 @@ use std::fmt;
 
 use kore_commit::Message;
 use kore_model::{Found, Receipt, Refusal, Rejection, Response, Row, Written};
-use kore_partition::{Ack, Command, Decision, Ruling, Vote};
+use kore_partition::{Ack, PartitionCommand, Decision, DecideResult, Vote};
 
 use crate::cluster::{Cluster, Letter, partitions};
 
@@ -21,14 +21,14 @@ impl fmt::Display for Letter {
             Message::Prepare { attempt, .. } => ("prepare", attempt),
             Message::Vote { attempt, vote: Vote::Yes { .. } } => ("vote yes", attempt),
             Message::Vote { attempt, vote: Vote::No { .. } } => ("vote no", attempt),
-            Message::Vote { attempt, vote: Vote::Repeat(_) } => ("vote repeat", attempt),
+            Message::Vote { attempt, vote: Vote::Duplicate(_) } => ("vote repeat", attempt),
             Message::Vote { attempt, vote: Vote::Conflict } => ("vote conflict", attempt),
             Message::Resolve { attempt, decision, .. } => (resolve(decision), attempt),
             Message::Ack { attempt, ack: Ack::Placed(_) } => ("ack placed", attempt),
             Message::Ack { attempt, ack: Ack::Settled } => ("ack settled", attempt),
             Message::Inquire { attempt, .. } => ("inquire", attempt),
             Message::Decide { decide, .. } => ("decide", &decide.attempt),
-            Message::Decided { attempt, ruling: Ruling::Conflict, .. } => {
+            Message::Decided { attempt, ruling: DecideResult::Conflict, .. } => {
                 ("result conflict", attempt)
             }
             Message::Decided { attempt, .. } => ("result", attempt),
@@ -41,15 +41,17 @@ impl fmt::Display for Letter {
     }
 }
 
-pub fn command(command: &Command) -> String {
+pub fn command(command: &PartitionCommand) -> String {
     match command {
-        Command::Prepare { attempt, .. } => format!("prepare {attempt}"),
-        Command::Decide(decide) => format!("decide {}", decide.attempt),
-        Command::Complete { attempt, .. } => format!("complete {attempt}"),
-        Command::Resolve { attempt, decision, .. } => format!("{} {attempt}", resolve(decision)),
-        Command::Forget(attempts) => format!("forget {}", list(attempts)),
-        Command::Expire => "expire".into(),
-        Command::Drop(_) => "drop".into(),
+        PartitionCommand::Prepare { attempt, .. } => format!("prepare {attempt}"),
+        PartitionCommand::Decide(decide) => format!("decide {}", decide.attempt),
+        PartitionCommand::Complete { attempt, .. } => format!("complete {attempt}"),
+        PartitionCommand::Resolve { attempt, decision, .. } => {
+            format!("{} {attempt}", resolve(decision))
+        }
+        PartitionCommand::Forget(attempts) => format!("forget {}", list(attempts)),
+        PartitionCommand::Expire => "expire".into(),
+        PartitionCommand::Drop(_) => "drop".into(),
     }
 }
 
@@ -79,7 +81,7 @@ pub fn response(response: &Response) -> String {
 pub fn census(cluster: &Cluster) -> String {
     let mut held = Vec::new();
     for partition in partitions() {
-        let census = cluster.leader(partition).partition.census();
+        let census = cluster.leader(partition).partition.stats();
         let counts = [("intents", census.intents), ("records", census.records)];
         let some = counts.into_iter().filter(|(_, count)| *count > 0);
         held.extend(some.map(|(what, count)| format!("p{partition} {what}={count}")));

@@ -2,9 +2,9 @@
 
 use std::mem::take;
 
-use kore_commit::Plan;
+use kore_commit::BatchPlan;
 use kore_model::{PartitionId, Response};
-use kore_partition::{Lookup, Position, RowKey};
+use kore_partition::{LocalRead, ApplyPosition, RowKey};
 
 use super::{Story, TIMEOUT, prose};
 use crate::cluster::Seat;
@@ -15,7 +15,7 @@ pub(super) struct Read {
     partition: PartitionId,
     /// With none, the stream's end is wanted.
     key: Option<RowKey>,
-    began: Position,
+    began: ApplyPosition,
 }
 
 impl Story {
@@ -42,11 +42,11 @@ impl Story {
             None => partition.end_offset(STREAM, read.began).map(Response::Offset),
         };
         let said = match lookup {
-            Lookup::Wait => return Some(read),
-            Lookup::Found(response) => prose::response(&response),
-            Lookup::Dropped => "was dropped".into(),
-            Lookup::Lock => {
-                let plan = Plan::read(read.partition, read.key.expect("only a get locks"));
+            LocalRead::Wait => return Some(read),
+            LocalRead::Found(response) => prose::response(&response),
+            LocalRead::Dropped => "was dropped".into(),
+            LocalRead::Lock => {
+                let plan = BatchPlan::read(read.partition, read.key.expect("only a get locks"));
                 let caller = self.caller(read.word.clone());
                 self.cluster.submit(Seat::Leader(read.partition), caller, plan, TIMEOUT);
                 "takes a lock".into()

@@ -14,7 +14,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_control::{Amendment, ClusterId, ClusterMap, DiskId, GroupId, Member, Proposal, Settings};
+use kore_control::{
+    MetadataChange, ClusterId, ClusterMap, DiskId, GroupId, ClusterMember, MetadataProposal,
+    ClusterSettings,
+};
 use kore_model::{
     Batch, Doubt, Instant, Key, NodeId, PartitionId, Receipt, Refusal, Request, RequestId,
     Response, Timestamp,
@@ -55,9 +58,10 @@ impl Story {
     }
 
     fn with_seed(seed: u64) -> Self {
-        let founders = (1..=3).map(|n| Member::new(DiskId(n), format!("host{n}:1"), "")).collect();
-        let settings = Settings { partitions: 6, nodes: 3, ..Settings::default() };
-        let map = ClusterMap::found(ClusterId(1), settings, founders);
+        let founders =
+            (1..=3).map(|n| ClusterMember::new(DiskId(n), format!("host{n}:1"), "")).collect();
+        let settings = ClusterSettings { partitions: 6, nodes: 3, ..ClusterSettings::default() };
+        let map = ClusterMap::bootstrap(ClusterId(1), settings, founders);
         let mut story = Self {
             dispatcher: Dispatcher::new(Arc::new(map.clone()), seed),
             now: Instant(1_000_000),
@@ -82,7 +86,7 @@ impl Story {
             match effect {
                 Effect::Call { node, call } => self.sent.push((node, call)),
                 Effect::Amend { node, number, amend } => {
-                    assert_eq!(amend.proposal.amendment, Amendment::Nothing);
+                    assert_eq!(amend.proposal.change, MetadataChange::Barrier);
                     let term = self.beliefs.values().map(|&(_, term)| term).max();
                     if self.beliefs.get(&node).copied() == term.map(|term| (Some(node), term)) {
                         let response = Response::Changed { map_version: self.map.version };
@@ -166,8 +170,8 @@ impl Story {
         self.beliefs.values_mut().for_each(|belief| *belief = (Some(leader), term));
     }
 
-    fn amend(&mut self, amendment: Amendment) {
-        self.map.amend(Proposal { token: self.map.version, amendment }).unwrap();
+    fn amend(&mut self, change: MetadataChange) {
+        self.map.apply(MetadataProposal { token: self.map.version, change }).unwrap();
     }
 
     fn sent_to(&self) -> Vec<NodeId> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::stream;
 use kore_client::{Client, Denial, Fetch, Grpc, Lane, Position, Start, Token, User, UserChange};
-use kore_control::{Amendment, Proposal, Standing};
+use kore_control::{MetadataChange, MetadataProposal, NodeState};
 use kore_model::{
     Add, Advance, Batch, Condition, Event, Expect, Generation, Invalid, Key, NodeId, Offset,
     Outcome, PRODUCERS, Progress, Refusal, Request, RequestId, Response, Retention, Saved,
@@ -33,7 +33,7 @@ enum Rpc {
     Fetch,
     Tail,
     Group(GroupRequest),
-    Amend(Amendment),
+    Amend(MetadataChange),
     ListGroups,
     Describe,
     ListUsers,
@@ -57,9 +57,11 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
     let put = || Request::Batch(Batch::new().put(key("k"), "stolen"));
     let end = Request::EndOffset { stream: STREAM.into(), partition: FIRST };
     let position = (Lane { stream: STREAM.into(), partition: FIRST }, Saved::at(Offset(9)));
-    let (retention, standing) = (Retention::default(), Standing::Draining);
-    let create_stream = Amendment::CreateStream { name: "new".into(), partitions: None, retention };
-    let alter = |name: &str, change| Rpc::Amend(Amendment::AlterUser { name: name.into(), change });
+    let (retention, state) = (Retention::default(), NodeState::Draining);
+    let create_stream =
+        MetadataChange::CreateStream { name: "new".into(), partitions: None, retention };
+    let alter =
+        |name: &str, change| Rpc::Amend(MetadataChange::AlterUser { name: name.into(), change });
     let admin = Some("admin:cluster");
     vec![
         (Rpc::Call(put()), Some("write:table:orders")),
@@ -73,15 +75,18 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::Group(GroupRequest::Leave("member".into())), Some("write:group:ledger")),
         (Rpc::Group(GroupRequest::Reset(vec![position])), Some("write:group:ledger")),
         (Rpc::Group(GroupRequest::Delete), Some("admin:group:ledger")),
-        (Rpc::Amend(Amendment::CreateTable { name: "new".into() }), Some("admin:table:new")),
-        (Rpc::Amend(Amendment::DropTable { name: TABLE.into() }), Some("admin:table:orders")),
+        (Rpc::Amend(MetadataChange::CreateTable { name: "new".into() }), Some("admin:table:new")),
+        (Rpc::Amend(MetadataChange::DropTable { name: TABLE.into() }), Some("admin:table:orders")),
         (Rpc::Amend(create_stream), Some("admin:stream:new")),
-        (Rpc::Amend(Amendment::DropStream { name: STREAM.into() }), Some("admin:stream:payments")),
-        (Rpc::Amend(Amendment::SetStanding { node: NodeId(1), standing }), admin),
-        (Rpc::Amend(Amendment::ChooseVoters(Vec::new())), admin),
+        (
+            Rpc::Amend(MetadataChange::DropStream { name: STREAM.into() }),
+            Some("admin:stream:payments"),
+        ),
+        (Rpc::Amend(MetadataChange::SetNodeState { node: NodeId(1), state }), admin),
+        (Rpc::Amend(MetadataChange::ChooseVoters(Vec::new())), admin),
         (alter("mole", UserChange::Create(User::default())), admin),
         (alter("other", UserChange::Grant(grants("admin:cluster"))), admin),
-        (Rpc::Amend(Amendment::Nothing), None),
+        (Rpc::Amend(MetadataChange::Barrier), None),
         (Rpc::ListGroups, None),
         (Rpc::Describe, None),
         (Rpc::ListUsers, admin),
@@ -124,8 +129,9 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<Refusal> {
                     _ => None,
                 }
             }
-            Rpc::Amend(amendment) => {
-                let amend = Amend { proposal: Proposal { token: 0, amendment }, options: OPTIONS };
+            Rpc::Amend(change) => {
+                let amend =
+                    Amend { proposal: MetadataProposal { token: 0, change }, options: OPTIONS };
                 of_answer(grpc.amend(pb::AmendRequest::from(amend)).await?.into_inner())
             }
             Rpc::ListGroups => {
@@ -160,7 +166,7 @@ async fn unary(grpc: &mut Grpc, request: Request) -> Result<pb::Answer, tonic::S
 /// All that the requests above could change.
 async fn state(kore: &Kore) -> String {
     let (root, map) = (&kore.client, kore.client.describe().await.unwrap());
-    let standings: Vec<_> = map.nodes().map(|(_, member)| member.standing).collect();
+    let standings: Vec<_> = map.nodes().map(|(_, member)| member.state).collect();
     let (users, positions) = (root.users().await.unwrap(), root.positions("ledger").await.unwrap());
     let (value, end) = (kore.value(&key("k")).await, kore.end(0).await);
     format!("{:?}", (&map.catalog, standings, users, positions, value, end))

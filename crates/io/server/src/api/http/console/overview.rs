@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use kore_control::{ClusterMap, Standing};
-use kore_health::{Cause, Health};
+use kore_control::{ClusterMap, NodeState};
+use kore_health::{ProblemCause, Health};
 use kore_model::{Key, Name, NodeId, PartitionId};
 use kore_wire::json::data::Data;
 use kore_wire::{Gauge, NodeStatus, ReplicaStatus};
@@ -167,7 +167,9 @@ impl<'a> Findings<'a> {
             }
         }
         for problem in &health.problems {
-            if let Cause::Waiting { node, .. } | Cause::CatchingUp { node } = problem.cause {
+            if let ProblemCause::Waiting { node, .. } | ProblemCause::CatchingUp { node } =
+                problem.cause
+            {
                 behind.entry(node).or_default().extend(&problem.groups.partitions);
             }
         }
@@ -188,10 +190,10 @@ impl<'a> Findings<'a> {
                 node,
                 address: member.address.clone(),
                 rack: member.rack.clone(),
-                state: String::from(match member.standing {
+                state: String::from(match member.state {
                     _ if status.is_none() => "unreachable",
-                    Standing::Draining => "draining",
-                    Standing::Removing => "removing",
+                    NodeState::Draining => "draining",
+                    NodeState::Removing => "removing",
                     _ if self.behind.contains_key(&node) => "catching up",
                     _ => faults.get(&node).map_or("up", String::as_str),
                 }),
@@ -222,13 +224,15 @@ impl<'a> Findings<'a> {
     }
 
     fn partitions(&self) -> Vec<PartitionTile> {
-        let affected = |by: fn(&Cause) -> bool| -> BTreeSet<_> {
+        let affected = |by: fn(&ProblemCause) -> bool| -> BTreeSet<_> {
             let problems = self.health.problems.iter().filter(|it| by(&it.cause));
             problems.flat_map(|it| &it.groups.partitions).collect()
         };
-        let stopped = affected(|it| matches!(it, Cause::NoMajority { .. } | Cause::NoLeader));
-        let short =
-            affected(|it| matches!(it, Cause::NotFollowing { .. } | Cause::UnderReplicated));
+        let stopped =
+            affected(|it| matches!(it, ProblemCause::NoMajority { .. } | ProblemCause::NoLeader));
+        let short = affected(|it| {
+            matches!(it, ProblemCause::NotFollowing { .. } | ProblemCause::UnderReplicated)
+        });
         let tiles = (0..).map(PartitionId).zip(&self.map.partitions).map(|(id, placement)| {
             // A leader that has lost its majority takes a moment to notice.
             let leader = self.health.leaders.get(&id.into()).filter(|_| !stopped.contains(&id));

@@ -11,7 +11,7 @@ use kore_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, DiskId, GroupId, Member, Move, Standing, UserChange};
+use crate::{ClusterMap, DiskId, GroupId, ClusterMember, PlacementChange, NodeState, UserChange};
 
 /// Far more amendments than are made while one caller is still retrying.
 const RECENT_TOKENS_MAX: usize = 1024;
@@ -20,9 +20,9 @@ const NAMES_MAX: usize = 10_000;
 const NAME_NOT_YET_FREE: Refusal = Refusal::Busy { retry_after: Duration::from_millis(100) };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Amendment {
+pub enum MetadataChange {
     /// Changes nothing. Its answer shows how new a map must be to have all earlier amendments.
-    Nothing,
+    Barrier,
     /// Admits a data directory at an address that no member has.
     Join {
         disk: DiskId,
@@ -44,9 +44,9 @@ pub enum Amendment {
         kafka: String,
     },
     /// Drains a node, removes it, or takes either back.
-    SetStanding {
+    SetNodeState {
         node: NodeId,
-        standing: Standing,
+        state: NodeState,
     },
     /// For the control group. With none, the planner chooses again.
     ChooseVoters(Vec<NodeId>),
@@ -70,8 +70,8 @@ pub enum Amendment {
         of: Collection,
     },
     /// From the planner, as are the next two: who has fallen silent and when, and who is back.
-    NoteSilence(Vec<(NodeId, Option<Timestamp>)>),
-    StartMoves(Vec<Move>),
+    RecordLiveness(Vec<(NodeId, Option<Timestamp>)>),
+    StartMoves(Vec<PlacementChange>),
     /// Lets go of those who are leaving each group, if it has made just that many moves.
     FinishMoves(Vec<(GroupId, u32)>),
     AlterUser {
@@ -84,13 +84,13 @@ pub enum Amendment {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Proposal {
+pub struct MetadataProposal {
     /// Random, and the same in every retry, so that a late copy of a drop spares a new table.
     pub token: u64,
-    pub amendment: Amendment,
+    pub change: MetadataChange,
 }
 
-impl Amendment {
+impl MetadataChange {
     pub fn dropped_name(&self) -> Option<&Name> {
         match self {
             Self::DropTable { name } | Self::DropStream { name } => Some(name),
@@ -101,54 +101,58 @@ impl Amendment {
 
 impl ClusterMap {
     /// On an error the map is unchanged.
-    pub fn amend(&mut self, proposal: Proposal) -> Result<(), Refusal> {
+    pub fn apply(&mut self, proposal: MetadataProposal) -> Result<(), Refusal> {
         if self.recent_tokens.contains(&proposal.token) {
             return Ok(());
         }
-        match proposal.amendment {
-            Amendment::Nothing => return Ok(()),
-            Amendment::Restore(map) => {
+        match proposal.change {
+            MetadataChange::Barrier => return Ok(()),
+            MetadataChange::Restore(map) => {
                 if map.version > self.version {
                     *self = *map;
                 }
                 return Ok(());
             }
-            Amendment::Join { disk, address, rack } => {
-                self.join(Member::new(disk, address, rack))?
+            MetadataChange::Join { disk, address, rack } => {
+                self.join(ClusterMember::new(disk, address, rack))?
             }
-            Amendment::Replace { disk, address, rack, members } => {
-                self.replace(Member::new(disk, address, rack), &members)?
+            MetadataChange::Replace { disk, address, rack, members } => {
+                self.replace(ClusterMember::new(disk, address, rack), &members)?
             }
-            Amendment::Advertise { node, kafka } if self.advertises(node, &kafka) => return Ok(()),
-            Amendment::Advertise { node, kafka } => self.advertise(node, kafka)?,
-            Amendment::SetStanding { node, standing } => self.set_standing(node, standing)?,
-            Amendment::ChooseVoters(voters) => self.choose_voters(voters)?,
-            Amendment::CreateTable { name } => {
+            MetadataChange::Advertise { node, kafka } if self.advertises(node, &kafka) => {
+                return Ok(());
+            }
+            MetadataChange::Advertise { node, kafka } => self.advertise(node, kafka)?,
+            MetadataChange::SetNodeState { node, state } => self.set_node_state(node, state)?,
+            MetadataChange::ChooseVoters(voters) => self.choose_voters(voters)?,
+            MetadataChange::CreateTable { name } => {
                 let id = self.number(&name, self.catalog.tables.contains_key(&name))?;
                 self.catalog.tables.insert(name, TableId(id));
             }
-            Amendment::DropTable { name } => {
+            MetadataChange::DropTable { name } => {
                 let id = self.catalog.tables.remove(&name);
                 let id = id.ok_or_else(|| Invalid::UnknownTable(name.clone()))?;
                 self.dropping.insert(Collection::Table(id), name);
             }
-            Amendment::CreateStream { name, partitions, retention } => {
+            MetadataChange::CreateStream { name, partitions, retention } => {
                 self.create_stream(name, partitions, retention)?;
             }
-            Amendment::DropStream { name } => {
+            MetadataChange::DropStream { name } => {
                 let id = self.catalog.stream(&name)?.id;
                 self.catalog.streams.remove(&name);
                 self.dropping.insert(Collection::Stream(id), name);
             }
-            Amendment::AlterUser { name, change } => self.users.alter(name, change)?,
-            Amendment::FreeName { of } => _ = self.dropping.remove(&of),
-            Amendment::NoteSilence(changes) => {
+            MetadataChange::AlterUser { name, change } => self.users.alter(name, change)?,
+            MetadataChange::FreeName { of } => _ = self.dropping.remove(&of),
+            MetadataChange::RecordLiveness(changes) => {
                 for (node, since) in changes {
                     self.members.entry(node).and_modify(|member| member.silent_since = since);
                 }
             }
-            Amendment::StartMoves(moves) => moves.into_iter().for_each(|it| self.start_move(it)),
-            Amendment::FinishMoves(groups) => {
+            MetadataChange::StartMoves(moves) => {
+                moves.into_iter().for_each(|it| self.start_move(it))
+            }
+            MetadataChange::FinishMoves(groups) => {
                 groups.into_iter().for_each(|(group, moves)| self.finish_move(group, moves))
             }
         }
@@ -217,25 +221,27 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{ClusterId, Settings};
+    use crate::{ClusterId, ClusterSettings};
 
     fn three_nodes(expected: u32) -> ClusterMap {
-        let founders = (1..=3).map(|n| Member::new(DiskId(n), format!("host{n}:1"), "")).collect();
-        let settings = Settings { partitions: 8, nodes: expected, ..Settings::default() };
-        ClusterMap::found(ClusterId(1), settings, founders)
+        let founders =
+            (1..=3).map(|n| ClusterMember::new(DiskId(n), format!("host{n}:1"), "")).collect();
+        let settings =
+            ClusterSettings { partitions: 8, nodes: expected, ..ClusterSettings::default() };
+        ClusterMap::bootstrap(ClusterId(1), settings, founders)
     }
 
-    fn join(token: u64, disk: u64, address: &str) -> Proposal {
-        let amendment =
-            Amendment::Join { disk: DiskId(disk), address: address.into(), rack: "".into() };
-        Proposal { token, amendment }
+    fn join(token: u64, disk: u64, address: &str) -> MetadataProposal {
+        let change =
+            MetadataChange::Join { disk: DiskId(disk), address: address.into(), rack: "".into() };
+        MetadataProposal { token, change }
     }
 
     #[test]
     fn partitions_are_placed_once_enough_nodes_have_joined() {
         let mut map = three_nodes(4);
         assert!(!map.is_formed());
-        map.amend(join(1, 4, "host4:1")).unwrap();
+        map.apply(join(1, 4, "host4:1")).unwrap();
         assert_eq!(map.partitions[3].replicas, [NodeId(4), NodeId(1), NodeId(2)]);
     }
 
@@ -243,8 +249,8 @@ mod tests {
     fn an_empty_disk_inherits_the_place_of_the_lost_one() {
         let mut map = three_nodes(3);
         let (address, rack, members) = ("host2:1".into(), "".into(), map.ring.clone());
-        let amendment = Amendment::Replace { disk: DiskId(9), address, rack, members };
-        map.amend(Proposal { token: 1, amendment }).unwrap();
+        let change = MetadataChange::Replace { disk: DiskId(9), address, rack, members };
+        map.apply(MetadataProposal { token: 1, change }).unwrap();
         assert!(map.is_retired(NodeId(2)));
         assert_eq!(map.control.replicas, [NodeId(1), NodeId(4), NodeId(3)]);
         assert_eq!(map.partitions[0].founders, [NodeId(1), NodeId(2), NodeId(3)]);
@@ -253,22 +259,27 @@ mod tests {
     #[test]
     fn a_dropped_name_is_not_free_at_once() {
         let mut map = three_nodes(3);
-        let create =
-            |token| Proposal { token, amendment: Amendment::CreateTable { name: "t".into() } };
-        map.amend(create(1)).unwrap();
-        map.amend(Proposal { token: 2, amendment: Amendment::DropTable { name: "t".into() } })
-            .unwrap();
-        assert_eq!(map.amend(create(3)), Err(NAME_NOT_YET_FREE));
+        let create = |token| MetadataProposal {
+            token,
+            change: MetadataChange::CreateTable { name: "t".into() },
+        };
+        map.apply(create(1)).unwrap();
+        map.apply(MetadataProposal {
+            token: 2,
+            change: MetadataChange::DropTable { name: "t".into() },
+        })
+        .unwrap();
+        assert_eq!(map.apply(create(3)), Err(NAME_NOT_YET_FREE));
     }
 
     #[test]
     fn a_repeated_drop_spares_a_new_table_of_the_same_name() {
         let mut map = three_nodes(3);
-        let create = Amendment::CreateTable { name: "t".into() };
-        let drop = Amendment::DropTable { name: "t".into() };
-        let free = Amendment::FreeName { of: Collection::Table(TableId(1)) };
-        for (token, amendment) in [(1, &create), (2, &drop), (3, &free), (4, &create), (2, &drop)] {
-            map.amend(Proposal { token, amendment: amendment.clone() }).unwrap();
+        let create = MetadataChange::CreateTable { name: "t".into() };
+        let drop = MetadataChange::DropTable { name: "t".into() };
+        let free = MetadataChange::FreeName { of: Collection::Table(TableId(1)) };
+        for (token, change) in [(1, &create), (2, &drop), (3, &free), (4, &create), (2, &drop)] {
+            map.apply(MetadataProposal { token, change: change.clone() }).unwrap();
         }
         assert_eq!(map.catalog.table(&"t".into()), Ok(TableId(2)));
     }
