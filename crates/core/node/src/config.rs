@@ -11,7 +11,7 @@ use crate::Incarnation;
 pub const TICK: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Debug)]
-pub struct Config {
+pub struct NodeConfig {
     pub id: NodeId,
     pub incarnation: Incarnation,
     /// Of the last process that the data directory knows of: see [`crate::Epochs::previous`].
@@ -32,7 +32,7 @@ pub struct Config {
     /// How much of a checkpoint is made, or sent, at a time. 256 KiB takes well under 1 ms.
     pub slice_bytes: usize,
     /// How many of clients' jobs a shard starts in one turn. The rest wait for the next.
-    pub jobs_per_turn: usize,
+    pub jobs_per_iteration: usize,
     /// The bytes of clients' jobs that may wait in each shard. As many may be in flight there, and
     /// twice as many if a few partitions have taken the room and the others then use their shares.
     pub queued_bytes: usize,
@@ -73,11 +73,11 @@ impl Boot {
 pub struct WorkerId(pub usize);
 
 impl WorkerId {
-    pub const STEWARD: Self = Self(0);
+    pub const SYSTEM: Self = Self(0);
 
     /// The worker that hosts the group's replica when the node starts.
     pub fn of(group: GroupId, shards: usize) -> Self {
-        let Some(partition) = group.partition() else { return Self::STEWARD };
+        let Some(partition) = group.partition() else { return Self::SYSTEM };
         // Nodes lead partitions in turn, so a remainder could give one shard all a node's leaders.
         // Multiples of the golden ratio spread evenly, whatever the stride.
         let fraction = partition.0.wrapping_mul(0x9e37_79b9);

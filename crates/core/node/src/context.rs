@@ -11,12 +11,15 @@ use kore_partition::TimeBounds;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::envelope::Body;
-use crate::notice::News;
+use crate::envelope::PeerMessage;
+use crate::local_message::LocalMessage;
 use crate::replica::CatchUpBudget;
 use crate::steward::{Clocks, Trust};
 use crate::wal::{Location, Wal};
-use crate::{Caller, Config, DiskState, Effect, Envelope, Input, Intake, Notice, Now, TICK, WorkerId};
+use crate::{
+    Caller, NodeConfig, DiskState, Effect, Envelope, Input, TransferStats, LocalEnvelope, Now,
+    TICK, WorkerId,
+};
 
 /// A node that has been sent no old entries for half of this, or more, has caught up.
 const CATCH_UP_PAUSE: Duration = Duration::from_secs(1);
@@ -26,33 +29,33 @@ const LOG_BYTES_PER_INPUT: u64 = 256;
 /// What a worker knows of its node and of the cluster. The steward keeps the shards' up to date.
 #[derive(Debug)]
 pub(crate) struct WorkerState {
-    pub config: Config,
+    pub config: NodeConfig,
     pub worker: WorkerId,
     pub map: Arc<ClusterMap>,
     /// `None` until our clock has been compared with a peer's.
     pub clock: Option<Clocks>,
     pub trust: Trust,
     /// The witnesses that could yet miss this run. Its replicas wait for them.
-    pub unaware: Vec<NodeId>,
+    pub pending_attestors: Vec<NodeId>,
     /// A process of this node has run since the last one on this disk, so no witness can excuse it.
-    pub missed_a_process: bool,
-    pub disk_full: bool,
-    pub at_disk_limit: bool,
+    pub missed_an_incarnation: bool,
+    pub is_disk_full: bool,
+    pub is_at_disk_limit: bool,
     /// The nodes that are near a limit, this one included.
-    pub cramped: BTreeMap<NodeId, Resource>,
-    pub intake: Intake,
+    pub near_limit: BTreeMap<NodeId, Resource>,
+    pub transfer_stats: TransferStats,
     /// Whether this shard is fetching any checkpoint.
     pub is_loading: bool,
     /// Some replica of this node was being sent old entries a moment before this.
     pub catching_up_until: Instant,
     pub catch_up: CatchUpBudget,
-    pub stopping: bool,
+    pub is_stopping: bool,
     /// Peers in whose place an empty disk has been seen.
-    pub blank: BTreeSet<NodeId>,
+    pub empty_disk_peers: BTreeSet<NodeId>,
     /// Peers that do not answer when hailed.
-    pub silent: BTreeSet<NodeId>,
+    pub silent_peers: BTreeSet<NodeId>,
     /// The nodes that are demoted for being slow, of this one and its neighbours.
-    pub slow: Vec<NodeId>,
+    pub slow_nodes: Vec<NodeId>,
     /// The jobs and messages that this worker has been given.
     pub inputs: u64,
     pub wal: Wal,
@@ -72,7 +75,7 @@ pub(crate) struct Interval {
 }
 
 impl WorkerState {
-    pub fn new(config: &Config, worker: WorkerId, map: Arc<ClusterMap>) -> Self {
+    pub fn new(config: &NodeConfig, worker: WorkerId, map: Arc<ClusterMap>) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(config.seed);
         rng.set_stream(worker.0 as u64);
         Self {
@@ -81,19 +84,19 @@ impl WorkerState {
             map,
             clock: None,
             trust: if config.disk == DiskState::New { Trust::Whole } else { Trust::None },
-            unaware: Vec::new(),
-            missed_a_process: false,
-            disk_full: false,
-            at_disk_limit: false,
-            cramped: BTreeMap::new(),
-            intake: Intake::default(),
+            pending_attestors: Vec::new(),
+            missed_an_incarnation: false,
+            is_disk_full: false,
+            is_at_disk_limit: false,
+            near_limit: BTreeMap::new(),
+            transfer_stats: TransferStats::default(),
             is_loading: false,
             catching_up_until: Instant::default(),
             catch_up: CatchUpBudget::default(),
-            stopping: false,
-            blank: BTreeSet::new(),
-            silent: BTreeSet::new(),
-            slow: Vec::new(),
+            is_stopping: false,
+            empty_disk_peers: BTreeSet::new(),
+            silent_peers: BTreeSet::new(),
+            slow_nodes: Vec::new(),
             inputs: 0,
             wal: Wal::default(),
             rng,
@@ -106,27 +109,33 @@ impl WorkerState {
         self.inputs + self.wal.written() / LOG_BYTES_PER_INPUT
     }
 
-    pub fn learn(&mut self, news: &News) {
-        match news {
-            News::Map(map) => self.map = Arc::clone(map),
-            News::Clock(clock) => self.clock = Some(*clock),
-            News::Silent(peer) => _ = self.silent.insert(*peer),
-            News::Heard(peer) => _ = self.silent.remove(peer),
-            News::Blank(peer) => _ = self.blank.insert(*peer),
-            News::Joined(peer) => _ = self.blank.remove(peer),
-            News::Trust(trust) => self.trust = self.trust.max(*trust),
-            News::Unaware(witnesses) => self.unaware.clone_from(witnesses),
-            News::Cramped(node, Some(resource)) => _ = self.cramped.insert(*node, *resource),
-            News::Cramped(node, None) => _ = self.cramped.remove(node),
-            News::CatchingUp(until) => self.catching_up_until = self.catching_up_until.max(*until),
-            News::Slow(nodes) => self.slow.clone_from(nodes),
-            News::Adopted(_)
-            | News::Probe { .. }
-            | News::Probed { .. }
-            | News::Down(_)
-            | News::Elected(..)
-            | News::Leaderless(_)
-            | News::Proven { .. } => {}
+    pub fn learn(&mut self, message: &LocalMessage) {
+        match message {
+            LocalMessage::Map(map) => self.map = Arc::clone(map),
+            LocalMessage::Clock(clock) => self.clock = Some(*clock),
+            LocalMessage::PeerSilent(peer) => _ = self.silent_peers.insert(*peer),
+            LocalMessage::PeerHeard(peer) => _ = self.silent_peers.remove(peer),
+            LocalMessage::EmptyDisk(peer) => _ = self.empty_disk_peers.insert(*peer),
+            LocalMessage::PeerJoined(peer) => _ = self.empty_disk_peers.remove(peer),
+            LocalMessage::Trust(trust) => self.trust = self.trust.max(*trust),
+            LocalMessage::PendingAttestors(attestors) => {
+                self.pending_attestors.clone_from(attestors)
+            }
+            LocalMessage::NearLimit(node, Some(resource)) => {
+                _ = self.near_limit.insert(*node, *resource)
+            }
+            LocalMessage::NearLimit(node, None) => _ = self.near_limit.remove(node),
+            LocalMessage::CatchingUp(until) => {
+                self.catching_up_until = self.catching_up_until.max(*until)
+            }
+            LocalMessage::SlowNodes(nodes) => self.slow_nodes.clone_from(nodes),
+            LocalMessage::MigrationDone(_)
+            | LocalMessage::LoadProbe { .. }
+            | LocalMessage::LoadReport { .. }
+            | LocalMessage::PeerDown(_)
+            | LocalMessage::Elected(..)
+            | LocalMessage::Leaderless(_)
+            | LocalMessage::Proven { .. } => {}
         }
     }
 }
@@ -136,7 +145,7 @@ impl Context<'_> {
         self.state.config.id
     }
 
-    pub fn stamp(&self) -> Option<TimeBounds> {
+    pub fn cluster_time(&self) -> Option<TimeBounds> {
         self.state.clock.map(|clocks| clocks.cluster.stamp(self.now.instant))
     }
 
@@ -144,10 +153,10 @@ impl Context<'_> {
     /// time holds against them, as they may be the ones that are right.
     pub fn latest_client_time(&self) -> Option<Timestamp> {
         let walls = self.state.clock?.walls.stamp(self.now.instant);
-        self.stamp().map(|stamp| stamp.latest.max(walls.latest))
+        self.cluster_time().map(|stamp| stamp.latest.max(walls.latest))
     }
 
-    pub fn is_stalled(&self) -> bool {
+    pub fn is_disk_hung(&self) -> bool {
         self.state.wal.is_stalled(self.now.instant)
     }
 
@@ -156,7 +165,7 @@ impl Context<'_> {
     pub fn note_catching_up(&mut self) {
         if self.state.catching_up_until < self.now.instant + CATCH_UP_PAUSE / 2 {
             self.state.catching_up_until = self.now.instant + CATCH_UP_PAUSE;
-            self.tell_shards(&News::CatchingUp(self.state.catching_up_until));
+            self.send_to_shards(&LocalMessage::CatchingUp(self.state.catching_up_until));
         }
     }
 
@@ -174,47 +183,49 @@ impl Context<'_> {
     }
 
     /// The other nodes that hold the group, and still have their disks.
-    pub fn fellows(&self, group: GroupId) -> Vec<NodeId> {
-        let is_gone = |node| self.state.blank.contains(&node) || self.state.map.is_retired(node);
+    pub fn peers(&self, group: GroupId) -> Vec<NodeId> {
+        let is_gone =
+            |node| self.state.empty_disk_peers.contains(&node) || self.state.map.is_retired(node);
         self.holders(group).filter(|&node| node != self.id() && !is_gone(node)).collect()
     }
 
     /// Why this node may not begin the batch.
     pub fn lack_of_room(&self, plan: &BatchPlan) -> Option<Refusal> {
-        if self.state.cramped.is_empty() && !self.state.disk_full {
+        if self.state.near_limit.is_empty() && !self.state.is_disk_full {
             return None;
         }
         plan.adds_to().next()?;
         let near = plan.adds_to().find_map(|partition| self.shortage(partition.into()));
         let near = near.map(|(node, resource)| Refusal::NearLimit { node, resource });
-        near.or(self.state.disk_full.then_some(Refusal::DiskFull))
+        near.or(self.state.is_disk_full.then_some(Refusal::DiskFull))
     }
 
     pub fn is_short_of(&self, node: NodeId, resource: Resource) -> bool {
-        self.state.cramped.get(&node) == Some(&resource)
+        self.state.near_limit.get(&node) == Some(&resource)
     }
 
     /// How much of the log's budget the node has written since the record.
-    pub fn age(&self, location: Location) -> f64 {
+    pub fn wal_age(&self, location: Location) -> f64 {
         self.state.wal.age(location) as f64 / self.state.config.log_bytes as f64
     }
 
-    pub fn send(&mut self, to: NodeId, group: GroupId, body: Body) {
+    pub fn send(&mut self, to: NodeId, group: GroupId, body: PeerMessage) {
         if !self.state.map.is_retired(to) {
             self.effects.push(Effect::Send { to, envelope: Envelope { group, body } });
         }
     }
 
-    pub fn tell(&mut self, worker: WorkerId, news: News) {
-        self.effects.push(Effect::Tell { to: worker, notice: Notice(news) });
+    pub fn send_local(&mut self, worker: WorkerId, message: LocalMessage) {
+        self.effects.push(Effect::SendLocal { to: worker, envelope: LocalEnvelope(message) });
     }
 
-    pub fn tell_shards(&mut self, news: &News) {
-        (1..=self.state.config.shards).for_each(|shard| self.tell(WorkerId(shard), news.clone()));
+    pub fn send_to_shards(&mut self, message: &LocalMessage) {
+        (1..=self.state.config.shards)
+            .for_each(|shard| self.send_local(WorkerId(shard), message.clone()));
     }
 
-    pub fn pass(&mut self, to: WorkerId, input: Input) {
-        self.effects.push(Effect::Pass { to, input: input.into() });
+    pub fn forward(&mut self, to: WorkerId, input: Input) {
+        self.effects.push(Effect::Forward { to, input: input.into() });
     }
 
     pub fn reply(&mut self, caller: Caller, response: Response) {

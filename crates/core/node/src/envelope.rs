@@ -9,37 +9,37 @@ use serde::{Deserialize, Serialize};
 
 use crate::shard::TransferMessage;
 use crate::steward::Heartbeat;
-use crate::{Corrupt, Cursor, replica};
+use crate::{Corrupt, CheckpointCursor, replica};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
     pub(crate) group: GroupId,
-    pub(crate) body: Body,
+    pub(crate) body: PeerMessage,
 }
 
 #[derive(Clone, Debug, From, Serialize, Deserialize)]
-pub(crate) enum Body {
+pub(crate) enum PeerMessage {
     /// Between the replicas of a group.
     #[from]
     Replica(replica::Message),
     /// Between the leaders of two partitions.
-    Commit(Letter),
+    Txn(TxnMessage),
     /// Between the hosts of a partition.
     Transfer(TransferMessage),
     /// Between stewards.
     Heartbeat(Box<Heartbeat>),
     Map(Arc<ClusterMap>),
-    /// Between the drivers of two stewards: see [`crate::Link::Ended`].
+    /// Between the drivers of two stewards: see [`crate::LinkEvent::Ended`].
     Flushed(u64),
     /// From a partition's leader to the control group: these drops are in its log.
     Dropped(PartitionId, Vec<Collection>),
     /// From a steward to all others: its node is near this limit, or is no longer near any.
-    Plea(Option<Resource>),
+    PressureReport(Option<Resource>),
     /// Between stewards: a heartbeat is overdue, and the answer to that.
-    Hail,
-    Here,
+    Ping,
+    Pong,
     /// Between the drivers of two nodes' shards.
-    Probe(Probe),
+    RttProbe(RttProbe),
     /// From a busy partition's new leader to the nodes that have no replica of it.
     Elected {
         term: u64,
@@ -47,7 +47,7 @@ pub(crate) enum Body {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Letter {
+pub(crate) struct TxnMessage {
     pub from: PartitionId,
     /// The node that wrote it, and so leads `from`.
     pub author: NodeId,
@@ -58,7 +58,7 @@ pub(crate) struct Letter {
 
 /// Measures the round trip of a connection, like TCP's timestamps.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Probe {
+pub struct RttProbe {
     /// By the sender's clock.
     pub sent: Instant,
     /// When the last probe that came the other way was sent, plus the time since it arrived.
@@ -71,19 +71,19 @@ impl Envelope {
 
     /// Says that the sender has synced its log as far as the chunk at `position`.
     pub fn of_flush(position: u64) -> Self {
-        Self { group: GroupId::Control, body: Body::Flushed(position) }
+        Self { group: GroupId::Control, body: PeerMessage::Flushed(position) }
     }
 
     pub fn flushed(&self) -> Option<u64> {
-        if let Body::Flushed(position) = self.body { Some(position) } else { None }
+        if let PeerMessage::Flushed(position) = self.body { Some(position) } else { None }
     }
 
-    pub fn of_probe(probe: Probe) -> Self {
-        Self { group: GroupId::Control, body: Body::Probe(probe) }
+    pub fn of_probe(probe: RttProbe) -> Self {
+        Self { group: GroupId::Control, body: PeerMessage::RttProbe(probe) }
     }
 
-    pub fn probe(&self) -> Option<Probe> {
-        if let Body::Probe(probe) = self.body { Some(probe) } else { None }
+    pub fn probe(&self) -> Option<RttProbe> {
+        if let PeerMessage::RttProbe(probe) = self.body { Some(probe) } else { None }
     }
 
     pub fn group(&self) -> GroupId {
@@ -91,21 +91,21 @@ impl Envelope {
     }
 
     pub fn is_heartbeat(&self) -> bool {
-        matches!(self.body, Body::Heartbeat(_))
+        matches!(self.body, PeerMessage::Heartbeat(_))
     }
 
     /// The commit protocol's message, if that is what this carries.
     pub fn commit_message(&self) -> Option<&kore_commit::Message> {
         match &self.body {
-            Body::Commit(letter) => Some(&letter.message),
+            PeerMessage::Txn(letter) => Some(&letter.message),
             _ => None,
         }
     }
 
     /// Where in its file the piece of a checkpoint ends, if that is what this carries.
-    pub fn checkpoint_piece(&self) -> Option<Cursor> {
+    pub fn snapshot_chunk_end(&self) -> Option<CheckpointCursor> {
         match &self.body {
-            Body::Transfer(TransferMessage::Piece { next, .. }) => Some(next.cursor),
+            PeerMessage::Transfer(TransferMessage::Chunk { next, .. }) => Some(next.cursor),
             _ => None,
         }
     }

@@ -6,7 +6,7 @@ use kore_control::{ClusterId, ClusterMap, DiskId, ClusterMember, ClusterSettings
 use kore_model::{Instant, NodeId, Timestamp};
 
 use crate::context::WorkerState;
-use crate::{Config, DiskState, Incarnation, Now, WorkerId};
+use crate::{NodeConfig, DiskState, Incarnation, Now, WorkerId};
 
 pub const SHARDS: usize = 2;
 pub const NOW: Now = Now { instant: Instant(0), wall: Timestamp(0) };
@@ -15,7 +15,7 @@ pub const NOW: Now = Now { instant: Instant(0), wall: Timestamp(0) };
 pub fn worker_state(worker: WorkerId) -> WorkerState {
     let members = (1..=3).map(|disk| ClusterMember::new(DiskId(disk), "unused:1", "")).collect();
     let settings = ClusterSettings { partitions: 1, nodes: 3, ..ClusterSettings::default() };
-    let config = Config {
+    let config = NodeConfig {
         boot: None,
         previous: None,
         id: NodeId(3),
@@ -26,7 +26,7 @@ pub fn worker_state(worker: WorkerId) -> WorkerState {
         log_cache_bytes: 0,
         log_bytes: 1,
         slice_bytes: 1,
-        jobs_per_turn: 1,
+        jobs_per_iteration: 1,
         queued_bytes: 128 << 20,
         hot_batches_per_second: u32::MAX,
         transfer_bytes_per_second: 1,

@@ -13,7 +13,7 @@ use kore_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Envelope, Job, Notice, Parcel, Status, WorkerId};
+use crate::{Envelope, Job, LocalEnvelope, Migration, WorkerStatus, WorkerId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Now {
@@ -35,23 +35,23 @@ pub struct Incarnation(pub u64);
 /// A run of bytes in the write-ahead log, inside one chunk. A chunk's bytes have consecutive
 /// positions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Span {
+pub struct WalSpan {
     pub position: u64,
     pub len: u32,
 }
 
 /// A place between two blocks of a checkpoint file, in the driver's own terms.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Cursor {
+pub struct CheckpointCursor {
     pub file: u64,
     pub offset: u64,
 }
 
 /// Whole blocks of a checkpoint, verified, and none past its last seal.
 #[derive(Clone, Debug)]
-pub struct Piece {
+pub struct SnapshotChunk {
     pub blocks: Vec<Bytes>,
-    pub next: Cursor,
+    pub next: CheckpointCursor,
 }
 
 #[derive(Debug)]
@@ -69,7 +69,7 @@ pub enum Input {
     /// whose epoch is the latest that it has saved: see [`crate::Epochs`].
     Peer { from: NodeId, envelope: Envelope },
     /// For the steward.
-    Link { peer: NodeId, link: Link },
+    Link { peer: NodeId, link: LinkEvent },
     /// The chunk of this worker's oldest unanswered [`Effect::Write`] is synced, at `position`.
     Written { position: u64 },
     /// The bytes of each span of an [`Effect::Read`], or none if any could not be read.
@@ -81,14 +81,14 @@ pub enum Input {
     /// A log that is found damaged counts as having grown by its whole budget. All that it holds is
     /// then old, and is saved or written again from memory.
     LogGrew { bytes: u64, end: u64 },
-    /// The partition's [`Effect::Save`] is done.
-    Saved { partition: PartitionId },
+    /// The partition's [`Effect::WriteCheckpoint`] is done.
+    CheckpointWritten { partition: PartitionId },
     /// Answers an [`Effect::ReadCheckpoint`]. `None` if that file is gone or damaged.
     CheckpointRead {
         partition: PartitionId,
         to: NodeId,
-        from: Option<Cursor>,
-        piece: Option<Piece>,
+        from: Option<CheckpointCursor>,
+        chunk: Option<SnapshotChunk>,
     },
     /// The partition's checkpoint file has been found damaged. If a save found it so, this comes
     /// before that save's answer.
@@ -101,7 +101,7 @@ pub enum Input {
     /// that the peer accepted before this one. If the disk does not know of it, it was a clone.
     AcceptedBefore(crate::Epoch),
     /// For the steward, whenever it changes: the limit that the node is near, if any.
-    ShortOf(Option<Resource>),
+    NearLimit(Option<Resource>),
     /// For the steward, whenever it changes: the share of the packets lately sent that were lost.
     PacketLoss { ppm: u32 },
     /// For every worker: the process is soon to end. Its groups hand over their lead, where they
@@ -112,13 +112,13 @@ pub enum Input {
     /// For the steward: an operator vouches that the wall clocks are right. It is ignored by a node
     /// that cannot compare its clock with a peer's.
     AcceptClocks,
-    /// For a shard: give that one a partition, if it can. Unless it `is_pressed`, only one that
+    /// For a shard: give that one a partition, if it can. Unless it `is_overloaded`, only one that
     /// began there.
-    Cede { to: WorkerId, is_pressed: bool },
-    /// From an [`Effect::Cede`].
-    Adopt(Parcel),
+    MigrateOut { to: WorkerId, is_overloaded: bool },
+    /// From an [`Effect::Migrate`].
+    MigrateIn(Migration),
     /// From another worker of this node.
-    Notice(Notice),
+    Local(LocalEnvelope),
 }
 
 impl Input {
@@ -128,7 +128,7 @@ impl Input {
             Self::Job { ref job, .. } => job.group().partition(),
             Self::Peer { ref envelope, .. } => envelope.group().partition(),
             Self::Read { group, .. } => group.partition(),
-            Self::Saved { partition }
+            Self::CheckpointWritten { partition }
             | Self::CheckpointRead { partition, .. }
             | Self::CheckpointLost { partition } => Some(partition),
             _ => None,
@@ -139,7 +139,7 @@ impl Input {
 /// What the driver has learned of a peer. Evidence about old disks rests on these meaning
 /// exactly what they say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Link {
+pub enum LinkEvent {
     /// The connection on which the peer's steward sends reached its orderly end, after all that
     /// was sent on it was delivered. A live process never ends one so: it resets it, and does
     /// that too rather than drop an envelope. It must have carried a heartbeat, or else the last
@@ -147,7 +147,7 @@ pub enum Link {
     ///
     /// No worker of that run was told that a chunk after `flushed` was [`Input::Written`]: a
     /// driver puts each flush on its steward's connections first.
-    Ended { run: Incarnation, flushed: u64 },
+    Ended { incarnation: Incarnation, flushed: u64 },
     /// That connection ended in any other way.
     Broken(Incarnation),
     /// Our steward sent to the peer, and its host said at once that nothing listens there. That was
@@ -158,7 +158,7 @@ pub enum Link {
     Reached(Incarnation),
     /// Our steward sent to the peer, and another disk, which is waiting to be admitted at the
     /// peer's address, answered there. One that is a member is not reported.
-    Blank,
+    EmptyDisk,
 }
 
 /// To be carried out in order.
@@ -170,7 +170,7 @@ pub enum Effect {
     },
     Status {
         caller: Caller,
-        status: Status,
+        status: WorkerStatus,
     },
     /// May be lost, delayed, reordered or repeated. What the steward sends has a connection of
     /// its own, so that heartbeats do not queue behind data. It may be for this very node.
@@ -178,20 +178,20 @@ pub enum Effect {
         to: NodeId,
         envelope: Envelope,
     },
-    /// For a worker of this node, as [`Input::Notice`]. Never lost, and in order.
-    Tell {
+    /// For a worker of this node, as [`Input::Local`]. Never lost, and in order.
+    SendLocal {
         to: WorkerId,
-        notice: Notice,
+        envelope: LocalEnvelope,
     },
-    /// The partition is now that shard's, which must get [`Input::Adopt`]. Never lost, and in order
+    /// The partition is now that shard's, which must get [`Input::MigrateIn`]. Never lost, and in order
     /// with what is told and passed.
-    Cede {
+    Migrate {
         partition: PartitionId,
         to: WorkerId,
-        parcel: Parcel,
+        migration: Migration,
     },
     /// An input for a partition that has been ceded. Never lost, and in order.
-    Pass {
+    Forward {
         to: WorkerId,
         input: Box<Input>,
     },
@@ -202,7 +202,7 @@ pub enum Effect {
     Read {
         group: GroupId,
         ticket: u64,
-        spans: Vec<Span>,
+        spans: Vec<WalSpan>,
     },
     /// This worker needs nothing before this position of the write-ahead log. What no worker
     /// needs may be dropped. Until it says so, a worker needs everything. It may come to need
@@ -211,20 +211,20 @@ pub enum Effect {
         before: u64,
     },
     /// Add these blocks to the partition's checkpoint file, or if `fresh`, to a new file, which
-    /// replaces the old at its first seal. With a `seal`, first sync the partition's events up to
+    /// replaces the old at its first seal. With a `end_offsets`, first sync the partition's events up to
     /// those offsets, and then the file: after a crash it ends at a seal, this one or an earlier.
     /// A partition has one save under way at a time. A full disk only delays it.
-    Save {
+    WriteCheckpoint {
         partition: PartitionId,
         fresh: bool,
         blocks: Vec<Bytes>,
-        seal: Option<BTreeMap<StreamId, Offset>>,
+        end_offsets: Option<BTreeMap<StreamId, Offset>>,
     },
     /// Read at least one block if there is one, from the start of the file with no cursor.
     ReadCheckpoint {
         partition: PartitionId,
         to: NodeId,
-        from: Option<Cursor>,
+        from: Option<CheckpointCursor>,
         max_bytes: usize,
     },
     /// The partition has moved to other nodes, or its replica has diverged. Delete its checkpoint and

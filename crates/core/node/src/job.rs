@@ -8,7 +8,7 @@ use kore_partition::RowKey;
 #[derive(Debug)]
 pub struct Job {
     pub(crate) group: GroupId,
-    pub(crate) work: Work,
+    pub(crate) work: JobBody,
     /// For metrics alone, which read it when the job first reaches a worker.
     pub(crate) is_coordinators: bool,
 }
@@ -27,33 +27,32 @@ pub enum JobKind {
 }
 
 #[derive(Debug)]
-pub(crate) enum Work {
+pub(crate) enum JobBody {
     Batch(BatchPlan),
-    Read(Query),
+    Read(ReadQuery),
     /// A get that its client will confirm.
-    UnconfirmedRead(Query),
+    UnconfirmedRead(ReadQuery),
     /// Any replica answers it.
     Term,
-    Amend(MetadataProposal),
+    AlterCluster(MetadataProposal),
 }
 
 /// The name is for the refusal, should it turn out to have been dropped.
 #[derive(Debug)]
-pub(crate) enum Query {
+pub(crate) enum ReadQuery {
     Row(Name, RowKey),
     EndOffset(Name, StreamId),
 }
 
-impl Work {
+impl JobBody {
     /// Roughly what it takes to hold.
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
                 Self::Batch(plan) => plan.bytes(),
-                Self::Read(Query::Row(_, key)) | Self::UnconfirmedRead(Query::Row(_, key)) => {
-                    key.bytes.len()
-                }
-                Self::Read(_) | Self::UnconfirmedRead(_) | Self::Term | Self::Amend(_) => 0,
+                Self::Read(ReadQuery::Row(_, key))
+                | Self::UnconfirmedRead(ReadQuery::Row(_, key)) => key.bytes.len(),
+                Self::Read(_) | Self::UnconfirmedRead(_) | Self::Term | Self::AlterCluster(_) => 0,
             }
     }
 }
@@ -66,17 +65,17 @@ impl Job {
         let (partition, work) = match request {
             Request::Batch(batch) => {
                 let plan = BatchPlan::new(catalog, batch)?;
-                (plan.home(), Work::Batch(plan))
+                (plan.home(), JobBody::Batch(plan))
             }
             Request::Get(key) => {
                 limits::check_key(key)?;
                 let bytes = key.qualified().unwrap_or_else(|| key.bytes.clone());
                 let row = RowKey { table: catalog.table(&key.table)?, bytes };
-                (catalog.route(request)?, Work::Read(Query::Row(key.table.clone(), row)))
+                (catalog.route(request)?, JobBody::Read(ReadQuery::Row(key.table.clone(), row)))
             }
             Request::EndOffset { stream, .. } => {
-                let query = Query::EndOffset(stream.clone(), catalog.stream(stream)?.id);
-                (catalog.route(request)?, Work::Read(query))
+                let query = ReadQuery::EndOffset(stream.clone(), catalog.stream(stream)?.id);
+                (catalog.route(request)?, JobBody::Read(query))
             }
         };
         Ok(Self { group: partition.into(), work, is_coordinators: false })
@@ -85,7 +84,7 @@ impl Job {
     /// Has the leader of `partition` coordinate a batch in place of its home's, if the batch suits
     /// that. Any other job stays as it is.
     pub fn coordinated_by(mut self, partition: Option<PartitionId>) -> Self {
-        if let (Work::Batch(plan), Some(partition)) = (&self.work, partition)
+        if let (JobBody::Batch(plan), Some(partition)) = (&self.work, partition)
             && plan.suits_remote(partition)
         {
             self.group = partition.into();
@@ -95,14 +94,16 @@ impl Job {
 
     /// For a group coordinator, which alone may name the groups' tables.
     pub fn of_groups(partition: PartitionId, batch: &Batch) -> Self {
-        let work = Work::Batch(BatchPlan::of_groups(partition, batch));
+        let work = JobBody::Batch(BatchPlan::of_groups(partition, batch));
         Self { group: partition.into(), work, is_coordinators: true }
     }
 
     /// If so, and it is a get, the leader leaves it to the client to find out whether it still leads.
     pub fn unconfirmed(self, is_wanted: bool) -> Self {
         let work = match self.work {
-            Work::Read(query @ Query::Row(..)) if is_wanted => Work::UnconfirmedRead(query),
+            JobBody::Read(query @ ReadQuery::Row(..)) if is_wanted => {
+                JobBody::UnconfirmedRead(query)
+            }
             other => other,
         };
         Self { work, ..self }
@@ -113,21 +114,25 @@ impl Job {
         if partition.0 >= map.settings.partitions {
             return Err(Invalid::Malformed(format!("there is no partition {}", partition.0)));
         }
-        Ok(Self { group: partition.into(), work: Work::Term, is_coordinators: false })
+        Ok(Self { group: partition.into(), work: JobBody::Term, is_coordinators: false })
     }
 
-    pub fn amend(proposal: MetadataProposal) -> Self {
-        Self { group: GroupId::Control, work: Work::Amend(proposal), is_coordinators: false }
+    pub fn alter_cluster(proposal: MetadataProposal) -> Self {
+        Self {
+            group: GroupId::Control,
+            work: JobBody::AlterCluster(proposal),
+            is_coordinators: false,
+        }
     }
 
     pub fn kind(&self) -> JobKind {
         match self.work {
-            Work::Batch(_) if self.is_coordinators => JobKind::Coordinator,
-            Work::Batch(_) => JobKind::Batch,
-            Work::Read(Query::Row(..)) | Work::UnconfirmedRead(_) => JobKind::Get,
-            Work::Term => JobKind::Term,
-            Work::Read(Query::EndOffset(..)) => JobKind::EndOffset,
-            Work::Amend(_) => JobKind::Admin,
+            JobBody::Batch(_) if self.is_coordinators => JobKind::Coordinator,
+            JobBody::Batch(_) => JobKind::Batch,
+            JobBody::Read(ReadQuery::Row(..)) | JobBody::UnconfirmedRead(_) => JobKind::Get,
+            JobBody::Term => JobKind::Term,
+            JobBody::Read(ReadQuery::EndOffset(..)) => JobKind::EndOffset,
+            JobBody::AlterCluster(_) => JobKind::Admin,
         }
     }
 

@@ -13,7 +13,7 @@ mod epochs;
 mod fixture;
 mod io;
 mod job;
-mod notice;
+mod local_message;
 mod rare;
 mod replica;
 mod shard;
@@ -23,15 +23,17 @@ mod urgency;
 mod wal;
 mod worker;
 
-pub use config::{Boot, Config, DiskState, TICK, WorkerId};
-pub use envelope::{Envelope, Probe};
+pub use config::{Boot, NodeConfig, DiskState, TICK, WorkerId};
+pub use envelope::{Envelope, RttProbe};
 pub use epochs::{Epoch, EpochOrder, Epochs};
-pub use io::{Caller, Cursor, Effect, Incarnation, Input, Link, Now, Piece, Span};
+pub use io::{
+    Caller, CheckpointCursor, Effect, Incarnation, Input, LinkEvent, Now, SnapshotChunk, WalSpan,
+};
 pub use job::{Job, JobKind};
-pub use notice::Notice;
+pub use local_message::LocalEnvelope;
 pub use rare::RARE_PATHS;
-pub use shard::Parcel;
-pub use status::{Intake, ReplicaStatus, Status};
+pub use shard::Migration;
+pub use status::{TransferStats, ReplicaStatus, WorkerStatus};
 pub use urgency::Urgency;
 pub use wal::Corrupt;
 pub use worker::Worker;

@@ -8,9 +8,9 @@ use kore_model::{NodeId, Slowness};
 use crate::context::Context;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Status {
+pub struct WorkerStatus {
     pub replicas: Vec<ReplicaStatus>,
-    pub intake: Intake,
+    pub transfer_stats: TransferStats,
     /// A write to its log has waited for over two seconds.
     pub disk_is_hung: bool,
     pub disk_is_full: bool,
@@ -22,14 +22,14 @@ pub struct Status {
     pub slowness: Option<Slowness>,
 }
 
-impl Status {
+impl WorkerStatus {
     pub(crate) fn new(replicas: Vec<ReplicaStatus>, cx: &Context) -> Self {
         Self {
             replicas,
-            intake: cx.state.intake,
-            disk_is_hung: cx.is_stalled(),
-            disk_is_full: cx.state.disk_full,
-            is_stopping: cx.state.stopping,
+            transfer_stats: cx.state.transfer_stats,
+            disk_is_hung: cx.is_disk_hung(),
+            disk_is_full: cx.state.is_disk_full,
+            is_stopping: cx.state.is_stopping,
             silent_peers: Vec::new(),
             slowness: None,
         }
@@ -38,7 +38,7 @@ impl Status {
 
 /// What has been fetched of peers' checkpoints since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Intake {
+pub struct TransferStats {
     pub bytes: u64,
     pub finished: u64,
     /// Transfers that threw away what they had, and started again.

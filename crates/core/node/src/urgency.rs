@@ -4,7 +4,7 @@ use kore_commit::Message;
 use kore_partition::{Ack, Decision};
 
 use crate::Envelope;
-use crate::envelope::Body;
+use crate::envelope::PeerMessage;
 
 /// How soon an envelope should leave. Only speed depends on it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,8 +21,8 @@ pub enum Urgency {
 impl Envelope {
     pub fn urgency(&self) -> Urgency {
         match &self.body {
-            Body::Replica(message) => message.urgency(),
-            Body::Commit(letter) => match letter.message {
+            PeerMessage::Replica(message) => message.urgency(),
+            PeerMessage::Txn(letter) => match letter.message {
                 // The caller has had its answer, but the keys stay locked until this arrives.
                 Message::Resolve { decision: Decision::Commit(None), .. } => Urgency::Soon,
                 Message::Ack { ack: Ack::Settled, .. } | Message::Delivered(_) => Urgency::Later,

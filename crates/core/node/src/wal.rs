@@ -14,7 +14,7 @@ use thiserror::Error;
 
 use crate::replica::{Anchor, Gap, LogEntry};
 use crate::steward::{Mark, SavedTime};
-use crate::{Effect, Span};
+use crate::{Effect, WalSpan};
 
 /// A disk that has synced nothing for this long is taken to be hung, and its replicas stand
 /// aside. Well above what a busy disk takes, since a false alarm costs elections.
@@ -126,7 +126,7 @@ impl Wal {
 
     /// The record must be synced.
     pub fn fix(&self, location: Location) -> Location {
-        let (Span { position, len }, grown) = self.find(location).expect("it is synced");
+        let (WalSpan { position, len }, grown) = self.find(location).expect("it is synced");
         Location::Fixed { position, grown, len }
     }
 
@@ -202,7 +202,7 @@ impl Wal {
     }
 
     /// `None` until the record is synced.
-    pub fn span(&self, location: Location) -> Option<Span> {
+    pub fn span(&self, location: Location) -> Option<WalSpan> {
         self.find(location).map(|(span, _)| span)
     }
 
@@ -237,14 +237,14 @@ impl Wal {
         Chunk(self.trimmed + self.synced.len())
     }
 
-    fn find(&self, location: Location) -> Option<(Span, u64)> {
+    fn find(&self, location: Location) -> Option<(WalSpan, u64)> {
         match location {
             Location::InChunk { chunk, offset, len } => {
                 let kept = chunk.0.checked_sub(self.trimmed).expect("what is needed is kept");
                 let &(start, grown) = self.synced.get(kept)?;
-                Some((Span { position: start + u64::from(offset), len }, grown))
+                Some((WalSpan { position: start + u64::from(offset), len }, grown))
             }
-            Location::Fixed { position, grown, len } => Some((Span { position, len }, grown)),
+            Location::Fixed { position, grown, len } => Some((WalSpan { position, len }, grown)),
         }
     }
 }

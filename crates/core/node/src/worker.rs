@@ -9,7 +9,7 @@ use kore_model::PartitionId;
 use crate::shard::Shard;
 use crate::steward::Steward;
 use crate::context::{WorkerState, Context};
-use crate::{Config, Corrupt, Effect, Input, Now, WorkerId};
+use crate::{NodeConfig, Corrupt, Effect, Input, Now, WorkerId};
 
 pub struct Worker {
     state: WorkerState,
@@ -24,11 +24,11 @@ enum Role {
 impl Worker {
     /// A node's workers, by [`WorkerId`]. `map` is the one that the node founded or joined with:
     /// it finds newer ones in its log.
-    pub fn all(config: &Config, map: ClusterMap) -> Vec<Self> {
+    pub fn all(config: &NodeConfig, map: ClusterMap) -> Vec<Self> {
         let map = Arc::new(map);
         let worker = |id| {
             let role = match id {
-                WorkerId::STEWARD => Role::Steward(Box::new(Steward::new(config, &map))),
+                WorkerId::SYSTEM => Role::Steward(Box::new(Steward::new(config, &map))),
                 _ => Role::Shard(Shard::new(map.settings.partitions, id, config.shards).into()),
             };
             Self { state: WorkerState::new(config, id, Arc::clone(&map)), role }
@@ -76,14 +76,14 @@ impl Worker {
             // The groups have gone on without it, so whatever its disk holds is old.
             Input::Peer { from, .. } if self.state.map.is_retired(*from) => return,
             Input::Peer { .. } | Input::Job { .. } => self.state.inputs += 1,
-            Input::DiskFull(full) => self.state.disk_full = *full,
-            Input::AtDiskLimit(is_at) => self.state.at_disk_limit = *is_at,
+            Input::DiskFull(full) => self.state.is_disk_full = *full,
+            Input::AtDiskLimit(is_at) => self.state.is_at_disk_limit = *is_at,
             Input::AcceptedBefore(epoch) => {
-                self.state.missed_a_process |= Some(*epoch) > self.state.config.previous;
+                self.state.missed_an_incarnation |= Some(*epoch) > self.state.config.previous;
             }
-            Input::Stopping => self.state.stopping = true,
+            Input::Stopping => self.state.is_stopping = true,
             Input::LogGrew { bytes, end } => self.state.wal.grew(*bytes, *end),
-            Input::Notice(notice) => self.state.learn(&notice.0),
+            Input::Local(envelope) => self.state.learn(&envelope.0),
             _ => {}
         }
         let cx = &mut Context { now, state: &mut self.state, effects };
@@ -95,9 +95,9 @@ impl Worker {
 
     /// Does early the part of [`Self::finish`] that clients are waiting for, which is all but
     /// followers' applying. A driver need not call it.
-    pub fn hurry(&mut self, now: Now, effects: &mut Vec<Effect>) {
+    pub fn finish_leaders(&mut self, now: Now, effects: &mut Vec<Effect>) {
         if let Role::Shard(shard) = &mut self.role {
-            shard.hurry(&mut Context { now, state: &mut self.state, effects });
+            shard.finish_leaders(&mut Context { now, state: &mut self.state, effects });
         }
     }
 

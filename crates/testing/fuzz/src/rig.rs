@@ -12,7 +12,7 @@ use kore_model::{
     Event, Instant, NodeId, Offset, PartitionId, Request, Response, Retention, StreamId, Timestamp,
 };
 use kore_node::{
-    Caller, Config, DiskState, Effect, Envelope, Incarnation, Input, Job, Now, TICK, Worker,
+    Caller, NodeConfig, DiskState, Effect, Envelope, Incarnation, Input, Job, Now, TICK, Worker,
     WorkerId,
 };
 
@@ -63,7 +63,7 @@ pub fn first_map(nodes: u32) -> ClusterMap {
 }
 
 pub fn workers(id: NodeId, nodes: u32, incarnation: Incarnation, disk: DiskState) -> Vec<Worker> {
-    let config = Config {
+    let config = NodeConfig {
         id,
         incarnation,
         previous: None,
@@ -75,7 +75,7 @@ pub fn workers(id: NodeId, nodes: u32, incarnation: Incarnation, disk: DiskState
         // So that a few batches bring on a checkpoint.
         log_bytes: 4 << 10,
         slice_bytes: 256 << 10,
-        jobs_per_turn: 128,
+        jobs_per_iteration: 128,
         queued_bytes: 128 << 20,
         hot_batches_per_second: 1,
         transfer_bytes_per_second: 1 << 20,
@@ -132,7 +132,8 @@ impl Rig {
     }
 
     pub fn amend(&mut self, proposal: &MetadataProposal) {
-        (0..self.nodes.len()).for_each(|node| self.offer(node, Job::amend(proposal.clone())));
+        (0..self.nodes.len())
+            .for_each(|node| self.offer(node, Job::alter_cluster(proposal.clone())));
     }
 
     /// Gives each worker that has mail one turn, so that what follows finds work half done.
@@ -224,18 +225,20 @@ impl Rig {
                 let input = Input::Peer { from: id, envelope };
                 self.mail.push_back((to.0 as usize - 1, worker, input));
             }
-            Effect::Tell { to, notice } => self.mail.push_back((index, to, Input::Notice(notice))),
+            Effect::SendLocal { to, envelope } => {
+                self.mail.push_back((index, to, Input::Local(envelope)))
+            }
             Effect::Write(chunk) => {
                 let (position, bytes) = (node.end(), chunk.len() as u64);
                 node.log.insert(position, chunk);
                 self.mail.push_back((index, worker, Input::Written { position }));
                 self.tell_all(index, || Input::LogGrew { bytes, end: position + bytes });
             }
-            Effect::Save { partition, fresh, blocks, seal } => {
+            Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets: seal } => {
                 let file = node.unsealed.entry(partition).or_default();
                 file.splice(if fresh { 0 } else { file.len() }.., blocks);
                 node.checkpoints.extend(seal.map(|_| (partition, file.clone())));
-                self.mail.push_back((index, worker, Input::Saved { partition }));
+                self.mail.push_back((index, worker, Input::CheckpointWritten { partition }));
             }
             Effect::Publish { stream, partition, first, time, events } => {
                 let (mut bytes, end) = (Vec::new(), Offset(first.0 + events.len() as u64));

@@ -22,7 +22,7 @@ pub struct Shape {
     pub log_bytes: u64,
     pub slice_bytes: usize,
     pub scrubs_log: bool,
-    pub jobs_per_turn: usize,
+    pub jobs_per_iteration: usize,
     pub queued_bytes: usize,
     pub hot_batches_per_second: u32,
     /// Whether clients confirm their gets themselves.
@@ -62,7 +62,7 @@ impl Shape {
             log_bytes: 1 << 30,
             slice_bytes: 256 << 10,
             scrubs_log: false,
-            jobs_per_turn: 128,
+            jobs_per_iteration: 128,
             queued_bytes: 128 << 20,
             hot_batches_per_second: u32::MAX,
             fast_gets: false,
@@ -100,7 +100,7 @@ impl Shape {
             scrubs_log: chance.percent(50),
             // It takes two sound clocks to outvote a wrong one.
             wrong_clock: nodes >= 3 && chance.percent(30),
-            jobs_per_turn: chance.pick(&[1, 2, 128, 128]),
+            jobs_per_iteration: chance.pick(&[1, 2, 128, 128]),
             hot_batches_per_second: chance.pick(&[1, 1, 20, u32::MAX]),
             is_restless: chance.percent(40),
             hurries: chance.percent(75),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Batch, Catalog, Key, NodeId, PartitionId, Request, RequestId, Response};
-use kore_node::{Cursor, ReplicaStatus};
+use kore_node::{CheckpointCursor, ReplicaStatus};
 use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Parcel, Shape, TABLE, World};
 
 const GROUP: GroupId = GroupId::Partition(PartitionId(0));
@@ -136,7 +136,7 @@ fn a_transfer_that_nobody_serves_does_not_pin_the_log() -> Judgement {
     story.write(ROWS)?;
     story.world.cluster.start(b);
     story.world.cluster.network.intercept(|Parcel { envelope, .. }| {
-        let is_cut = envelope.group() == GROUP && envelope.checkpoint_piece().is_some();
+        let is_cut = envelope.group() == GROUP && envelope.snapshot_chunk_end().is_some();
         if is_cut { Fate::Drop } else { Fate::Pass }
     });
     story.run_until("B has skipped", |story| story.replica(b).restoring)?;
@@ -197,7 +197,7 @@ struct Story {
     /// How many writes there have been.
     writes: usize,
     /// Who sent each piece of a checkpoint, and where it ended.
-    pieces: Rc<RefCell<Vec<(NodeId, Cursor)>>>,
+    pieces: Rc<RefCell<Vec<(NodeId, CheckpointCursor)>>>,
 }
 
 impl Story {
@@ -221,7 +221,7 @@ impl Story {
         story.write(ROWS)?;
         let pieces = story.pieces.clone();
         story.world.cluster.network.intercept(move |Parcel { from, envelope, .. }| {
-            pieces.borrow_mut().extend(envelope.checkpoint_piece().map(|end| (*from, end)));
+            pieces.borrow_mut().extend(envelope.snapshot_chunk_end().map(|end| (*from, end)));
             Fate::Pass
         });
         Ok(story)
@@ -246,7 +246,7 @@ impl Story {
         let node = self.world.cluster[host].node();
         self.world.cluster.network.intercept(move |Parcel { from, to, envelope }| {
             let is_cut = envelope.group() == GROUP && [Some(*from), Some(*to)].contains(&node);
-            if is_cut || envelope.checkpoint_piece().is_some() { Fate::Drop } else { Fate::Pass }
+            if is_cut || envelope.snapshot_chunk_end().is_some() { Fate::Drop } else { Fate::Pass }
         });
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kore_control::{MetadataChange, GroupId, NodeState};
 use kore_health::{ProblemCause, Health, assess, own_problems};
 use kore_model::{Batch, Key, NodeId, PartitionId, Request, RequestId, Response};
-use kore_node::Status;
+use kore_node::WorkerStatus;
 use kore_sim::{FOR_EVER, HostId, Judgement, PATIENCE, Shape, TABLE, World, wall_clock};
 use kore_wire::{NodeStatus, ReplicaStatus, pb};
 
@@ -177,7 +177,7 @@ fn health(world: &mut World) -> Health {
 /// As the server puts it together, less what only the server measures.
 fn status(world: &mut World, host: HostId) -> NodeStatus {
     let workers = world.cluster.worker_statuses(host);
-    let any = |holds: fn(&Status) -> bool| workers.iter().any(holds);
+    let any = |holds: fn(&WorkerStatus) -> bool| workers.iter().any(holds);
     let replica = |it: kore_node::ReplicaStatus| ReplicaStatus {
         group: it.group,
         leader: it.leader,

@@ -200,7 +200,7 @@ impl Replica {
         if next_is_stale && anchored == self.applied() {
             rare!("entries that cannot commit were written again");
             self.write_again(Vec::new(), cx);
-        } else if (next_is_stale && covered > anchored) || cx.age(anchor) > STALE {
+        } else if (next_is_stale && covered > anchored) || cx.wal_age(anchor) > STALE {
             self.drop_anchor(anchored.max(covered), false, cx);
         }
     }
@@ -218,7 +218,7 @@ impl Replica {
 
     /// How much of the log's budget has gone by since the entry, if we have it.
     fn age(&self, index: u64, cx: &Context) -> f64 {
-        self.raft.store().location(index).map_or(0.0, |location| cx.age(location))
+        self.raft.store().location(index).map_or(0.0, |location| cx.wal_age(location))
     }
 
     fn anchor_index(&self) -> u64 {

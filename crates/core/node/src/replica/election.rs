@@ -80,8 +80,8 @@ impl Replica {
 
     /// Due every [`crate::TICK`]. Returns whether there is anything to settle.
     pub fn urge(&mut self, cx: &Context) -> bool {
-        if !cx.state.silent.is_empty()
-            && self.leader().is_some_and(|leader| cx.state.silent.contains(&leader))
+        if !cx.state.silent_peers.is_empty()
+            && self.leader().is_some_and(|leader| cx.state.silent_peers.contains(&leader))
             && self.raft.election_elapsed >= SILENT_NODE_TICKS
         {
             self.give_up_on_leader();
@@ -136,7 +136,7 @@ impl Replica {
         if let Some(heirs @ [_, ..]) = nodes.get_mut(1..) {
             heirs.rotate_left(lap % heirs.len());
         }
-        nodes.sort_by_key(|node| cx.state.slow.contains(node));
+        nodes.sort_by_key(|node| cx.state.slow_nodes.contains(node));
         nodes
     }
 

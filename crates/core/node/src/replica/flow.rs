@@ -89,7 +89,7 @@ impl Replica {
         let is_usual = self.raft.state == StateRole::Follower
             && (self.leader(), self.raft.term) == (Some(leader), tip.term)
             && self.is_proven()
-            && !cx.is_stalled()
+            && !cx.is_disk_hung()
             && self.is_calm()
             && self.tip() == before;
         if !is_usual {
@@ -126,7 +126,7 @@ impl Replica {
             && self.restoring_peers.is_empty()
             && !self.raft.has_pending_conf()
             && self.is_proven()
-            && !cx.is_stalled();
+            && !cx.is_disk_hung();
         let progress = self.raft.mut_prs().get_mut(follower.0.into()).filter(|it| {
             it.state == ProgressState::Replicate && it.next_idx > last && !it.is_paused()
         });
@@ -158,7 +158,7 @@ mod tests {
     use super::*;
     use crate::replica::Log;
     use crate::context::WorkerState;
-    use crate::{Config, DiskState, Incarnation, Now, WorkerId};
+    use crate::{NodeConfig, DiskState, Incarnation, Now, WorkerId};
 
     /// It takes a lost append and a probe that cut nothing off, which the simulator seldom finds.
     #[test]
@@ -167,7 +167,7 @@ mod tests {
             (1..=3).map(|disk| ClusterMember::new(DiskId(disk), "unused:1", "")).collect();
         let map =
             Arc::new(ClusterMap::bootstrap(ClusterId(1), ClusterSettings::default(), members));
-        let config = Config {
+        let config = NodeConfig {
             boot: None,
             previous: None,
             id: NodeId(3),
@@ -178,13 +178,13 @@ mod tests {
             log_cache_bytes: 0,
             log_bytes: 1,
             slice_bytes: 1,
-            jobs_per_turn: 1,
+            jobs_per_iteration: 1,
             queued_bytes: 128 << 20,
             hot_batches_per_second: 1,
             transfer_bytes_per_second: 1,
         };
         let now = Now { instant: Default::default(), wall: Default::default() };
-        let node = &mut WorkerState::new(&config, WorkerId::STEWARD, map);
+        let node = &mut WorkerState::new(&config, WorkerId::SYSTEM, map);
         let cx = &mut Context { now, state: node, effects: &mut Vec::new() };
         let mut follower = Replica::new(GroupId::Control, Log::default(), 0, cx);
         assert!(follower.advance(cx).is_none() && follower.is_proven());

@@ -107,13 +107,13 @@ impl Replica {
     pub(super) fn fitness(&self, cx: &Context) -> Fitness {
         if self.is_restoring() {
             Fitness::Restoring
-        } else if !self.is_proven() || cx.is_stalled() || cx.state.stopping {
+        } else if !self.is_proven() || cx.is_disk_hung() || cx.state.is_stopping {
             Fitness::Unfit
-        } else if cx.state.at_disk_limit {
+        } else if cx.state.is_at_disk_limit {
             Fitness::Spent
-        } else if cx.state.disk_full || cx.is_short_of(cx.id(), Resource::Disk) {
+        } else if cx.state.is_disk_full || cx.is_short_of(cx.id(), Resource::Disk) {
             Fitness::Cramped
-        } else if cx.state.slow.contains(&cx.id()) {
+        } else if cx.state.slow_nodes.contains(&cx.id()) {
             Fitness::Slow
         } else if cx.state.is_loading || cx.now.instant < cx.state.catching_up_until {
             Fitness::Loading

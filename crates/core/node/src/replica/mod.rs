@@ -47,8 +47,8 @@ pub(crate) use self::probation::Tip;
 use self::roll_call::RollCall;
 use self::roster::Roster;
 use self::writing::Unsynced;
-use crate::envelope::Body;
-use crate::notice::News;
+use crate::envelope::PeerMessage;
+use crate::local_message::LocalMessage;
 use crate::context::{Interval, Context};
 use crate::wal::Chunk;
 use crate::{Effect, ReplicaStatus};
@@ -219,7 +219,7 @@ impl Replica {
 
     /// Due every [`RAFT_TICK`]. When `crowded`, followers that lag are left to the disk.
     pub fn tick(&mut self, crowded: bool, cx: &mut Context) {
-        if cx.is_stalled() && self.is_leader() && self.roster().electors().count() > 1 {
+        if cx.is_disk_hung() && self.is_leader() && self.roster().electors().count() > 1 {
             rare!("a leader stood down for its hung disk");
             let term = self.raft.term;
             self.raft.become_follower(term, INVALID_ID);
@@ -303,7 +303,7 @@ impl Replica {
     fn step(&mut self, mut message: eraftpb::Message, cx: &Context) {
         let from = node_id(message.from);
         let floor = self.probation.as_ref().map(|probation| probation.floor);
-        if floor == Some(None) || cx.is_stalled() {
+        if floor == Some(None) || cx.is_disk_hung() {
             return;
         }
         if let MessageType::MsgHeartbeatResponse | MessageType::MsgAppendResponse = message.msg_type
@@ -408,9 +408,9 @@ impl Replica {
                 if leader == cx.id() && self.in_sync.is_busy(self.tip().index) {
                     self.broadcast_election(cx);
                 }
-                cx.tell_shards(&News::Elected(partition, leader));
+                cx.send_to_shards(&LocalMessage::Elected(partition, leader));
             } else if let Some(partition) = self.group.partition() {
-                cx.tell_shards(&News::Leaderless(partition));
+                cx.send_to_shards(&LocalMessage::Leaderless(partition));
             }
         }
     }
@@ -422,7 +422,7 @@ impl Replica {
         let nodes = cx.state.map.nodes().map(|(node, _)| node);
         let others: Vec<_> = nodes.filter(|&node| !cx.is_holder(node, self.group)).collect();
         for node in others {
-            cx.send(node, self.group, Body::Elected { term: self.raft.term });
+            cx.send(node, self.group, PeerMessage::Elected { term: self.raft.term });
         }
     }
 
@@ -457,7 +457,7 @@ mod tests {
 
     /// Whether a voter of nodes 1 to 3, which has applied nothing, votes for the candidate.
     fn votes_for(candidate: u64, commit: u64) -> bool {
-        let node = &mut worker_state(WorkerId::STEWARD);
+        let node = &mut worker_state(WorkerId::SYSTEM);
         let cx = &mut Context { now: NOW, state: node, effects: &mut Vec::new() };
         let mut voter = Replica::new(GroupId::Control, Log::default(), 0, cx);
         assert!(voter.advance(cx).is_none() && voter.is_proven());

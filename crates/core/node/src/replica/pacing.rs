@@ -10,7 +10,7 @@ use std::time::Duration;
 use kore_model::Instant;
 
 use super::Replica;
-use crate::Config;
+use crate::NodeConfig;
 use crate::context::{Interval, Context};
 
 /// An entry is old once it has been applied for one to two of these. A follower with a slow disk
@@ -49,7 +49,7 @@ impl CatchUpBudget {
         self.bytes = (self.bytes - bytes as i64).max(-BURST_BYTES);
     }
 
-    pub fn has_room(&mut self, config: &Config, now: Instant) -> bool {
+    pub fn has_room(&mut self, config: &NodeConfig, now: Instant) -> bool {
         let per_node = (config.transfer_bytes_per_second / SENDERS).max(BYTES_PER_SECOND_MIN);
         let seconds = (now - std::mem::replace(&mut self.refilled, now)).as_secs_f64();
         let earned = seconds * per_node as f64 / config.shards as f64;

@@ -90,7 +90,7 @@ impl Replica {
         };
         let mut unheard = fellows(self.group, self.arrival, cx);
         unheard.retain(|node| !probation.inquiry.reports.contains_key(node));
-        let reasons = [unheard, self.forgetful(probation, cx), cx.state.unaware.clone()];
+        let reasons = [unheard, self.forgetful(probation, cx), cx.state.pending_attestors.clone()];
         reasons.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default()
     }
 
@@ -147,7 +147,7 @@ impl Replica {
         let Some(mut probation) = self.probation.take() else { return };
         let least_floor = self.raft.store().least_floor;
         probation.inquiry.ask(fellows(self.group, self.arrival, cx));
-        if cx.state.unaware.is_empty() && self.has_evidence(&probation, cx) {
+        if cx.state.pending_attestors.is_empty() && self.has_evidence(&probation, cx) {
             let reports = || probation.inquiry.reports.values();
             let longest = reports().map(|report| report.tip).max().unwrap_or(self.tip());
             if probation.floor.is_none() {
@@ -160,7 +160,8 @@ impl Replica {
         // Without its log it does not know the roster, unless that has never changed.
         let has_moved = cx.state.map.placement(self.group).is_none_or(|it| it.moves > 0);
         // A witness that has not seen this run could vouch for a copy from before it.
-        let is_exposed = cx.state.unaware.is_empty() || cx.state.config.disk == DiskState::New;
+        let is_exposed =
+            cx.state.pending_attestors.is_empty() || cx.state.config.disk == DiskState::New;
         let is_trusted = cx.state.trust == Trust::Whole
             && is_exposed
             && !(probation.is_newcomer && has_moved)
@@ -192,7 +193,7 @@ impl Replica {
         let inquiry = &probation.inquiry;
         let votes = |(node, report): &(&NodeId, &Report)| report.roster.1.has_voter(**node);
         let is_excused = cx.state.trust == Trust::Witnessed
-            && !cx.state.missed_a_process
+            && !cx.state.missed_an_incarnation
             && !probation.is_newcomer
             && probation.floor.is_none()
             && inquiry.reports.iter().filter(votes).count() >= cx.replicas(self.group).len() / 2;
@@ -233,7 +234,7 @@ impl Replica {
         let has_lost = |node: &NodeId| match probation.inquiry.reports.get(node) {
             Some(report) => report.incomplete,
             None if *node == cx.id() => cx.state.config.disk == DiskState::Damaged,
-            None => cx.state.blank.contains(node) || cx.state.map.is_retired(*node),
+            None => cx.state.empty_disk_peers.contains(node) || cx.state.map.is_retired(*node),
         };
         let reported = probation.inquiry.reports.values().map(|it| (it.roster.0, &*it.roster.1));
         let newer = reported.filter(|&(index, _)| index > self.applied());
@@ -260,7 +261,7 @@ impl Replica {
 
 /// Who must report. Those who are leaving a group that has arrived may have been switched off.
 fn fellows(group: GroupId, arrival: Option<u32>, cx: &Context) -> Vec<NodeId> {
-    let mut fellows = cx.fellows(group);
+    let mut fellows = cx.peers(group);
     if let Some(arrived) = cx.state.map.placement(group).filter(|it| Some(it.moves) == arrival) {
         fellows.retain(|node| arrived.replicas.contains(node));
     }

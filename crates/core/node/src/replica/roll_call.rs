@@ -45,9 +45,9 @@ impl Replica {
         if !were_enough || self.roll_call.is_wary {
             asked = self.roster().electors().collect();
         }
-        if asked.iter().any(|node| *node != cx.id() && cx.state.slow.contains(node)) {
+        if asked.iter().any(|node| *node != cx.id() && cx.state.slow_nodes.contains(node)) {
             // A slow node may have answered first by luck. It is asked again if the others fail to.
-            let quick = self.roster().electors().filter(|it| !cx.state.slow.contains(it));
+            let quick = self.roster().electors().filter(|it| !cx.state.slow_nodes.contains(it));
             let quick: Vec<_> = quick.collect();
             if self.roster().has_quorum(&quick) {
                 asked = quick;

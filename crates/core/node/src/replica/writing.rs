@@ -53,7 +53,8 @@ impl Replica {
     /// follower falls behind. But if it has kept up with a group that refuses new data, what comes
     /// is deletes and elections, and they may need it.
     pub fn has_room(&self, commit: u64, cx: &Context) -> bool {
-        !cx.state.at_disk_limit || (cx.shortage(self.group).is_some() && commit <= self.tip().index)
+        !cx.state.is_at_disk_limit
+            || (cx.shortage(self.group).is_some() && commit <= self.tip().index)
     }
 
     /// Whether Raft has nothing to write or to send, so that the log that we store is its whole log.

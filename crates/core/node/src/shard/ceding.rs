@@ -16,12 +16,12 @@ use kore_partition::rare;
 use super::Shard;
 use super::host::Host;
 use super::hosts::Place;
-use crate::notice::News;
+use crate::local_message::LocalMessage;
 use crate::context::Context;
 use crate::{Effect, ReplicaStatus, WorkerId};
 
 /// A host on its way from one shard to another.
-pub struct Parcel {
+pub struct Migration {
     host: Box<Host>,
     from: WorkerId,
     map_version: u64,
@@ -37,12 +37,12 @@ pub(super) struct Ceded {
 impl Shard {
     /// What began as `to`'s goes first, since the other nodes have it on that shard too. After that
     /// it is whichever relieves us most, but for the busiest, which would only take the trouble along.
-    pub(super) fn cede(&mut self, to: WorkerId, is_pressed: bool, cx: &mut Context) {
+    pub(super) fn cede(&mut self, to: WorkerId, is_overloaded: bool, cx: &mut Context) {
         let weight = |host: &Host| host.load;
         let busiest = self.hosts.iter().max_by_key(|host| weight(host)).map(Host::id);
         let is_theirs = |id: PartitionId| WorkerId::of(id.into(), cx.state.config.shards) == to;
         let chosen = (self.hosts.iter())
-            .filter(|host| is_theirs(host.id()) || (is_pressed && Some(host.id()) != busiest))
+            .filter(|host| is_theirs(host.id()) || (is_overloaded && Some(host.id()) != busiest))
             .filter(|host| host.can_move(cx))
             .max_by_key(|host| (is_theirs(host.id()), host.replica.is_leader(), weight(host)));
         let Some(id) = chosen.map(Host::id).filter(|_| to != cx.state.worker) else { return };
@@ -52,27 +52,27 @@ impl Shard {
         let ceded = Ceded { needs_from: host.replica.needs_from(), status: host.status(cx) };
         self.ceded.insert(id, ceded);
         host.replica.fix_locations(cx);
-        cx.effects.push(Effect::Cede { partition: id, to, parcel: Parcel::new(host, cx) });
+        cx.effects.push(Effect::Migrate { partition: id, to, migration: Migration::new(host, cx) });
     }
 
-    pub(super) fn adopt(&mut self, parcel: Parcel, cx: &mut Context) {
-        let (id, from) = (parcel.host.id(), parcel.from);
-        let lacks_time = parcel.knows_time && cx.state.clock.is_none();
-        if cx.state.map.version < parcel.map_version || lacks_time {
-            let parcel = Parcel { from: cx.state.worker, ..parcel };
-            return cx.effects.push(Effect::Cede { partition: id, to: from, parcel });
+    pub(super) fn adopt(&mut self, migration: Migration, cx: &mut Context) {
+        let (id, from) = (migration.host.id(), migration.from);
+        let lacks_time = migration.knows_time && cx.state.clock.is_none();
+        if cx.state.map.version < migration.map_version || lacks_time {
+            let migration = Migration { from: cx.state.worker, ..migration };
+            return cx.effects.push(Effect::Migrate { partition: id, to: from, migration });
         }
-        let Parcel { host, .. } = parcel;
+        let Migration { host, .. } = migration;
         self.ceded.remove(&id);
         cx.state.wal.keep_from(host.replica.needs_from(), cx.effects);
-        cx.tell(from, News::Adopted(id));
+        cx.send_local(from, LocalMessage::MigrationDone(id));
         self.hosts.insert(host);
         // A map may have come while it was on its way.
         self.place(id, cx);
     }
 }
 
-impl Parcel {
+impl Migration {
     fn new(host: Box<Host>, cx: &Context) -> Self {
         let (map_version, knows_time) = (cx.state.map.version, cx.state.clock.is_some());
         Self { host, from: cx.state.worker, map_version, knows_time }
@@ -88,7 +88,7 @@ impl Host {
     }
 }
 
-impl fmt::Debug for Parcel {
+impl fmt::Debug for Migration {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "partition {} from {:?}", self.host.id(), self.from)
     }
@@ -111,16 +111,16 @@ mod tests {
         shard.finish(cx);
         let host = shard.hosts.remove(PartitionId(0), Place::Elsewhere(to)).expect("it is hosted");
         let needed = host.replica.needs_from();
-        let parcel = Parcel::new(host, cx);
+        let migration = Migration::new(host, cx);
 
         let (node, mut effects) = (&mut worker_state(to), Vec::new());
         let cx = &mut Context { now: NOW, state: node, effects: &mut effects };
         let mut shard = Shard::new(1, to, SHARDS);
         cx.state.wal.grew(4096, needed + 4096);
         shard.review(cx);
-        shard.adopt(parcel, cx);
+        shard.adopt(migration, cx);
 
-        let until_told = effects.iter().take_while(|it| !matches!(it, Effect::Tell { .. }));
+        let until_told = effects.iter().take_while(|it| !matches!(it, Effect::SendLocal { .. }));
         let trims: Vec<_> = until_told
             .filter_map(|it| if let Effect::Trim { before } = it { Some(*before) } else { None })
             .collect();
@@ -138,11 +138,11 @@ mod tests {
         shard.follow_map(cx);
         shard.finish(cx);
         let host = shard.hosts.remove(PartitionId(0), Place::Elsewhere(to)).expect("it is hosted");
-        let parcel = Parcel::new(host, cx);
+        let migration = Migration::new(host, cx);
 
         let (node, mut effects) = (&mut worker_state(to), Vec::new());
         Shard::new(1, to, SHARDS)
-            .adopt(parcel, &mut Context { now: NOW, state: node, effects: &mut effects });
-        assert!(matches!(effects[..], [Effect::Cede { to, .. }] if to == from), "{effects:?}");
+            .adopt(migration, &mut Context { now: NOW, state: node, effects: &mut effects });
+        assert!(matches!(effects[..], [Effect::Migrate { to, .. }] if to == from), "{effects:?}");
     }
 }

@@ -13,8 +13,8 @@ use super::saver::Saver;
 use super::tenure::{BUSY, Tenure};
 use super::transfer::Transfer;
 use super::upkeep::Allowance;
-use crate::envelope::{Body, Letter};
-use crate::job::Work;
+use crate::envelope::{PeerMessage, TxnMessage};
+use crate::job::JobBody;
 use crate::replica::{self, RAFT_TICK, Replica};
 use crate::context::{Interval, Context};
 use crate::{Caller, Effect, ReplicaStatus};
@@ -42,8 +42,8 @@ pub(super) struct Host {
 
 /// What only a leader can take.
 pub(super) enum Arrival {
-    Job { caller: Caller, work: Work, deadline: Instant },
-    Letter(Letter),
+    Job { caller: Caller, work: JobBody, deadline: Instant },
+    TxnMessage(TxnMessage),
 }
 
 impl Host {
@@ -111,7 +111,7 @@ impl Host {
             (Arrival::Job { caller, work, deadline }, Some(tenure), _) => {
                 tenure.submit(caller, work, deadline, &self.ledger.partition, cx);
             }
-            (Arrival::Letter(letter), Some(tenure), _) => {
+            (Arrival::TxnMessage(letter), Some(tenure), _) => {
                 tenure.receive(letter.from, letter.message, &self.ledger.partition, now);
             }
             (Arrival::Job { caller, .. }, ..)
@@ -120,9 +120,13 @@ impl Host {
                 let leader = leader.or(self.replica.heir());
                 cx.refuse(caller, Refusal::NotLeader { partition: Some(id), leader });
             }
-            (Arrival::Letter(letter), _, Some(leader)) => {
+            (Arrival::TxnMessage(letter), _, Some(leader)) => {
                 if !letter.relayed {
-                    cx.send(leader, id.into(), Body::Commit(Letter { relayed: true, ..letter }));
+                    cx.send(
+                        leader,
+                        id.into(),
+                        PeerMessage::Txn(TxnMessage { relayed: true, ..letter }),
+                    );
                 }
             }
             (arrival, ..) if self.held.len() < HELD_MAX => self.held.push_back((now, arrival)),
@@ -193,7 +197,7 @@ impl Host {
 
     pub fn status(&self, cx: &Context) -> ReplicaStatus {
         let census = self.ledger.partition.stats();
-        let now = cx.stamp().map(|stamp| stamp.earliest);
+        let now = cx.cluster_time().map(|stamp| stamp.earliest);
         ReplicaStatus {
             bytes: census.bytes as u64,
             keys: census.keys as u64,
@@ -245,7 +249,7 @@ impl Host {
             ended.end(successor, &self.ledger.partition, routes, cx);
         }
         if let (None, Some(term)) = (&self.tenure, term) {
-            if cx.fellows(self.id().into()).is_empty() {
+            if cx.peers(self.id().into()).is_empty() {
                 // Nobody could have told a lone replica that its log lost its end.
                 self.ledger.truncate_events(cx.effects);
             }

@@ -7,7 +7,7 @@
 use super::host::Host;
 use super::hosts::Hosts;
 
-/// Admits batches against [`crate::Config::queued_bytes`].
+/// Admits batches against [`crate::NodeConfig::queued_bytes`].
 #[derive(Debug, Default)]
 pub(super) struct InFlightBudget {
     /// The last total, and all that was admitted since. It spares most batches a recount.

@@ -20,7 +20,7 @@ use kore_partition::rare;
 
 use super::tenure::BUSY;
 use crate::Caller;
-use crate::job::Work;
+use crate::job::JobBody;
 use crate::context::Context;
 
 /// A job that has waited this long is part of a crowd. It is well short of the silence at which a
@@ -54,7 +54,7 @@ struct Line {
 #[derive(Debug)]
 pub(super) struct Visitor {
     pub caller: Caller,
-    pub work: Work,
+    pub work: JobBody,
     pub deadline: Instant,
 }
 
@@ -68,7 +68,7 @@ impl Lobby {
     ) -> Option<Visitor> {
         let line = Line {
             partition: to,
-            is_read: matches!(visitor.work, Work::Read(_) | Work::UnconfirmedRead(_)),
+            is_read: matches!(visitor.work, JobBody::Read(_) | JobBody::UnconfirmedRead(_)),
         };
         if self.lines.is_empty() && self.has_room(cx) && line.can_move(cx) {
             self.started += 1;
@@ -135,7 +135,7 @@ impl Lobby {
     }
 
     fn has_room(&self, cx: &Context) -> bool {
-        self.started < cx.state.config.jobs_per_turn
+        self.started < cx.state.config.jobs_per_iteration
     }
 }
 

@@ -24,7 +24,7 @@ use kore_partition::{CheckpointLoader, Partition, rare};
 use rand::Rng;
 
 use self::ceding::Ceded;
-pub use self::ceding::Parcel;
+pub use self::ceding::Migration;
 use self::host::{Arrival, Host};
 use self::hosts::{Hosts, Place};
 use self::in_flight::InFlightBudget;
@@ -34,13 +34,13 @@ use self::routes::Routes;
 pub(crate) use self::transfer::Message as TransferMessage;
 use self::transfer::Pace;
 use self::upkeep::Allowance;
-use crate::envelope::Body;
-use crate::job::Work;
-use crate::notice::News;
+use crate::envelope::PeerMessage;
+use crate::job::JobBody;
+use crate::local_message::LocalMessage;
 use crate::replica::{self, Log, RAFT_TICK};
 use crate::context::{Interval, WorkerState, Context};
 use crate::wal::{Location, Record};
-use crate::{Corrupt, Effect, Envelope, Input, Job, Status, WorkerId};
+use crate::{Corrupt, Effect, Envelope, Input, Job, WorkerStatus, WorkerId};
 
 #[derive(Default)]
 pub(crate) struct Shard {
@@ -133,16 +133,16 @@ impl Shard {
 
     pub fn step(&mut self, input: Input, cx: &mut Context) {
         if let Some(Place::Elsewhere(to)) = input.partition().map(|id| self.hosts.place(id)) {
-            return cx.pass(to, input);
+            return cx.forward(to, input);
         }
         match input {
             Input::Tick => self.tick(cx),
             Input::Job { caller, job, deadline } => {
                 let id = job.group().partition().expect("a shard's jobs are for partitions");
-                if let Work::Term = job.work {
+                if let JobBody::Term = job.work {
                     let report = self.hosts.get(id).and_then(|host| host.replica.report_term(cx));
                     // Clients then ask other followers, or leave it to the leader.
-                    let report = report.filter(|_| !cx.state.slow.contains(&cx.id()));
+                    let report = report.filter(|_| !cx.state.slow_nodes.contains(&cx.id()));
                     return match report {
                         Some(report) => cx.reply(caller, Response::Term(report.into())),
                         None => cx.refuse(caller, Refusal::Unavailable { partition: Some(id) }),
@@ -164,9 +164,13 @@ impl Shard {
             Input::Read { group, ticket, spans } => {
                 self.with_host(group, |host| host.replica.send_old_entries(ticket, &spans));
             }
-            Input::Saved { partition } if self.closing.remove(&partition) => self.follow_map(cx),
-            Input::Saved { partition } => self.with_host(partition.into(), |it| it.saved(cx)),
-            Input::CheckpointRead { partition, to, from, piece } => {
+            Input::CheckpointWritten { partition } if self.closing.remove(&partition) => {
+                self.follow_map(cx)
+            }
+            Input::CheckpointWritten { partition } => {
+                self.with_host(partition.into(), |it| it.saved(cx))
+            }
+            Input::CheckpointRead { partition, to, from, chunk: piece } => {
                 self.with_host(partition.into(), |host| host.send_piece(to, from, piece, cx));
             }
             Input::CheckpointLost { partition } => {
@@ -176,19 +180,19 @@ impl Shard {
                 let hosted = self.hosts.iter().map(|host| host.status(cx));
                 let replicas =
                     hosted.chain(self.ceded.values().map(|it| it.status.clone())).collect();
-                let status = Status::new(replicas, cx);
+                let status = WorkerStatus::new(replicas, cx);
                 cx.effects.push(Effect::Status { caller, status });
             }
-            Input::Cede { to, is_pressed } => self.cede(to, is_pressed, cx),
-            Input::Adopt(parcel) => self.adopt(parcel, cx),
-            Input::Notice(notice) => self.hear(notice.0, cx),
+            Input::MigrateOut { to, is_overloaded } => self.cede(to, is_overloaded, cx),
+            Input::MigrateIn(migration) => self.adopt(migration, cx),
+            Input::Local(envelope) => self.hear(envelope.0, cx),
             Input::Start
             | Input::Link { .. }
             | Input::LogGrew { .. }
             | Input::DiskFull(_)
             | Input::AtDiskLimit(_)
             | Input::AcceptedBefore(_)
-            | Input::ShortOf(_)
+            | Input::NearLimit(_)
             | Input::PacketLoss { .. }
             | Input::Stopping
             | Input::AcceptClocks
@@ -196,7 +200,7 @@ impl Shard {
         }
     }
 
-    pub fn hurry(&mut self, cx: &mut Context) {
+    pub fn finish_leaders(&mut self, cx: &mut Context) {
         self.hosts.settle(|host| host.replica.is_leader(), |it| it.settle(&mut self.routes, cx));
         cx.state.wal.seal(cx.now.instant, cx.effects);
     }
@@ -214,7 +218,10 @@ impl Shard {
         // After the write, so that the steward's next mark covers it.
         let all_proven = |_: &mut u64| self.hosts.iter().all(|host| host.replica.is_proven());
         if let Some(map_version) = self.unreported.take_if(all_proven) {
-            cx.tell(WorkerId::STEWARD, News::Proven { shard: cx.state.worker, map_version });
+            cx.send_local(
+                WorkerId::SYSTEM,
+                LocalMessage::Proven { shard: cx.state.worker, map_version },
+            );
         }
     }
 
@@ -222,10 +229,10 @@ impl Shard {
         let Visitor { caller, work, deadline } = visitor;
         if let Place::Elsewhere(to) = self.hosts.place(id) {
             let job = Job { group: id.into(), work, is_coordinators: false };
-            return cx.pass(to, Input::Job { caller, job, deadline });
+            return cx.forward(to, Input::Job { caller, job, deadline });
         }
         let budget = cx.state.config.queued_bytes;
-        if let (Work::Batch(plan), Some(host)) = (&work, self.hosts.get(id))
+        if let (JobBody::Batch(plan), Some(host)) = (&work, self.hosts.get(id))
             && !self.in_flight.admit(host, plan.bytes(), &self.hosts, budget)
         {
             return cx.refuse(caller, tenure::BUSY);
@@ -238,70 +245,77 @@ impl Shard {
     }
 
     fn receive(&mut self, from: NodeId, Envelope { group, body }: Envelope, cx: &mut Context) {
-        if let Body::Commit(letter) = &body {
+        if let PeerMessage::Txn(letter) = &body {
             self.routes.confirm(letter, from, cx);
         }
-        if let (Body::Elected { term }, Some(partition)) = (&body, group.partition())
+        if let (PeerMessage::Elected { term }, Some(partition)) = (&body, group.partition())
             && !cx.holds(group)
         {
             cx.effects.push(Effect::LeaderElsewhere { partition, leader: from, term: *term });
-            return cx.tell_shards(&News::Elected(partition, from));
+            return cx.send_to_shards(&LocalMessage::Elected(partition, from));
         }
         // It changes nothing, so there is no need to stir the host.
-        if let Body::Replica(replica::Message::RollCall(call)) = body {
+        if let PeerMessage::Replica(replica::Message::RollCall(call)) = body {
             let host = group.partition().and_then(|id| self.hosts.get(id));
             return host.into_iter().for_each(|it| it.replica.answer_roll_call(from, call, cx));
         }
         let Some(host) = group.partition().and_then(|id| self.hosts.stir(id)) else { return };
         match body {
-            Body::Replica(message) => host.receive(from, message, &mut self.allowance, cx),
-            Body::Commit(letter) => host.admit(Arrival::Letter(letter), cx),
-            Body::Transfer(message) => host.receive_transfer(from, message, &mut self.pace, cx),
-            Body::Heartbeat(_)
-            | Body::Flushed(_)
-            | Body::Probe(_)
-            | Body::Map(_)
-            | Body::Dropped(..)
-            | Body::Plea(_)
-            | Body::Elected { .. }
-            | Body::Hail
-            | Body::Here => {}
+            PeerMessage::Replica(message) => host.receive(from, message, &mut self.allowance, cx),
+            PeerMessage::Txn(letter) => host.admit(Arrival::TxnMessage(letter), cx),
+            PeerMessage::Transfer(message) => {
+                host.receive_transfer(from, message, &mut self.pace, cx)
+            }
+            PeerMessage::Heartbeat(_)
+            | PeerMessage::Flushed(_)
+            | PeerMessage::RttProbe(_)
+            | PeerMessage::Map(_)
+            | PeerMessage::Dropped(..)
+            | PeerMessage::PressureReport(_)
+            | PeerMessage::Elected { .. }
+            | PeerMessage::Ping
+            | PeerMessage::Pong => {}
         }
     }
 
-    fn hear(&mut self, news: News, cx: &mut Context) {
+    fn hear(&mut self, news: LocalMessage, cx: &mut Context) {
         match news {
-            News::Map(map) => {
+            LocalMessage::Map(map) => {
                 self.follow_map(cx);
                 self.unreported = Some(map.version);
             }
-            News::Down(peer) => {
+            LocalMessage::PeerDown(peer) => {
                 self.routes.lose(peer, cx.now.instant);
                 self.hosts.visit_all(|host| host.replica.lose(peer, cx));
             }
-            News::Silent(peer) => self.routes.lose(peer, cx.now.instant),
-            News::Elected(partition, leader) => {
+            LocalMessage::PeerSilent(peer) => self.routes.lose(peer, cx.now.instant),
+            LocalMessage::Elected(partition, leader) => {
                 self.routes.learn(partition, leader, cx);
                 self.moved.insert(partition);
             }
-            News::Leaderless(partition) => self.routes.note_leaderless(partition),
-            News::Adopted(partition) => _ = self.ceded.remove(&partition),
-            News::Probe { sent, .. } => {
+            LocalMessage::Leaderless(partition) => self.routes.note_leaderless(partition),
+            LocalMessage::MigrationDone(partition) => _ = self.ceded.remove(&partition),
+            LocalMessage::LoadProbe { sent, .. } => {
                 let logged_bytes = cx.state.wal.written();
                 let (shard, work) = (cx.state.worker, cx.state.work());
-                cx.tell(WorkerId::STEWARD, News::Probed { shard, sent, work, logged_bytes });
+                cx.send_local(
+                    WorkerId::SYSTEM,
+                    LocalMessage::LoadReport { shard, sent, work, logged_bytes },
+                );
             }
             // Every host is stirred at its next Raft tick, and acts on these then.
-            News::Clock(_)
-            | News::Heard(_)
-            | News::Blank(_)
-            | News::Joined(_)
-            | News::Trust(_)
-            | News::Unaware(_)
-            | News::Slow(_)
-            | News::CatchingUp(_)
-            | News::Cramped(..) => {}
-            News::Proven { .. } | News::Probed { .. } => unreachable!("this is for the steward"),
+            LocalMessage::Clock(_)
+            | LocalMessage::PeerHeard(_)
+            | LocalMessage::EmptyDisk(_)
+            | LocalMessage::PeerJoined(_)
+            | LocalMessage::Trust(_)
+            | LocalMessage::PendingAttestors(_)
+            | LocalMessage::SlowNodes(_)
+            | LocalMessage::CatchingUp(_)
+            | LocalMessage::NearLimit(..) => {}
+            LocalMessage::Proven { .. } | LocalMessage::LoadReport { .. } => {
+                unreachable!("this is for the steward")
+            }
         }
     }
 
@@ -369,7 +383,7 @@ impl Shard {
         }
         cx.state.wal.append(id.into(), &Record::Discard);
         cx.effects.push(Effect::Discard { partition: id });
-        cx.tell_shards(&News::Leaderless(id));
+        cx.send_to_shards(&LocalMessage::Leaderless(id));
         cx.effects.push(Effect::Leader { group: id.into(), leader: None, term: 0 });
     }
 

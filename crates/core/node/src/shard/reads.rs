@@ -16,7 +16,7 @@ use kore_partition::{LocalRead, Partition, ApplyPosition, rare};
 
 use super::tenure::BUSY;
 use crate::Caller;
-use crate::job::Query;
+use crate::job::ReadQuery;
 use crate::replica::Replica;
 use crate::context::Context;
 
@@ -26,7 +26,7 @@ const READS_MAX: usize = 16_384;
 #[derive(Debug)]
 pub(super) struct Read {
     pub caller: Caller,
-    pub query: Query,
+    pub query: ReadQuery,
     pub deadline: Instant,
     /// Its client will ask the followers.
     pub is_unconfirmed: bool,
@@ -96,10 +96,10 @@ impl Reads {
         let (mut locking, mut blocked) = (Vec::new(), 0);
         self.waiting.retain(|(began, Read { caller, query, deadline, is_unconfirmed })| {
             let (lookup, dropped): (_, fn(_) -> _) = match query {
-                Query::Row(_, key) => {
+                ReadQuery::Row(_, key) => {
                     (partition.get(key, *began).map(Response::Row), Invalid::UnknownTable)
                 }
-                Query::EndOffset(_, stream) => {
+                ReadQuery::EndOffset(_, stream) => {
                     let lookup = partition.end_offset(*stream, *began);
                     (lookup.map(Response::Offset), Invalid::UnknownStream)
                 }
@@ -112,10 +112,10 @@ impl Reads {
                     );
                 }
                 (LocalRead::Found(response), _) => cx.reply(*caller, response),
-                (LocalRead::Dropped, Query::Row(name, _) | Query::EndOffset(name, _)) => {
+                (LocalRead::Dropped, ReadQuery::Row(name, _) | ReadQuery::EndOffset(name, _)) => {
                     cx.refuse(*caller, dropped(name.clone()).into());
                 }
-                (LocalRead::Lock, Query::Row(_, key)) => {
+                (LocalRead::Lock, ReadQuery::Row(_, key)) => {
                     rare!("a get met pending adds, and locked");
                     locking.push((
                         *caller,

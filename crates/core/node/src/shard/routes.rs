@@ -10,7 +10,7 @@ use hashbrown::{HashMap, HashSet};
 use kore_model::{Instant, NodeId, PartitionId};
 use rand::seq::IndexedRandom;
 
-use crate::envelope::Letter;
+use crate::envelope::TxnMessage;
 use crate::context::Context;
 
 /// A guess that is younger than this is kept, however many letters go unanswered.
@@ -40,8 +40,8 @@ struct Route {
 
 impl Routes {
     /// Learns from a letter, which `carrier` brought.
-    pub fn confirm(&mut self, letter: &Letter, carrier: NodeId, cx: &Context) {
-        let (&Letter { from, author, relayed, .. }, now) = (letter, cx.now.instant);
+    pub fn confirm(&mut self, letter: &TxnMessage, carrier: NodeId, cx: &Context) {
+        let (&TxnMessage { from, author, relayed, .. }, now) = (letter, cx.now.instant);
         let route = self.routes.entry(from).or_insert(Route::new(author, now));
         (route.guess, route.since) = (author, now);
         if !relayed {

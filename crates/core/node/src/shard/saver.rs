@@ -123,11 +123,11 @@ impl Saver {
         let sealed = slice.is_complete.then(|| partition.index());
         self.pass = Some(Pass { unsaved, sealed, ..pass });
         self.file_bytes += slice.blocks.iter().map(Vec::len).sum::<usize>();
-        cx.effects.push(Effect::Save {
+        cx.effects.push(Effect::WriteCheckpoint {
             partition: partition.id(),
             fresh,
             blocks: slice.blocks.into_iter().map(Bytes::from).collect(),
-            seal: sealed.map(|_| partition.next_offsets().clone()),
+            end_offsets: sealed.map(|_| partition.next_offsets().clone()),
         });
     }
 }

@@ -13,8 +13,8 @@ use super::entry::Drafts;
 use super::heat::HeatGauge;
 use super::reads::{Read, Reads};
 use super::routes::Routes;
-use crate::envelope::{Body, Letter};
-use crate::job::Work;
+use crate::envelope::{PeerMessage, TxnMessage};
+use crate::job::JobBody;
 use crate::replica::Replica;
 use crate::context::{Interval, Context};
 use crate::{Caller, Effect};
@@ -56,7 +56,7 @@ impl Tenure {
     pub fn submit(
         &mut self,
         caller: Caller,
-        work: Work,
+        work: JobBody,
         deadline: Instant,
         partition: &Partition,
         cx: &mut Context,
@@ -64,7 +64,7 @@ impl Tenure {
         match work {
             // It must not run, since its verdict would have to be kept until then. But it may have
             // run while the clocks were ahead, and a refusal would then be false.
-            Work::Batch(plan) if is_from_future(&plan, cx) => {
+            JobBody::Batch(plan) if is_from_future(&plan, cx) => {
                 if plan.home() == partition.id() {
                     self.coordinate(Asker::Batch(caller), plan.lookup(), deadline, partition, cx);
                 } else {
@@ -72,21 +72,21 @@ impl Tenure {
                     cx.refuse(caller, Refusal::NotLeader { partition: home, leader: None });
                 }
             }
-            Work::Batch(plan) => match cx.lack_of_room(&plan) {
+            JobBody::Batch(plan) => match cx.lack_of_room(&plan) {
                 Some(refusal) => cx.refuse(caller, refusal),
                 None => self.coordinate(Asker::Batch(caller), plan, deadline, partition, cx),
             },
-            Work::Read(_) | Work::UnconfirmedRead(_) if self.reads.is_full() => {
+            JobBody::Read(_) | JobBody::UnconfirmedRead(_) if self.reads.is_full() => {
                 cx.refuse(caller, BUSY)
             }
-            Work::Read(query) => {
+            JobBody::Read(query) => {
                 self.reads.push(Read { caller, query, deadline, is_unconfirmed: false })
             }
-            Work::UnconfirmedRead(query) => {
+            JobBody::UnconfirmedRead(query) => {
                 self.reads.push(Read { caller, query, deadline, is_unconfirmed: true })
             }
-            Work::Term => unreachable!("the shard answers it, whoever leads"),
-            Work::Amend(_) => unreachable!("amendments are for the control group"),
+            JobBody::Term => unreachable!("the shard answers it, whoever leads"),
+            JobBody::AlterCluster(_) => unreachable!("amendments are for the control group"),
         }
     }
 
@@ -157,7 +157,11 @@ impl Tenure {
             self.actions.extend(commands.map(TxnAction::Propose));
             if !logged.is_empty() && self.reports.is_due(now, REPORT_PERIOD) {
                 for node in cx.replicas(GroupId::Control).to_vec() {
-                    cx.send(node, GroupId::Control, Body::Dropped(partition.id(), logged.clone()));
+                    cx.send(
+                        node,
+                        GroupId::Control,
+                        PeerMessage::Dropped(partition.id(), logged.clone()),
+                    );
                 }
             }
         }
@@ -229,12 +233,12 @@ fn carry_out(
                 Message::Inquire { .. } if again => routes.sound_out(to, cx),
                 _ => routes.choose(to, again, cx),
             };
-            let letter = Letter { from, author: cx.id(), relayed: false, message };
+            let letter = TxnMessage { from, author: cx.id(), relayed: false, message };
             if let Some(detour) = routes.detour(to).filter(|&detour| Some(detour) != node) {
-                cx.send(detour, to.into(), Body::Commit(letter.clone()));
+                cx.send(detour, to.into(), PeerMessage::Txn(letter.clone()));
             }
             if let Some(node) = node {
-                cx.send(node, to.into(), Body::Commit(letter));
+                cx.send(node, to.into(), PeerMessage::Txn(letter));
             }
         }
         TxnAction::Refuse { caller: Asker::Batch(caller) | Asker::Get(caller), late } => {
@@ -258,7 +262,7 @@ fn carry_out(
 }
 
 fn stamp(cx: &Context) -> TimeBounds {
-    cx.stamp().expect("a tenure begins once the time is known")
+    cx.cluster_time().expect("a tenure begins once the time is known")
 }
 
 fn is_from_future(plan: &BatchPlan, cx: &Context) -> bool {

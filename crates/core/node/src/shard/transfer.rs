@@ -10,10 +10,10 @@ use kore_model::{Instant, NodeId, PartitionId};
 use kore_partition::{CheckpointLoader, Partition, rare};
 use serde::{Deserialize, Serialize};
 
-use crate::envelope::Body;
+use crate::envelope::PeerMessage;
 use crate::replica::Tip;
 use crate::context::Context;
-use crate::{Cursor, Incarnation};
+use crate::{CheckpointCursor, Incarnation};
 
 const ASK_AGAIN: Duration = Duration::from_millis(400);
 /// How soon to ask a sender that is still making its checkpoint.
@@ -28,7 +28,7 @@ pub(crate) enum Message {
         reach: Tip,
         from: Option<Bookmark>,
     },
-    Piece {
+    Chunk {
         from: Option<Bookmark>,
         blocks: Vec<Bytes>,
         next: Bookmark,
@@ -45,7 +45,7 @@ pub(crate) enum Message {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Bookmark {
     pub incarnation: Incarnation,
-    pub cursor: Cursor,
+    pub cursor: CheckpointCursor,
 }
 
 pub(super) struct Transfer {
@@ -91,7 +91,7 @@ impl Transfer {
     /// Asks for the next piece, if it is time.
     pub fn ask(&mut self, reach: Tip, leader: Option<NodeId>, pace: &Pace, cx: &mut Context) {
         let now = cx.now.instant;
-        if now < pace.clear_at || cx.state.at_disk_limit {
+        if now < pace.clear_at || cx.state.is_at_disk_limit {
             // The silence is ours.
             return self.heard = now;
         }
@@ -100,14 +100,14 @@ impl Transfer {
             self.try_another(cx);
         }
         if self.sender.is_none() {
-            let mut peers = cx.fellows(self.id.into());
+            let mut peers = cx.peers(self.id.into());
             peers.sort_by_key(|&peer| Some(peer) == leader);
             self.sender = peers.into_iter().cycle().nth(self.tries);
         }
         if let Some(sender) = self.sender.filter(|_| now >= self.ask_at) {
             self.ask_at = now + ASK_AGAIN;
             let want = Message::Want { reach, from: self.bookmark };
-            cx.send(sender, self.id.into(), Body::Transfer(want));
+            cx.send(sender, self.id.into(), PeerMessage::Transfer(want));
         }
     }
 
@@ -123,14 +123,14 @@ impl Transfer {
         let now = cx.now.instant;
         match message {
             _ if self.sender != Some(sender) => {}
-            Message::Piece { from, blocks, next } if from == self.bookmark => {
+            Message::Chunk { from, blocks, next } if from == self.bookmark => {
                 (self.bookmark, self.heard, self.ask_at) = (Some(next), now, now);
                 for block in blocks {
                     pace.charge(block.len(), cx);
-                    cx.state.intake.bytes += block.len() as u64;
+                    cx.state.transfer_stats.bytes += block.len() as u64;
                     self.loader.load(&block).expect("a peer saved it, and checked it");
                     if self.loader.index() >= Some(index) {
-                        cx.state.intake.finished += 1;
+                        cx.state.transfer_stats.finished += 1;
                         let next = Self { tries: self.tries, ..Self::new(self.id, cx) };
                         return std::mem::replace(self, next).loader.finish();
                     }
@@ -144,7 +144,7 @@ impl Transfer {
             // A follower is often a heartbeat behind, so it gets a moment.
             Message::Behind if now - self.heard > ASK_AGAIN => self.try_another(cx),
             Message::Behind => self.ask_at = now + ASK_SOON,
-            Message::Want { .. } | Message::Piece { .. } | Message::Gone(_) => {}
+            Message::Want { .. } | Message::Chunk { .. } | Message::Gone(_) => {}
         }
         None
     }
@@ -155,7 +155,7 @@ impl Transfer {
     }
 
     fn start_again(&mut self, cx: &mut Context) {
-        cx.state.intake.restarted += u64::from(self.bookmark.is_some());
+        cx.state.transfer_stats.restarted += u64::from(self.bookmark.is_some());
         *self = Self { tries: self.tries, ..Self::new(self.id, cx) };
     }
 }

@@ -6,10 +6,10 @@ use kore_partition::rare;
 use super::host::Host;
 use super::ledger::Ledger;
 use super::transfer::{Bookmark, Message, Pace, Transfer};
-use crate::envelope::Body;
+use crate::envelope::PeerMessage;
 use crate::replica::Summary;
 use crate::context::Context;
-use crate::{Cursor, Effect, Piece};
+use crate::{CheckpointCursor, Effect, SnapshotChunk};
 
 /// How many more of each a shard may start. Each holds a slice or a backlog in memory.
 #[derive(Clone, Copy, Debug, Default)]
@@ -66,7 +66,7 @@ impl Host {
         cx: &Context,
     ) -> bool {
         let has_backlog = self.gap().is_some_and(|index| index < self.replica.applied());
-        if !self.replica.salvage(summary) || has_backlog || cx.state.at_disk_limit {
+        if !self.replica.salvage(summary) || has_backlog || cx.state.is_at_disk_limit {
             return false;
         }
         if self.replica.saved() < self.ledger.partition.index() {
@@ -146,20 +146,20 @@ impl Host {
     pub fn send_piece(
         &self,
         to: NodeId,
-        from: Option<Cursor>,
-        piece: Option<Piece>,
+        from: Option<CheckpointCursor>,
+        piece: Option<SnapshotChunk>,
         cx: &mut Context,
     ) {
         let incarnation = cx.state.config.incarnation;
         let bookmark = |cursor| Bookmark { incarnation, cursor };
         let message = match (piece, from.map(bookmark)) {
-            (Some(Piece { blocks, next }), from) if !blocks.is_empty() => {
-                Message::Piece { from, blocks, next: bookmark(next) }
+            (Some(SnapshotChunk { blocks, next }), from) if !blocks.is_empty() => {
+                Message::Chunk { from, blocks, next: bookmark(next) }
             }
             (None, Some(from)) => Message::Gone(from),
             _ => Message::Wait,
         };
-        cx.send(to, self.ledger.partition.id().into(), Body::Transfer(message));
+        cx.send(to, self.ledger.partition.id().into(), PeerMessage::Transfer(message));
     }
 
     fn lend(&mut self, to: NodeId, index: u64, from: Option<Bookmark>, cx: &mut Context) {
@@ -176,7 +176,7 @@ impl Host {
             self.saver.hurry();
             Message::Wait
         };
-        cx.send(to, partition.into(), Body::Transfer(answer));
+        cx.send(to, partition.into(), PeerMessage::Transfer(answer));
     }
 
     fn gap(&self) -> Option<u64> {

@@ -13,7 +13,7 @@ use super::announce;
 use super::designation::Attestor;
 use super::witness::{EXPOSURE, Mark, Testimony};
 use crate::DiskState;
-use crate::notice::News;
+use crate::local_message::LocalMessage;
 use crate::context::Context;
 
 #[derive(Debug, Default)]
@@ -30,12 +30,12 @@ impl Inheritance {
     pub fn start(&mut self, map: &ClusterMap, cx: &mut Context) {
         (self.end, self.started) = (cx.state.wal.end(), cx.now.instant);
         self.witnesses = map.neighbours(cx.id());
-        announce(News::Unaware(self.witnesses.iter().copied().collect()), cx);
+        announce(LocalMessage::PendingAttestors(self.witnesses.iter().copied().collect()), cx);
     }
 
     pub fn tick(&self, cx: &mut Context) {
-        if !cx.state.unaware.is_empty() && cx.now.instant - self.started >= EXPOSURE {
-            announce(News::Unaware(Vec::new()), cx);
+        if !cx.state.pending_attestors.is_empty() && cx.now.instant - self.started >= EXPOSURE {
+            announce(LocalMessage::PendingAttestors(Vec::new()), cx);
         }
     }
 
@@ -54,8 +54,8 @@ impl Inheritance {
 
 /// The peer has heard this run, or has no process that could remember an earlier one.
 pub(super) fn expose_to(peer: NodeId, cx: &mut Context) {
-    if cx.state.unaware.contains(&peer) {
-        let others = cx.state.unaware.iter().copied().filter(|&node| node != peer);
-        announce(News::Unaware(others.collect()), cx);
+    if cx.state.pending_attestors.contains(&peer) {
+        let others = cx.state.pending_attestors.iter().copied().filter(|&node| node != peer);
+        announce(LocalMessage::PendingAttestors(others.collect()), cx);
     }
 }

@@ -34,13 +34,13 @@ use self::slow_node::{SAMPLE_PERIOD, SlowNodeDetector};
 use self::speed::SpeedGauges;
 use self::vigil::Vigil;
 pub(crate) use self::witness::{Mark, Trust};
-use crate::envelope::Body;
-use crate::job::Work;
-use crate::notice::News;
+use crate::envelope::PeerMessage;
+use crate::job::JobBody;
+use crate::local_message::LocalMessage;
 use crate::replica::{RAFT_TICK, Replica};
 use crate::context::{Interval, Context};
 use crate::wal::{Location, Record, STALE};
-use crate::{Config, Corrupt, DiskState, Effect, Input, Link, Status};
+use crate::{NodeConfig, Corrupt, DiskState, Effect, Input, LinkEvent, WorkerStatus};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 
@@ -74,7 +74,7 @@ pub(crate) struct Steward {
 }
 
 impl Steward {
-    pub fn new(config: &Config, map: &Arc<ClusterMap>) -> Self {
+    pub fn new(config: &NodeConfig, map: &Arc<ClusterMap>) -> Self {
         Self {
             control: Control::new(map.first()),
             neighbours: Neighbours::default(),
@@ -126,8 +126,13 @@ impl Steward {
             }
             Input::Tick => self.tick(cx),
             Input::Job { caller, job, deadline } => match job.work {
-                Work::Amend(proposal) => self.control.submit(caller, proposal, deadline, cx),
-                Work::Batch(_) | Work::Read(_) | Work::UnconfirmedRead(_) | Work::Term => {
+                JobBody::AlterCluster(proposal) => {
+                    self.control.submit(caller, proposal, deadline, cx)
+                }
+                JobBody::Batch(_)
+                | JobBody::Read(_)
+                | JobBody::UnconfirmedRead(_)
+                | JobBody::Term => {
                     unreachable!("these are for a shard")
                 }
             },
@@ -156,20 +161,23 @@ impl Steward {
                 let replicas = self.control.replica.iter().map(|it| it.status(cx)).collect();
                 let silent_peers = self.neighbours.silent(cx.now.instant);
                 let slowness = self.slow_node.slowness();
-                let status = Status { silent_peers, slowness, ..Status::new(replicas, cx) };
+                let status =
+                    WorkerStatus { silent_peers, slowness, ..WorkerStatus::new(replicas, cx) };
                 cx.effects.push(Effect::Status { caller, status });
             }
-            Input::ShortOf(resource) => self.pleas.plead(resource, cx),
+            Input::NearLimit(resource) => self.pleas.plead(resource, cx),
             Input::PacketLoss { ppm } => self.gauges.loss_ppm = ppm,
-            Input::TrustDisk => announce(News::Trust(Trust::Whole), cx),
+            Input::TrustDisk => announce(LocalMessage::Trust(Trust::Whole), cx),
             Input::AcceptClocks => {
                 if let Some(heard) = self.neighbours.clocks(cx) {
                     self.time.accept(heard.walls, cx.now.instant);
                 }
             }
-            Input::Notice(notice) => match notice.0 {
-                News::Proven { shard, map_version } => self.proven[shard.0 - 1] = Some(map_version),
-                News::Probed { shard, sent, work, logged_bytes } => {
+            Input::Local(envelope) => match envelope.0 {
+                LocalMessage::Proven { shard, map_version } => {
+                    self.proven[shard.0 - 1] = Some(map_version)
+                }
+                LocalMessage::LoadReport { shard, sent, work, logged_bytes } => {
                     self.gauges.note_answer(shard, sent, work, logged_bytes, cx.now.instant);
                 }
                 _ => unreachable!("all other news comes from the steward"),
@@ -179,11 +187,11 @@ impl Steward {
             | Input::AcceptedBefore(_)
             | Input::Stopping
             | Input::LogGrew { .. } => {}
-            Input::Saved { .. }
+            Input::CheckpointWritten { .. }
             | Input::CheckpointRead { .. }
             | Input::CheckpointLost { .. }
-            | Input::Cede { .. }
-            | Input::Adopt(_) => {
+            | Input::MigrateOut { .. }
+            | Input::MigrateIn(_) => {
                 unreachable!("the control group has no checkpoint")
             }
         }
@@ -196,7 +204,7 @@ impl Steward {
             self.next_map = Some(Arc::new(self.control.map.clone()));
         }
         let map = self.next_map.take();
-        if map.is_some() || self.map_at.is_some_and(|location| cx.age(location) > STALE) {
+        if map.is_some() || self.map_at.is_some_and(|location| cx.wal_age(location) > STALE) {
             let record =
                 Record::Map(ClusterMap::clone(map.as_ref().unwrap_or(&cx.state.map)).into());
             self.map_at = Some(cx.state.wal.append(GroupId::Control, &record));
@@ -214,22 +222,26 @@ impl Steward {
         replies.into_iter().for_each(|(caller, response)| cx.reply(caller, response));
     }
 
-    fn receive(&mut self, from: NodeId, body: Body, cx: &mut Context) {
+    fn receive(&mut self, from: NodeId, body: PeerMessage, cx: &mut Context) {
         self.vigil.hear(from, cx);
         match body {
-            Body::Replica(message) => self.with_replica(|it| it.receive(from, message, cx)),
-            Body::Heartbeat(heartbeat) => self.hear(from, *heartbeat, cx),
-            Body::Map(map) if map.version > self.newest_version(cx) => self.next_map = Some(map),
-            Body::Dropped(partition, drops) => self.control.count_drops(partition, drops, cx),
-            Body::Plea(short_of) => self.pleas.hear(from, short_of, cx),
-            Body::Hail => cx.send(from, GroupId::Control, Body::Here),
-            Body::Here
-            | Body::Map(_)
-            | Body::Flushed(_)
-            | Body::Probe(_)
-            | Body::Elected { .. }
-            | Body::Commit(_)
-            | Body::Transfer(_) => {}
+            PeerMessage::Replica(message) => self.with_replica(|it| it.receive(from, message, cx)),
+            PeerMessage::Heartbeat(heartbeat) => self.hear(from, *heartbeat, cx),
+            PeerMessage::Map(map) if map.version > self.newest_version(cx) => {
+                self.next_map = Some(map)
+            }
+            PeerMessage::Dropped(partition, drops) => {
+                self.control.count_drops(partition, drops, cx)
+            }
+            PeerMessage::PressureReport(short_of) => self.pleas.hear(from, short_of, cx),
+            PeerMessage::Ping => cx.send(from, GroupId::Control, PeerMessage::Pong),
+            PeerMessage::Pong
+            | PeerMessage::Map(_)
+            | PeerMessage::Flushed(_)
+            | PeerMessage::RttProbe(_)
+            | PeerMessage::Elected { .. }
+            | PeerMessage::Txn(_)
+            | PeerMessage::Transfer(_) => {}
         }
     }
 
@@ -239,34 +251,36 @@ impl Steward {
         if heartbeat.sent_after(cx).is_some() {
             expose_to(from, cx);
         }
-        if cx.state.blank.contains(&from) {
-            announce(News::Joined(from), cx);
+        if cx.state.empty_disk_peers.contains(&from) {
+            announce(LocalMessage::PeerJoined(from), cx);
         }
         let witness = heartbeat.attestor(from);
         let convinces = |testimony| self.inheritance.is_borne_out(witness, testimony, cx);
         if cx.state.trust == Trust::None && heartbeat.testimony.is_some_and(convinces) {
             rare!("a witness vouched for a disk");
-            announce(News::Trust(Trust::Witnessed), cx);
+            announce(LocalMessage::Trust(Trust::Witnessed), cx);
         }
     }
 
-    fn note_link(&mut self, peer: NodeId, link: Link, cx: &mut Context) {
+    fn note_link(&mut self, peer: NodeId, link: LinkEvent, cx: &mut Context) {
         let (witness, now) = (self.neighbours.witness(peer), cx.now.instant);
         match link {
-            Link::Ended { run, flushed } => self.neighbours.see_end(peer, run, flushed, now),
-            Link::Refused { dialled } => {
+            LinkEvent::Ended { incarnation: run, flushed } => {
+                self.neighbours.see_end(peer, run, flushed, now)
+            }
+            LinkEvent::Refused { dialled } => {
                 witness.see_nothing_listening(dialled, now);
                 expose_to(peer, cx);
             }
-            Link::Reached(incarnation) => return witness.meet(incarnation, now),
-            Link::Broken(_) => return,
-            Link::Blank => {
-                announce(News::Blank(peer), cx);
+            LinkEvent::Reached(incarnation) => return witness.meet(incarnation, now),
+            LinkEvent::Broken(_) => return,
+            LinkEvent::EmptyDisk => {
+                announce(LocalMessage::EmptyDisk(peer), cx);
                 expose_to(peer, cx);
             }
         }
         self.with_replica(|replica| _ = replica.lose(peer, cx));
-        announce(News::Down(peer), cx);
+        announce(LocalMessage::PeerDown(peer), cx);
     }
 
     fn tick(&mut self, cx: &mut Context) {
@@ -289,7 +303,7 @@ impl Steward {
             let walls = self.neighbours.clocks(cx).map(|heard| heard.walls);
             cx.effects.push(Effect::Clocks(self.time.status(walls, cx.now)));
         }
-        if let Some(stamp) = cx.stamp()
+        if let Some(stamp) = cx.cluster_time()
             && self.seconds.is_due(cx.now.instant, Duration::from_secs(1))
         {
             cx.effects.push(Effect::Time { now: stamp.earliest, skipped: self.time.skipped() });
@@ -300,9 +314,9 @@ impl Steward {
         self.slow_node.sample(self.gauges.sample(cx), cx.id(), cx.now.instant);
         let ourselves = self.slow_node.slowness().map(|_| cx.id());
         let slow: Vec<_> = self.slow_node.demoted_peers().chain(ourselves).collect();
-        if slow != cx.state.slow {
+        if slow != cx.state.slow_nodes {
             cx.effects.push(Effect::SlowNodes(slow.clone()));
-            announce(News::Slow(slow), cx);
+            announce(LocalMessage::SlowNodes(slow), cx);
         }
     }
 
@@ -317,7 +331,7 @@ impl Steward {
                 && partitions.iter().any(|placement| placement.founders.contains(&cx.id()))
         };
         if let Some(cluster) = self.time.update(&heard, may_begin, cx.now.instant) {
-            announce(News::Clock(Clocks { cluster, walls: heard.walls }), cx);
+            announce(LocalMessage::Clock(Clocks { cluster, walls: heard.walls }), cx);
         }
     }
 
@@ -349,7 +363,7 @@ impl Steward {
 
     fn take_up(&mut self, map: Arc<ClusterMap>, cx: &mut Context) {
         cx.effects.push(Effect::Map(Arc::clone(&map)));
-        announce(News::Map(map), cx);
+        announce(LocalMessage::Map(map), cx);
         self.control.follow_map(cx);
         self.neighbours.follow_map(cx);
     }
@@ -366,7 +380,7 @@ impl Steward {
 }
 
 /// Tells every worker of the node, ourselves first.
-fn announce(news: News, cx: &mut Context) {
+fn announce(news: LocalMessage, cx: &mut Context) {
     cx.state.learn(&news);
-    cx.tell_shards(&news);
+    cx.send_to_shards(&news);
 }

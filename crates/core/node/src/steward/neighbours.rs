@@ -15,7 +15,7 @@ use super::designation::{Attestor, Designation, Designations};
 use super::slow_node::SpeedReport;
 use super::witness::{BLINK, Mark, Testimony, Witness};
 use crate::Incarnation;
-use crate::envelope::Body;
+use crate::envelope::PeerMessage;
 use crate::context::{Interval, Context};
 
 /// A peer that has been silent for this long has no say in the time.
@@ -166,12 +166,12 @@ impl Neighbours {
                 testimony: peer.witness.testimony().filter(may_give),
                 testimonies: self.designations.testimonies(),
             };
-            cx.send(node, GroupId::Control, Body::Heartbeat(heartbeat.into()));
+            cx.send(node, GroupId::Control, PeerMessage::Heartbeat(heartbeat.into()));
             // A silent peer may be waiting to learn that we exist.
             let is_behind = recent.is_none_or(|theirs| theirs.map_version < map_version);
             let period = if recent.is_some() { MAP_PERIOD } else { SILENCE };
             if is_behind && map_version > 1 && peer.maps.is_due(now, period) {
-                cx.send(node, GroupId::Control, Body::Map(Arc::clone(&cx.state.map)));
+                cx.send(node, GroupId::Control, PeerMessage::Map(Arc::clone(&cx.state.map)));
             }
         }
     }

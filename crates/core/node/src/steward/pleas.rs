@@ -11,8 +11,8 @@ use kore_control::GroupId;
 use kore_model::{Instant, NodeId, Resource};
 
 use super::announce;
-use crate::envelope::Body;
-use crate::notice::News;
+use crate::envelope::PeerMessage;
+use crate::local_message::LocalMessage;
 use crate::context::{Interval, Context};
 
 const PERIOD: Duration = Duration::from_millis(250);
@@ -30,7 +30,9 @@ impl Pleas {
     pub fn plead(&mut self, short_of: Option<Resource>, cx: &mut Context) {
         self.ours = short_of;
         let nodes: Vec<_> = cx.state.map.nodes().map(|(node, _)| node).collect();
-        nodes.into_iter().for_each(|node| cx.send(node, GroupId::Control, Body::Plea(short_of)));
+        nodes.into_iter().for_each(|node| {
+            cx.send(node, GroupId::Control, PeerMessage::PressureReport(short_of))
+        });
     }
 
     pub fn hear(&mut self, node: NodeId, short_of: Option<Resource>, cx: &mut Context) {
@@ -38,8 +40,8 @@ impl Pleas {
             Some(_) => self.heard.insert(node, cx.now.instant),
             None => self.heard.remove(&node),
         };
-        if cx.state.cramped.get(&node) != short_of.as_ref() {
-            announce(News::Cramped(node, short_of), cx);
+        if cx.state.near_limit.get(&node) != short_of.as_ref() {
+            announce(LocalMessage::NearLimit(node, short_of), cx);
         }
     }
 

@@ -6,7 +6,7 @@ use kore_model::Instant;
 
 use super::slow_node::Sample;
 use crate::WorkerId;
-use crate::notice::News;
+use crate::local_message::LocalMessage;
 use crate::context::Context;
 
 /// A node that has logged nothing for this long is left to sleep, and its shards are not timed.
@@ -58,7 +58,7 @@ impl SpeedGauges {
         // A full disk has its own way of handing over, and is well as soon as it has room.
         let sync = self.sync.max(cx.state.wal.backlog(now));
         Sample {
-            sync: if cx.state.disk_full { Duration::ZERO } else { sync },
+            sync: if cx.state.is_disk_full { Duration::ZERO } else { sync },
             shard_delay: self.shard_delay.max(waited),
             loss_ppm: self.loss_ppm,
             work_per_second: self
@@ -98,7 +98,10 @@ impl SpeedGauges {
         }
         for _ in 0..self.shards.len().min(2) {
             self.next_shard = (self.next_shard + 1) % self.shards.len();
-            cx.tell(WorkerId(self.next_shard + 1), News::Probe { sent, is_timed });
+            cx.send_local(
+                WorkerId(self.next_shard + 1),
+                LocalMessage::LoadProbe { sent, is_timed },
+            );
         }
     }
 }

@@ -14,8 +14,8 @@ use kore_model::{Instant, NodeId};
 use kore_partition::rare;
 
 use super::announce;
-use crate::envelope::Body;
-use crate::notice::News;
+use crate::envelope::PeerMessage;
+use crate::local_message::LocalMessage;
 use crate::context::Context;
 
 /// Heartbeats are ten ticks apart.
@@ -42,11 +42,11 @@ impl Vigil {
     pub fn hear(&mut self, from: NodeId, cx: &mut Context) {
         let peer = self.peers.entry(from).or_default();
         let quiet_ticks = std::mem::take(&mut peer.quiet_ticks);
-        if cx.state.silent.contains(&from) {
+        if cx.state.silent_peers.contains(&from) {
             if quiet_ticks < FALSE_ALARM_TICKS {
                 peer.excused_until = cx.now.instant + BENEFIT_OF_DOUBT;
             }
-            announce(News::Heard(from), cx);
+            announce(LocalMessage::PeerHeard(from), cx);
         }
     }
 
@@ -55,10 +55,10 @@ impl Vigil {
         for (&node, peer) in &mut self.peers {
             peer.quiet_ticks = peer.quiet_ticks.saturating_add(1);
             if HAIL_TICKS.contains(&peer.quiet_ticks) {
-                cx.send(node, GroupId::Control, Body::Hail);
+                cx.send(node, GroupId::Control, PeerMessage::Ping);
             } else if peer.quiet_ticks == SILENT_TICKS && cx.now.instant >= peer.excused_until {
                 rare!("a node did not answer when hailed");
-                announce(News::Silent(node), cx);
+                announce(LocalMessage::PeerSilent(node), cx);
             }
         }
     }

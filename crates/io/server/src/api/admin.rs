@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::future::join_all;
 use kore_model::PartitionId;
-use kore_node::Status;
+use kore_node::WorkerStatus;
 use kore_wire::{Description, NodeStatus, ReplicaStatus};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -27,8 +27,8 @@ pub async fn status(node: &Node) -> NodeStatus {
     let statuses = join_all(node.inboxes.iter().map(|inbox| inbox.status())).await;
     // Second, so that a replica that is no longer restoring has its holes counted.
     let missing = node.events.missing_events();
-    let intakes: Vec<_> = statuses.iter().map(|status| status.intake).collect();
-    let any = |holds: fn(&Status) -> bool| statuses.iter().any(holds);
+    let intakes: Vec<_> = statuses.iter().map(|status| status.transfer_stats).collect();
+    let any = |holds: fn(&WorkerStatus) -> bool| statuses.iter().any(holds);
     let (disk_is_hung, disk_is_full, is_stopping) =
         (any(|it| it.disk_is_hung), any(|it| it.disk_is_full), any(|it| it.is_stopping));
     let silent_peers = statuses.iter().flat_map(|it| &it.silent_peers).copied().collect();

@@ -170,7 +170,7 @@ impl Api {
         if proposal.token == 0 {
             proposal.token = rand::random_range(1..=u64::MAX);
         }
-        let job = Job::amend(proposal.clone());
+        let job = Job::alter_cluster(proposal.clone());
         let response = match self.node.run(job, charge, deadline).await {
             Response::Refused(Refusal::NotLeader { .. }) if !direct => {
                 self.forwarder().amend(proposal, deadline - clock::instant()).await

@@ -160,7 +160,7 @@ impl Kore for Service {
     async fn trust_disk(&self, request: Request<pb::Unit>) -> Reply<pb::Unit> {
         self.admin_act(&request, "trust disk", || {
             warn!("an operator vouches that this disk has forgotten nothing");
-            self.0.node.inbox(WorkerId::STEWARD).post([Input::TrustDisk]);
+            self.0.node.inbox(WorkerId::SYSTEM).post([Input::TrustDisk]);
         })
         .await
     }
@@ -169,7 +169,7 @@ impl Kore for Service {
         self.admin_act(&request, "accept clocks", || {
             let ahead_ms = self.0.node.view.clocks().vote_ahead_ms;
             warn!(ahead_ms, "an operator vouches that the wall clocks are right");
-            self.0.node.inbox(WorkerId::STEWARD).post([Input::AcceptClocks]);
+            self.0.node.inbox(WorkerId::SYSTEM).post([Input::AcceptClocks]);
         })
         .await
     }

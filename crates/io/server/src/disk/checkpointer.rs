@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{NodeId, Offset, PartitionId, StreamId};
-use kore_node::{Cursor, Input, Piece};
+use kore_node::{CheckpointCursor, Input, SnapshotChunk};
 use kore_storage::{Error, CheckpointPosition};
 use tracing::warn;
 
@@ -30,7 +30,7 @@ const SCRUB_PAUSE: Duration = Duration::from_millis(100);
 
 pub enum Task {
     Save { fresh: bool, blocks: Vec<Bytes>, seal: Option<BTreeMap<StreamId, Offset>> },
-    Read { to: NodeId, from: Option<Cursor>, max_bytes: usize },
+    Read { to: NodeId, from: Option<CheckpointCursor>, max_bytes: usize },
     Remove,
 }
 
@@ -94,11 +94,11 @@ fn work(partition: PartitionId, task: Task, node: &Node, space: &Space) {
                     Err(error) => break report_damage(partition, error, node),
                 }
             }
-            Input::Saved { partition }
+            Input::CheckpointWritten { partition }
         }
         Task::Read { to, from, max_bytes } => {
             let piece = read(partition, from, max_bytes, node);
-            Input::CheckpointRead { partition, to, from, piece }
+            Input::CheckpointRead { partition, to, from, chunk: piece }
         }
         Task::Remove => return node.checkpoints.remove(partition).unwrap_or_else(|it| halt(it)),
     };
@@ -107,15 +107,15 @@ fn work(partition: PartitionId, task: Task, node: &Node, space: &Space) {
 
 fn read(
     partition: PartitionId,
-    from: Option<Cursor>,
+    from: Option<CheckpointCursor>,
     max_bytes: usize,
     node: &Node,
-) -> Option<Piece> {
-    let from = from.map(|Cursor { file, offset }| CheckpointPosition { file, offset });
+) -> Option<SnapshotChunk> {
+    let from = from.map(|CheckpointCursor { file, offset }| CheckpointPosition { file, offset });
     let read = node.checkpoints.read(partition, from, max_bytes);
     let (blocks, CheckpointPosition { file, offset }) =
         read.map_err(|error| report_damage(partition, error, node)).ok()??;
-    Some(Piece { blocks, next: Cursor { file, offset } })
+    Some(SnapshotChunk { blocks, next: CheckpointCursor { file, offset } })
 }
 
 /// Any other error stops the node.

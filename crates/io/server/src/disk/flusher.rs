@@ -228,7 +228,7 @@ mod tests {
 
         /// Writes a chunk for the steward, and returns all that it is told of that flush.
         fn write(&self) -> Vec<Input> {
-            self.chunks.write(WorkerId::STEWARD, "vote".into());
+            self.chunks.write(WorkerId::SYSTEM, "vote".into());
             self.chunks.submit();
             let mut bag = Bag::default();
             take(&self.node, &mut bag, Instant::now() + Duration::from_secs(60));

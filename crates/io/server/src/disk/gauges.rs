@@ -102,7 +102,7 @@ fn record(node: &Node, resource: Resource, used: u64, excused: u64, limit: u64) 
         (true, false) => info!(used, limit, "clear of the {resource} limit again"),
         _ => return,
     }
-    node.inbox(WorkerId::STEWARD).post([Input::ShortOf(readings.short_of())]);
+    node.inbox(WorkerId::SYSTEM).post([Input::NearLimit(readings.short_of())]);
 }
 
 fn is_near(used: u64, excused: u64, limit: u64, was_near: bool) -> bool {

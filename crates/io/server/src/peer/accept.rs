@@ -4,7 +4,7 @@ use std::io;
 use std::time::Duration;
 
 use kore_control::MetadataProposal;
-use kore_node::{Envelope, EpochOrder, Input, Job, Link, WorkerId};
+use kore_node::{Envelope, EpochOrder, Input, Job, LinkEvent, WorkerId};
 use kore_tls::MaybeTlsStream;
 use tracing::warn;
 
@@ -67,8 +67,8 @@ async fn refusal(sender: &Sender, node: &Node) -> io::Result<Option<Answer>> {
         (EpochOrder::Fenced(later), _) => return Ok(Some(Answer::Fenced(later))),
         (EpochOrder::Newer, Some(member)) => {
             // Whether or not we can reach it, we must not vouch later as if it had never run.
-            let link = Link::Reached(sender.epoch.incarnation);
-            node.inbox(WorkerId::STEWARD).post([Input::Link { peer: sender.node, link }]);
+            let link = LinkEvent::Reached(sender.epoch.incarnation);
+            node.inbox(WorkerId::SYSTEM).post([Input::Link { peer: sender.node, link }]);
             match handshake::dial(&node.security, &member.address, &Hello::WhichEpoch(member.disk))
                 .await?
                 .1
@@ -90,7 +90,7 @@ async fn refusal(sender: &Sender, node: &Node) -> io::Result<Option<Answer>> {
 /// Only the control group's leader can. The newcomer asks all its voters.
 async fn admit(node: &Node, proposal: MetadataProposal) {
     let deadline = clock::instant() + ADMIT_TIMEOUT;
-    node.run(Job::amend(proposal), Charge::of(0), deadline).await;
+    node.run(Job::alter_cluster(proposal), Charge::of(0), deadline).await;
 }
 
 async fn listen(mut socket: MaybeTlsStream, sender: Sender, node: &Node) -> io::Result<()> {
@@ -106,10 +106,10 @@ async fn listen(mut socket: MaybeTlsStream, sender: Sender, node: &Node) -> io::
     }
     let outcome = hear_steward(&mut socket, sender, node).await;
     let link = match outcome {
-        Ok(Some(flushed)) => Link::Ended { run: sender.epoch.incarnation, flushed },
-        _ => Link::Broken(sender.epoch.incarnation),
+        Ok(Some(flushed)) => LinkEvent::Ended { incarnation: sender.epoch.incarnation, flushed },
+        _ => LinkEvent::Broken(sender.epoch.incarnation),
     };
-    node.inbox(WorkerId::STEWARD).post([Input::Link { peer: sender.node, link }]);
+    node.inbox(WorkerId::SYSTEM).post([Input::Link { peer: sender.node, link }]);
     outcome.map(drop)
 }
 

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use kore_model::{Instant, NodeId};
-use kore_node::{Envelope, Epoch, Probe};
+use kore_node::{Envelope, Epoch, RttProbe};
 use kore_tls::MaybeTlsStream;
 use mio::net::TcpStream;
 use parking_lot::{Mutex, MutexGuard};
@@ -153,7 +153,7 @@ impl Channel {
         self.write_due(state, node);
     }
 
-    pub fn hear_probe(&self, probe: Probe, node: &Node) {
+    pub fn hear_probe(&self, probe: RttProbe, node: &Node) {
         let (now, mut state) = (clock::instant(), self.state.lock());
         state.to_echo = Some((probe.sent, now));
         if let Some(echo) = probe.echo {
@@ -272,7 +272,7 @@ impl State {
         if now >= self.next_probe {
             self.next_probe = now + PROBE_PERIOD;
             let echo = self.to_echo.take().map(|(sent, arrived)| sent + (now - arrived));
-            let probe = Envelope::of_probe(Probe { sent: now, echo });
+            let probe = Envelope::of_probe(RttProbe { sent: now, echo });
             frame::put(&mut self.outgoing, |out| probe.encode(out));
         }
     }

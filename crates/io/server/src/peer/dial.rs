@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 
 use kore_model::NodeId;
-use kore_node::{Epoch, Input, Link};
+use kore_node::{Epoch, Input, LinkEvent};
 use kore_tls::MaybeTlsStream;
 
 use super::handshake::{self, Answer, Hello, Purpose, Sender};
@@ -18,7 +18,7 @@ pub async fn dial(
     node: &Node,
     peer: NodeId,
     purpose: Purpose,
-    report: impl Fn(Link),
+    report: impl Fn(LinkEvent),
 ) -> io::Result<Option<(MaybeTlsStream, Epoch)>> {
     let map = node.view.map();
     let Some(member) = map.members.get(&peer) else { return Ok(None) };
@@ -35,7 +35,7 @@ pub async fn dial(
     let (socket, answer) =
         handshake::dial(&node.security, &member.address, &hello).await.inspect_err(|error| {
             if error.kind() == ErrorKind::ConnectionRefused {
-                report(Link::Refused { dialled });
+                report(LinkEvent::Refused { dialled });
             }
         })?;
     match answer {
@@ -43,14 +43,14 @@ pub async fn dial(
             if let Some(earlier) = accepted_before {
                 tell_accepted_before(node, earlier);
             }
-            report(Link::Reached(epoch.incarnation));
+            report(LinkEvent::Reached(epoch.incarnation));
             node.fence.accept(peer, epoch).await?;
             watch(&socket, purpose == Purpose::System)?;
             return Ok(Some((socket, epoch)));
         }
-        Answer::Starting(incarnation) => report(Link::Reached(incarnation)),
+        Answer::Starting(incarnation) => report(LinkEvent::Reached(incarnation)),
         // One that was given another address says nothing of this peer's disk: DNS is late.
-        Answer::Blank { address } if address == member.address => report(Link::Blank),
+        Answer::Blank { address } if address == member.address => report(LinkEvent::EmptyDisk),
         Answer::Retired => _ = node.retired_by.send_replace(Some(member.address.clone())),
         Answer::Fenced(later) => node.fence.stop(later).await,
         Answer::Duplicate => halt(Error::Duplicate),

@@ -1,7 +1,7 @@
 //! Connections between nodes. The shards of two nodes share two-way ones (`channel`), and each
 //! system worker has a one-way connection of its own to each of its peers (`system`).
 //!
-//! The end of a steward's connection is evidence, so it must mean what [`kore_node::Link`] says.
+//! The end of a steward's connection is evidence, so it must mean what [`kore_node::LinkEvent`] says.
 //! The kernel sends an orderly end only when the sending process has died with nothing left to
 //! send: at every other moment the socket is set to reset when it closes.
 

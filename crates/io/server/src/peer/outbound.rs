@@ -52,13 +52,13 @@ enum Connection {
 
 impl Outbox {
     pub fn new(node: Arc<Node>, worker: WorkerId, runtime: Handle) -> Self {
-        let lane = (worker != WorkerId::STEWARD).then(|| Lane::of(worker, &node));
+        let lane = (worker != WorkerId::SYSTEM).then(|| Lane::of(worker, &node));
         let (known, routes, filled, held, load, counted, uncounted) = Default::default();
         Self { node, runtime, worker, lane, known, routes, filled, held, load, counted, uncounted }
     }
 
     pub fn put(&mut self, peer: NodeId, envelope: &Envelope) {
-        let is_bulk = envelope.checkpoint_piece().is_some();
+        let is_bulk = envelope.snapshot_chunk_end().is_some();
         let lane = self.lane.map(|usual| if is_bulk { Lane::Bulk } else { usual });
         let index = *self.known.entry((peer, lane)).or_insert_with(|| {
             let connection = match lane {

@@ -26,7 +26,7 @@ pub async fn run(node: Arc<Node>) {
         let ppm = if again < RETRANSMISSIONS_MIN { 0 } else { 1_000_000 * again / (sent + again) };
         earlier = counts;
         if std::mem::replace(&mut told, ppm) != ppm {
-            node.inboxes[WorkerId::STEWARD.0].post([Input::PacketLoss { ppm: ppm as u32 }]);
+            node.inboxes[WorkerId::SYSTEM.0].post([Input::PacketLoss { ppm: ppm as u32 }]);
         }
     }
 }

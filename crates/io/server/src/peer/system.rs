@@ -87,7 +87,7 @@ impl SystemConnection {
 
     async fn run(self: Arc<Self>) {
         let (node, peer) = (&self.node, self.peer);
-        let report = |link| node.inbox(WorkerId::STEWARD).post([Input::Link { peer, link }]);
+        let report = |link| node.inbox(WorkerId::SYSTEM).post([Input::Link { peer, link }]);
         let outcome = match dial(node, peer, Purpose::System, report).await {
             Ok(Some((socket, epoch))) => {
                 self.state.lock().epoch = Some(epoch);

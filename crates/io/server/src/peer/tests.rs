@@ -7,7 +7,7 @@ use kore_budget::ClientMemory;
 use kore_control::{ClusterId, ClusterMap, DiskId, ClusterMember, ClusterSettings};
 use kore_model::{NodeId, Timestamp};
 use kore_node::{
-    Config, DiskState, Effect, Envelope, Epoch, Incarnation, Input, Link, Worker, WorkerId,
+    NodeConfig, DiskState, Effect, Envelope, Epoch, Incarnation, Input, LinkEvent, Worker, WorkerId,
 };
 use kore_storage::{Checkpoints, EventStore, EventStoreConfig, MemoryDisk, RealDisk};
 use kore_tls::MaybeTlsStream;
@@ -44,9 +44,9 @@ pub fn map(address: &str) -> ClusterMap {
     )
 }
 
-fn config(id: u32) -> Config {
+fn config(id: u32) -> NodeConfig {
     let (id, incarnation, disk) = (NodeId(id), INCARNATION, DiskState::New);
-    Config {
+    NodeConfig {
         id,
         incarnation,
         previous: None,
@@ -57,7 +57,7 @@ fn config(id: u32) -> Config {
         log_cache_bytes: 0,
         log_bytes: 1,
         slice_bytes: 1,
-        jobs_per_turn: 1,
+        jobs_per_iteration: 1,
         queued_bytes: 128 << 20,
         hot_batches_per_second: 1,
         transfer_bytes_per_second: 1,
@@ -118,14 +118,14 @@ fn heartbeat() -> Envelope {
 }
 
 fn send_heartbeat(from: &Arc<Node>) -> Outbox {
-    let mut outbox = Outbox::new(from.clone(), WorkerId::STEWARD, Handle::current());
+    let mut outbox = Outbox::new(from.clone(), WorkerId::SYSTEM, Handle::current());
     outbox.put(NodeId(2), &heartbeat());
     outbox.send();
     outbox
 }
 
 pub fn take(node: &Node, bag: &mut Bag, give_up: Instant) {
-    let inbox = node.inbox(WorkerId::STEWARD);
+    let inbox = node.inbox(WorkerId::SYSTEM);
     while bag.mail.is_empty() && Instant::now() < give_up {
         block_in_place(|| std::thread::sleep(Duration::from_millis(1)));
         inbox.take(bag);
@@ -133,7 +133,7 @@ pub fn take(node: &Node, bag: &mut Bag, give_up: Instant) {
 }
 
 /// The next link event, and how many envelopes came before it.
-fn next_link(node: &Node) -> (usize, Link) {
+fn next_link(node: &Node) -> (usize, LinkEvent) {
     let (give_up, mut envelopes) = (Instant::now() + Duration::from_secs(60), 0);
     while Instant::now() < give_up {
         let mut bag = Bag::default();
@@ -184,12 +184,12 @@ async fn only_an_orderly_end_between_frames_makes_a_witness() {
     frame::put(&mut garbage, |out| out.extend([0xff; 9]));
 
     for (bytes, reset, told) in [
-        (&whole[..], false, (1, Link::Ended { run: INCARNATION, flushed: 9 })),
-        (&whole[..whole.len() - 1], false, (0, Link::Broken(INCARNATION))),
-        (&only_a_note[..], false, (0, Link::Broken(INCARNATION))),
-        (&garbage[..], false, (0, Link::Broken(INCARNATION))),
-        (&[], true, (0, Link::Broken(INCARNATION))),
-        (&[], false, (0, Link::Broken(INCARNATION))),
+        (&whole[..], false, (1, LinkEvent::Ended { incarnation: INCARNATION, flushed: 9 })),
+        (&whole[..whole.len() - 1], false, (0, LinkEvent::Broken(INCARNATION))),
+        (&only_a_note[..], false, (0, LinkEvent::Broken(INCARNATION))),
+        (&garbage[..], false, (0, LinkEvent::Broken(INCARNATION))),
+        (&[], true, (0, LinkEvent::Broken(INCARNATION))),
+        (&[], false, (0, LinkEvent::Broken(INCARNATION))),
     ] {
         let mut socket = dial_as_steward(&address).await;
         socket.write_all(bytes).await.unwrap();
@@ -205,7 +205,7 @@ async fn a_witness_learns_of_the_last_flush_though_nothing_is_sent_after_it() {
     for (before, after) in [(5, None), (5, Some(6))] {
         let (sender, process) = (node(1, &address), Runtime::new().unwrap());
         sender.witnesses.tell(before);
-        let mut outbox = Outbox::new(sender.clone(), WorkerId::STEWARD, process.handle().clone());
+        let mut outbox = Outbox::new(sender.clone(), WorkerId::SYSTEM, process.handle().clone());
         outbox.put(NodeId(2), &heartbeat());
         outbox.send();
         let (mut mail, give_up) = (Bag::default(), Instant::now() + Duration::from_secs(60));
@@ -215,7 +215,7 @@ async fn a_witness_learns_of_the_last_flush_though_nothing_is_sent_after_it() {
         block_in_place(|| drop(process));
         drop(outbox);
         let flushed = after.unwrap_or(before);
-        assert_eq!(next_link(&witness).1, Link::Ended { run: INCARNATION, flushed });
+        assert_eq!(next_link(&witness).1, LinkEvent::Ended { incarnation: INCARNATION, flushed });
     }
 }
 
@@ -244,7 +244,7 @@ async fn a_port_that_nothing_listens_on_is_refused() {
     unheard.bind("127.0.0.1:0".parse().unwrap()).unwrap();
     let sender = node(1, &unheard.local_addr().unwrap().to_string());
     let _outbox = send_heartbeat(&sender);
-    assert!(matches!(next_link(&sender), (0, Link::Refused { .. })));
+    assert!(matches!(next_link(&sender), (0, LinkEvent::Refused { .. })));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -253,7 +253,11 @@ async fn a_node_with_no_workers_yet_says_whether_it_is_the_one_expected() {
         let (door, address) = door(disk).await;
         let sender = node(1, &address);
         let _outbox = send_heartbeat(&sender);
-        let told = if disk == DiskId(2) { Link::Reached(door.incarnation) } else { Link::Blank };
+        let told = if disk == DiskId(2) {
+            LinkEvent::Reached(door.incarnation)
+        } else {
+            LinkEvent::EmptyDisk
+        };
         assert_eq!(next_link(&sender), (0, told));
     }
 }
@@ -288,13 +292,13 @@ async fn a_clone_fences_the_original_on_open_connections_and_across_a_restart() 
     let (_clone, answer) = dial_as(LATER, &address).await;
     assert!(matches!(answer, Answer::Welcome { .. }));
 
-    assert_eq!(next_link(&node), (0, Link::Reached(LATER.incarnation)));
+    assert_eq!(next_link(&node), (0, LinkEvent::Reached(LATER.incarnation)));
 
     let mut bytes = Vec::new();
     frame::put(&mut bytes, |out| heartbeat().encode(out));
     original.write_all(&bytes).await.unwrap();
     drop(original);
-    assert_eq!(next_link(&node), (0, Link::Broken(INCARNATION)));
+    assert_eq!(next_link(&node), (0, LinkEvent::Broken(INCARNATION)));
 
     epochs.crash(0);
     let (_, address) = receiver(EPOCH, &epochs).await;
@@ -365,7 +369,7 @@ async fn an_empty_node_that_was_reached_by_another_nodes_name_says_nothing_of_th
         handshake::hear(&mut socket).await.unwrap();
         handshake::answer(&mut socket, &answer).await.unwrap();
     }
-    assert_eq!(next_link(&sender), (0, Link::Reached(INCARNATION)));
+    assert_eq!(next_link(&sender), (0, LinkEvent::Reached(INCARNATION)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::OptionFuture;
 use kore_model::{Instant, NodeId, Refusal, Response};
-use kore_node::{Caller, Input, Job, Status, WorkerId};
+use kore_node::{Caller, Input, Job, WorkerStatus, WorkerId};
 use mio::unix::SourceFd;
 use mio::{Events, Poll, Registry};
 use parking_lot::Mutex;
@@ -67,7 +67,7 @@ pub enum Mail {
     },
     /// To a job that this thread named.
     Reply(Caller, Response),
-    Status(oneshot::Sender<Status>),
+    Status(oneshot::Sender<WorkerStatus>),
     /// The next `len` bytes of [`Bag::envelopes`].
     Envelopes {
         from: NodeId,
@@ -176,7 +176,7 @@ impl Inbox {
         }
     }
 
-    pub async fn status(&self) -> Status {
+    pub async fn status(&self) -> WorkerStatus {
         let (sender, status) = oneshot::channel();
         self.post_mail(Mail::Status(sender));
         status.await.expect("a worker answers")

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, PartitionId, Refusal, Response};
-use kore_node::{Config, Job, WorkerId};
+use kore_node::{NodeConfig, Job, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
 use tokio::sync::{oneshot, watch};
 
@@ -54,7 +54,7 @@ pub struct Node {
 
 impl Node {
     pub fn new(
-        config: &Config,
+        config: &NodeConfig,
         map: ClusterMap,
         fence: Fence,
         events: EventStore,

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use kore_budget::ClientMemory;
 use kore_control::DiskId;
-use kore_node::{Config, DiskState, Worker};
+use kore_node::{NodeConfig, DiskState, Worker};
 use kore_storage::{
     Checkpoints, Disk, EventStore, EventStoreConfig, WalHealth, RealDisk, Wal, WalConfig,
 };
@@ -44,7 +44,7 @@ use crate::{Error, ServeArgs};
 const LOG_CACHE_BYTES: usize = 256 << 20;
 const SLICE_BYTES: usize = 256 << 10;
 /// More than arrive in a turn below capacity. With what they ask of peers, a few milliseconds.
-const JOBS_PER_TURN: usize = 128;
+const JOBS_PER_ITERATION: usize = 128;
 /// For each shard. A larger batch is still taken when the shard holds less than this.
 const QUEUED_BYTES_MIN: usize = 2 << 20;
 /// A little over a second of the hottest partition that we expect.
@@ -143,7 +143,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     info!(node = %id, cluster = %map.cluster, %address, "starting");
 
     let fence = Fence::open(disk.clone(), id, door.incarnation, clock::wall())?;
-    let config = Config {
+    let config = NodeConfig {
         id,
         incarnation: door.incarnation,
         previous: fence.previous(id),
@@ -154,7 +154,7 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
         log_cache_bytes: LOG_CACHE_BYTES.min(options.memory_limit as usize / 16) / options.shards,
         log_bytes: options.log_bytes,
         slice_bytes: SLICE_BYTES,
-        jobs_per_turn: JOBS_PER_TURN,
+        jobs_per_iteration: JOBS_PER_ITERATION,
         queued_bytes: (options.memory_limit as usize / 32 / options.shards)
             .clamp(QUEUED_BYTES_MIN, QUEUED_BYTES_MAX),
         hot_batches_per_second: options.hot_partition_rate,

@@ -34,7 +34,7 @@ pub async fn run(node: Arc<Node>) {
         let survey = survey(&client, &map, map.ring.clone()).await;
         for change in planner.plan(clock::instant(), node.view.now(), &map, &survey) {
             log(&change);
-            let job = Job::amend(MetadataProposal { token: rand::random(), change });
+            let job = Job::alter_cluster(MetadataProposal { token: rand::random(), change });
             match node.run(job, Charge::of(0), clock::instant() + TIMEOUT).await {
                 Response::Changed { .. } => {}
                 response => debug!(?response, "the map was not amended"),

@@ -74,7 +74,7 @@ pub fn start(
     // Each worker replays on a thread of its own. The pool then gathers them on as few as will do.
     for ((id, worker), poller) in (0..).map(WorkerId).zip(workers).zip(pollers) {
         let name =
-            if id == WorkerId::STEWARD { "steward".into() } else { format!("shard-{}", id.0) };
+            if id == WorkerId::SYSTEM { "steward".into() } else { format!("shard-{}", id.0) };
         let mut driver = Driver::new(id, worker, node, disks.clone(), runtimes);
         let mut out = Outgoing::new(id, node, chunks.clone(), runtimes);
         let (node, api, pool) = (node.clone(), api.clone(), pool.clone());

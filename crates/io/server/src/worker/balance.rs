@@ -49,7 +49,7 @@ impl Balance {
         self.ours.delay.store(ours, Relaxed);
         let delay = |inbox: &Inbox| inbox.delay.load(Relaxed);
         let idlest = self.shards.iter().min_by_key(|inbox| delay(inbox));
-        let Some(idlest) = idlest.filter(|_| self.ours.worker != WorkerId::STEWARD) else {
+        let Some(idlest) = idlest.filter(|_| self.ours.worker != WorkerId::SYSTEM) else {
             return Relief::default();
         };
         let theirs = delay(idlest).max(DELAY_EASY);
@@ -64,11 +64,11 @@ impl Balance {
         self.ticks += 1;
         let partition = if self.pressure >= PATIENCE {
             self.pressure = self.pressure.saturating_sub(CEDING_GAP * tasks as u32);
-            Some(Input::Cede { to: idlest.worker, is_pressed: true })
+            Some(Input::MigrateOut { to: idlest.worker, is_overloaded: true })
         } else {
             let next = &self.shards[self.ticks % self.shards.len()];
             let has_time = delay(next) < DELAY_EASY.max(mean / 2);
-            has_time.then_some(Input::Cede { to: next.worker, is_pressed: false })
+            has_time.then_some(Input::MigrateOut { to: next.worker, is_overloaded: false })
         };
         Relief { connections, partition }
     }

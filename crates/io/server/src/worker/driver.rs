@@ -7,7 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Instant, NodeId, PartitionId, Response};
-use kore_node::{Caller, Effect, Envelope, Input, JobKind, Now, Span, Status, Worker, WorkerId};
+use kore_node::{
+    Caller, Effect, Envelope, Input, JobKind, Now, WalSpan, WorkerStatus, Worker, WorkerId,
+};
 use kore_storage::WalReader;
 use kore_wire::Leadership;
 use slab::Slab;
@@ -45,7 +47,7 @@ pub struct Driver {
     runtimes: Runtimes,
     /// By [`Caller`].
     jobs: Slab<(ReplyTo, JobKind, Instant)>,
-    statuses: Slab<oneshot::Sender<Status>>,
+    statuses: Slab<oneshot::Sender<WorkerStatus>>,
 }
 
 impl Driver {
@@ -113,14 +115,14 @@ impl Driver {
         }
     }
 
-    pub fn report(&mut self, now: Now, to: oneshot::Sender<Status>) {
+    pub fn report(&mut self, now: Now, to: oneshot::Sender<WorkerStatus>) {
         let caller = Caller(self.statuses.insert(to) as u64);
         self.step(now, Input::Status { caller });
     }
 
     /// Returns how many envelopes there were.
     pub fn open(&mut self, now: Now, from: NodeId, mut bytes: &[u8]) -> usize {
-        let (is_steward, mut count) = (self.id == WorkerId::STEWARD, 0);
+        let (is_steward, mut count) = (self.id == WorkerId::SYSTEM, 0);
         while !bytes.is_empty() {
             match Envelope::take(&mut bytes) {
                 Ok(envelope) if is_steward == envelope.group().partition().is_none() => {
@@ -158,23 +160,23 @@ impl Driver {
                 out.report(self.statuses.remove(caller.0 as usize), status);
             }
             Effect::Send { to, envelope } => out.send(to, envelope),
-            Effect::Tell { to, notice } if notice.is_routine() => {
-                node.inbox(to).post_routine(Input::Notice(notice));
+            Effect::SendLocal { to, envelope } if envelope.is_routine() => {
+                node.inbox(to).post_routine(Input::Local(envelope));
             }
-            Effect::Tell { to, notice } => node.inbox(to).post([Input::Notice(notice)]),
-            Effect::Cede { partition, to, parcel } => {
+            Effect::SendLocal { to, envelope } => node.inbox(to).post([Input::Local(envelope)]),
+            Effect::Migrate { partition, to, migration } => {
                 debug!(%partition, from = self.id.0, to = to.0, "ceded a partition");
                 node.set_worker(partition, to);
-                node.inbox(to).post([Input::Adopt(parcel)]);
+                node.inbox(to).post([Input::MigrateIn(migration)]);
             }
-            Effect::Pass { to, input } => node.inbox(to).post([*input]),
+            Effect::Forward { to, input } => node.inbox(to).post([*input]),
             Effect::Write(chunk) => {
                 metrics::local(|it| it.wal_bytes.add(chunk.len() as u64));
                 out.write(self.id, chunk);
             }
             Effect::Read { group, ticket, spans } => self.read(group, ticket, spans),
             Effect::Trim { before } => self.disks.needs.set(self.id, before),
-            Effect::Save { partition, fresh, blocks, seal } => {
+            Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets: seal } => {
                 self.disks.checkpointer.queue(partition, Task::Save { fresh, blocks, seal });
             }
             Effect::ReadCheckpoint { partition, to, from, max_bytes } => {
@@ -222,7 +224,7 @@ impl Driver {
         }
     }
 
-    fn read(&self, group: GroupId, ticket: u64, spans: Vec<Span>) {
+    fn read(&self, group: GroupId, ticket: u64, spans: Vec<WalSpan>) {
         let (id, node, log) = (self.id, self.node.clone(), self.disks.log.clone());
         self.runtimes.peers.spawn_blocking(move || {
             let spans = log.read(spans.iter().map(|span| (span.position, span.len)));

@@ -105,7 +105,7 @@ impl EventLoop {
     }
 
     fn is_stewards(&self) -> bool {
-        self.thread == WorkerId::STEWARD.0
+        self.thread == WorkerId::SYSTEM.0
     }
 
     fn wait(&mut self) {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_model::{NodeId, PartitionId, Response, StreamId};
-use kore_node::{Envelope, Input, Status, WorkerId};
+use kore_node::{Envelope, Input, WorkerStatus, WorkerId};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
@@ -31,7 +31,7 @@ pub struct Outgoing {
     /// Envelopes for this node, by worker.
     local: Vec<Vec<u8>>,
     replies: Replies,
-    statuses: Vec<(oneshot::Sender<Status>, Status)>,
+    statuses: Vec<(oneshot::Sender<WorkerStatus>, WorkerStatus)>,
     published: Vec<(StreamId, PartitionId)>,
 }
 
@@ -72,7 +72,7 @@ impl Outgoing {
         self.replies.put(to, response);
     }
 
-    pub fn report(&mut self, to: oneshot::Sender<Status>, status: Status) {
+    pub fn report(&mut self, to: oneshot::Sender<WorkerStatus>, status: WorkerStatus) {
         self.statuses.push((to, status));
     }
 

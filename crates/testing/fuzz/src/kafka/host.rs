@@ -34,7 +34,7 @@ impl RigHost {
     pub fn new() -> Self {
         let mut rig = Rig::new(1);
         let change = MetadataChange::Advertise { node: NODE, kafka: "broker:2".into() };
-        rig.run(Job::amend(MetadataProposal { token: 0, change }));
+        rig.run(Job::alter_cluster(MetadataProposal { token: 0, change }));
         Self { rig: rig.into(), coordinator: (Coordinator::new(0), Caller(0)).into() }
     }
 }
@@ -99,7 +99,7 @@ impl BrokerBackend for RigHost {
     async fn alter_cluster(&self, change: MetadataChange, _: Duration) -> Response {
         let mut rig = self.rig.lock();
         let token = rig.responses.len() as u64;
-        rig.run(Job::amend(MetadataProposal { token, change }))
+        rig.run(Job::alter_cluster(MetadataProposal { token, change }))
     }
 
     async fn call_coordinator(&self, group: Name, request: kore_model::group::Request) -> Reply {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use kore_model::{NodeId, Offset, PartitionId, StreamId};
-use kore_node::{Cursor, Input, Piece};
+use kore_node::{CheckpointCursor, Input, SnapshotChunk};
 use kore_storage::{Checkpoints, Error, EventStore, CheckpointPosition};
 
 use super::disk::RETRY_PAUSE;
@@ -13,7 +13,7 @@ use super::{Cluster, Due, HostId, Process};
 
 pub(super) enum Task {
     Save { fresh: bool, blocks: Vec<Bytes>, seal: Option<BTreeMap<StreamId, Offset>> },
-    Read { to: NodeId, from: Option<Cursor>, max_bytes: usize },
+    Read { to: NodeId, from: Option<CheckpointCursor>, max_bytes: usize },
     Remove,
 }
 
@@ -27,7 +27,7 @@ type Files = Vec<(PartitionId, Vec<Bytes>)>;
 
 impl Checkpointer {
     /// Does the first task, and returns the piece that it read, if any.
-    fn work(&self, events: &EventStore) -> Result<Option<Piece>, Error> {
+    fn work(&self, events: &EventStore) -> Result<Option<SnapshotChunk>, Error> {
         let Some(&(partition, ref task)) = self.tasks.front() else { return Ok(None) };
         match *task {
             Task::Save { fresh, ref blocks, ref seal } => {
@@ -36,11 +36,12 @@ impl Checkpointer {
                 self.files.save(partition, fresh, blocks, seal.is_some()).map(|()| None)
             }
             Task::Read { from, max_bytes, .. } => {
-                let from = from.map(|Cursor { file, offset }| CheckpointPosition { file, offset });
+                let from = from
+                    .map(|CheckpointCursor { file, offset }| CheckpointPosition { file, offset });
                 let read = self.files.read(partition, from, max_bytes)?;
-                Ok(read.map(|(blocks, CheckpointPosition { file, offset })| Piece {
+                Ok(read.map(|(blocks, CheckpointPosition { file, offset })| SnapshotChunk {
                     blocks,
-                    next: Cursor { file, offset },
+                    next: CheckpointCursor { file, offset },
                 }))
             }
             Task::Remove => self.files.remove(partition).map(|()| None),
@@ -91,9 +92,9 @@ impl Cluster {
         let (worker, has_more) =
             (process.worker_of(partition.into()), !process.checkpointer.tasks.is_empty());
         let answer = match task {
-            Task::Save { .. } => Some(Input::Saved { partition }),
+            Task::Save { .. } => Some(Input::CheckpointWritten { partition }),
             Task::Read { to, from, .. } => {
-                Some(Input::CheckpointRead { partition, to, from, piece })
+                Some(Input::CheckpointRead { partition, to, from, chunk: piece })
             }
             Task::Remove => None,
         };

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_node::{DiskState, Input, Span, WorkerId};
+use kore_node::{DiskState, Input, WalSpan, WorkerId};
 use kore_storage::{Error, WalHealth, Wal, WalConfig};
 use tracing::info;
 
@@ -80,7 +80,7 @@ impl Cluster {
         self.begin_flush(host);
     }
 
-    pub(super) fn read(&mut self, host: HostId, group: GroupId, ticket: u64, spans: &[Span]) {
+    pub(super) fn read(&mut self, host: HostId, group: GroupId, ticket: u64, spans: &[WalSpan]) {
         let delay = self.sync_time(host);
         let log = self.running(host).log.wal.reader();
         let spans = log.read(spans.iter().map(|span| (span.position, span.len)));

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use derive_more::From;
 use kore_model::NodeId;
-use kore_node::{Envelope, Incarnation, Input, Link, Urgency, WorkerId};
+use kore_node::{Envelope, Incarnation, Input, LinkEvent, Urgency, WorkerId};
 use tracing::trace;
 
 use super::host::Life;
@@ -183,11 +183,11 @@ impl Cluster {
                 // No handshake could be made, so a shard's envelope cannot wait for a clone.
                 _ => {
                     peer == self.host_of(to)
-                        && (sender == WorkerId::STEWARD || self[self.clone_host()].is_shelved())
+                        && (sender == WorkerId::SYSTEM || self[self.clone_host()].is_shelved())
                 }
             };
         trace!("{} node {to} {envelope:?}", if passes { "->" } else { "-x" });
-        if sender == WorkerId::STEWARD {
+        if sender == WorkerId::SYSTEM {
             self.send_on_line(host, parcel, passes);
         } else if passes {
             if self.chance.percent(self.network.weather.repeat_percent) {
@@ -219,10 +219,10 @@ impl Cluster {
         }
         let link = match &self[peer].life {
             Life::Shelved | Life::Off => return,
-            Life::Idle => Link::Refused { dialled: self.clocks(host).instant },
-            Life::Joining { .. } => Link::Blank,
+            Life::Idle => LinkEvent::Refused { dialled: self.clocks(host).instant },
+            Life::Joining { .. } => LinkEvent::EmptyDisk,
             Life::Running(process) if process.node != to && self.map.is_replaced(process.node) => {
-                Link::Blank
+                LinkEvent::EmptyDisk
             }
             Life::Running(process) if process.node != to => return,
             Life::Running(process) => {
@@ -245,7 +245,7 @@ impl Cluster {
                 let worker = self.running(peer).worker_of(group);
                 self.agenda.at(arrival, Due::Input(peer, far_end, worker, input));
                 let None = line else { return };
-                Link::Reached(far_end)
+                LinkEvent::Reached(far_end)
             }
         };
         if self.network.reaches(peer.into(), host.into()) {
@@ -263,7 +263,10 @@ impl Cluster {
                 && !self.chance.percent(self.network.weather.loss_percent);
             if is_orderly {
                 let arrival = self.now() + self.network.weather.delay(&mut self.chance);
-                let link = Link::Ended { run: process.incarnation, flushed: process.log.flushed };
+                let link = LinkEvent::Ended {
+                    incarnation: process.incarnation,
+                    flushed: process.log.flushed,
+                };
                 self.tell(peer, line.far_end, arrival.max(line.last_arrival), process.node, link);
             } else {
                 self.break_line(process.node, process.incarnation, line);
@@ -274,13 +277,20 @@ impl Cluster {
     fn break_line(&mut self, from: NodeId, incarnation: Incarnation, line: &Line) {
         if self.chance.percent(70) {
             let at = self.now().max(line.last_arrival) + self.chance.millis(1..4000);
-            self.tell(line.host, line.far_end, at, from, Link::Broken(incarnation));
+            self.tell(line.host, line.far_end, at, from, LinkEvent::Broken(incarnation));
         }
     }
 
-    fn tell(&mut self, host: HostId, process: Incarnation, at: Time, peer: NodeId, link: Link) {
+    fn tell(
+        &mut self,
+        host: HostId,
+        process: Incarnation,
+        at: Time,
+        peer: NodeId,
+        link: LinkEvent,
+    ) {
         trace!("{host} will hear {link:?} of node {peer} at {at:?}");
         let input = Box::new(Input::Link { peer, link });
-        self.agenda.at(at, Due::Input(host, process, WorkerId::STEWARD, input));
+        self.agenda.at(at, Due::Input(host, process, WorkerId::SYSTEM, input));
     }
 }

@@ -33,7 +33,8 @@ struct Round {
 impl Cluster {
     /// Gives an amendment to the host's process, which must be running. Nobody hears the answer.
     pub fn amend(&mut self, host: HostId, token: u64, change: MetadataChange) {
-        let caller = self.submit(host, Job::amend(MetadataProposal { token, change }), PATIENCE);
+        let caller =
+            self.submit(host, Job::alter_cluster(MetadataProposal { token, change }), PATIENCE);
         self.running(host).unheeded.insert(caller);
     }
 

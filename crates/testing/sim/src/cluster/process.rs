@@ -8,8 +8,8 @@ use std::time::Duration;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{ClockStatus, NodeId, Resource, Slowness, Timestamp};
 use kore_node::{
-    Caller, Config, DiskState, Effect, Epoch, Incarnation, Input, ReplicaStatus, Status, Worker,
-    WorkerId,
+    Caller, NodeConfig, DiskState, Effect, Epoch, Incarnation, Input, ReplicaStatus, WorkerStatus,
+    Worker, WorkerId,
 };
 use kore_storage::EventStore;
 use kore_wire::{Description, Leadership};
@@ -134,7 +134,7 @@ impl Cluster {
     /// The process comes near a limit, or clear of it. The next process starts clear.
     pub fn set_short_of(&mut self, host: HostId, resource: Option<Resource>) {
         if matches!(self[host].life, Life::Running(_)) {
-            self.post(host, WorkerId::STEWARD, Input::ShortOf(resource));
+            self.post(host, WorkerId::SYSTEM, Input::NearLimit(resource));
         }
     }
 
@@ -151,10 +151,10 @@ impl Cluster {
 
     /// The host's kernel reports this share of retransmissions, to its present process.
     pub fn report_packet_loss(&mut self, host: HostId, percent: u32) {
-        self.post(host, WorkerId::STEWARD, Input::PacketLoss { ppm: percent * 10_000 });
+        self.post(host, WorkerId::SYSTEM, Input::PacketLoss { ppm: percent * 10_000 });
     }
 
-    pub fn worker_statuses(&mut self, host: HostId) -> Vec<Status> {
+    pub fn worker_statuses(&mut self, host: HostId) -> Vec<WorkerStatus> {
         let (now, mut effects) = (self.clocks(host), Vec::new());
         if let Life::Running(process) = &mut self[host].life {
             for thread in &mut process.threads {
@@ -170,12 +170,12 @@ impl Cluster {
 
     /// An operator vouches for the host's disk.
     pub fn trust_disk(&mut self, host: HostId) {
-        self.post(host, WorkerId::STEWARD, Input::TrustDisk);
+        self.post(host, WorkerId::SYSTEM, Input::TrustDisk);
     }
 
     /// An operator vouches for the wall clocks.
     pub fn accept_clocks(&mut self, host: HostId) {
-        self.post(host, WorkerId::STEWARD, Input::AcceptClocks);
+        self.post(host, WorkerId::SYSTEM, Input::AcceptClocks);
     }
 
     /// Leaves the host idle if its disk fails meanwhile.
@@ -186,7 +186,7 @@ impl Cluster {
         let incarnation = Incarnation(self.chance.bits());
         let wall = self.clocks(host).wall;
         let epoch = self[host].epochs.begin(node, incarnation, wall);
-        let config = Config {
+        let config = NodeConfig {
             id: node,
             incarnation,
             previous: self[host].epochs.previous(node),
@@ -197,7 +197,7 @@ impl Cluster {
             log_cache_bytes: self.shape.log_cache_bytes,
             log_bytes: self.shape.log_bytes,
             slice_bytes: self.shape.slice_bytes,
-            jobs_per_turn: self.shape.jobs_per_turn,
+            jobs_per_iteration: self.shape.jobs_per_iteration,
             queued_bytes: self.shape.queued_bytes,
             hot_batches_per_second: self.shape.hot_batches_per_second,
             transfer_bytes_per_second: self.chance.pick(&[100 << 10, 100 << 20]),
@@ -245,7 +245,7 @@ impl Cluster {
         };
         let workers = process.workers();
         self[host].life = Life::Running(Box::new(process));
-        self.carry_out(host, WorkerId::STEWARD, effects);
+        self.carry_out(host, WorkerId::SYSTEM, effects);
         workers.for_each(|worker| self.rouse(host, worker));
         self.agenda.after(self.shape.tick, Due::Tick(host, config.incarnation));
         if self.shape.churns {
@@ -269,7 +269,7 @@ impl Cluster {
         if self.shape.is_restless && self.chance.percent(20) {
             let shards = 1..self.running(host).threads.len();
             let [from, to] = [(); 2].map(|()| WorkerId(self.chance.within(shards.clone())));
-            self.post(host, from, Input::Cede { to, is_pressed: true });
+            self.post(host, from, Input::MigrateOut { to, is_overloaded: true });
         }
         self.agenda.after(period, next);
     }
@@ -296,11 +296,12 @@ impl Cluster {
         thread.is_waking = false;
         if !process.is_paused {
             if is_hurried {
-                let is_urgent = |it: &mut Input| !matches!(it, Input::Tick | Input::Cede { .. });
+                let is_urgent =
+                    |it: &mut Input| !matches!(it, Input::Tick | Input::MigrateOut { .. });
                 for input in thread.inbox.extract_if(.., is_urgent) {
                     thread.worker.step(now, input, &mut effects);
                 }
-                thread.worker.hurry(now, &mut effects);
+                thread.worker.finish_leaders(now, &mut effects);
             }
             for input in thread.inbox.drain(..) {
                 thread.worker.step(now, input, &mut effects);
@@ -330,19 +331,19 @@ impl Cluster {
                     self.post(host, worker, Input::Peer { from: to, envelope });
                 }
                 Effect::Send { to, envelope } => self.send(host, worker, to, envelope),
-                Effect::Tell { to, notice } => self.post(host, to, Input::Notice(notice)),
-                Effect::Cede { partition, to, parcel } => {
+                Effect::SendLocal { to, envelope } => self.post(host, to, Input::Local(envelope)),
+                Effect::Migrate { partition, to, migration } => {
                     // Or else all that is for it must be passed on.
                     if self.chance.percent(70) {
                         process.ceded.insert(partition.into(), to);
                     }
-                    self.post(host, to, Input::Adopt(parcel));
+                    self.post(host, to, Input::MigrateIn(migration));
                 }
-                Effect::Pass { to, input } => self.post(host, to, *input),
+                Effect::Forward { to, input } => self.post(host, to, *input),
                 Effect::Write(chunk) => self.write(host, worker, chunk),
                 Effect::Read { group, ticket, spans } => self.read(host, group, ticket, &spans),
                 Effect::Trim { before } => process.log.needs[worker.0] = before,
-                Effect::Save { partition, fresh, blocks, seal } => {
+                Effect::WriteCheckpoint { partition, fresh, blocks, end_offsets: seal } => {
                     self.queue(host, partition, Task::Save { fresh, blocks, seal });
                 }
                 Effect::ReadCheckpoint { partition, to, from, max_bytes } => {

@@ -363,7 +363,7 @@ impl World {
                 self.admit(host, operation, coordinator, timeout, Some(ReturnPath(route, number)));
             }
             Question::Amend { number, proposal, timeout } => {
-                let caller = self.cluster.submit(host, Job::amend(proposal), timeout);
+                let caller = self.cluster.submit(host, Job::alter_cluster(proposal), timeout);
                 let reply_to = Some(ReturnPath(route, number));
                 self.jobs.insert(caller, OpenJob { reply_to, ..OpenJob::at(host) });
             }

@@ -9,43 +9,43 @@ use crate::WorkerId;
 use crate::steward::{Clocks, Trust};
 
 #[derive(Clone, Debug)]
-pub struct Notice(pub(crate) News);
+pub struct LocalEnvelope(pub(crate) LocalMessage);
 
-impl Notice {
+impl LocalEnvelope {
     /// Whether it comes periodically, and matters only by the worker's next input.
     pub fn is_routine(&self) -> bool {
-        matches!(self.0, News::Clock(_) | News::Probe { is_timed: false, .. })
+        matches!(self.0, LocalMessage::Clock(_) | LocalMessage::LoadProbe { is_timed: false, .. })
     }
 }
 
 #[derive(Clone, Debug)]
-pub(crate) enum News {
-    /// From the steward, as are all up to `Probe`.
+pub(crate) enum LocalMessage {
+    /// From the steward, as are all up to `LoadProbe`.
     Map(Arc<ClusterMap>),
     Clock(Clocks),
     /// The peer's process is known not to be running.
-    Down(NodeId),
-    /// The peer has stopped answering, until it is `Heard`.
-    Silent(NodeId),
-    Heard(NodeId),
+    PeerDown(NodeId),
+    /// The peer has stopped answering, until it is `PeerHeard`.
+    PeerSilent(NodeId),
+    PeerHeard(NodeId),
     /// An empty disk stands where the peer was.
-    Blank(NodeId),
+    EmptyDisk(NodeId),
     /// The peer has been heard after all. It was the empty disk, still joining.
-    Joined(NodeId),
+    PeerJoined(NodeId),
     Trust(Trust),
     /// The witnesses that could yet miss this run. It first comes ahead of the first map.
-    Unaware(Vec<NodeId>),
+    PendingAttestors(Vec<NodeId>),
     /// The node is near this limit, or is no longer near any.
-    Cramped(NodeId, Option<Resource>),
+    NearLimit(NodeId, Option<Resource>),
     /// The nodes that are demoted for being slow, of this one and its neighbours.
-    Slow(Vec<NodeId>),
-    /// Asks a shard to answer with `Probed`. Only a timed one wakes it.
-    Probe {
+    SlowNodes(Vec<NodeId>),
+    /// Asks a shard to answer with `LoadReport`. Only a timed one wakes it.
+    LoadProbe {
         sent: Instant,
         is_timed: bool,
     },
     /// To the steward, with [`crate::context::WorkerState::work`].
-    Probed {
+    LoadReport {
         shard: WorkerId,
         sent: Instant,
         work: u64,
@@ -58,7 +58,7 @@ pub(crate) enum News {
     /// From a shard to all: its replica of the partition knows of no leader, or is gone.
     Leaderless(PartitionId),
     /// To the shard that ceded it.
-    Adopted(PartitionId),
+    MigrationDone(PartitionId),
     /// To the steward: by this map, every replica of the shard is past its probation.
     Proven {
         shard: WorkerId,
