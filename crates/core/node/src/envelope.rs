@@ -50,7 +50,7 @@ pub(crate) enum PeerMessage {
 pub(crate) struct TxnMessage {
     pub from: PartitionId,
     /// The node that wrote it, and so leads `from`.
-    pub author: NodeId,
+    pub origin: NodeId,
     /// A follower passes a letter to its leader, but only once.
     pub relayed: bool,
     pub message: kore_commit::Message,
@@ -97,7 +97,7 @@ impl Envelope {
     /// The commit protocol's message, if that is what this carries.
     pub fn commit_message(&self) -> Option<&kore_commit::Message> {
         match &self.body {
-            PeerMessage::Txn(letter) => Some(&letter.message),
+            PeerMessage::Txn(txn) => Some(&txn.message),
             _ => None,
         }
     }

@@ -22,7 +22,7 @@ impl Envelope {
     pub fn urgency(&self) -> Urgency {
         match &self.body {
             PeerMessage::Replica(message) => message.urgency(),
-            PeerMessage::Txn(letter) => match letter.message {
+            PeerMessage::Txn(txn) => match txn.message {
                 // The caller has had its answer, but the keys stay locked until this arrives.
                 Message::Resolve { decision: Decision::Commit(None), .. } => Urgency::Soon,
                 Message::Ack { ack: Ack::Settled, .. } | Message::Delivered(_) => Urgency::Later,

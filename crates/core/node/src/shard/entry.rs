@@ -18,13 +18,13 @@ const LINGER: Duration = Duration::from_millis(10);
 /// Commands on their way into the log. An entry costs far more than a command, so those of one
 /// turn share one, and those that nobody waits for ride with the next that somebody does.
 #[derive(Debug, Default)]
-pub(super) struct Drafts {
+pub(super) struct PendingEntries {
     drafts: VecDeque<EntryBuilder>,
     /// When they must go, if there are any.
     due: Option<Instant>,
 }
 
-impl Drafts {
+impl PendingEntries {
     pub fn push(&mut self, command: &PartitionCommand, now: Instant) {
         match self.drafts.back_mut().filter(|draft| draft.bytes() < ENTRY_BYTES) {
             Some(draft) => draft.push(command),
@@ -42,7 +42,7 @@ impl Drafts {
     }
 
     /// None is to wait for company.
-    pub fn hasten(&mut self, now: Instant) {
+    pub fn stop_lingering(&mut self, now: Instant) {
         self.due = self.due.map(|_| now);
     }
 

@@ -4,8 +4,8 @@
 //! taken, a partition is held to an equal share of it. So one whose batches are stuck cannot stop
 //! the others, and the total stays within twice the budget.
 
-use super::host::Host;
-use super::hosts::Hosts;
+use super::partition_replica::PartitionReplica;
+use super::replica_table::ReplicaTable;
 
 /// Admits batches against [`crate::NodeConfig::queued_bytes`].
 #[derive(Debug, Default)]
@@ -16,10 +16,16 @@ pub(super) struct InFlightBudget {
 }
 
 impl InFlightBudget {
-    pub fn admit(&mut self, host: &Host, bytes: usize, hosts: &Hosts, budget: usize) -> bool {
-        let Some(held) = host.bytes_in_flight() else { return true };
+    pub fn admit(
+        &mut self,
+        replica: &PartitionReplica,
+        bytes: usize,
+        replicas: &ReplicaTable,
+        budget: usize,
+    ) -> bool {
+        let Some(held) = replica.bytes_in_flight() else { return true };
         if self.estimate >= budget {
-            let all = hosts.iter().filter_map(Host::bytes_in_flight);
+            let all = replicas.iter().filter_map(PartitionReplica::bytes_in_flight);
             (self.leaders, self.estimate) =
                 all.fold((0, 0), |(leaders, total), bytes| (leaders + 1, total + bytes));
         }

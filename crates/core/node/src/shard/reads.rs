@@ -14,7 +14,7 @@ use kore_commit::BatchPlan;
 use kore_model::{Instant, Invalid, Refusal, Response};
 use kore_partition::{LocalRead, Partition, ApplyPosition, rare};
 
-use super::tenure::BUSY;
+use super::leader_state::BUSY;
 use crate::Caller;
 use crate::job::ReadQuery;
 use crate::replica::Replica;
@@ -24,7 +24,7 @@ use crate::context::Context;
 const READS_MAX: usize = 16_384;
 
 #[derive(Debug)]
-pub(super) struct Read {
+pub(super) struct PendingRead {
     pub caller: Caller,
     pub query: ReadQuery,
     pub deadline: Instant,
@@ -33,23 +33,23 @@ pub(super) struct Read {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Reads {
-    gathering: Vec<Read>,
-    confirming: Vec<Read>,
+pub(super) struct ReadQueue {
+    next_round: Vec<PendingRead>,
+    current_round: Vec<PendingRead>,
     is_round_open: bool,
     /// With the index that must be applied first.
-    confirmed: VecDeque<(u64, Vec<Read>)>,
+    confirmed: VecDeque<(u64, Vec<PendingRead>)>,
     /// For intents made by this position.
-    waiting: Vec<(ApplyPosition, Read)>,
+    waiting: Vec<(ApplyPosition, PendingRead)>,
 }
 
-impl Reads {
+impl ReadQueue {
     pub fn is_full(&self) -> bool {
-        self.gathering.len() + self.waiting.len() >= READS_MAX
+        self.next_round.len() + self.waiting.len() >= READS_MAX
     }
 
-    pub fn push(&mut self, read: Read) {
-        self.gathering.push(read);
+    pub fn push(&mut self, read: PendingRead) {
+        self.next_round.push(read);
     }
 
     /// Whether any read waits for an intent to be resolved.
@@ -63,22 +63,22 @@ impl Reads {
     }
 
     /// Ends the round that is open if a majority has answered, and opens the next.
-    pub fn call_roll(&mut self, replica: &mut Replica, cx: &mut Context) {
-        let unconfirmed: Vec<_> = self.gathering.extract_if(.., |it| it.is_unconfirmed).collect();
+    pub fn advance_read_index(&mut self, raft: &mut Replica, cx: &mut Context) {
+        let unconfirmed: Vec<_> = self.next_round.extract_if(.., |it| it.is_unconfirmed).collect();
         if !unconfirmed.is_empty() {
-            self.confirmed.push_back((replica.commit_index(), unconfirmed));
+            self.confirmed.push_back((raft.commit_index(), unconfirmed));
         }
         loop {
             if self.is_round_open {
-                let Some(index) = replica.take_confirmation() else { return };
-                self.confirmed.push_back((index, take(&mut self.confirming)));
+                let Some(index) = raft.take_confirmation() else { return };
+                self.confirmed.push_back((index, take(&mut self.current_round)));
             }
-            self.is_round_open = !self.gathering.is_empty();
+            self.is_round_open = !self.next_round.is_empty();
             if !self.is_round_open {
                 return;
             }
-            self.confirming = take(&mut self.gathering);
-            replica.call_roll(cx);
+            self.current_round = take(&mut self.next_round);
+            raft.call_roll(cx);
         }
     }
 
@@ -86,15 +86,15 @@ impl Reads {
     pub fn serve(
         &mut self,
         partition: &Partition,
-        replica: &Replica,
+        raft: &Replica,
         cx: &mut Context,
     ) -> Vec<(Caller, BatchPlan, Instant)> {
-        while self.confirmed.front().is_some_and(|(index, _)| *index <= replica.applied()) {
+        while self.confirmed.front().is_some_and(|(index, _)| *index <= raft.applied()) {
             let (_, reads) = self.confirmed.pop_front().expect("it is there");
             self.waiting.extend(reads.into_iter().map(|read| (partition.position(), read)));
         }
         let (mut locking, mut blocked) = (Vec::new(), 0);
-        self.waiting.retain(|(began, Read { caller, query, deadline, is_unconfirmed })| {
+        self.waiting.retain(|(began, PendingRead { caller, query, deadline, is_unconfirmed })| {
             let (lookup, dropped): (_, fn(_) -> _) = match query {
                 ReadQuery::Row(_, key) => {
                     (partition.get(key, *began).map(Response::Row), Invalid::UnknownTable)
@@ -106,10 +106,7 @@ impl Reads {
             };
             match (lookup, query) {
                 (LocalRead::Found(Response::Row(row)), _) if *is_unconfirmed => {
-                    cx.reply(
-                        *caller,
-                        Response::Unconfirmed(replica.unconfirmed_read(row, cx).into()),
-                    );
+                    cx.reply(*caller, Response::Unconfirmed(raft.unconfirmed_read(row, cx).into()));
                 }
                 (LocalRead::Found(response), _) => cx.reply(*caller, response),
                 (LocalRead::Dropped, ReadQuery::Row(name, _) | ReadQuery::EndOffset(name, _)) => {
@@ -140,14 +137,14 @@ impl Reads {
 
     /// Refuses the reads whose deadlines are at or before `time`.
     pub fn refuse(&mut self, time: Instant, refusal: &Refusal, cx: &mut Context) {
-        let mut keep = |read: &Read| {
+        let mut keep = |read: &PendingRead| {
             if read.deadline <= time {
                 cx.refuse(read.caller, refusal.clone());
             }
             read.deadline > time
         };
-        self.gathering.retain(&mut keep);
-        self.confirming.retain(&mut keep);
+        self.next_round.retain(&mut keep);
+        self.current_round.retain(&mut keep);
         self.confirmed.iter_mut().for_each(|(_, reads)| reads.retain(&mut keep));
         self.waiting.retain(|(_, read)| keep(read));
     }

@@ -14,12 +14,12 @@ use crate::envelope::TxnMessage;
 use crate::context::Context;
 
 /// A guess that is younger than this is kept, however many letters go unanswered.
-const GRACE: Duration = Duration::from_millis(100);
+const GUESS_LIFETIME_MIN: Duration = Duration::from_millis(100);
 /// A leader that has lost its majority finds out in about this long, and falls silent.
-const HEARD_LATELY: Duration = Duration::from_millis(500);
+const LEADER_SILENCE_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Debug, Default)]
-pub(super) struct Routes {
+pub(super) struct LeaderRoutes {
     routes: HashMap<PartitionId, Route>,
     /// When each peer was last found to have stopped.
     down: HashMap<NodeId, Instant>,
@@ -38,18 +38,18 @@ struct Route {
     detour: Option<NodeId>,
 }
 
-impl Routes {
-    /// Learns from a letter, which `carrier` brought.
-    pub fn confirm(&mut self, letter: &TxnMessage, carrier: NodeId, cx: &Context) {
-        let (&TxnMessage { from, author, relayed, .. }, now) = (letter, cx.now.instant);
-        let route = self.routes.entry(from).or_insert(Route::new(author, now));
-        (route.guess, route.since) = (author, now);
+impl LeaderRoutes {
+    /// Learns from a letter, which `sender` brought.
+    pub fn confirm(&mut self, txn: &TxnMessage, sender: NodeId, cx: &Context) {
+        let (&TxnMessage { from, origin, relayed, .. }, now) = (txn, cx.now.instant);
+        let route = self.routes.entry(from).or_insert(Route::new(origin, now));
+        (route.guess, route.since) = (origin, now);
         if !relayed {
             (route.heard, route.detour) = (Some(now), None);
-        } else if route.heard.is_none_or(|heard| now - heard >= GRACE) {
+        } else if route.heard.is_none_or(|heard| now - heard >= GUESS_LIFETIME_MIN) {
             let replicas = cx.replicas(from.into()).iter().copied();
-            let followers = replicas.filter(|&node| node != author && node != cx.id());
-            route.detour = followers.max_by_key(|&node| node == carrier).or(route.detour);
+            let followers = replicas.filter(|&node| node != origin && node != cx.id());
+            route.detour = followers.max_by_key(|&node| node == sender).or(route.detour);
         }
     }
 
@@ -73,18 +73,18 @@ impl Routes {
     /// Whether the partition is known to have a leader, however far behind that may be.
     pub fn is_led(&self, partition: PartitionId, now: Instant) -> bool {
         let heard = self.routes.get(&partition).and_then(|route| route.heard);
-        self.led.contains(&partition) || heard.is_some_and(|heard| now - heard < HEARD_LATELY)
+        self.led.contains(&partition) || heard.is_some_and(|heard| now - heard < LEADER_SILENCE_MAX)
     }
 
-    pub fn lose(&mut self, peer: NodeId, now: Instant) {
+    pub fn note_down(&mut self, peer: NodeId, now: Instant) {
         self.down.insert(peer, now);
     }
 
     /// For a letter that may rightly get no answer. It must find a new leader in the end, but
     /// must not lead other letters away from one that is well.
-    pub fn sound_out(&mut self, to: PartitionId, cx: &mut Context) -> Option<NodeId> {
+    pub fn choose_for_inquire(&mut self, to: PartitionId, cx: &mut Context) -> Option<NodeId> {
         let guess = self.choose(to, false, cx)?;
-        if cx.now.instant - self.routes[&to].since < GRACE {
+        if cx.now.instant - self.routes[&to].since < GUESS_LIFETIME_MIN {
             return Some(guess);
         }
         let replicas = &cx.state.map.placement(to.into())?.replicas;
@@ -100,7 +100,7 @@ impl Routes {
         };
         let has_died = self.down.get(guess).is_some_and(|down| down >= since);
         let is_doubtful = || unanswered || !cx.is_holder(*guess, to.into());
-        if has_died || (now - *since >= GRACE && is_doubtful()) {
+        if has_died || (now - *since >= GUESS_LIFETIME_MIN && is_doubtful()) {
             let next = replicas().iter().position(|node| node == guess).map_or(0, |at| at + 1);
             (*guess, *since) = (replicas()[next % replicas().len()], now);
         }

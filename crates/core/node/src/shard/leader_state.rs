@@ -9,10 +9,10 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, PartitionId, Refusal, Response};
 use kore_partition::{Collection, PartitionCommand, IdLifetime, ApplyOutput, Partition, TimeBounds};
 
-use super::entry::Drafts;
-use super::heat::HeatGauge;
-use super::reads::{Read, Reads};
-use super::routes::Routes;
+use super::entry::PendingEntries;
+use super::hot_partition::HotPartitionDetector;
+use super::reads::{PendingRead, ReadQueue};
+use super::routes::LeaderRoutes;
 use crate::envelope::{PeerMessage, TxnMessage};
 use crate::job::JobBody;
 use crate::replica::Replica;
@@ -20,37 +20,46 @@ use crate::context::{Interval, Context};
 use crate::{Caller, Effect};
 
 /// How late an expiry may be. Each sweep that finds something to do costs a command.
-const SWEEP_PERIOD: Duration = Duration::from_millis(100);
+const EXPIRY_PERIOD: Duration = Duration::from_millis(100);
 /// How often the control group is told of a drop, for as long as it keeps the name reserved.
-const REPORT_PERIOD: Duration = Duration::from_millis(500);
+const DROP_REPORT_PERIOD: Duration = Duration::from_millis(500);
 pub(super) const BUSY: Refusal = Refusal::Busy { retry_after: Duration::from_millis(20) };
 
-pub(super) struct Tenure {
+pub(super) struct LeaderState {
     pub term: u64,
-    drafts: Drafts,
-    pub reads: Reads,
-    leader: TxnLeader<Asker>,
-    actions: Vec<TxnAction<Asker>>,
-    sweeps: Interval,
-    reports: Interval,
-    heat: HeatGauge,
+    entries: PendingEntries,
+    pub reads: ReadQueue,
+    leader: TxnLeader<Requester>,
+    actions: Vec<TxnAction<Requester>>,
+    expiry_timer: Interval,
+    drop_report_timer: Interval,
+    hot_detector: HotPartitionDetector,
 }
 
 /// Who waits for a batch, and what they asked for.
 #[derive(Clone, Copy, Debug)]
-enum Asker {
+enum Requester {
     Batch(Caller),
     Get(Caller),
 }
 
-impl Tenure {
+impl LeaderState {
     pub fn new(term: u64, partition: &Partition, now: Instant) -> Self {
         let mut actions = Vec::new();
         let leader =
             TxnLeader::new(term, &mut TxnContext { now, partition, actions: &mut actions });
-        let sweeps = Interval::staggered(partition.id(), now, SWEEP_PERIOD);
-        let (drafts, reads, reports) = Default::default();
-        Self { term, drafts, reads, leader, actions, sweeps, reports, heat: HeatGauge::default() }
+        let expiry_timer = Interval::staggered(partition.id(), now, EXPIRY_PERIOD);
+        let (entries, reads, drop_report_timer) = Default::default();
+        Self {
+            term,
+            entries,
+            reads,
+            leader,
+            actions,
+            expiry_timer,
+            drop_report_timer,
+            hot_detector: HotPartitionDetector::default(),
+        }
     }
 
     pub fn submit(
@@ -66,7 +75,13 @@ impl Tenure {
             // run while the clocks were ahead, and a refusal would then be false.
             JobBody::Batch(plan) if is_from_future(&plan, cx) => {
                 if plan.home() == partition.id() {
-                    self.coordinate(Asker::Batch(caller), plan.lookup(), deadline, partition, cx);
+                    self.coordinate(
+                        Requester::Batch(caller),
+                        plan.lookup(),
+                        deadline,
+                        partition,
+                        cx,
+                    );
                 } else {
                     let home = Some(plan.home());
                     cx.refuse(caller, Refusal::NotLeader { partition: home, leader: None });
@@ -74,16 +89,16 @@ impl Tenure {
             }
             JobBody::Batch(plan) => match cx.lack_of_room(&plan) {
                 Some(refusal) => cx.refuse(caller, refusal),
-                None => self.coordinate(Asker::Batch(caller), plan, deadline, partition, cx),
+                None => self.coordinate(Requester::Batch(caller), plan, deadline, partition, cx),
             },
             JobBody::Read(_) | JobBody::UnconfirmedRead(_) if self.reads.is_full() => {
                 cx.refuse(caller, BUSY)
             }
             JobBody::Read(query) => {
-                self.reads.push(Read { caller, query, deadline, is_unconfirmed: false })
+                self.reads.push(PendingRead { caller, query, deadline, is_unconfirmed: false })
             }
             JobBody::UnconfirmedRead(query) => {
-                self.reads.push(Read { caller, query, deadline, is_unconfirmed: true })
+                self.reads.push(PendingRead { caller, query, deadline, is_unconfirmed: true })
             }
             JobBody::Term => unreachable!("the shard answers it, whoever leads"),
             JobBody::AlterCluster(_) => unreachable!("amendments are for the control group"),
@@ -110,7 +125,7 @@ impl Tenure {
     }
 
     /// Returns whether there is now anything to carry out.
-    pub fn follow(
+    pub fn on_leaders_changed(
         &mut self,
         moved: &BTreeSet<PartitionId>,
         partition: &Partition,
@@ -124,16 +139,21 @@ impl Tenure {
     }
 
     /// Makes due at once all that could wait, as the term is about to end.
-    pub fn wind_down(&mut self, partition: &Partition, routes: &mut Routes, cx: &mut Context) {
+    pub fn flush_lingering(
+        &mut self,
+        partition: &Partition,
+        routes: &mut LeaderRoutes,
+        cx: &mut Context,
+    ) {
         let now = cx.now.instant;
         self.leader.flush_forgets(&mut TxnContext { now, partition, actions: &mut self.actions });
-        self.carry_out(partition.id(), routes, cx);
-        self.drafts.hasten(now);
+        self.run_actions(partition.id(), routes, cx);
+        self.entries.stop_lingering(now);
     }
 
-    pub fn serve_reads(&mut self, partition: &Partition, replica: &Replica, cx: &mut Context) {
-        for (caller, plan, deadline) in self.reads.serve(partition, replica, cx) {
-            self.coordinate(Asker::Get(caller), plan, deadline, partition, cx);
+    pub fn serve_reads(&mut self, partition: &Partition, raft: &Replica, cx: &mut Context) {
+        for (caller, plan, deadline) in self.reads.serve(partition, raft, cx) {
+            self.coordinate(Requester::Get(caller), plan, deadline, partition, cx);
         }
     }
 
@@ -142,10 +162,10 @@ impl Tenure {
         let now = cx.now.instant;
         self.leader.tick(&mut TxnContext { now, partition, actions: &mut self.actions });
         self.reads.refuse(now, &Refusal::Unavailable { partition: Some(partition.id()) }, cx);
-        if self.heat.is_due(now, cx.state.config.hot_batches_per_second) {
+        if self.hot_detector.is_due(now, cx.state.config.hot_batches_per_second) {
             cx.effects.push(Effect::Hot(partition.id()));
         }
-        if self.sweeps.is_due(now, SWEEP_PERIOD) {
+        if self.expiry_timer.is_due(now, EXPIRY_PERIOD) {
             let expire =
                 partition.has_expired(stamp(cx).earliest).then_some(PartitionCommand::Expire);
             let dropped = partition.collections().filter(|it| is_dropped(*it, &cx.state.map));
@@ -155,7 +175,7 @@ impl Tenure {
             let commands =
                 expire.into_iter().chain(dropped.chain(unlogged).map(PartitionCommand::Drop));
             self.actions.extend(commands.map(TxnAction::Propose));
-            if !logged.is_empty() && self.reports.is_due(now, REPORT_PERIOD) {
+            if !logged.is_empty() && self.drop_report_timer.is_due(now, DROP_REPORT_PERIOD) {
                 for node in cx.replicas(GroupId::Control).to_vec() {
                     cx.send(
                         node,
@@ -165,40 +185,40 @@ impl Tenure {
                 }
             }
         }
-        !self.actions.is_empty() || self.drafts.is_due(now)
+        !self.actions.is_empty() || self.entries.is_due(now)
     }
 
     /// A Resolve that is lingering goes at once if a read or a batch turns out to wait for it.
     pub fn next_entry(&mut self, partition: &Partition, cx: &Context) -> Option<Vec<u8>> {
-        let is_wanted = !self.drafts.is_empty()
-            && (self.drafts.is_due(cx.now.instant)
+        let is_wanted = !self.entries.is_empty()
+            && (self.entries.is_due(cx.now.instant)
                 || self.reads.is_waiting()
                 || partition.has_queue());
-        is_wanted.then(|| self.drafts.pop(stamp(cx)))?
+        is_wanted.then(|| self.entries.pop(stamp(cx)))?
     }
 
     /// Does what the leader has asked for since the last call.
-    pub fn carry_out(&mut self, from: PartitionId, routes: &mut Routes, cx: &mut Context) {
+    pub fn run_actions(&mut self, from: PartitionId, routes: &mut LeaderRoutes, cx: &mut Context) {
         for action in self.actions.drain(..) {
             if matches!(&action, TxnAction::Propose(PartitionCommand::Decide(it)) if !it.participants.is_empty())
             {
-                self.heat.count();
+                self.hot_detector.count();
             }
-            carry_out(action, from, &mut self.drafts, routes, cx);
+            run_action(action, from, &mut self.entries, routes, cx);
         }
     }
 
-    pub fn end(
+    pub fn step_down(
         mut self,
         leader: Option<NodeId>,
         partition: &Partition,
-        routes: &mut Routes,
+        routes: &mut LeaderRoutes,
         cx: &mut Context,
     ) {
         let (now, id) = (cx.now.instant, partition.id());
         self.leader.resign(leader, &mut TxnContext { now, partition, actions: &mut self.actions });
         for action in self.actions {
-            carry_out(action, id, &mut self.drafts, routes, cx);
+            run_action(action, id, &mut self.entries, routes, cx);
         }
         let refusal = Refusal::NotLeader { partition: Some(id), leader };
         self.reads.refuse(Instant(u64::MAX), &refusal, cx);
@@ -206,7 +226,7 @@ impl Tenure {
 
     fn coordinate(
         &mut self,
-        asker: Asker,
+        requester: Requester,
         plan: BatchPlan,
         deadline: Instant,
         partition: &Partition,
@@ -214,42 +234,44 @@ impl Tenure {
     ) {
         let commit_cx =
             &mut TxnContext { now: cx.now.instant, partition, actions: &mut self.actions };
-        self.leader.submit(asker, plan, stamp(cx).latest, deadline, commit_cx);
+        self.leader.submit(requester, plan, stamp(cx).latest, deadline, commit_cx);
     }
 }
 
-fn carry_out(
-    action: TxnAction<Asker>,
+fn run_action(
+    action: TxnAction<Requester>,
     from: PartitionId,
-    drafts: &mut Drafts,
-    routes: &mut Routes,
+    entries: &mut PendingEntries,
+    routes: &mut LeaderRoutes,
     cx: &mut Context,
 ) {
     match action {
-        TxnAction::Propose(command) => drafts.push(&command, cx.now.instant),
+        TxnAction::Propose(command) => entries.push(&command, cx.now.instant),
         TxnAction::Send { to, message, again } => {
             let node = match message {
                 _ if to == from => Some(cx.id()),
-                Message::Inquire { .. } if again => routes.sound_out(to, cx),
+                Message::Inquire { .. } if again => routes.choose_for_inquire(to, cx),
                 _ => routes.choose(to, again, cx),
             };
-            let letter = TxnMessage { from, author: cx.id(), relayed: false, message };
+            let txn = TxnMessage { from, origin: cx.id(), relayed: false, message };
             if let Some(detour) = routes.detour(to).filter(|&detour| Some(detour) != node) {
-                cx.send(detour, to.into(), PeerMessage::Txn(letter.clone()));
+                cx.send(detour, to.into(), PeerMessage::Txn(txn.clone()));
             }
             if let Some(node) = node {
-                cx.send(node, to.into(), PeerMessage::Txn(letter));
+                cx.send(node, to.into(), PeerMessage::Txn(txn));
             }
         }
-        TxnAction::Refuse { caller: Asker::Batch(caller) | Asker::Get(caller), late } => {
+        TxnAction::Refuse { caller: Requester::Batch(caller) | Requester::Get(caller), late } => {
             let is_led = routes.is_led(late, cx.now.instant);
             cx.refuse(
                 caller,
                 if is_led { BUSY } else { Refusal::Unavailable { partition: Some(late) } },
             );
         }
-        TxnAction::Reply { caller: Asker::Batch(caller), response } => cx.reply(caller, response),
-        TxnAction::Reply { caller: Asker::Get(caller), response } => {
+        TxnAction::Reply { caller: Requester::Batch(caller), response } => {
+            cx.reply(caller, response)
+        }
+        TxnAction::Reply { caller: Requester::Get(caller), response } => {
             let response = match response {
                 Response::Verdict(Ok(mut receipt)) => Response::Row(receipt.reads.remove(0)),
                 Response::Refused(refusal) => Response::Refused(refusal),

@@ -10,13 +10,13 @@ const ANNOUNCE_PERIOD: Duration = Duration::from_secs(1);
 
 /// Counts a leader's batches that have participants.
 #[derive(Debug, Default)]
-pub(super) struct HeatGauge {
+pub(super) struct HotPartitionDetector {
     batches: u32,
     window_began: Instant,
     next_announcement: Instant,
 }
 
-impl HeatGauge {
+impl HotPartitionDetector {
     pub fn count(&mut self) {
         self.batches += 1;
     }

@@ -15,58 +15,58 @@ use crate::replica::Tip;
 use crate::context::Context;
 use crate::{CheckpointCursor, Incarnation};
 
-const ASK_AGAIN: Duration = Duration::from_millis(400);
+const RESEND_TIMEOUT: Duration = Duration::from_millis(400);
 /// How soon to ask a sender that is still making its checkpoint.
-const ASK_SOON: Duration = Duration::from_millis(40);
-const SILENCE: Duration = Duration::from_secs(2);
-const TRIES_TO_STRAND: usize = 2;
+const POLL_PERIOD: Duration = Duration::from_millis(40);
+const SENDER_TIMEOUT: Duration = Duration::from_secs(2);
+const STUCK_AFTER_TRIES: usize = 2;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Message {
+pub(crate) enum TransferMessage {
     /// The piece at `from`, or the first, of a checkpoint that reaches this committed entry.
-    Want {
+    Fetch {
         reach: Tip,
-        from: Option<Bookmark>,
+        from: Option<TransferCursor>,
     },
     Chunk {
-        from: Option<Bookmark>,
+        from: Option<TransferCursor>,
         blocks: Vec<Bytes>,
-        next: Bookmark,
+        next: TransferCursor,
     },
     /// The checkpoint is being made.
-    Wait,
+    NotReady,
     /// The file has been replaced, so start again.
-    Gone(Bookmark),
+    FileReplaced(TransferCursor),
     /// Our own state does not reach so far.
     Behind,
 }
 
 /// A restarted sender may have another disk, on which the same cursor means something else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Bookmark {
+pub(crate) struct TransferCursor {
     pub incarnation: Incarnation,
     pub cursor: CheckpointCursor,
 }
 
-pub(super) struct Transfer {
+pub(super) struct SnapshotTransfer {
     id: PartitionId,
     loader: CheckpointLoader,
     /// How many senders have been tried before this one.
     tries: usize,
     sender: Option<NodeId>,
-    bookmark: Option<Bookmark>,
-    heard: Instant,
+    cursor: Option<TransferCursor>,
+    last_heard: Instant,
     ask_at: Instant,
 }
 
 /// Holds all of a shard's transfers together to one rate.
 #[derive(Debug, Default)]
-pub(super) struct Pace {
+pub(super) struct TransferThrottle {
     /// When what has been received so far will have been paid for.
     clear_at: Instant,
 }
 
-impl Pace {
+impl TransferThrottle {
     fn charge(&mut self, bytes: usize, cx: &Context) {
         let config = &cx.state.config;
         let seconds = (bytes * config.shards) as f64 / config.transfer_bytes_per_second as f64;
@@ -76,26 +76,32 @@ impl Pace {
     }
 }
 
-impl Transfer {
+impl SnapshotTransfer {
     pub fn new(id: PartitionId, cx: &Context) -> Self {
         let (now, loader) =
             (cx.now.instant, CheckpointLoader::new(id, cx.state.map.settings.id_window));
-        Self { id, loader, tries: 0, sender: None, bookmark: None, heard: now, ask_at: now }
+        Self { id, loader, tries: 0, sender: None, cursor: None, last_heard: now, ask_at: now }
     }
 
     /// Whether senders keep failing it, so that there is no telling when it will end.
-    pub fn is_stranded(&self) -> bool {
-        self.tries >= TRIES_TO_STRAND && self.bookmark.is_none()
+    pub fn is_stuck(&self) -> bool {
+        self.tries >= STUCK_AFTER_TRIES && self.cursor.is_none()
     }
 
     /// Asks for the next piece, if it is time.
-    pub fn ask(&mut self, reach: Tip, leader: Option<NodeId>, pace: &Pace, cx: &mut Context) {
+    pub fn ask(
+        &mut self,
+        reach: Tip,
+        leader: Option<NodeId>,
+        throttle: &TransferThrottle,
+        cx: &mut Context,
+    ) {
         let now = cx.now.instant;
-        if now < pace.clear_at || cx.state.is_at_disk_limit {
+        if now < throttle.clear_at || cx.state.is_at_disk_limit {
             // The silence is ours.
-            return self.heard = now;
+            return self.last_heard = now;
         }
-        if now - self.heard > SILENCE {
+        if now - self.last_heard > SENDER_TIMEOUT {
             rare!("a transfer's sender fell silent");
             self.try_another(cx);
         }
@@ -105,9 +111,9 @@ impl Transfer {
             self.sender = peers.into_iter().cycle().nth(self.tries);
         }
         if let Some(sender) = self.sender.filter(|_| now >= self.ask_at) {
-            self.ask_at = now + ASK_AGAIN;
-            let want = Message::Want { reach, from: self.bookmark };
-            cx.send(sender, self.id.into(), PeerMessage::Transfer(want));
+            self.ask_at = now + RESEND_TIMEOUT;
+            let fetch = TransferMessage::Fetch { reach, from: self.cursor };
+            cx.send(sender, self.id.into(), PeerMessage::Transfer(fetch));
         }
     }
 
@@ -115,18 +121,18 @@ impl Transfer {
     pub fn receive(
         &mut self,
         sender: NodeId,
-        message: Message,
+        message: TransferMessage,
         index: u64,
-        pace: &mut Pace,
+        throttle: &mut TransferThrottle,
         cx: &mut Context,
     ) -> Option<Partition> {
         let now = cx.now.instant;
         match message {
             _ if self.sender != Some(sender) => {}
-            Message::Chunk { from, blocks, next } if from == self.bookmark => {
-                (self.bookmark, self.heard, self.ask_at) = (Some(next), now, now);
+            TransferMessage::Chunk { from, blocks, next } if from == self.cursor => {
+                (self.cursor, self.last_heard, self.ask_at) = (Some(next), now, now);
                 for block in blocks {
-                    pace.charge(block.len(), cx);
+                    throttle.charge(block.len(), cx);
                     cx.state.transfer_stats.bytes += block.len() as u64;
                     self.loader.load(&block).expect("a peer saved it, and checked it");
                     if self.loader.index() >= Some(index) {
@@ -136,15 +142,19 @@ impl Transfer {
                     }
                 }
             }
-            Message::Wait => (self.heard, self.ask_at) = (now, now + ASK_SOON),
-            Message::Gone(bookmark) if Some(bookmark) == self.bookmark => {
+            TransferMessage::NotReady => (self.last_heard, self.ask_at) = (now, now + POLL_PERIOD),
+            TransferMessage::FileReplaced(cursor) if Some(cursor) == self.cursor => {
                 rare!("a transfer had to start again");
                 self.start_again(cx);
             }
             // A follower is often a heartbeat behind, so it gets a moment.
-            Message::Behind if now - self.heard > ASK_AGAIN => self.try_another(cx),
-            Message::Behind => self.ask_at = now + ASK_SOON,
-            Message::Want { .. } | Message::Chunk { .. } | Message::Gone(_) => {}
+            TransferMessage::Behind if now - self.last_heard > RESEND_TIMEOUT => {
+                self.try_another(cx)
+            }
+            TransferMessage::Behind => self.ask_at = now + POLL_PERIOD,
+            TransferMessage::Fetch { .. }
+            | TransferMessage::Chunk { .. }
+            | TransferMessage::FileReplaced(_) => {}
         }
         None
     }
@@ -155,7 +165,7 @@ impl Transfer {
     }
 
     fn start_again(&mut self, cx: &mut Context) {
-        cx.state.transfer_stats.restarted += u64::from(self.bookmark.is_some());
+        cx.state.transfer_stats.restarted += u64::from(self.cursor.is_some());
         *self = Self { tries: self.tries, ..Self::new(self.id, cx) };
     }
 }

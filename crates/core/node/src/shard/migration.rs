@@ -14,22 +14,22 @@ use kore_model::PartitionId;
 use kore_partition::rare;
 
 use super::Shard;
-use super::host::Host;
-use super::hosts::Place;
+use super::partition_replica::PartitionReplica;
+use super::replica_table::PartitionSlot;
 use crate::local_message::LocalMessage;
 use crate::context::Context;
 use crate::{Effect, ReplicaStatus, WorkerId};
 
 /// A host on its way from one shard to another.
 pub struct Migration {
-    host: Box<Host>,
+    replica: Box<PartitionReplica>,
     from: WorkerId,
     map_version: u64,
     knows_time: bool,
 }
 
 /// What is kept of a host that has been ceded, and not yet adopted.
-pub(super) struct Ceded {
+pub(super) struct MigratingReplica {
     pub needs_from: u64,
     pub status: ReplicaStatus,
 }
@@ -37,60 +37,73 @@ pub(super) struct Ceded {
 impl Shard {
     /// What began as `to`'s goes first, since the other nodes have it on that shard too. After that
     /// it is whichever relieves us most, but for the busiest, which would only take the trouble along.
-    pub(super) fn cede(&mut self, to: WorkerId, is_overloaded: bool, cx: &mut Context) {
-        let weight = |host: &Host| host.load;
-        let busiest = self.hosts.iter().max_by_key(|host| weight(host)).map(Host::id);
+    pub(super) fn migrate_out(&mut self, to: WorkerId, is_overloaded: bool, cx: &mut Context) {
+        let weight = |replica: &PartitionReplica| replica.load;
+        let busiest =
+            self.replicas.iter().max_by_key(|replica| weight(replica)).map(PartitionReplica::id);
         let is_theirs = |id: PartitionId| WorkerId::of(id.into(), cx.state.config.shards) == to;
-        let chosen = (self.hosts.iter())
-            .filter(|host| is_theirs(host.id()) || (is_overloaded && Some(host.id()) != busiest))
-            .filter(|host| host.can_move(cx))
-            .max_by_key(|host| (is_theirs(host.id()), host.replica.is_leader(), weight(host)));
-        let Some(id) = chosen.map(Host::id).filter(|_| to != cx.state.worker) else { return };
+        let chosen = (self.replicas.iter())
+            .filter(|replica| {
+                is_theirs(replica.id()) || (is_overloaded && Some(replica.id()) != busiest)
+            })
+            .filter(|replica| replica.can_migrate(cx))
+            .max_by_key(|replica| {
+                (is_theirs(replica.id()), replica.raft.is_leader(), weight(replica))
+            });
+        let Some(id) = chosen.map(PartitionReplica::id).filter(|_| to != cx.state.worker) else {
+            return;
+        };
 
         rare!("a partition went to another shard");
-        let mut host = self.hosts.remove(id, Place::Elsewhere(to)).expect("it was just chosen");
-        let ceded = Ceded { needs_from: host.replica.needs_from(), status: host.status(cx) };
-        self.ceded.insert(id, ceded);
-        host.replica.fix_locations(cx);
-        cx.effects.push(Effect::Migrate { partition: id, to, migration: Migration::new(host, cx) });
+        let mut replica =
+            self.replicas.remove(id, PartitionSlot::Elsewhere(to)).expect("it was just chosen");
+        let migrating =
+            MigratingReplica { needs_from: replica.raft.needs_from(), status: replica.status(cx) };
+        self.migrating.insert(id, migrating);
+        replica.raft.fix_locations(cx);
+        cx.effects.push(Effect::Migrate {
+            partition: id,
+            to,
+            migration: Migration::new(replica, cx),
+        });
     }
 
-    pub(super) fn adopt(&mut self, migration: Migration, cx: &mut Context) {
-        let (id, from) = (migration.host.id(), migration.from);
+    pub(super) fn migrate_in(&mut self, migration: Migration, cx: &mut Context) {
+        let (id, from) = (migration.replica.id(), migration.from);
         let lacks_time = migration.knows_time && cx.state.clock.is_none();
         if cx.state.map.version < migration.map_version || lacks_time {
             let migration = Migration { from: cx.state.worker, ..migration };
             return cx.effects.push(Effect::Migrate { partition: id, to: from, migration });
         }
-        let Migration { host, .. } = migration;
-        self.ceded.remove(&id);
-        cx.state.wal.keep_from(host.replica.needs_from(), cx.effects);
+        let Migration { replica, .. } = migration;
+        self.migrating.remove(&id);
+        cx.state.wal.keep_from(replica.raft.needs_from(), cx.effects);
         cx.send_local(from, LocalMessage::MigrationDone(id));
-        self.hosts.insert(host);
+        self.replicas.insert(replica);
         // A map may have come while it was on its way.
-        self.place(id, cx);
+        self.open_or_discard(id, cx);
     }
 }
 
 impl Migration {
-    fn new(host: Box<Host>, cx: &Context) -> Self {
+    fn new(replica: Box<PartitionReplica>, cx: &Context) -> Self {
         let (map_version, knows_time) = (cx.state.map.version, cx.state.clock.is_some());
-        Self { host, from: cx.state.worker, map_version, knows_time }
+        Self { replica, from: cx.state.worker, map_version, knows_time }
     }
 }
 
-impl Host {
-    fn can_move(&self, cx: &Context) -> bool {
-        self.replica.is_proven()
+impl PartitionReplica {
+    fn can_migrate(&self, cx: &Context) -> bool {
+        self.raft.is_proven()
             && self.transfer.is_none()
-            && !self.saver.is_busy()
+            && !self.checkpoints.is_busy()
             && cx.state.wal.has_synced(self.id().into())
     }
 }
 
 impl fmt::Debug for Migration {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "partition {} from {:?}", self.host.id(), self.from)
+        write!(f, "partition {} from {:?}", self.replica.id(), self.from)
     }
 }
 
@@ -104,21 +117,24 @@ mod tests {
     #[test]
     fn a_shard_keeps_the_log_for_a_partition_before_it_says_that_it_has_adopted_it() {
         let (from, to) = (WorkerId(1), WorkerId(2));
-        let (node, mut effects) = (&mut worker_state(from), Vec::new());
-        let cx = &mut Context { now: NOW, state: node, effects: &mut effects };
+        let (state, mut effects) = (&mut worker_state(from), Vec::new());
+        let cx = &mut Context { now: NOW, state, effects: &mut effects };
         let mut shard = Shard::new(1, from, SHARDS);
         shard.follow_map(cx);
         shard.finish(cx);
-        let host = shard.hosts.remove(PartitionId(0), Place::Elsewhere(to)).expect("it is hosted");
-        let needed = host.replica.needs_from();
-        let migration = Migration::new(host, cx);
+        let replica = shard
+            .replicas
+            .remove(PartitionId(0), PartitionSlot::Elsewhere(to))
+            .expect("it is hosted");
+        let needed = replica.raft.needs_from();
+        let migration = Migration::new(replica, cx);
 
-        let (node, mut effects) = (&mut worker_state(to), Vec::new());
-        let cx = &mut Context { now: NOW, state: node, effects: &mut effects };
+        let (state, mut effects) = (&mut worker_state(to), Vec::new());
+        let cx = &mut Context { now: NOW, state, effects: &mut effects };
         let mut shard = Shard::new(1, to, SHARDS);
         cx.state.wal.grew(4096, needed + 4096);
-        shard.review(cx);
-        shard.adopt(migration, cx);
+        shard.run_maintenance(cx);
+        shard.migrate_in(migration, cx);
 
         let until_told = effects.iter().take_while(|it| !matches!(it, Effect::SendLocal { .. }));
         let trims: Vec<_> = until_told
@@ -131,18 +147,21 @@ mod tests {
     #[test]
     fn a_shard_that_has_not_been_told_the_time_sends_a_partition_back() {
         let (from, to) = (WorkerId(1), WorkerId(2));
-        let (node, mut effects) = (&mut worker_state(from), Vec::new());
-        node.clock = Some(Clocks::at(NOW));
-        let cx = &mut Context { now: NOW, state: node, effects: &mut effects };
+        let (state, mut effects) = (&mut worker_state(from), Vec::new());
+        state.clock = Some(Clocks::at(NOW));
+        let cx = &mut Context { now: NOW, state, effects: &mut effects };
         let mut shard = Shard::new(1, from, SHARDS);
         shard.follow_map(cx);
         shard.finish(cx);
-        let host = shard.hosts.remove(PartitionId(0), Place::Elsewhere(to)).expect("it is hosted");
-        let migration = Migration::new(host, cx);
+        let replica = shard
+            .replicas
+            .remove(PartitionId(0), PartitionSlot::Elsewhere(to))
+            .expect("it is hosted");
+        let migration = Migration::new(replica, cx);
 
-        let (node, mut effects) = (&mut worker_state(to), Vec::new());
+        let (state, mut effects) = (&mut worker_state(to), Vec::new());
         Shard::new(1, to, SHARDS)
-            .adopt(migration, &mut Context { now: NOW, state: node, effects: &mut effects });
+            .migrate_in(migration, &mut Context { now: NOW, state, effects: &mut effects });
         assert!(matches!(effects[..], [Effect::Migrate { to, .. }] if to == from), "{effects:?}");
     }
 }

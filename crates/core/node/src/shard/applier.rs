@@ -19,24 +19,24 @@ use crate::{Corrupt, Effect};
 /// skip again once the transfer is done.
 const BACKLOG_BYTES_MAX: usize = 512 << 20;
 
-pub(super) struct Ledger {
+pub(super) struct Applier {
     pub partition: Partition,
     /// Consecutive entries, up to the last that was committed.
     pub backlog: VecDeque<LogEntry>,
     pub backlog_bytes: usize,
 }
 
-impl Ledger {
+impl Applier {
     pub fn new(partition: Partition) -> Self {
         Self { partition, backlog: VecDeque::new(), backlog_bytes: 0 }
     }
 
     /// The last entry that the state has applied.
-    pub fn tip(&self) -> Tip {
-        Self::tip_of(&self.partition)
+    pub fn last_applied(&self) -> Tip {
+        Self::last_applied_of(&self.partition)
     }
 
-    pub fn tip_of(partition: &Partition) -> Tip {
+    pub fn last_applied_of(partition: &Partition) -> Tip {
         Tip { term: partition.term(), index: partition.index() }
     }
 
@@ -48,11 +48,11 @@ impl Ledger {
         (self.partition.index() < needed).then_some(needed)
     }
 
-    pub fn is_swamped(&self) -> bool {
+    pub fn is_backlog_full(&self) -> bool {
         self.backlog_bytes > BACKLOG_BYTES_MAX
     }
 
-    pub fn feed(
+    pub fn apply(
         &mut self,
         entry: &LogEntry,
         effects: &mut Vec<Effect>,
@@ -63,7 +63,7 @@ impl Ledger {
             return Ok(());
         }
         if self.backlog.back().is_some_and(|last| last.index + 1 != entry.index) {
-            self.pass_over(u64::MAX);
+            self.drop_backlog_through(u64::MAX);
         }
         if entry.index == self.partition.index() + 1 {
             self.enter_term(entry.term, effects);
@@ -84,19 +84,24 @@ impl Ledger {
     }
 
     /// Replay has come to where the replica started over. Returns whether the state was from before.
-    pub fn undo(&mut self, gap: Gap, empty: Partition, effects: &mut Vec<Effect>) -> bool {
-        self.pass_over(u64::MAX);
-        let is_void = self.partition.term() < gap.next_term;
-        if is_void {
+    pub fn reset_if_diverged(
+        &mut self,
+        gap: Gap,
+        empty: Partition,
+        effects: &mut Vec<Effect>,
+    ) -> bool {
+        self.drop_backlog_through(u64::MAX);
+        let has_diverged = self.partition.term() < gap.next_term;
+        if has_diverged {
             self.partition = empty;
             self.truncate_events(effects);
             self.announce_epoch(0, effects);
         }
-        is_void
+        has_diverged
     }
 
     /// Drops the backlog up to `index`.
-    pub fn pass_over(&mut self, index: u64) {
+    pub fn drop_backlog_through(&mut self, index: u64) {
         let passed = self.backlog.partition_point(|entry| entry.index <= index);
         let bytes = self.backlog.drain(..passed).map(|entry| entry.payload.len());
         self.backlog_bytes -= bytes.sum::<usize>();
@@ -108,7 +113,7 @@ impl Ledger {
         effects.push(Effect::Resume { partition: partition.id(), next_offsets });
         self.announce_epoch(partition.term(), effects);
         for entry in std::mem::replace(self, Self::new(partition)).backlog {
-            self.feed(&entry, effects, |_, _| {}).expect("a leader wrote it");
+            self.apply(&entry, effects, |_, _| {}).expect("a leader wrote it");
         }
     }
 

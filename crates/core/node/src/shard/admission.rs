@@ -18,7 +18,7 @@ use std::time::Duration;
 use kore_model::{Instant, PartitionId};
 use kore_partition::rare;
 
-use super::tenure::BUSY;
+use super::leader_state::BUSY;
 use crate::Caller;
 use crate::job::JobBody;
 use crate::context::Context;
@@ -27,111 +27,113 @@ use crate::context::Context;
 /// client doubts a node.
 const LONG_WAIT: Duration = Duration::from_millis(100);
 /// A crowd that lasts longer is no backlog, but overload.
-const BACKLOG_LASTS: Duration = Duration::from_secs(3);
+const OVERLOAD_AFTER: Duration = Duration::from_secs(3);
 /// A crowd that is back within this long never left.
-const LULL: Duration = Duration::from_secs(1);
+const CONGESTION_GAP_MAX: Duration = Duration::from_secs(1);
 /// No disk takes this long over one sync. It has a queue, and batches had better wait here.
 const SYNC_MAX: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
-pub(super) struct Lobby {
+pub(super) struct AdmissionQueue {
     /// None is empty.
-    lines: BTreeMap<Line, VecDeque<(Instant, Visitor)>>,
-    last_served: Line,
+    queues: BTreeMap<QueueKey, VecDeque<(Instant, QueuedRequest)>>,
+    last_served: QueueKey,
     bytes: usize,
     /// In this turn.
     started: usize,
     /// From when the present crowd was first seen to when it was last.
-    crowd: Option<Range<Instant>>,
+    congestion: Option<Range<Instant>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Line {
+struct QueueKey {
     partition: PartitionId,
     is_read: bool,
 }
 
 #[derive(Debug)]
-pub(super) struct Visitor {
+pub(super) struct QueuedRequest {
     pub caller: Caller,
     pub work: JobBody,
     pub deadline: Instant,
 }
 
-impl Lobby {
+impl AdmissionQueue {
     /// Gives the visitor back if it may start at once.
-    pub fn enter(
+    pub fn offer(
         &mut self,
         to: PartitionId,
-        visitor: Visitor,
+        request: QueuedRequest,
         cx: &mut Context,
-    ) -> Option<Visitor> {
-        let line = Line {
+    ) -> Option<QueuedRequest> {
+        let key = QueueKey {
             partition: to,
-            is_read: matches!(visitor.work, JobBody::Read(_) | JobBody::UnconfirmedRead(_)),
+            is_read: matches!(request.work, JobBody::Read(_) | JobBody::UnconfirmedRead(_)),
         };
-        if self.lines.is_empty() && self.has_room(cx) && line.can_move(cx) {
+        if self.queues.is_empty() && self.has_room(cx) && key.is_unblocked(cx) {
             self.started += 1;
-            return Some(visitor);
+            return Some(request);
         }
         // A quarter is kept for those who have nobody ahead of them.
         let most = cx.state.config.queued_bytes;
-        let room = if self.lines.contains_key(&line) { most / 4 * 3 } else { most };
+        let room = if self.queues.contains_key(&key) { most / 4 * 3 } else { most };
         if self.bytes < room {
             rare!("a job waited in the lobby");
-            self.bytes += visitor.work.bytes();
-            self.lines.entry(line).or_default().push_back((cx.now.instant, visitor));
+            self.bytes += request.work.bytes();
+            self.queues.entry(key).or_default().push_back((cx.now.instant, request));
         } else {
-            cx.refuse(visitor.caller, BUSY);
+            cx.refuse(request.caller, BUSY);
         }
         None
     }
 
     /// The next visitor that may start. Call it at the end of each turn, until there is none.
-    pub fn call_next(&mut self, cx: &Context) -> Option<(PartitionId, Visitor)> {
-        let Some(line) = self.next_line(cx) else {
+    pub fn pop_next(&mut self, cx: &Context) -> Option<(PartitionId, QueuedRequest)> {
+        let Some(key) = self.next_queue(cx) else {
             self.started = 0;
             return None;
         };
-        let visitors = self.lines.get_mut(&line).expect("it was just found");
-        let (_, visitor) = visitors.pop_front().expect("no line is empty");
-        if visitors.is_empty() {
-            self.lines.remove(&line);
+        let queue = self.queues.get_mut(&key).expect("it was just found");
+        let (_, request) = queue.pop_front().expect("no line is empty");
+        if queue.is_empty() {
+            self.queues.remove(&key);
         }
-        (self.last_served, self.started) = (line, self.started + 1);
-        self.bytes -= visitor.work.bytes();
-        Some((line.partition, visitor))
+        (self.last_served, self.started) = (key, self.started + 1);
+        self.bytes -= request.work.bytes();
+        Some((key.partition, request))
     }
 
     /// Refuses those who are out of time, and under overload those who have waited long.
     pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now.instant;
         let has_waited = |since: Instant| now - since > LONG_WAIT;
-        self.crowd.take_if(|crowd| now - crowd.end > LULL);
-        if self.lines.values().any(|visitors| has_waited(visitors[0].0)) {
-            self.crowd.get_or_insert(now..now).end = now;
+        self.congestion.take_if(|congestion| now - congestion.end > CONGESTION_GAP_MAX);
+        if self.queues.values().any(|queue| has_waited(queue[0].0)) {
+            self.congestion.get_or_insert(now..now).end = now;
         }
-        let is_overloaded =
-            self.crowd.as_ref().is_some_and(|crowd| crowd.end - crowd.start > BACKLOG_LASTS);
-        self.lines.retain(|_, visitors| {
-            visitors.retain(|&(since, ref visitor)| {
-                let must_go = now >= visitor.deadline || (is_overloaded && has_waited(since));
-                if must_go {
+        let is_overloaded = self
+            .congestion
+            .as_ref()
+            .is_some_and(|congestion| congestion.end - congestion.start > OVERLOAD_AFTER);
+        self.queues.retain(|_, queue| {
+            queue.retain(|&(since, ref request)| {
+                let is_shed = now >= request.deadline || (is_overloaded && has_waited(since));
+                if is_shed {
                     rare!("a job was turned out of the lobby");
-                    self.bytes -= visitor.work.bytes();
-                    cx.refuse(visitor.caller, BUSY);
+                    self.bytes -= request.work.bytes();
+                    cx.refuse(request.caller, BUSY);
                 }
-                !must_go
+                !is_shed
             });
-            !visitors.is_empty()
+            !queue.is_empty()
         });
     }
 
-    fn next_line(&self, cx: &Context) -> Option<Line> {
+    fn next_queue(&self, cx: &Context) -> Option<QueueKey> {
         self.has_room(cx).then_some(())?;
-        let after = self.lines.range((Excluded(self.last_served), Unbounded));
-        let lines = after.chain(self.lines.range(..=self.last_served));
-        lines.map(|(&line, _)| line).find(|line| line.can_move(cx))
+        let after = self.queues.range((Excluded(self.last_served), Unbounded));
+        let queues = after.chain(self.queues.range(..=self.last_served));
+        queues.map(|(&key, _)| key).find(|key| key.is_unblocked(cx))
     }
 
     fn has_room(&self, cx: &Context) -> bool {
@@ -139,8 +141,8 @@ impl Lobby {
     }
 }
 
-impl Line {
-    fn can_move(self, cx: &Context) -> bool {
+impl QueueKey {
+    fn is_unblocked(self, cx: &Context) -> bool {
         self.is_read || cx.state.wal.backlog(cx.now.instant) <= SYNC_MAX
     }
 }

@@ -23,111 +23,111 @@ const DUE_AFTER: Range<Duration> = Duration::from_secs(60)..Duration::from_secs(
 /// file, since partitions grow alike and would otherwise all be written again at once.
 const GROWTH_MAX: Range<f64> = 1.5..2.5;
 /// How long after serving a piece of the file we keep from replacing it.
-const LOAN: Duration = Duration::from_secs(5);
+const PIN_DURATION: Duration = Duration::from_secs(5);
 
-pub(super) struct Saver {
+pub(super) struct CheckpointScheduler {
     file_bytes: usize,
     growth_max: f64,
     /// The file does not lead up to the state in memory, so it cannot be added to.
-    is_void: bool,
-    pass: Option<Pass>,
+    needs_new_file: bool,
+    progress: Option<InProgress>,
     due_age: f64,
     due_at: Instant,
-    lent_until: Instant,
+    pinned_until: Instant,
 }
 
 /// A checkpoint under way, with a slice at the disk.
-struct Pass {
+struct InProgress {
     is_fresh: bool,
     budget: usize,
     /// The changes that the last slice left.
     unsaved: usize,
     /// The index at which that slice sealed, if it did.
-    sealed: Option<u64>,
+    end_index: Option<u64>,
 }
 
-impl Saver {
+impl CheckpointScheduler {
     pub fn new(file_bytes: Option<usize>, cx: &mut Context) -> Self {
         Self {
             file_bytes: file_bytes.unwrap_or(0),
             growth_max: cx.state.rng.random_range(GROWTH_MAX),
-            is_void: file_bytes.is_none(),
-            pass: None,
+            needs_new_file: file_bytes.is_none(),
+            progress: None,
             due_age: cx.state.rng.random_range(DUE_AGE),
             due_at: cx.now.instant + cx.state.rng.random_range(DUE_AFTER),
-            lent_until: Instant::default(),
+            pinned_until: Instant::default(),
         }
     }
 
     pub fn is_busy(&self) -> bool {
-        self.pass.is_some()
+        self.progress.is_some()
     }
 
-    pub fn void(&mut self) {
-        self.is_void = true;
+    pub fn invalidate_file(&mut self) {
+        self.needs_new_file = true;
     }
 
-    pub fn hurry(&mut self) {
+    pub fn make_due(&mut self) {
         self.due_at = Instant::default();
     }
 
     /// Whether the file will stay as it is, but for additions, while a peer reads it.
-    pub fn lend(&mut self, now: Instant) -> bool {
-        self.lent_until = now + LOAN;
-        !self.is_void && self.pass.as_ref().is_none_or(|pass| !pass.is_fresh)
+    pub fn pin_file(&mut self, now: Instant) -> bool {
+        self.pinned_until = now + PIN_DURATION;
+        !self.needs_new_file && self.progress.as_ref().is_none_or(|progress| !progress.is_fresh)
     }
 
-    pub fn is_due(&self, partition: &Partition, replica: &Replica, cx: &Context) -> bool {
-        let is_urgent = replica.is_restoring() || cx.now.instant >= self.due_at;
+    pub fn is_due(&self, partition: &Partition, raft: &Replica, cx: &Context) -> bool {
+        let is_urgent = raft.is_restoring() || cx.now.instant >= self.due_at;
         !self.is_busy()
-            && partition.index() > replica.saved()
-            && (is_urgent || replica.unsaved_age(cx) > self.due_age)
+            && partition.index() > raft.saved()
+            && (is_urgent || raft.unsaved_age(cx) > self.due_age)
     }
 
     pub fn begin(&mut self, partition: &mut Partition, cx: &mut Context) {
         let slice = cx.state.config.slice_bytes;
         let bytes_max = (self.growth_max * partition.stats().bytes as f64) as usize + slice;
-        self.is_void |= self.file_bytes > bytes_max && cx.now.instant >= self.lent_until;
+        self.needs_new_file |= self.file_bytes > bytes_max && cx.now.instant >= self.pinned_until;
         self.write(
-            Pass { is_fresh: false, budget: slice, unsaved: usize::MAX, sealed: None },
+            InProgress { is_fresh: false, budget: slice, unsaved: usize::MAX, end_index: None },
             partition,
             cx,
         );
     }
 
     /// The disk has taken the last slice.
-    pub fn written(&mut self, partition: &mut Partition, replica: &mut Replica, cx: &mut Context) {
-        let pass = self.pass.take().expect("a slice was at the disk");
-        let Some(index) = pass.sealed.filter(|_| !self.is_void) else {
-            return self.write(pass, partition, cx);
+    pub fn written(&mut self, partition: &mut Partition, raft: &mut Replica, cx: &mut Context) {
+        let progress = self.progress.take().expect("a slice was at the disk");
+        let Some(index) = progress.end_index.filter(|_| !self.needs_new_file) else {
+            return self.write(progress, partition, cx);
         };
         let next = Self::new(Some(self.file_bytes), cx);
-        let growth_max = if pass.is_fresh { next.growth_max } else { self.growth_max };
-        *self = Self { lent_until: self.lent_until, growth_max, ..next };
-        replica.set_saved(index);
-        replica.follow_checkpoint(cx);
+        let growth_max = if progress.is_fresh { next.growth_max } else { self.growth_max };
+        *self = Self { pinned_until: self.pinned_until, growth_max, ..next };
+        raft.set_saved(index);
+        raft.follow_checkpoint(cx);
     }
 
-    fn write(&mut self, mut pass: Pass, partition: &mut Partition, cx: &mut Context) {
-        let fresh = std::mem::take(&mut self.is_void);
+    fn write(&mut self, mut progress: InProgress, partition: &mut Partition, cx: &mut Context) {
+        let fresh = std::mem::take(&mut self.needs_new_file);
         if fresh {
             partition.start_full_checkpoint();
-            (self.file_bytes, pass.is_fresh, pass.unsaved) = (0, true, usize::MAX);
+            (self.file_bytes, progress.is_fresh, progress.unsaved) = (0, true, usize::MAX);
         }
-        let slice = partition.checkpoint_slice(pass.budget);
+        let slice = partition.checkpoint_slice(progress.budget);
         let unsaved = partition.dirty_count();
-        if unsaved >= pass.unsaved {
+        if unsaved >= progress.unsaved {
             rare!("a checkpoint had to outrun its partition");
-            pass.budget *= 2;
+            progress.budget *= 2;
         }
-        let sealed = slice.is_complete.then(|| partition.index());
-        self.pass = Some(Pass { unsaved, sealed, ..pass });
+        let end_index = slice.is_complete.then(|| partition.index());
+        self.progress = Some(InProgress { unsaved, end_index, ..progress });
         self.file_bytes += slice.blocks.iter().map(Vec::len).sum::<usize>();
         cx.effects.push(Effect::WriteCheckpoint {
             partition: partition.id(),
             fresh,
             blocks: slice.blocks.into_iter().map(Bytes::from).collect(),
-            end_offsets: sealed.map(|_| partition.next_offsets().clone()),
+            end_offsets: end_index.map(|_| partition.next_offsets().clone()),
         });
     }
 }

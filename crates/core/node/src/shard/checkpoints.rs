@@ -1,0 +1,191 @@
+//! A host's work on checkpoints: making its own, lending it to peers, and fetching theirs.
+
+use kore_model::NodeId;
+use kore_partition::rare;
+
+use super::partition_replica::PartitionReplica;
+use super::applier::Applier;
+use super::snapshot_transfer::{TransferCursor, TransferMessage, TransferThrottle, SnapshotTransfer};
+use crate::envelope::PeerMessage;
+use crate::replica::Summary;
+use crate::context::Context;
+use crate::{CheckpointCursor, Effect, SnapshotChunk};
+
+/// How many more of each a shard may start. Each holds a slice or a backlog in memory.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct CheckpointPermits {
+    pub checkpoints: usize,
+    pub transfers: usize,
+}
+
+impl CheckpointPermits {
+    /// More for a shard with more partitions, since each is then smaller.
+    pub fn left<'a>(replicas: impl ExactSizeIterator<Item = &'a PartitionReplica>) -> Self {
+        let limit = 4 + replicas.len() / 64;
+        replicas.fold(Self { checkpoints: limit, transfers: limit }, |left, replica| Self {
+            checkpoints: left.checkpoints.saturating_sub(replica.checkpoints.is_busy().into()),
+            transfers: left.transfers.saturating_sub(replica.is_loading().into()),
+        })
+    }
+}
+
+impl PartitionReplica {
+    /// A transfer that nobody serves takes nothing from the others.
+    pub fn is_loading(&self) -> bool {
+        self.transfer.as_ref().is_some_and(|transfer| !transfer.is_stuck())
+    }
+
+    pub fn start_checkpoint_work(&mut self, permits: &mut CheckpointPermits, cx: &mut Context) {
+        if self.raft.has_diverged() {
+            return;
+        }
+        if self.gap().is_some() {
+            self.start_transfer(permits, cx);
+        } else {
+            self.transfer = None;
+        }
+        if self.transfer.as_ref().is_some_and(|transfer| transfer.is_stuck()) {
+            self.raft.renew_backlog(&self.applier.backlog, self.applier.backlog_bytes, cx);
+        }
+        let partition = &mut self.applier.partition;
+        let is_due = permits.checkpoints > 0 && self.checkpoints.is_due(partition, &self.raft, cx);
+        self.raft.apply_only_synced(is_due || self.checkpoints.is_busy());
+        if is_due && !self.raft.is_state_ahead_of_disk(partition.index()) {
+            permits.checkpoints -= 1;
+            self.checkpoints.begin(partition, cx);
+        }
+    }
+
+    /// Gets ready for a skip, and returns whether we are. It throws our log away, so every
+    /// committed entry there must first be in our checkpoint: another replica that has skipped may
+    /// have nobody else to get it from.
+    pub fn prepare_to_install_snapshot(
+        &mut self,
+        summary: &Summary,
+        permits: &mut CheckpointPermits,
+        cx: &Context,
+    ) -> bool {
+        let has_backlog = self.gap().is_some_and(|index| index < self.raft.applied());
+        if !self.raft.salvage(summary) || has_backlog || cx.state.is_at_disk_limit {
+            return false;
+        }
+        if self.raft.saved() < self.applier.partition.index() {
+            self.checkpoints.make_due();
+            return false;
+        }
+        // The tail piles up until the transfer is done, so there must be room for one.
+        self.start_transfer(permits, cx)
+    }
+
+    /// Returns whether we have one now.
+    fn start_transfer(&mut self, permits: &mut CheckpointPermits, cx: &Context) -> bool {
+        if self.transfer.is_none() && permits.transfers > 0 {
+            permits.transfers -= 1;
+            self.transfer = Some(SnapshotTransfer::new(self.applier.partition.id(), cx).into());
+        }
+        self.transfer.is_some()
+    }
+
+    pub fn advance_transfer(&mut self, throttle: &TransferThrottle, cx: &mut Context) {
+        let gap = self.transfer.as_ref().and_then(|_| self.gap());
+        if let Some((transfer, index)) = self.transfer.as_mut().zip(gap) {
+            transfer.ask(self.raft.committed_tip(index), self.raft.leader(), throttle, cx);
+        }
+    }
+
+    pub fn on_checkpoint_written(&mut self, cx: &mut Context) {
+        let is_ahead = self.raft.is_state_ahead_of_disk(self.applier.partition.index());
+        assert!(
+            !is_ahead || self.raft.has_diverged() || !self.raft.is_leader(),
+            "a leader's checkpoint is ahead of its log"
+        );
+        self.checkpoints.written(&mut self.applier.partition, &mut self.raft, cx);
+    }
+
+    /// Memory still has all that the file had.
+    pub fn lose_checkpoint(&mut self) {
+        rare!("a checkpoint was found damaged");
+        self.checkpoints.invalidate_file();
+        self.checkpoints.make_due();
+        self.raft.set_saved(0);
+    }
+
+    pub fn receive_transfer(
+        &mut self,
+        peer: NodeId,
+        message: TransferMessage,
+        throttle: &mut TransferThrottle,
+        cx: &mut Context,
+    ) {
+        if self.raft.has_diverged() {
+            return;
+        }
+        if let TransferMessage::Fetch { reach, from } = message {
+            self.raft.learn_committed(reach);
+            return self.serve_snapshot(peer, reach.index, from, cx);
+        }
+        let gap = self.gap();
+        let Some((transfer, index)) = self.transfer.as_mut().zip(gap) else { return };
+        match transfer.receive(peer, message, index, throttle, cx) {
+            Some(partition) if !self.raft.can_follow_from(Applier::last_applied_of(&partition)) => {
+                rare!("a peer's checkpoint was of another history");
+                transfer.try_another(cx);
+            }
+            Some(partition) => {
+                rare!("a partition was restored from a peer");
+                self.transfer = None;
+                self.raft.set_state_roster(partition.membership());
+                self.applier.enter_term(partition.term(), cx.effects);
+                self.applier.replace(partition, cx.effects);
+                self.checkpoints.invalidate_file();
+            }
+            None => self.advance_transfer(throttle, cx),
+        }
+    }
+
+    pub fn send_snapshot_chunk(
+        &self,
+        to: NodeId,
+        from: Option<CheckpointCursor>,
+        chunk: Option<SnapshotChunk>,
+        cx: &mut Context,
+    ) {
+        let incarnation = cx.state.config.incarnation;
+        let position = |cursor| TransferCursor { incarnation, cursor };
+        let message = match (chunk, from.map(position)) {
+            (Some(SnapshotChunk { blocks, next }), from) if !blocks.is_empty() => {
+                TransferMessage::Chunk { from, blocks, next: position(next) }
+            }
+            (None, Some(from)) => TransferMessage::FileReplaced(from),
+            _ => TransferMessage::NotReady,
+        };
+        cx.send(to, self.applier.partition.id().into(), PeerMessage::Transfer(message));
+    }
+
+    fn serve_snapshot(
+        &mut self,
+        to: NodeId,
+        index: u64,
+        from: Option<TransferCursor>,
+        cx: &mut Context,
+    ) {
+        let partition = self.applier.partition.id();
+        let stale = from.filter(|from| from.incarnation != cx.state.config.incarnation);
+        let answer = if let Some(position) = stale {
+            TransferMessage::FileReplaced(position)
+        } else if self.applier.partition.index() < index {
+            TransferMessage::Behind
+        } else if self.checkpoints.pin_file(cx.now.instant) && self.raft.saved() >= index {
+            let (from, max_bytes) = (from.map(|it| it.cursor), cx.state.config.slice_bytes);
+            return cx.effects.push(Effect::ReadCheckpoint { partition, to, from, max_bytes });
+        } else {
+            self.checkpoints.make_due();
+            TransferMessage::NotReady
+        };
+        cx.send(to, partition.into(), PeerMessage::Transfer(answer));
+    }
+
+    fn gap(&self) -> Option<u64> {
+        self.applier.gap(self.raft.applied())
+    }
+}

@@ -1,0 +1,283 @@
+//! One partition on one node: its replica, its state, and its tenure while it leads.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use kore_model::{Instant, NodeId, PartitionId, Refusal};
+use kore_partition::Partition;
+
+use super::RecoveredPartition;
+use super::applier::Applier;
+use super::routes::LeaderRoutes;
+use super::checkpoint_scheduler::CheckpointScheduler;
+use super::leader_state::{BUSY, LeaderState};
+use super::snapshot_transfer::SnapshotTransfer;
+use super::checkpoints::CheckpointPermits;
+use crate::envelope::{PeerMessage, TxnMessage};
+use crate::job::JobBody;
+use crate::replica::{self, RAFT_TICK, Replica};
+use crate::context::{Interval, Context};
+use crate::{Caller, Effect, ReplicaStatus};
+
+/// What arrives between two tenures is held for about as long as an election takes.
+const HELD_MAX: usize = 4096;
+const HOLD_TIMEOUT: Duration = Duration::from_millis(300);
+
+pub(super) struct PartitionReplica {
+    pub raft: Replica,
+    pub applier: Applier,
+    pub checkpoints: CheckpointScheduler,
+    pub transfer: Option<Box<SnapshotTransfer>>,
+    /// The first step of [`Self::start_over`] has begun.
+    is_saving_empty: bool,
+    leader_state: Option<Box<LeaderState>>,
+    held: VecDeque<(Instant, LeaderInput)>,
+    requests: u64,
+    /// Bytes applied of late.
+    pub load: usize,
+    pub raft_ticks: Interval,
+    /// Whether the shard is to call [`Self::process_ready`] at the end of the turn.
+    pub is_ready: bool,
+}
+
+/// What only a leader can take.
+pub(super) enum LeaderInput {
+    Job { caller: Caller, work: JobBody, deadline: Instant },
+    Txn(TxnMessage),
+}
+
+impl PartitionReplica {
+    pub fn new(
+        RecoveredPartition { applier, log, checkpoint }: RecoveredPartition,
+        cx: &mut Context,
+    ) -> Self {
+        let id = applier.partition.id();
+        let saved = checkpoint.map_or(0, |(index, _)| index);
+        let mut raft = Replica::new(id.into(), log, saved, cx);
+        raft.set_state_roster(applier.partition.membership());
+        Self {
+            raft,
+            applier,
+            checkpoints: CheckpointScheduler::new(checkpoint.map(|(_, bytes)| bytes), cx),
+            transfer: None,
+            is_saving_empty: false,
+            leader_state: None,
+            held: VecDeque::new(),
+            requests: 0,
+            load: 0,
+            raft_ticks: Interval::staggered(id, cx.now.instant, RAFT_TICK),
+            is_ready: false,
+        }
+    }
+
+    pub fn id(&self) -> PartitionId {
+        self.applier.partition.id()
+    }
+
+    pub fn receive(
+        &mut self,
+        from: NodeId,
+        message: replica::Message,
+        permits: &mut CheckpointPermits,
+        cx: &mut Context,
+    ) {
+        self.raft.set_state_tip(self.applier.last_applied());
+        if self.raft.check_divergence(&message) {
+            return;
+        }
+        let must_wait = match message.skip() {
+            Some(summary) => !self.prepare_to_install_snapshot(summary, permits, cx),
+            None => message.append_commit().is_some_and(|commit| {
+                self.applier.is_backlog_full() || !self.raft.has_room(commit, cx)
+            }),
+        };
+        if !must_wait {
+            self.raft.receive(from, message, cx);
+        }
+    }
+
+    /// Of the batches that it coordinates. `None` unless it leads.
+    pub fn bytes_in_flight(&self) -> Option<usize> {
+        self.leader_state.as_ref().map(|leader_state| leader_state.bytes_in_flight())
+    }
+
+    pub fn admit(&mut self, input: LeaderInput, cx: &mut Context) {
+        let now = cx.now.instant;
+        let (id, leader) = (self.applier.partition.id(), self.raft.leader());
+        let is_open = self.raft.is_leader() && self.raft.heir().is_none();
+        let leader_state = self.leader_state.as_mut().filter(|_| is_open);
+        self.requests += u64::from(leader_state.is_some());
+        match (input, leader_state, leader.filter(|leader| *leader != cx.id())) {
+            (LeaderInput::Job { caller, deadline, .. }, ..) if deadline <= now => {
+                cx.refuse(caller, BUSY);
+            }
+            (LeaderInput::Job { caller, work, deadline }, Some(leader_state), _) => {
+                leader_state.submit(caller, work, deadline, &self.applier.partition, cx);
+            }
+            (LeaderInput::Txn(txn), Some(leader_state), _) => {
+                leader_state.receive(txn.from, txn.message, &self.applier.partition, now);
+            }
+            (LeaderInput::Job { caller, .. }, ..)
+                if !self.raft.is_leader() && !self.raft.is_candidate() =>
+            {
+                let leader = leader.or(self.raft.heir());
+                cx.refuse(caller, Refusal::NotLeader { partition: Some(id), leader });
+            }
+            (LeaderInput::Txn(txn), _, Some(leader)) => {
+                if !txn.relayed {
+                    cx.send(
+                        leader,
+                        id.into(),
+                        PeerMessage::Txn(TxnMessage { relayed: true, ..txn }),
+                    );
+                }
+            }
+            (input, ..) if self.held.len() < HELD_MAX => self.held.push_back((now, input)),
+            (input, ..) => input.refuse_as_busy(cx),
+        }
+    }
+
+    /// Returns whether there is now anything to settle.
+    pub fn tick(&mut self, cx: &mut Context) -> bool {
+        while self.held.front().is_some_and(|(since, _)| cx.now.instant - *since > HOLD_TIMEOUT) {
+            self.held.pop_front().expect("it is there").1.refuse_as_busy(cx);
+        }
+        self.raft.repeat_roll_call(cx);
+        self.raft.urge(cx)
+            | self
+                .leader_state
+                .as_mut()
+                .is_some_and(|leader_state| leader_state.tick(&self.applier.partition, cx))
+    }
+
+    /// These partitions have new leaders. Returns whether there may now be anything to settle.
+    pub fn on_leaders_changed(&mut self, moved: &BTreeSet<PartitionId>, now: Instant) -> bool {
+        self.leader_state
+            .as_mut()
+            .is_some_and(|it| it.on_leaders_changed(moved, &self.applier.partition, now))
+    }
+
+    /// Goes round from proposing to applying until nothing more can happen without an input.
+    pub fn process_ready(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
+        if self.raft.has_diverged() && !self.start_over(routes, cx) {
+            return;
+        }
+        loop {
+            self.update_leader_state(routes, cx);
+            if let Some(leader_state) = &mut self.leader_state {
+                let partition = &self.applier.partition;
+                leader_state.reads.advance_read_index(&mut self.raft, cx);
+                leader_state.serve_reads(partition, &self.raft, cx);
+                let is_ending = self.raft.heir().is_some();
+                if is_ending {
+                    leader_state.flush_lingering(partition, routes, cx);
+                }
+                leader_state.run_actions(partition.id(), routes, cx);
+                while self.raft.can_propose()
+                    && let Some(entry) = leader_state.next_entry(partition, cx)
+                {
+                    self.raft.propose(entry, cx);
+                }
+                if is_ending {
+                    self.raft.hand_over(leader_state.reads.are_confirmed());
+                }
+            } else if self.raft.heir().is_some() {
+                self.raft.hand_over(true);
+            }
+            self.raft.set_state_tip(self.applier.last_applied());
+            let Some(harvest) = self.raft.advance(cx) else { return };
+            let now = cx.now.instant;
+            if let Some((index, _)) = harvest.skipped {
+                self.applier.drop_backlog_through(index);
+            }
+            for entry in harvest.committed.map(|index| self.raft.entry(index)) {
+                self.load += entry.payload.len();
+                let observe = |output, partition: &Partition| {
+                    if let Some(leader_state) = &mut self.leader_state {
+                        leader_state.observe(output, partition, now);
+                    }
+                };
+                self.applier.apply(entry, cx.effects, observe).expect("a leader wrote it");
+            }
+            self.raft.evict(false, cx);
+        }
+    }
+
+    pub fn status(&self, cx: &Context) -> ReplicaStatus {
+        let census = self.applier.partition.stats();
+        let now = cx.cluster_time().map(|stamp| stamp.earliest);
+        ReplicaStatus {
+            bytes: census.bytes as u64,
+            keys: census.keys as u64,
+            request_ids: census.request_ids as u64,
+            intents: census.intents as u64,
+            oldest_intent: now.zip(census.oldest_intent).map(|(now, since)| now - since),
+            records: census.records as u64,
+            requests: self.requests,
+            serving: self.leader_state.is_some(),
+            ..self.raft.status(cx)
+        }
+    }
+
+    /// Answers all who wait, before the host is dropped.
+    pub fn close(self, routes: &mut LeaderRoutes, cx: &mut Context) {
+        if let Some(leader_state) = self.leader_state {
+            leader_state.step_down(None, &self.applier.partition, routes, cx);
+        }
+        self.held.into_iter().for_each(|(_, input)| input.refuse_as_busy(cx));
+    }
+
+    /// Discards the state, the checkpoint, the log and the events of a replica that has diverged.
+    /// Returns whether that is done.
+    ///
+    /// The checkpoint is first replaced with an empty one, and synced. If a crash could bring it back
+    /// beside the new log, replay would apply new entries to it.
+    fn start_over(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) -> bool {
+        self.update_leader_state(routes, cx);
+        if self.checkpoints.is_busy() {
+            return false;
+        }
+        (self.checkpoints, self.transfer) = (CheckpointScheduler::new(None, cx), None);
+        self.is_saving_empty = !self.is_saving_empty;
+        if self.is_saving_empty {
+            self.applier = RecoveredPartition::empty(self.id(), cx.state).applier;
+            self.checkpoints.begin(&mut self.applier.partition, cx);
+            return false;
+        }
+        self.raft.start_over(0, cx);
+        cx.effects.push(Effect::Discard { partition: self.id() });
+        true
+    }
+
+    fn update_leader_state(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
+        // A leader that cannot tell the time must not stamp entries.
+        let term = self.raft.established_term().filter(|_| cx.state.clock.is_some());
+        if let Some(ended) =
+            self.leader_state.take_if(|leader_state| Some(leader_state.term) != term)
+        {
+            let successor = self.raft.leader().or(self.raft.heir());
+            ended.step_down(successor, &self.applier.partition, routes, cx);
+        }
+        if let (None, Some(term)) = (&self.leader_state, term) {
+            if cx.peers(self.id().into()).is_empty() {
+                // Nobody could have told a lone replica that its log lost its end.
+                self.applier.truncate_events(cx.effects);
+            }
+            self.leader_state =
+                Some(Box::new(LeaderState::new(term, &self.applier.partition, cx.now.instant)));
+        }
+        let is_led = self.raft.leader().is_some() && !self.raft.is_leader();
+        if is_led || (self.leader_state.is_some() && self.raft.heir().is_none()) {
+            std::mem::take(&mut self.held).into_iter().for_each(|(_, it)| self.admit(it, cx));
+        }
+    }
+}
+
+impl LeaderInput {
+    /// A letter's author will write again.
+    fn refuse_as_busy(self, cx: &mut Context) {
+        if let Self::Job { caller, .. } = self {
+            cx.refuse(caller, BUSY);
+        }
+    }
+}
