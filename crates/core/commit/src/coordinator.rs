@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use hashbrown::HashMap;
-use kore_model::{Doubt, Instant, NodeId, PartitionId, Refusal, Response, Timestamp};
+use kore_model::{UnknownOutcome, Instant, NodeId, PartitionId, NotAttempted, Response, Timestamp};
 use kore_partition::{
     Attempt, RequestIdPart, Priority, TxnRecord, DecideResult, SessionId, Unordered, Vote, rare,
 };
@@ -23,8 +23,8 @@ const BYTES_MAX: usize = 32 << 20;
 /// Copies of one batch that may wait for it together.
 const CALLERS_MAX: usize = 16;
 pub(crate) const BUSY: Response =
-    Response::Refused(Refusal::Busy { retry_after: Duration::from_millis(20) });
-pub(crate) const INTERRUPTED: Response = Response::Unknown(Doubt::Interrupted);
+    Response::NotAttempted(NotAttempted::Busy { retry_after: Duration::from_millis(20) });
+pub(crate) const INTERRUPTED: Response = Response::Unknown(UnknownOutcome::Interrupted);
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Coordinator<C> {
@@ -256,11 +256,14 @@ impl<C> Coordinator<C> {
             }
             if !run.is_irrevocable() && run.callers.iter().all(|(_, deadline)| *deadline <= now) {
                 run.give_up(cx);
-                moved.push((sequence, Next::Answer(Response::Refused(run.hindrance()))));
+                moved.push((sequence, Next::Answer(Response::NotAttempted(run.hindrance()))));
                 continue;
             }
             while let Some(late) = run.callers.iter().position(|(_, deadline)| *deadline <= now) {
-                cx.reply(run.callers.swap_remove(late).0, Response::Unknown(Doubt::TimedOut));
+                cx.reply(
+                    run.callers.swap_remove(late).0,
+                    Response::Unknown(UnknownOutcome::TimedOut),
+                );
             }
             match run.tick(cx) {
                 Next::Continue => {}
@@ -309,7 +312,7 @@ impl<C> Coordinator<C> {
 
     pub fn resign(self, leader: Option<NodeId>, cx: &mut TxnContext<C>) {
         let partition = Some(cx.partition.id());
-        let not_leader = Response::Refused(Refusal::NotLeader { partition, leader });
+        let not_leader = Response::NotAttempted(NotAttempted::NotLeader { partition, leader });
         for mut session in self.sessions.into_values() {
             session.refuse_all(&not_leader, cx);
         }
@@ -388,7 +391,7 @@ impl<C> Coordinator<C> {
 }
 
 fn reply_to_all<C>(run: Run<C>, response: Response, cx: &mut TxnContext<C>) {
-    let is_refusal = matches!(response, Response::Refused(_));
+    let is_refusal = matches!(response, Response::NotAttempted(_));
     let response = if is_refusal && run.is_in_doubt { INTERRUPTED } else { response };
     let responses = std::iter::repeat_n(response, run.callers.len());
     for ((caller, _), response) in run.callers.into_iter().zip(responses) {

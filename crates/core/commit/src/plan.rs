@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use kore_model::{
-    Advance, Batch, Catalog, Condition, GroupTable, Invalid, Key, PRODUCERS, PartitionId,
+    PartitionCommit, Batch, Catalog, Condition, GroupTable, Invalid, Key, PRODUCERS, PartitionId,
     RequestId, limits,
 };
 use kore_partition::{SubBatchHeader, IdLifetime, RequestIdPart, KeyRef, BatchPart, RowKey, SubBatch};
@@ -58,7 +58,7 @@ struct OffsetCommitParts {
     partition: PartitionId,
     key: Bytes,
     claim: Bytes,
-    advance: Advance,
+    advance: PartitionCommit,
 }
 
 impl BatchPlan {
@@ -78,7 +78,7 @@ impl BatchPlan {
         let mut shares = Vec::with_capacity(size + (batch.parts() + 1) * FRAMING_BYTES);
         let id = batch.id.as_ref().map(|id| id_share(id, batch, &mut shares));
         let keeps_reads = id.is_some() && !batch.reads.is_empty();
-        let read_limit = limits::READ_BYTES.min(size + limits::KEPT_BYTES) as u32;
+        let read_limit = limits::READ_BYTES.min(size + limits::STORED_OUTCOME_BYTES) as u32;
         let head = SubBatchHeader { id, read_limit: keeps_reads.then_some(read_limit) };
 
         let mut partitions = SmallVec::<[_; 8]>::from_iter(parts.iter().map(|(at, _)| *at));
@@ -219,13 +219,13 @@ impl Portion {
 impl OffsetCommitParts {
     fn all(catalog: &Catalog, batch: &Batch) -> Result<Vec<Self>, Invalid> {
         let mut all = Vec::new();
-        for progress in &batch.progress {
+        for progress in &batch.offset_commits {
             let stream = catalog.stream(&progress.stream)?;
             let partition = catalog.partition_of_group(&progress.group);
-            for &advance in &progress.advances {
-                catalog.locate(stream, advance.partition)?;
+            for &advance in &progress.partitions {
+                catalog.raft_partition(stream, advance.partition)?;
                 let key = GroupTable::key(&progress.group, stream.id, advance.partition);
-                let claim = GroupTable::claim(&progress.member, advance.generation);
+                let claim = GroupTable::owner(&progress.member, advance.generation);
                 all.push(Self { partition, key, claim, advance });
             }
         }
@@ -234,9 +234,12 @@ impl OffsetCommitParts {
 
     fn add<'a>(&'a self, number: u32, parts: &mut Parts<'a>) {
         let row = |table: GroupTable| KeyRef { table: table.id(), bytes: &self.key };
-        let claim = BatchPart::Claim(row(GroupTable::Claims), &self.claim);
-        let advance =
-            BatchPart::Advance(row(GroupTable::Positions), self.advance.from, self.advance.to);
+        let claim = BatchPart::Claim(row(GroupTable::Owners), &self.claim);
+        let advance = BatchPart::Advance(
+            row(GroupTable::Offsets),
+            self.advance.expected,
+            self.advance.offset,
+        );
         parts.extend([claim, advance].map(|part| (self.partition, (number, part))));
     }
 }
@@ -259,7 +262,10 @@ fn locate_parts<'a>(
             }
             Condition::NextOffset { stream, partition, offset } => {
                 let stream = catalog.stream(stream)?;
-                (catalog.locate(stream, *partition)?, BatchPart::NextOffset(stream.id, *offset))
+                (
+                    catalog.raft_partition(stream, *partition)?,
+                    BatchPart::NextOffset(stream.id, *offset),
+                )
             }
         };
         parts.push((partition, (number, part)));
@@ -270,13 +276,13 @@ fn locate_parts<'a>(
     }
     for (number, write) in (0..).zip(&batch.writes) {
         let (partition, row) = locate(&write.key)?;
-        parts.push((partition, (number, BatchPart::Write(row, (&write.change).into()))));
+        parts.push((partition, (number, BatchPart::Write(row, (&write.mutation).into()))));
     }
     for (number, append) in (0..).zip(&batch.events) {
         let stream = catalog.stream(&append.stream)?;
         let partition = stream.partition_of(append);
         let event = BatchPart::Event(stream.id, partition, (&append.event).into());
-        parts.push((catalog.locate(stream, partition)?, (number, event)));
+        parts.push((catalog.raft_partition(stream, partition)?, (number, event)));
     }
     Ok(())
 }
@@ -284,7 +290,8 @@ fn locate_parts<'a>(
 /// Leaves `scratch` empty.
 fn id_share(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> RequestIdPart {
     // Without the ID or the home, which do not change what the batch does.
-    let body = (&batch.conditions, &batch.reads, &batch.writes, &batch.events, &batch.progress);
+    let body =
+        (&batch.conditions, &batch.reads, &batch.writes, &batch.events, &batch.offset_commits);
     let body = match &batch.writes[..] {
         // A Kafka producer's row has a digest of the events, without what a retry may change.
         [row] if row.key.table == PRODUCERS => postcard::to_io(row, scratch),
@@ -292,7 +299,7 @@ fn id_share(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> RequestIdPa
     };
     let body = body.expect("memory has no limit");
     let lifetime = match *id {
-        RequestId::Minted(id) => IdLifetime::Minted { created: id.created() },
+        RequestId::Generated(id) => IdLifetime::Minted { created: id.created() },
         RequestId::Chosen { keep, .. } => IdLifetime::Chosen { keep },
     };
     let (digest, fingerprint) = (id.digest().to_be_bytes(), xxh3_64(body).to_le_bytes());

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::time::Duration;
 
-use kore_model::{Doubt, Instant, Invalid, PartitionId, Refusal, Rejection, Response};
+use kore_model::{UnknownOutcome, Instant, Invalid, PartitionId, NotAttempted, AbortReason, Response};
 use kore_partition::{
     Attempt, PartitionCommand, Decide, Decision, IdLifetime, Participant, Participants, Priority,
     Duplicate, PartResults, DecideResult, SubBatch, Vote, rare,
@@ -162,7 +162,7 @@ impl<C> Run<C> {
             let read = results.read_bytes();
             if self.read_bytes + read > self.plan.read_bytes_max {
                 let position = self.plan.away[voter].has_id.then_some(position);
-                vote = Vote::No { position, rejection: Rejection::ReadsTooLarge };
+                vote = Vote::No { position, rejection: AbortReason::ReadsTooLarge };
             } else if read > room {
                 self.give_up(cx);
                 return Next::Answer(BUSY);
@@ -197,7 +197,7 @@ impl<C> Run<C> {
                 if verdict.is_err() {
                     self.abort_away(|has_id| !has_id, cx);
                 }
-                return Next::Answer(Response::Verdict(verdict));
+                return Next::Answer(Response::Final(verdict));
             }
             (_, DecideResult::Duplicate(repeat)) => return self.repeated(repeat, cx),
             (_, DecideResult::Conflict) => return self.conflict(cx),
@@ -264,10 +264,10 @@ impl<C> Run<C> {
     }
 
     /// Why it has not committed yet.
-    pub fn hindrance(&self) -> Refusal {
+    pub fn hindrance(&self) -> NotAttempted {
         match self.unheard().filter(|_| self.conflicts == 0 || self.suspect.is_some()) {
-            Some(partition) => Refusal::Unavailable { partition: Some(partition) },
-            None => Refusal::Contended,
+            Some(partition) => NotAttempted::Unavailable { partition: Some(partition) },
+            None => NotAttempted::Contended,
         }
     }
 
@@ -385,14 +385,14 @@ impl<C> Run<C> {
 /// Tells the caller of a remote coordinator to send the batch to its home instead.
 pub(crate) fn send_home(home: PartitionId) -> Response {
     rare!("a remote coordinator sent a batch home");
-    Response::Refused(Refusal::NotLeader { partition: Some(home), leader: None })
+    Response::NotAttempted(NotAttempted::NotLeader { partition: Some(home), leader: None })
 }
 
 pub(crate) fn answer_to(repeat: Duplicate) -> Response {
     match repeat {
-        Duplicate::Answered(verdict) => Response::Verdict(verdict),
-        Duplicate::Reused => Response::Refused(Invalid::IdReused.into()),
-        Duplicate::FromFuture => Response::Refused(Invalid::IdFromFuture.into()),
-        Duplicate::TooOld => Response::Unknown(Doubt::TooOld),
+        Duplicate::Answered(verdict) => Response::Final(verdict),
+        Duplicate::Reused => Response::NotAttempted(Invalid::IdReused.into()),
+        Duplicate::FromFuture => Response::NotAttempted(Invalid::IdFromFuture.into()),
+        Duplicate::TooOld => Response::Unknown(UnknownOutcome::TooOld),
     }
 }

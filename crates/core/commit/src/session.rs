@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
-use kore_model::{Instant, PartitionId, Refusal, Response};
+use kore_model::{Instant, PartitionId, NotAttempted, Response};
 use kore_partition::{Attempt, Decide, SessionId, rare};
 
 use crate::coordinator::{BUSY, Submission};
@@ -133,7 +133,8 @@ impl<C> Session<C> {
         }
         let refused;
         (refused, self.waiting) = self.waiting.drain(..).partition(must_go);
-        let unavailable = Response::Refused(Refusal::Unavailable { partition: Some(self.home) });
+        let unavailable =
+            Response::NotAttempted(NotAttempted::Unavailable { partition: Some(self.home) });
         refuse(refused, |it| if it.deadline <= now { unavailable.clone() } else { BUSY }, cx)
     }
 

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use kore_model::{
-    Collection, Invalid, Name, NodeId, PartitionId, Refusal, Retention, Stream, StreamId, TableId,
-    Timestamp, limits,
+    Collection, Invalid, Name, NodeId, PartitionId, NotAttempted, Retention, StreamInfo, StreamId,
+    TableId, Timestamp, limits,
 };
 use serde::{Deserialize, Serialize};
 
@@ -17,7 +17,8 @@ use crate::{ClusterMap, DiskId, GroupId, ClusterMember, PlacementChange, NodeSta
 const RECENT_TOKENS_MAX: usize = 1024;
 /// Keeps the map, which travels whole, within a few megabytes.
 const NAMES_MAX: usize = 10_000;
-const NAME_NOT_YET_FREE: Refusal = Refusal::Busy { retry_after: Duration::from_millis(100) };
+const NAME_NOT_YET_FREE: NotAttempted =
+    NotAttempted::Busy { retry_after: Duration::from_millis(100) };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MetadataChange {
@@ -101,7 +102,7 @@ impl MetadataChange {
 
 impl ClusterMap {
     /// On an error the map is unchanged.
-    pub fn apply(&mut self, proposal: MetadataProposal) -> Result<(), Refusal> {
+    pub fn apply(&mut self, proposal: MetadataProposal) -> Result<(), NotAttempted> {
         if self.recent_tokens.contains(&proposal.token) {
             return Ok(());
         }
@@ -182,7 +183,7 @@ impl ClusterMap {
         name: Name,
         partitions: Option<u32>,
         retention: Retention,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), NotAttempted> {
         let all = self.catalog.partitions;
         let partitions = partitions.unwrap_or(all);
         if !(1..=all).contains(&partitions) {
@@ -191,14 +192,18 @@ impl ClusterMap {
         let id = self.number(&name, self.catalog.streams.contains_key(&name))?;
         // Narrow streams start at different places, or partition 0 would carry them all.
         let start = u64::from(id) * u64::from(partitions) % u64::from(all);
-        let stream =
-            Stream { id: StreamId(id), first: PartitionId(start as u32), partitions, retention };
+        let stream = StreamInfo {
+            id: StreamId(id),
+            first: PartitionId(start as u32),
+            partitions,
+            retention,
+        };
         self.catalog.streams.insert(name, stream);
         Ok(())
     }
 
     /// Takes the next number for a new name.
-    fn number(&mut self, name: &Name, taken: bool) -> Result<u32, Refusal> {
+    fn number(&mut self, name: &Name, taken: bool) -> Result<u32, NotAttempted> {
         limits::check_name(name)?;
         if taken {
             return Err(Invalid::AlreadyExists(name.clone()).into());

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use derive_more::Display;
-use kore_model::{Batch, Change, Condition, Invalid, Name, Request, RequestId, limits};
+use kore_model::{Batch, Mutation, Condition, Invalid, Name, Request, RequestId, limits};
 use serde::{Deserialize, Serialize};
 
 use crate::MetadataChange;
@@ -84,7 +84,8 @@ impl<'a> Permission<'a> {
             Request::Batch(batch) => batch,
         };
         // Every field is named, so that a new kind of part cannot go unchecked.
-        let Batch { id, home: _, conditions, reads, writes, events, progress } = batch;
+        let Batch { id, home: _, conditions, reads, writes, events, offset_commits: progress } =
+            batch;
         // A chosen ID keeps the batch's answer for as long as the caller likes, and so is a write.
         let only_keeps = matches!(id, Some(RequestId::Chosen { .. })) && batch.is_read_only();
         let conditions = conditions.iter().map(|condition| match condition {
@@ -99,10 +100,10 @@ impl<'a> Permission<'a> {
         }
         for write in writes {
             check(Self::table(Write, &write.key.table))?;
-            match write.change {
-                Change::Put { .. } | Change::Delete => {}
+            match write.mutation {
+                Mutation::Put { .. } | Mutation::Delete => {}
                 // Its receipt or its rejection can show the counter.
-                Change::Add(_) => check(Self::table(Read, &write.key.table))?,
+                Mutation::Add(_) => check(Self::table(Read, &write.key.table))?,
             }
         }
         for append in events {

@@ -7,7 +7,7 @@ use kore_control::{
     MetadataChange, ClusterId, ClusterMap, ReplicaReport, DiskId, GroupId, ClusterMember,
     PlacementChange, Planner, MetadataProposal, ClusterSettings, NodeState, ReplicaReports,
 };
-use kore_model::{Instant, Invalid, NodeId, PartitionId, Refusal, Timestamp};
+use kore_model::{Instant, Invalid, NodeId, PartitionId, NotAttempted, Timestamp};
 
 const HOT: GroupId = GroupId::Partition(PartitionId(0));
 
@@ -40,7 +40,7 @@ impl Fleet {
         Self { map, planner, seconds, down, slow, demoted: None, rate: |_, _| 0, served, copied }
     }
 
-    fn apply(&mut self, change: MetadataChange) -> Result<(), Refusal> {
+    fn apply(&mut self, change: MetadataChange) -> Result<(), NotAttempted> {
         if let MetadataChange::StartMoves(moves) = &change {
             let is_new = |it: &PlacementChange, node| {
                 !self.map.placement(it.group).unwrap().is_held_by(node)
@@ -62,7 +62,7 @@ impl Fleet {
         .unwrap();
     }
 
-    fn set(&mut self, node: u32, state: NodeState) -> Result<(), Refusal> {
+    fn set(&mut self, node: u32, state: NodeState) -> Result<(), NotAttempted> {
         self.apply(MetadataChange::SetNodeState { node: NodeId(node), state })
     }
 

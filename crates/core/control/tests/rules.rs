@@ -6,7 +6,7 @@ use kore_control::{
     MetadataChange, ClusterId, ClusterMap, ReplicaReport, DiskId, GroupId, ClusterMember,
     PlacementChange, Planner, MetadataProposal, ClusterSettings, NodeState, ReplicaReports,
 };
-use kore_model::{Instant, Invalid, NodeId, PartitionId, Refusal, Timestamp};
+use kore_model::{Instant, Invalid, NodeId, PartitionId, NotAttempted, Timestamp};
 
 const P0: GroupId = GroupId::Partition(PartitionId(0));
 const REPLACE_AFTER: u64 = 60;
@@ -20,7 +20,7 @@ fn cluster(nodes: u32) -> ClusterMap {
     ClusterMap::bootstrap(ClusterId(1), settings, (1..=nodes).map(member).collect())
 }
 
-fn apply(map: &mut ClusterMap, change: MetadataChange) -> Result<(), Refusal> {
+fn apply(map: &mut ClusterMap, change: MetadataChange) -> Result<(), NotAttempted> {
     map.apply(MetadataProposal { token: map.version, change })
 }
 
@@ -37,7 +37,7 @@ fn start_move(map: &mut ClusterMap, to: &[u32]) {
     .unwrap();
 }
 
-fn set(map: &mut ClusterMap, node: u32, state: NodeState) -> Result<(), Refusal> {
+fn set(map: &mut ClusterMap, node: u32, state: NodeState) -> Result<(), NotAttempted> {
     apply(map, MetadataChange::SetNodeState { node: NodeId(node), state })
 }
 

@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use kore_model::group::{Request};
-use kore_model::{Name, PartitionId, Refusal};
+use kore_model::group::{GroupRequest};
+use kore_model::{Name, PartitionId, NotAttempted};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -103,7 +103,7 @@ impl Offices {
         office.serve(caller, business, cx);
     }
 
-    fn has_room(&self, partition: PartitionId, group: &Name, request: &Request) -> bool {
+    fn has_room(&self, partition: PartitionId, group: &Name, request: &GroupRequest) -> bool {
         let group = self.open.get(&partition).and_then(|office| office.group(group));
         let growth = footprint::growth(group, request);
         let Some(bytes_max) = self.bytes_max.filter(|_| growth > 0) else { return true };
@@ -117,11 +117,13 @@ impl Offices {
         outlook: &Outlook,
         partition: PartitionId,
         cx: &mut Context,
-    ) -> Result<u64, Refusal> {
+    ) -> Result<u64, NotAttempted> {
         let led = (outlook.term_led)(partition);
         if self.open.get(&partition).is_some_and(|office| Ok(office.term) != led) {
-            let why =
-                led.clone().err().unwrap_or(Refusal::Unavailable { partition: Some(partition) });
+            let why = led
+                .clone()
+                .err()
+                .unwrap_or(NotAttempted::Unavailable { partition: Some(partition) });
             self.close(partition, Ousted(why), cx);
         }
         led

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_control::ClusterMap;
-use kore_model::group::{Answer, Denial, Lane, Reply, Request};
-use kore_model::{Batch, GroupTable, Key, Name, Saved};
+use kore_model::group::{GroupResponse, GroupError, StreamPartitionRef, GroupResult, GroupRequest};
+use kore_model::{Batch, GroupTable, Key, Name, CommittedOffset};
 use rand_chacha::ChaCha8Rng;
 
 use crate::group::{Group, Members};
@@ -25,7 +25,7 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// A group that has no members and no positions goes after this long. Tools make one for each run.
 const ABANDONED: Duration = Duration::from_secs(60);
 
-type Replies = Vec<(Caller, Reply)>;
+type Replies = Vec<(Caller, GroupResult)>;
 
 #[derive(Debug)]
 pub struct Desk {
@@ -51,7 +51,7 @@ pub struct Desk {
 #[derive(Debug, Default)]
 struct Unsaved {
     is_changed: bool,
-    positions: BTreeMap<LaneId, Option<Saved>>,
+    positions: BTreeMap<LaneId, Option<CommittedOffset>>,
     note_bytes: usize,
     replies: Replies,
 }
@@ -108,20 +108,24 @@ impl Desk {
     pub fn ask(
         &mut self,
         caller: Caller,
-        request: Request,
+        request: GroupRequest,
         map: &ClusterMap,
         rng: &mut ChaCha8Rng,
     ) {
         let reply = match request {
-            Request::Describe | Request::Delete | Request::Unsave(_) if !self.exists => {
-                Err(Denial::UnknownGroup)
+            GroupRequest::Describe | GroupRequest::Delete | GroupRequest::DeleteOffsets(_)
+                if !self.exists =>
+            {
+                Err(GroupError::UnknownGroup)
             }
-            Request::Describe => Ok(Answer::Described(self.group.describe())),
-            Request::Save { .. } if self.unsaved.note_bytes > limits::OPAQUE_BYTES => {
+            GroupRequest::Describe => Ok(GroupResponse::Described(self.group.describe())),
+            GroupRequest::CommitOffsets { .. }
+                if self.unsaved.note_bytes > limits::OPAQUE_BYTES =>
+            {
                 Err(limits::BUSY)
             }
             request => {
-                let mut is_deleted = request == Request::Delete;
+                let mut is_deleted = request == GroupRequest::Delete;
                 let upshot = self.turn(map, rng, |members, turn| {
                     if let Err(denial) = members.ask(caller, request, turn) {
                         is_deleted = false;
@@ -148,7 +152,7 @@ impl Desk {
         if saving.waited > PATIENCE {
             saving.waited = Duration::ZERO;
             let held = saving.replies.drain(..).chain(self.unsaved.replies.drain(..));
-            self.ready.extend(held.map(|(caller, _)| (caller, Err(Denial::InDoubt))));
+            self.ready.extend(held.map(|(caller, _)| (caller, Err(GroupError::UnknownOutcome))));
         }
     }
 
@@ -166,11 +170,15 @@ impl Desk {
     }
 
     /// Where the positions of these lanes, or of all, may be found.
-    pub fn position_keys(&self, of: Option<Vec<Lane>>, map: &ClusterMap) -> (Vec<Lane>, Vec<Key>) {
+    pub fn position_keys(
+        &self,
+        of: Option<Vec<StreamPartitionRef>>,
+        map: &ClusterMap,
+    ) -> (Vec<StreamPartitionRef>, Vec<Key>) {
         let mut streams = self.streams.clone();
         streams.take_dropped(map);
         let lanes = of.map_or_else(|| streams.lanes().collect(), |lanes| streams.find(&lanes));
-        let locate = |lane| Some((streams.name(lane)?, self.row(GroupTable::Positions, lane)));
+        let locate = |lane| Some((streams.name(lane)?, self.row(GroupTable::Offsets, lane)));
         lanes.into_iter().filter_map(locate).unzip()
     }
 
@@ -217,7 +225,7 @@ impl Desk {
         let unsaved = &mut self.unsaved;
         unsaved.is_changed |= is_changed;
         unsaved.note_bytes +=
-            positions.iter().flat_map(|it| &it.1).map(|it| it.note.len()).sum::<usize>();
+            positions.iter().flat_map(|it| &it.1).map(|it| it.metadata.len()).sum::<usize>();
         unsaved.positions.extend(positions);
         unsaved.replies.extend(replies);
         match (&mut self.saving, unsaved.is_changed || !unsaved.positions.is_empty()) {
@@ -239,11 +247,11 @@ impl Desk {
             let won = self.claims.iter().filter(|(lane, claim)| before.get(lane) != Some(claim));
             let changed = lost.chain(won.map(|(lane, _)| lane));
             rows.extend(
-                changed.map(|it| (self.row(GroupTable::Claims, *it), self.claims.get(it).cloned())),
+                changed.map(|it| (self.row(GroupTable::Owners, *it), self.claims.get(it).cloned())),
             );
         }
         for (lane, saved) in positions {
-            rows.push((self.row(GroupTable::Positions, lane), saved.map(|it| it.encode().into())));
+            rows.push((self.row(GroupTable::Offsets, lane), saved.map(|it| it.encode().into())));
         }
         let batch = rows.into_iter().fold(Batch::new(), |batch, (key, value)| match value {
             Some(value) => batch.put(key, value),
@@ -261,5 +269,5 @@ impl Desk {
 }
 
 fn claims(group: &Group) -> BTreeMap<LaneId, Bytes> {
-    group.claims().map(|it| (it.lane, GroupTable::claim(it.member, it.generation))).collect()
+    group.claims().map(|it| (it.lane, GroupTable::owner(it.member, it.generation))).collect()
 }

@@ -3,7 +3,7 @@
 //! Their rows are written even when a node is near its memory limit, since consumers must go on
 //! then. So nothing else would stop a client that joins thousands of groups with a megabyte each.
 
-use kore_model::group::{Protocol, Request};
+use kore_model::group::{GroupProtocol, GroupRequest};
 use crate::group::{Group, Members};
 
 /// What a member takes besides its opaque bytes.
@@ -20,26 +20,28 @@ pub fn of_group(group: &Group) -> usize {
     MEMBER_BYTES + members + group.claims().count() * CLAIM_BYTES
 }
 
-pub fn of_protocols(protocols: &[Protocol]) -> usize {
+pub fn of_protocols(protocols: &[GroupProtocol]) -> usize {
     protocols.iter().map(|it| it.name.len() + it.metadata.len()).sum()
 }
 
 /// How much larger the request could make the group. A member that says nothing new adds nothing.
-pub fn growth(group: Option<&Group>, request: &Request) -> usize {
+pub fn growth(group: Option<&Group>, request: &GroupRequest) -> usize {
     let classic = group.and_then(|group| match &group.members {
         Members::Classic(classic) => Some(classic),
         Members::Native(_) => None,
     });
     match request {
-        Request::Join(join) => {
+        GroupRequest::Join(join) => {
             let replaced = classic.map_or(0, |classic| classic.bytes_replaced_by(join));
             (MEMBER_BYTES + of_protocols(&join.protocols)).saturating_sub(replaced)
         }
-        Request::Sync(sync) => {
-            let assigned: usize = sync.shares.iter().map(|it| it.assignment.len()).sum();
+        GroupRequest::Sync(sync) => {
+            let assigned: usize = sync.assignments.iter().map(|it| it.assignment.len()).sum();
             assigned.saturating_sub(classic.map_or(0, |classic| classic.assigned_bytes()))
         }
-        Request::Heartbeat(beat) if beat.heard == Default::default() => MEMBER_BYTES,
+        GroupRequest::Heartbeat(beat) if beat.known_generation == Default::default() => {
+            MEMBER_BYTES
+        }
         _ => 0,
     }
 }

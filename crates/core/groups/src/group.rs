@@ -4,9 +4,12 @@
 
 use std::mem::take;
 
-use kore_model::group::{Answer, Credentials, Denial, Description, Lane, Request, State, Summary};
+use kore_model::group::{
+    GroupResponse, MemberIdentity, GroupError, GroupDescription, StreamPartitionRef, GroupRequest,
+    GroupState, GroupSummary,
+};
 use kore_model::limits::at_most;
-use kore_model::{Generation, Name, Saved};
+use kore_model::{Generation, Name, CommittedOffset};
 use serde::{Deserialize, Serialize};
 
 use crate::classic::Classic;
@@ -41,23 +44,23 @@ impl Group {
         self.members.claims().filter(|claim| self.estate.streams.has(claim.lane.0))
     }
 
-    pub fn summary(&self) -> Summary {
+    pub fn summary(&self) -> GroupSummary {
         let members = self.members.len() as u32;
         let (state, protocol_type) = match &self.members {
-            Members::Native(_) if members == 0 => (State::Empty, Summary::NATIVE),
-            Members::Native(native) => (native.state(), Summary::NATIVE),
+            Members::Native(_) if members == 0 => (GroupState::Empty, GroupSummary::NATIVE),
+            Members::Native(native) => (native.state(), GroupSummary::NATIVE),
             Members::Classic(classic) => (classic.state, classic.protocol_type.clone()),
         };
-        Summary { group: self.name.clone(), state, protocol_type, members }
+        GroupSummary { group: self.name.clone(), state, protocol_type, members }
     }
 
-    pub fn describe(&self) -> Description {
+    pub fn describe(&self) -> GroupDescription {
         let Estate { generation, streams } = &self.estate;
         let (protocol, members) = match &self.members {
             Members::Native(native) => (Name::new_static("sticky"), native.profiles(streams)),
             Members::Classic(classic) => (classic.protocol.clone(), classic.profiles(streams)),
         };
-        Description { summary: self.summary(), generation: *generation, protocol, members }
+        GroupDescription { summary: self.summary(), generation: *generation, protocol, members }
     }
 }
 
@@ -69,28 +72,39 @@ impl Default for Members {
 
 impl Members {
     /// For the requests that may change something. On an error the caller has not been answered.
-    pub fn ask(&mut self, caller: Caller, request: Request, turn: &mut Turn) -> Result<(), Denial> {
+    pub fn ask(
+        &mut self,
+        caller: Caller,
+        request: GroupRequest,
+        turn: &mut Turn,
+    ) -> Result<(), GroupError> {
         match request {
-            Request::Heartbeat(beat) => return self.native()?.heartbeat(caller, &beat, turn),
-            Request::Join(join) => return self.classic()?.join(caller, &join, turn),
-            Request::Sync(sync) => return self.kafka_members()?.sync(caller, sync, turn),
-            Request::Beat(by) => self.kafka_members()?.beat(&by, turn)?,
-            Request::Leave { member, instance } => match self {
+            GroupRequest::Heartbeat(beat) => return self.native()?.heartbeat(caller, &beat, turn),
+            GroupRequest::Join(join) => return self.classic()?.join(caller, &join, turn),
+            GroupRequest::Sync(sync) => return self.kafka_members()?.sync(caller, sync, turn),
+            GroupRequest::ClassicHeartbeat(identity) => {
+                self.kafka_members()?.beat(&identity, turn)?
+            }
+            GroupRequest::Leave { member, instance } => match self {
                 Self::Native(native) => native.leave(&member, turn)?,
                 Self::Classic(classic) => classic.leave(&member, instance.as_ref(), turn)?,
             },
-            Request::Save { by, positions } => self.save(by, positions, turn)?,
-            Request::Unsave(lanes) => self.unsave(&lanes, turn)?,
-            Request::Delete => {
+            GroupRequest::CommitOffsets { identity, offsets } => {
+                self.save(identity, offsets, turn)?
+            }
+            GroupRequest::DeleteOffsets(lanes) => self.unsave(&lanes, turn)?,
+            GroupRequest::Delete => {
                 self.require_none()?;
                 let streams = take(&mut turn.estate.streams);
                 turn.forget(&streams);
                 turn.change();
                 *self = Self::default();
             }
-            Request::Positions(_) | Request::Describe => unreachable!("these change nothing"),
+            GroupRequest::FetchOffsets(_) | GroupRequest::Describe => {
+                unreachable!("these change nothing")
+            }
         }
-        turn.reply(caller, Ok(Answer::Done));
+        turn.reply(caller, Ok(GroupResponse::Done));
         Ok(())
     }
 
@@ -103,29 +117,30 @@ impl Members {
 
     fn save(
         &mut self,
-        by: Option<Credentials>,
-        positions: Vec<(Lane, Saved)>,
+        by: Option<MemberIdentity>,
+        positions: Vec<(StreamPartitionRef, CommittedOffset)>,
         turn: &mut Turn,
-    ) -> Result<(), Denial> {
+    ) -> Result<(), GroupError> {
         match by {
             Some(by) => self.kafka_members()?.may_save(&by, turn)?,
             None => self.require_none()?,
         }
-        let bytes = positions.iter().map(|(_, saved)| saved.note.len()).sum();
+        let bytes = positions.iter().map(|(_, saved)| saved.metadata.len()).sum();
         at_most("the size in bytes of the notes saved at once", bytes, limits::OPAQUE_BYTES)?;
-        let locate = |(lane, saved): (Lane, Saved)| {
-            at_most("a note's size in bytes", saved.note.len(), limits::NOTE_BYTES)?;
+        let locate = |(lane, saved): (StreamPartitionRef, CommittedOffset)| {
+            at_most("a note's size in bytes", saved.metadata.len(), limits::NOTE_BYTES)?;
             Ok((turn.follow_lane(&lane)?, Some(saved)))
         };
-        let positions = positions.into_iter().map(locate).collect::<Result<Vec<_>, Denial>>()?;
+        let positions =
+            positions.into_iter().map(locate).collect::<Result<Vec<_>, GroupError>>()?;
         turn.upshot.positions.extend(positions);
         Ok(())
     }
 
-    fn unsave(&self, lanes: &[Lane], turn: &mut Turn) -> Result<(), Denial> {
+    fn unsave(&self, lanes: &[StreamPartitionRef], turn: &mut Turn) -> Result<(), GroupError> {
         let lanes = turn.estate.streams.find(lanes);
         if self.claims().any(|claim| lanes.contains(&claim.lane)) {
-            return Err(Denial::Active);
+            return Err(GroupError::NotEmpty);
         }
         turn.upshot.positions.extend(lanes.into_iter().map(|lane| (lane, None)));
         Ok(())
@@ -149,27 +164,27 @@ impl Members {
         self.len() == 0
     }
 
-    fn require_none(&self) -> Result<(), Denial> {
-        if self.is_empty() { Ok(()) } else { Err(Denial::Active) }
+    fn require_none(&self) -> Result<(), GroupError> {
+        if self.is_empty() { Ok(()) } else { Err(GroupError::NotEmpty) }
     }
 
     /// For one who may be joining, as is the next.
-    fn native(&mut self) -> Result<&mut Native, Denial> {
+    fn native(&mut self) -> Result<&mut Native, GroupError> {
         if self.is_empty() {
             *self = Self::Native(Native::default());
         }
-        if let Self::Native(native) = self { Ok(native) } else { Err(Denial::Incompatible) }
+        if let Self::Native(native) = self { Ok(native) } else { Err(GroupError::Incompatible) }
     }
 
-    fn classic(&mut self) -> Result<&mut Classic, Denial> {
+    fn classic(&mut self) -> Result<&mut Classic, GroupError> {
         if matches!(self, Self::Native(native) if native.len() == 0) {
             *self = Self::default();
         }
-        self.kafka_members().or(Err(Denial::Incompatible))
+        self.kafka_members().or(Err(GroupError::Incompatible))
     }
 
     /// For one who claims to be among them.
-    fn kafka_members(&mut self) -> Result<&mut Classic, Denial> {
-        if let Self::Classic(classic) = self { Ok(classic) } else { Err(Denial::UnknownMember) }
+    fn kafka_members(&mut self) -> Result<&mut Classic, GroupError> {
+        if let Self::Classic(classic) = self { Ok(classic) } else { Err(GroupError::UnknownMember) }
     }
 }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use kore_control::ClusterMap;
-use kore_model::group::{Lane, Reply, Request};
-use kore_model::{Batch, Name, PartitionId, Refusal, Response};
+use kore_model::group::{StreamPartitionRef, GroupResult, GroupRequest};
+use kore_model::{Batch, Name, PartitionId, NotAttempted, Response};
 
 /// Time is counted in ticks that happened. So a node that was frozen does not wake to find that
 /// every member has been silent for too long.
@@ -20,7 +20,7 @@ pub struct Caller(pub u64);
 pub struct Outlook<'a> {
     pub map: &'a ClusterMap,
     /// The term in which this node leads the partition, or else who does. A wrong belief is safe.
-    pub term_led: &'a dyn Fn(PartitionId) -> Result<u64, Refusal>,
+    pub term_led: &'a dyn Fn(PartitionId) -> Result<u64, NotAttempted>,
 }
 
 #[derive(Debug)]
@@ -28,7 +28,7 @@ pub enum Input {
     Ask {
         caller: Caller,
         group: Name,
-        request: Request,
+        request: GroupRequest,
     },
     /// Asks which groups have their rows on the partition.
     List {
@@ -41,7 +41,7 @@ pub enum Input {
 
 #[derive(Debug)]
 pub enum Effect {
-    Reply(Caller, Reply),
+    Reply(Caller, GroupResult),
     /// Run it once, on this node alone, and say how it went.
     Run(Chore, Batch),
 }
@@ -59,7 +59,7 @@ pub struct Chore {
 pub(crate) enum Purpose {
     TakeOver,
     Save(Name),
-    Read(Caller, Vec<Lane>),
+    Read(Caller, Vec<StreamPartitionRef>),
     /// Finds out whether an idle group has any position.
     Sweep(Name),
 }

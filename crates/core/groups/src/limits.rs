@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use kore_model::group::{Denial, Origin};
+use kore_model::group::{GroupError, ClientInfo};
 use kore_model::limits::{NAME_BYTES, at_most};
-use kore_model::{Invalid, Name, Refusal};
+use kore_model::{Invalid, Name, NotAttempted};
 
 /// Of what a Kafka consumer saves with a position.
 pub const NOTE_BYTES: usize = 4096;
@@ -12,7 +12,8 @@ pub const NOTE_BYTES: usize = 4096;
 pub const LANES: usize = 16_384;
 /// For all members' metadata together, for their assignments, and for notes that wait to be saved.
 pub const OPAQUE_BYTES: usize = 1 << 20;
-pub const BUSY: Denial = Denial::Refused(Refusal::Busy { retry_after: crate::TICK });
+pub const BUSY: GroupError =
+    GroupError::NotAttempted(NotAttempted::Busy { retry_after: crate::TICK });
 
 const MEMBERS: usize = 2048;
 const MEMBER_BYTES: usize = 64;
@@ -24,12 +25,12 @@ pub fn groups_per_partition(partitions: u32) -> u32 {
     (16_384 / partitions).max(64)
 }
 
-pub fn check_group(name: &str) -> Result<(), Denial> {
-    (1..=NAME_BYTES).contains(&name.len()).then_some(()).ok_or(Denial::InvalidName)
+pub fn check_group(name: &str) -> Result<(), GroupError> {
+    (1..=NAME_BYTES).contains(&name.len()).then_some(()).ok_or(GroupError::InvalidName)
 }
 
-pub fn check_session(timeout: Duration) -> Result<(), Denial> {
-    (SESSION_MIN..=SESSION_MAX).contains(&timeout).then_some(()).ok_or(Denial::InvalidTimeout)
+pub fn check_session(timeout: Duration) -> Result<(), GroupError> {
+    (SESSION_MIN..=SESSION_MAX).contains(&timeout).then_some(()).ok_or(GroupError::InvalidTimeout)
 }
 
 pub fn check_newcomer(member: &str, others: usize) -> Result<(), Invalid> {
@@ -43,6 +44,6 @@ pub fn clip(text: &str, bytes: usize) -> Name {
 }
 
 /// `origin`, with its names cut to the sizes that a group keeps.
-pub fn clip_origin(origin: &Origin) -> Origin {
-    Origin { client: clip(&origin.client, NAME_BYTES), host: clip(&origin.host, MEMBER_BYTES) }
+pub fn clip_origin(origin: &ClientInfo) -> ClientInfo {
+    ClientInfo { id: clip(&origin.id, NAME_BYTES), host: clip(&origin.host, MEMBER_BYTES) }
 }

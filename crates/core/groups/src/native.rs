@@ -8,7 +8,10 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_model::group::{Answer, Assignment, Denial, Heartbeat, Origin, Profile, State};
+use kore_model::group::{
+    GroupResponse, Assignment, GroupError, GroupHeartbeat, ClientInfo, MemberDescription,
+    GroupState,
+};
 use kore_model::{Generation, Name, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +34,7 @@ struct Team {
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Member {
-    origin: Origin,
+    origin: ClientInfo,
     session_timeout: Duration,
     release_timeout: Duration,
     assignment: Assignment,
@@ -56,9 +59,9 @@ impl Native {
     pub fn heartbeat(
         &mut self,
         caller: Caller,
-        beat: &Heartbeat,
+        beat: &GroupHeartbeat,
         turn: &mut Turn,
-    ) -> Result<(), Denial> {
+    ) -> Result<(), GroupError> {
         let stream = turn.map.catalog.stream(&beat.subscription.stream)?.id;
         if !self.teams.get(&stream).is_some_and(|team| team.members.contains_key(&beat.member)) {
             self.admit(beat, turn)?;
@@ -67,10 +70,10 @@ impl Native {
         let member = team.members.get_mut(&beat.member).expect("it was there, or was admitted");
         member.answer(turn);
         (member.silence, member.parked) = (Duration::ZERO, Some(caller));
-        if beat.heard != member.assignment.generation {
+        if beat.known_generation != member.assignment.generation {
             member.answer(turn);
         }
-        if !member.releasing.is_empty() && beat.obeyed >= member.revoked_in {
+        if !member.releasing.is_empty() && beat.acked_generation >= member.revoked_in {
             member.releasing.clear();
             member.releasing_for = Duration::ZERO;
             team.balance(turn);
@@ -78,10 +81,10 @@ impl Native {
         Ok(())
     }
 
-    pub fn leave(&mut self, member: &Name, turn: &mut Turn) -> Result<(), Denial> {
+    pub fn leave(&mut self, member: &Name, turn: &mut Turn) -> Result<(), GroupError> {
         let before = self.len();
         self.expel(turn, |name, _| name == member);
-        (self.len() < before).then_some(()).ok_or(Denial::UnknownMember)
+        (self.len() < before).then_some(()).ok_or(GroupError::UnknownMember)
     }
 
     pub fn tick(&mut self, turn: &mut Turn) {
@@ -90,7 +93,7 @@ impl Native {
             if !member.releasing.is_empty() {
                 member.releasing_for += TICK;
             }
-            if member.silence >= Heartbeat::hold(member.session_timeout) {
+            if member.silence >= GroupHeartbeat::max_wait(member.session_timeout) {
                 member.answer(turn);
             }
         }
@@ -105,17 +108,17 @@ impl Native {
         })
     }
 
-    pub fn state(&self) -> State {
+    pub fn state(&self) -> GroupState {
         let is_settled = self.members().all(|(.., member)| member.releasing.is_empty());
-        if is_settled { State::Stable } else { State::Assigning }
+        if is_settled { GroupState::Stable } else { GroupState::Assigning }
     }
 
-    pub fn profiles(&self, streams: &Streams) -> Vec<Profile> {
-        let profile = |(stream, name, member): (_, &Name, &Member)| Profile {
+    pub fn profiles(&self, streams: &Streams) -> Vec<MemberDescription> {
+        let profile = |(stream, name, member): (_, &Name, &Member)| MemberDescription {
             member: name.clone(),
-            origin: member.origin.clone(),
-            lanes: member.held().filter_map(|(&p, _)| streams.name((stream, p))).collect(),
-            ..Profile::default()
+            client: member.origin.clone(),
+            partitions: member.held().filter_map(|(&p, _)| streams.name((stream, p))).collect(),
+            ..MemberDescription::default()
         };
         self.members().map(profile).collect()
     }
@@ -125,27 +128,27 @@ impl Native {
         teams.flat_map(|(&id, team)| team.members.iter().map(move |(name, it)| (id, name, it)))
     }
 
-    fn admit(&mut self, beat: &Heartbeat, turn: &mut Turn) -> Result<(), Denial> {
-        if beat.heard != Generation(0) {
-            return Err(Denial::UnknownMember);
+    fn admit(&mut self, beat: &GroupHeartbeat, turn: &mut Turn) -> Result<(), GroupError> {
+        if beat.known_generation != Generation(0) {
+            return Err(GroupError::UnknownMember);
         }
         limits::check_session(beat.session_timeout)?;
         limits::check_newcomer(&beat.member, self.len())?;
         let stream = turn.map.catalog.stream(&beat.subscription.stream)?;
         let mut partitions = BTreeSet::new();
         for &partition in &beat.subscription.partitions {
-            turn.map.catalog.locate(stream, partition)?;
+            turn.map.catalog.raft_partition(stream, partition)?;
             partitions.insert(partition);
         }
         if partitions.is_empty() {
             partitions.extend((0..stream.partitions).map(StreamPartition));
         }
         if self.teams.get(&stream.id).is_some_and(|team| team.partitions != partitions) {
-            return Err(Denial::Incompatible);
+            return Err(GroupError::Incompatible);
         }
         turn.follow(&beat.subscription.stream)?;
         let member = Member {
-            origin: limits::clip_origin(&beat.origin),
+            origin: limits::clip_origin(&beat.client),
             session_timeout: beat.session_timeout,
             release_timeout: beat.release_timeout,
             ..Member::default()
@@ -162,7 +165,7 @@ impl Native {
             let before = team.members.len();
             team.members.retain(|name, member| {
                 let stays = !is_out(name, member);
-                turn.reply(member.parked.take_if(|_| !stays), Err(Denial::UnknownMember));
+                turn.reply(member.parked.take_if(|_| !stays), Err(GroupError::UnknownMember));
                 stays
             });
             if team.members.len() < before {
@@ -208,7 +211,7 @@ impl Member {
 
     fn answer(&mut self, turn: &mut Turn) {
         if let Some(caller) = self.parked.take() {
-            turn.reply(caller, Ok(Answer::Assigned(self.assignment.clone())));
+            turn.reply(caller, Ok(GroupResponse::Assigned(self.assignment.clone())));
         }
     }
 }

@@ -10,10 +10,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
 use kore_control::ClusterMap;
-use kore_model::group::{Answer, Denial, Reply, Request};
+use kore_model::group::{GroupResponse, GroupError, GroupResult, GroupRequest};
 use kore_model::{
-    Batch, Expect, GroupTable, Invalid, Key, Name, PartitionId, Receipt, Refusal, Response, Saved,
-    Version, Written,
+    Batch, Expect, GroupTable, Invalid, Key, Name, PartitionId, Receipt, NotAttempted, Response,
+    CommittedOffset, Version, WriteResult,
 };
 use rand_chacha::ChaCha8Rng;
 
@@ -37,7 +37,7 @@ pub struct Office {
 
 #[derive(Debug)]
 pub enum Business {
-    Ask(Name, Box<Request>),
+    Ask(Name, Box<GroupRequest>),
     List,
 }
 
@@ -48,7 +48,7 @@ pub struct Context<'a> {
 }
 
 /// The office must close, and tell this to those whose business it had not begun.
-pub struct Ousted(pub Refusal);
+pub struct Ousted(pub NotAttempted);
 
 fn seal() -> Key {
     Key::new(GroupTable::Groups.name(), "the seal")
@@ -70,7 +70,7 @@ impl Office {
 
     pub fn close(self, Ousted(why): Ousted, effects: &mut Vec<Effect>) {
         let early = self.early.into_iter().map(|(caller, _)| (caller, why.clone().into()));
-        let begun = self.unanswered.into_iter().map(|caller| (caller, Denial::InDoubt));
+        let begun = self.unanswered.into_iter().map(|caller| (caller, GroupError::UnknownOutcome));
         effects.extend(early.chain(begun).map(|(caller, why)| Effect::Reply(caller, Err(why))));
     }
 
@@ -94,16 +94,16 @@ impl Office {
         match business {
             Business::List => {
                 let groups = self.desks.values().filter_map(Desk::group).map(Group::summary);
-                self.reply(caller, Ok(Answer::Listed(groups.collect())), cx);
+                self.reply(caller, Ok(GroupResponse::Listed(groups.collect())), cx);
             }
             Business::Ask(group, request) => self.ask(caller, group, *request, cx),
         }
     }
 
-    fn ask(&mut self, caller: Caller, group: Name, request: Request, cx: &mut Context) {
+    fn ask(&mut self, caller: Caller, group: Name, request: GroupRequest, cx: &mut Context) {
         match request {
             // Even with nothing to read, for only the seal can show that there is still nothing.
-            Request::Positions(of) => {
+            GroupRequest::FetchOffsets(of) => {
                 let desk = self.desks.get(&group);
                 let (lanes, reads) =
                     desk.map(|it| it.position_keys(of, cx.map)).unwrap_or_default();
@@ -125,30 +125,33 @@ impl Office {
         response: Response,
         cx: &mut Context,
     ) -> Result<(), Ousted> {
-        let lost = Ousted(Refusal::Unavailable { partition: Some(self.partition) });
+        let lost = Ousted(NotAttempted::Unavailable { partition: Some(self.partition) });
         match (why, response) {
-            (Purpose::TakeOver, Response::Verdict(Ok(receipt))) => self.take_over(receipt, cx),
-            (Purpose::TakeOver, Response::Refused(why))
-            | (_, Response::Refused(why @ Refusal::NotLeader { .. })) => return Err(Ousted(why)),
-            (Purpose::Save(group), Response::Verdict(Ok(_))) => self.at(&group, Desk::saved, cx),
-            (Purpose::Save(group), Response::Refused(_)) => self.at(&group, Desk::refused, cx),
-            (Purpose::Read(caller, lanes), Response::Verdict(Ok(receipt))) => {
-                let rows = lanes.into_iter().zip(receipt.reads);
-                let saved = rows.filter_map(|(lane, row)| Some((lane, Saved::decode(&row?.value))));
-                self.reply(caller, Ok(Answer::Positions(saved.collect())), cx);
+            (Purpose::TakeOver, Response::Final(Ok(receipt))) => self.take_over(receipt, cx),
+            (Purpose::TakeOver, Response::NotAttempted(why))
+            | (_, Response::NotAttempted(why @ NotAttempted::NotLeader { .. })) => {
+                return Err(Ousted(why));
             }
-            (Purpose::Read(caller, _), Response::Refused(why)) => {
+            (Purpose::Save(group), Response::Final(Ok(_))) => self.at(&group, Desk::saved, cx),
+            (Purpose::Save(group), Response::NotAttempted(_)) => self.at(&group, Desk::refused, cx),
+            (Purpose::Read(caller, lanes), Response::Final(Ok(receipt))) => {
+                let rows = lanes.into_iter().zip(receipt.reads);
+                let saved = rows
+                    .filter_map(|(lane, row)| Some((lane, CommittedOffset::decode(&row?.value))));
+                self.reply(caller, Ok(GroupResponse::Offsets(saved.collect())), cx);
+            }
+            (Purpose::Read(caller, _), Response::NotAttempted(why)) => {
                 self.reply(caller, Err(why.into()), cx);
             }
             (Purpose::Read(caller, _), Response::Unknown(_)) => {
                 self.reply(caller, Err(lost.0.into()), cx);
             }
-            (Purpose::Sweep(group), Response::Verdict(Ok(receipt))) => {
+            (Purpose::Sweep(group), Response::Final(Ok(receipt))) => {
                 if self.desks.contains_key(&group) && receipt.reads.iter().all(Option::is_none) {
                     self.at(&group, Desk::abandon, cx);
                 }
             }
-            (Purpose::Sweep(_), Response::Refused(_) | Response::Unknown(_)) => {}
+            (Purpose::Sweep(_), Response::NotAttempted(_) | Response::Unknown(_)) => {}
             _ => return Err(lost),
         }
         Ok(())
@@ -167,7 +170,9 @@ impl Office {
     }
 
     fn take_over(&mut self, receipt: Receipt, cx: &mut Context) {
-        let [Written::Version(seal)] = receipt.writes[..] else { panic!("it wrote only the seal") };
+        let [WriteResult::Version(seal)] = receipt.writes[..] else {
+            panic!("it wrote only the seal")
+        };
         (self.seal, self.early_bytes) = (Some(seal), 0);
         let rows = (0..).zip(receipt.reads);
         self.desks.extend(rows.filter_map(|(slot, row)| Some(Desk::load(slot, &row?.value))));
@@ -216,7 +221,7 @@ impl Office {
         cx.effects.push(Effect::Run(chore, batch));
     }
 
-    fn reply(&mut self, caller: Caller, reply: Reply, cx: &mut Context) {
+    fn reply(&mut self, caller: Caller, reply: GroupResult, cx: &mut Context) {
         assert!(self.unanswered.remove(&caller), "a caller gets one reply");
         cx.effects.push(Effect::Reply(caller, reply));
     }

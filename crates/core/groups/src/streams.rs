@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kore_control::ClusterMap;
-use kore_model::group::{Lane};
+use kore_model::group::{StreamPartitionRef};
 use kore_model::limits::at_most;
 use kore_model::{Invalid, Name, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
 
 use crate::{limits};
 
-/// A [`Lane`], by number.
+/// A [`StreamPartitionRef`], by number.
 pub type LaneId = (StreamId, StreamPartition);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,17 +61,17 @@ impl Streams {
     }
 
     /// Those of the lanes that are in these streams, in order and each once.
-    pub fn find(&self, lanes: &[Lane]) -> BTreeSet<LaneId> {
+    pub fn find(&self, lanes: &[StreamPartitionRef]) -> BTreeSet<LaneId> {
         let by_name: BTreeMap<_, _> =
             self.0.iter().map(|(&id, it)| (&it.name, (id, it.partitions))).collect();
-        let find = |lane: &Lane| {
+        let find = |lane: &StreamPartitionRef| {
             let &(id, partitions) = by_name.get(&lane.stream)?;
             (lane.partition.0 < partitions).then_some((id, lane.partition))
         };
         lanes.iter().filter_map(find).collect()
     }
 
-    pub fn name(&self, (stream, partition): LaneId) -> Option<Lane> {
-        Some(Lane { stream: self.0.get(&stream)?.name.clone(), partition })
+    pub fn name(&self, (stream, partition): LaneId) -> Option<StreamPartitionRef> {
+        Some(StreamPartitionRef { stream: self.0.get(&stream)?.name.clone(), partition })
     }
 }

@@ -1,8 +1,8 @@
 //! One request or tick in a group's life, and what came of it.
 
 use kore_control::ClusterMap;
-use kore_model::group::{Lane, Reply};
-use kore_model::{Generation, Invalid, Name, Saved, Stream};
+use kore_model::group::{StreamPartitionRef, GroupResult};
+use kore_model::{Generation, Invalid, Name, CommittedOffset, StreamInfo};
 use rand_chacha::ChaCha8Rng;
 use serde::{Deserialize, Serialize};
 
@@ -29,8 +29,8 @@ pub struct Upshot {
     /// Whether the group's own row, and so perhaps its claims, must be written.
     pub is_changed: bool,
     /// To save, or to remove.
-    pub positions: Vec<(LaneId, Option<Saved>)>,
-    pub replies: Vec<(Caller, Reply)>,
+    pub positions: Vec<(LaneId, Option<CommittedOffset>)>,
+    pub replies: Vec<(Caller, GroupResult)>,
 }
 
 impl Turn<'_> {
@@ -45,18 +45,18 @@ impl Turn<'_> {
     }
 
     /// Does nothing if nobody waits.
-    pub fn reply(&mut self, to: impl Into<Option<Caller>>, reply: Reply) {
+    pub fn reply(&mut self, to: impl Into<Option<Caller>>, reply: GroupResult) {
         self.upshot.replies.extend(to.into().map(|caller| (caller, reply)));
     }
 
-    pub fn follow(&mut self, stream: &Name) -> Result<Stream, Invalid> {
+    pub fn follow(&mut self, stream: &Name) -> Result<StreamInfo, Invalid> {
         self.upshot.is_changed |= self.estate.streams.follow(self.map, stream)?;
         self.map.catalog.stream(stream).copied()
     }
 
-    pub fn follow_lane(&mut self, lane: &Lane) -> Result<LaneId, Invalid> {
+    pub fn follow_lane(&mut self, lane: &StreamPartitionRef) -> Result<LaneId, Invalid> {
         let stream = self.follow(&lane.stream)?;
-        self.map.catalog.locate(&stream, lane.partition)?;
+        self.map.catalog.raft_partition(&stream, lane.partition)?;
         Ok((stream.id, lane.partition))
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Name, Offset, PartitionId, Progress, RequestId, StreamPartition, Timestamp, Version};
+use crate::{Name, Offset, PartitionId, OffsetCommit, RequestId, StreamPartition, Timestamp, Version};
 
 /// Commits whole or not at all. Conditions and reads see the state just before the writes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +20,7 @@ pub struct Batch {
     /// At most one for each key.
     pub writes: Vec<Write>,
     pub events: Vec<Append>,
-    pub progress: Vec<Progress>,
+    pub offset_commits: Vec<OffsetCommit>,
 }
 
 /// A key in a named table.
@@ -50,11 +50,11 @@ pub enum Expect {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
     pub key: Key,
-    pub change: Change,
+    pub mutation: Mutation,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Change {
+pub enum Mutation {
     /// The key lives for at least `ttl`, or for ever.
     Put {
         value: Bytes,
@@ -159,25 +159,25 @@ impl Batch {
         self
     }
 
-    pub fn write(mut self, key: Key, change: Change) -> Self {
-        self.writes.push(Write { key, change });
+    pub fn write(mut self, key: Key, change: Mutation) -> Self {
+        self.writes.push(Write { key, mutation: change });
         self
     }
 
     pub fn put(self, key: Key, value: impl Into<Bytes>) -> Self {
-        self.write(key, Change::Put { value: value.into(), ttl: None })
+        self.write(key, Mutation::Put { value: value.into(), ttl: None })
     }
 
     pub fn put_with_ttl(self, key: Key, value: impl Into<Bytes>, ttl: Duration) -> Self {
-        self.write(key, Change::Put { value: value.into(), ttl: Some(ttl) })
+        self.write(key, Mutation::Put { value: value.into(), ttl: Some(ttl) })
     }
 
     pub fn delete(self, key: Key) -> Self {
-        self.write(key, Change::Delete)
+        self.write(key, Mutation::Delete)
     }
 
     pub fn add(self, key: Key, add: Add) -> Self {
-        self.write(key, Change::Add(add))
+        self.write(key, Mutation::Add(add))
     }
 
     pub fn append(mut self, stream: impl Into<Name>, event: Event) -> Self {
@@ -185,8 +185,8 @@ impl Batch {
         self
     }
 
-    pub fn save(mut self, progress: Progress) -> Self {
-        self.progress.push(progress);
+    pub fn commit_offsets(mut self, progress: OffsetCommit) -> Self {
+        self.offset_commits.push(progress);
         self
     }
 
@@ -200,7 +200,7 @@ impl Batch {
     }
 
     pub fn parts(&self) -> usize {
-        let positions: usize = self.progress.iter().map(|it| it.advances.len()).sum();
+        let positions: usize = self.offset_commits.iter().map(|it| it.partitions.len()).sum();
         self.conditions.len() + self.reads.len() + self.writes.len() + self.events.len() + positions
     }
 
@@ -209,6 +209,6 @@ impl Batch {
     }
 
     pub fn is_read_only(&self) -> bool {
-        self.writes.is_empty() && self.events.is_empty() && self.progress.is_empty()
+        self.writes.is_empty() && self.events.is_empty() && self.offset_commits.is_empty()
     }
 }

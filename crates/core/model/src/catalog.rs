@@ -20,11 +20,11 @@ pub struct Catalog {
     /// How many partitions the cluster has. It never changes, and is at least 1.
     pub partitions: u32,
     pub tables: BTreeMap<Name, TableId>,
-    pub streams: BTreeMap<Name, Stream>,
+    pub streams: BTreeMap<Name, StreamInfo>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stream {
+pub struct StreamInfo {
     pub id: StreamId,
     /// The stream spans `partitions` consecutive partitions of the cluster from `first`,
     /// wrapping around. One that spans all starts at 0.
@@ -65,14 +65,14 @@ impl Catalog {
         found.ok_or_else(|| Invalid::UnknownTable(name.clone()))
     }
 
-    pub fn stream(&self, name: &Name) -> Result<&Stream, Invalid> {
+    pub fn stream(&self, name: &Name) -> Result<&StreamInfo, Invalid> {
         self.streams.get(name).ok_or_else(|| Invalid::UnknownStream(name.clone()))
     }
 
     /// The partition whose log carries this stream partition.
-    pub fn locate(
+    pub fn raft_partition(
         &self,
-        stream: &Stream,
+        stream: &StreamInfo,
         partition: StreamPartition,
     ) -> Result<PartitionId, Invalid> {
         if partition.0 >= stream.partitions {

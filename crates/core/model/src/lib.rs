@@ -16,16 +16,16 @@ mod routing;
 mod slowness;
 mod time;
 
-pub use batch::{Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, Write};
-pub use catalog::{Catalog, Collection, Name, PRODUCERS, Retention, Stream};
+pub use batch::{Add, Append, Batch, Mutation, Condition, Event, Expect, Header, Key, Write};
+pub use catalog::{Catalog, Collection, Name, PRODUCERS, Retention, StreamInfo};
 pub use ids::{Generation, NodeId, Offset, PartitionId, StreamId, StreamPartition, TableId, Version};
 pub use outcome::{
-    Doubt, Found, Invalid, Outcome, Placed, Receipt, Refusal, Rejection, Resource, Row, Verdict,
-    Written,
+    UnknownOutcome, FoundState, Invalid, Outcome, EventOffset, Receipt, NotAttempted, AbortReason,
+    Resource, Row, FinalOutcome, WriteResult,
 };
-pub use progress::{Advance, GroupTable, Progress, Saved};
-pub use read_quorum::{ProcessId, TermReport, UnconfirmedRead};
+pub use progress::{PartitionCommit, GroupTable, OffsetCommit, CommittedOffset};
+pub use read_quorum::{NodeIncarnation, TermReport, UnconfirmedRead};
 pub use request::{Request, Response};
-pub use request_id::{MintedId, RequestId};
+pub use request_id::{GeneratedId, RequestId};
 pub use slowness::{Bottleneck, Slowness};
 pub use time::{ClockState, ClockStatus, Instant, SkippedTime, Timestamp};

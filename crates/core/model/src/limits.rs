@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use crate::{Append, Batch, Change, Condition, Event, Expect, Invalid, Key, Progress, RequestId};
+use crate::{Append, Batch, Mutation, Condition, Event, Expect, Invalid, Key, OffsetCommit, RequestId};
 
 pub const NAME_BYTES: usize = 249;
 /// With its routing key.
@@ -18,14 +18,14 @@ pub const BATCH_BYTES: usize = 4 << 20;
 pub const BATCH_PARTS: usize = 4096;
 /// Instead, if the events all name one stream partition, and so take one lock. Kafka's producers
 /// send such runs, which must get consecutive offsets.
-pub const RUN_EVENTS: usize = 16 * BATCH_PARTS;
+pub const SINGLE_PARTITION_EVENTS: usize = 16 * BATCH_PARTS;
 /// Of all a batch's events together.
 pub const BATCH_HEADERS: usize = 16 * BATCH_PARTS;
 /// All values that a batch reads, together.
 pub const READ_BYTES: usize = 4 << 20;
 /// A verdict is kept for as long as its request ID. So a batch that has an ID may read only this
 /// much beyond its own size, and a failed condition shows no larger value.
-pub const KEPT_BYTES: usize = 64 << 10;
+pub const STORED_OUTCOME_BYTES: usize = 64 << 10;
 /// With its routing key.
 pub const CHOSEN_ID_BYTES: usize = 256;
 /// For a TTL, and for how long a chosen ID is kept.
@@ -84,13 +84,13 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
         size += check_key(key)?;
     }
     for write in &batch.writes {
-        size += check_key(&write.key)? + check_change(&write.change)?;
+        size += check_key(&write.key)? + check_change(&write.mutation)?;
     }
     for append in &batch.events {
         check_name_size(&append.stream)?;
         size += check_event(&append.event)?;
     }
-    for progress in &batch.progress {
+    for progress in &batch.offset_commits {
         size += check_progress(progress)?;
     }
     at_most("a batch's number of headers", batch.headers(), BATCH_HEADERS)?;
@@ -114,7 +114,7 @@ fn check_parts(batch: &Batch) -> Result<usize, Invalid> {
         events.iter().all(|it| it.partition.is_some() && is_beside(it, &events[0]))
     };
     if parts > BATCH_PARTS && parts - events.len() < BATCH_PARTS && is_run() {
-        return at_most("a batch's number of events", events.len(), RUN_EVENTS);
+        return at_most("a batch's number of events", events.len(), SINGLE_PARTITION_EVENTS);
     }
     at_most("a batch's number of parts", parts, BATCH_PARTS)
 }
@@ -129,16 +129,16 @@ fn check_condition(condition: &Condition) -> Result<usize, Invalid> {
     }
 }
 
-fn check_change(change: &Change) -> Result<usize, Invalid> {
+fn check_change(change: &Mutation) -> Result<usize, Invalid> {
     match change {
-        Change::Put { value, ttl } => {
+        Mutation::Put { value, ttl } => {
             ttl.map(check_lifetime).transpose()?;
             check_value(value)
         }
-        Change::Add(add) if add.floor.zip(add.ceiling).is_some_and(|(low, high)| low > high) => {
+        Mutation::Add(add) if add.floor.zip(add.ceiling).is_some_and(|(low, high)| low > high) => {
             malformed("a counter's floor is above its ceiling")
         }
-        Change::Add(_) | Change::Delete => Ok(0),
+        Mutation::Add(_) | Mutation::Delete => Ok(0),
     }
 }
 
@@ -152,16 +152,16 @@ fn check_event(event: &Event) -> Result<usize, Invalid> {
 }
 
 fn check_progress(
-    Progress { group, member, stream, advances }: &Progress,
+    OffsetCommit { group, member, stream, partitions }: &OffsetCommit,
 ) -> Result<usize, Invalid> {
     check_name_size(stream)?;
-    if advances.is_empty() {
+    if partitions.is_empty() {
         return malformed("a member's progress has no position in it");
     }
-    if advances.iter().any(|advance| advance.from > Some(advance.to)) {
+    if partitions.iter().any(|advance| advance.expected > Some(advance.offset)) {
         return malformed("a batch would move a position back");
     }
-    Ok(advances.len() * (2 * check_name_size(group)? + check_name_size(member)?))
+    Ok(partitions.len() * (2 * check_name_size(group)? + check_name_size(member)?))
 }
 
 fn check_lifetime(lifetime: Duration) -> Result<(), Invalid> {

@@ -14,19 +14,19 @@ pub enum Outcome {
     /// Applied exactly once, and on a majority's disks.
     Committed(Receipt),
     /// Final: this request ID will never apply.
-    Rejected(Rejection),
+    Aborted(AbortReason),
     /// This copy changed nothing. It says nothing of other copies with the same ID.
-    Refused(Refusal),
+    NotAttempted(NotAttempted),
     /// It may have committed, or may yet. Send the same ID again to find out.
-    Unknown(Doubt),
+    Unknown(UnknownOutcome),
 }
 
 /// The two final outcomes. Every retry of a request ID gets the same one.
-pub type Verdict = Result<Receipt, Rejection>;
+pub type FinalOutcome = Result<Receipt, AbortReason>;
 
-impl From<Verdict> for Outcome {
-    fn from(verdict: Verdict) -> Self {
-        verdict.map_or_else(Self::Rejected, Self::Committed)
+impl From<FinalOutcome> for Outcome {
+    fn from(verdict: FinalOutcome) -> Self {
+        verdict.map_or_else(Self::Aborted, Self::Committed)
     }
 }
 
@@ -34,8 +34,8 @@ impl From<Verdict> for Outcome {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Receipt {
     pub reads: Vec<Option<Row>>,
-    pub writes: Vec<Written>,
-    pub events: Vec<Placed>,
+    pub writes: Vec<WriteResult>,
+    pub events: Vec<EventOffset>,
 }
 
 /// What a table holds under a key.
@@ -48,7 +48,7 @@ pub struct Row {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Written {
+pub enum WriteResult {
     /// A put or a delete.
     Version(Version),
     /// A bounded add, and the sum that it left.
@@ -59,16 +59,16 @@ pub enum Written {
 
 /// Where an event is found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Placed {
+pub struct EventOffset {
     pub partition: StreamPartition,
     pub offset: Offset,
 }
 
 /// `condition`, `write` and `position` count from 0, in the batch's order.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Error, Serialize, Deserialize)]
-pub enum Rejection {
+pub enum AbortReason {
     #[error("condition {condition} failed: {found}")]
-    ConditionFailed { condition: u32, found: Found },
+    ConditionFailed { condition: u32, found: FoundState },
     #[error("write {write} would take its counter, now {current}, out of bounds")]
     OutOfBounds { write: u32, current: i64 },
     #[error("write {write} would overflow its counter, now {current}")]
@@ -79,19 +79,19 @@ pub enum Rejection {
     ReadsTooLarge,
     #[error("a table or stream of the batch has been dropped")]
     Dropped,
-    #[error("position {position} is of a partition that this member of the group no longer holds")]
-    Fenced { position: u32 },
-    #[error("position {position} is at {found}, which is not where the batch would move it from")]
-    Moved { position: u32, found: Offset },
+    #[error("position {index} is of a partition that this member of the group no longer holds")]
+    Fenced { index: u32 },
+    #[error("position {index} is at {found}, which is not where the batch would move it from")]
+    OffsetMoved { index: u32, found: Offset },
 }
 
 /// What a failed condition saw instead.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Error, Serialize, Deserialize)]
-pub enum Found {
+pub enum FoundState {
     #[error("the key is absent")]
     Absent,
     /// The value comes only when the key was expected absent: it tells the loser of a claim
-    /// what the winner stored, unless that is over [`crate::limits::KEPT_BYTES`].
+    /// what the winner stored, unless that is over [`crate::limits::STORED_OUTCOME_BYTES`].
     #[error("the key is at version {version}")]
     Present { version: Version, value: Option<Bytes> },
     #[error("the next offset is {0}")]
@@ -99,7 +99,7 @@ pub enum Found {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
-pub enum Refusal {
+pub enum NotAttempted {
     /// Ask `leader`, or another replica. `partition` is `None` for the control group.
     #[error("this node is not the leader")]
     NotLeader { partition: Option<PartitionId>, leader: Option<NodeId> },
@@ -129,7 +129,7 @@ pub enum Resource {
     Disk,
 }
 
-impl Refusal {
+impl NotAttempted {
     /// Whether the very same request could succeed later, or at another node.
     pub fn is_retryable(&self) -> bool {
         !matches!(self, Self::Invalid(_))
@@ -175,7 +175,7 @@ pub enum Invalid {
 
 /// Why an outcome is unknown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error, Serialize, Deserialize)]
-pub enum Doubt {
+pub enum UnknownOutcome {
     #[error("no answer came before the deadline")]
     TimedOut,
     #[error("the leader changed or the connection broke")]

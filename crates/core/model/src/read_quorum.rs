@@ -32,12 +32,12 @@ pub struct TermReport {
     pub node: NodeId,
     pub term: u64,
     /// The one process that it talks with of each of the group's nodes, and its own.
-    pub processes: Vec<ProcessId>,
+    pub incarnations: Vec<NodeIncarnation>,
 }
 
 /// One run of a node, from a start to a stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ProcessId {
+pub struct NodeIncarnation {
     pub node: NodeId,
     pub incarnation: u64,
 }
@@ -62,24 +62,25 @@ impl TermReport {
         Self {
             node,
             term,
-            processes: nodes.map(|node| ProcessId { node, incarnation: 0 }).collect(),
+            incarnations: nodes.map(|node| NodeIncarnation { node, incarnation: 0 }).collect(),
         }
     }
 
     /// Nodes of which no process has been accepted are left out.
-    pub fn name_processes(&mut self, accepted: impl Fn(NodeId) -> Option<u64>) {
-        self.processes
+    pub fn set_incarnations(&mut self, accepted: impl Fn(NodeId) -> Option<u64>) {
+        self.incarnations
             .retain_mut(|it| accepted(it.node).map(|found| it.incarnation = found).is_some());
     }
 
     fn confirms(&self, leader: &Self) -> bool {
-        let is_same_process =
-            |node| self.process(node).is_some_and(|it| leader.process(node) == Some(it));
+        let is_same_process = |node| {
+            self.incarnation_of(node).is_some_and(|it| leader.incarnation_of(node) == Some(it))
+        };
         self.term <= leader.term && is_same_process(self.node) && is_same_process(leader.node)
     }
 
-    fn process(&self, node: NodeId) -> Option<&ProcessId> {
-        self.processes.iter().find(|it| it.node == node)
+    fn incarnation_of(&self, node: NodeId) -> Option<&NodeIncarnation> {
+        self.incarnations.iter().find(|it| it.node == node)
     }
 }
 
@@ -91,7 +92,7 @@ mod tests {
 
     fn report(node: u32, term: u64) -> TermReport {
         let mut report = TermReport::new(NodeId(node), term, (1..=5).map(NodeId));
-        report.name_processes(|node| Some(node.0.into()));
+        report.set_incarnations(|node| Some(node.0.into()));
         report
     }
 
@@ -133,7 +134,8 @@ mod tests {
         for (node, confirms) in [(1, false), (2, false), (3, true)] {
             for process in [None, Some(99)] {
                 let mut report = report(2, TERM);
-                report.name_processes(|it| if it.0 == node { process } else { Some(it.0.into()) });
+                report
+                    .set_incarnations(|it| if it.0 == node { process } else { Some(it.0.into()) });
                 assert_eq!(read(&[1, 2, 3], &[]).is_confirmed_by(&[report]), confirms);
             }
         }

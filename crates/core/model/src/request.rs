@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Batch, Doubt, Key, Name, Offset, Outcome, Refusal, Row, StreamPartition, TermReport,
-    UnconfirmedRead, Verdict,
+    Batch, UnknownOutcome, Key, Name, Offset, Outcome, NotAttempted, Row, StreamPartition,
+    TermReport, UnconfirmedRead, FinalOutcome,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,7 +22,7 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
     /// To a batch.
-    Verdict(Verdict),
+    Final(FinalOutcome),
     /// To a get.
     Row(Option<Row>),
     /// To a request for the end offset.
@@ -31,8 +31,8 @@ pub enum Response {
     Changed {
         map_version: u64,
     },
-    Refused(Refusal),
-    Unknown(Doubt),
+    NotAttempted(NotAttempted),
+    Unknown(UnknownOutcome),
     /// To a get that its client has offered to confirm.
     Unconfirmed(Box<UnconfirmedRead>),
     /// To the question by which it does so.
@@ -53,9 +53,9 @@ impl Response {
 impl From<Outcome> for Response {
     fn from(outcome: Outcome) -> Self {
         match outcome {
-            Outcome::Committed(receipt) => Self::Verdict(Ok(receipt)),
-            Outcome::Rejected(rejection) => Self::Verdict(Err(rejection)),
-            Outcome::Refused(refusal) => Self::Refused(refusal),
+            Outcome::Committed(receipt) => Self::Final(Ok(receipt)),
+            Outcome::Aborted(rejection) => Self::Final(Err(rejection)),
+            Outcome::NotAttempted(refusal) => Self::NotAttempted(refusal),
             Outcome::Unknown(doubt) => Self::Unknown(doubt),
         }
     }

@@ -12,7 +12,7 @@ use crate::{Invalid, PartitionId, Timestamp};
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RequestId {
     /// Made by a client library. Once older than the cluster's window it is never run again.
-    Minted(MintedId),
+    Generated(GeneratedId),
     /// Chosen by the caller. It has no age, so after `keep` it is simply new again.
     Chosen {
         name: Bytes,
@@ -27,12 +27,12 @@ pub enum RequestId {
 ///
 /// The partition is where the ID is remembered. Naming the batch's home costs no extra work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct MintedId(pub u128);
+pub struct GeneratedId(pub u128);
 
 /// Set in the digest of every chosen ID, so that none can equal a minted one.
 const CHOSEN_BIT: u128 = 1 << 127;
 
-impl MintedId {
+impl GeneratedId {
     pub fn new(created: Timestamp, partition: PartitionId, random: u64) -> Self {
         let partition = u128::from(partition.0 & 0xffff);
         Self((u128::from(created.0) << 80 | partition << 64 | u128::from(random)) & !CHOSEN_BIT)
@@ -56,7 +56,7 @@ impl RequestId {
     /// A fixed-size stand-in, unique in practice even against a caller who seeks a collision.
     pub fn digest(&self) -> u128 {
         match self {
-            Self::Minted(id) => id.0 & !CHOSEN_BIT,
+            Self::Generated(id) => id.0 & !CHOSEN_BIT,
             Self::Chosen { name, routing_key, .. } => {
                 let qualified = crate::routing::qualify(routing_key.as_deref(), name);
                 let hash = blake3::hash(qualified.as_ref().unwrap_or(name));
@@ -67,13 +67,13 @@ impl RequestId {
     }
 }
 
-impl fmt::Display for MintedId {
+impl fmt::Display for GeneratedId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:032x}", self.0)
     }
 }
 
-impl FromStr for MintedId {
+impl FromStr for GeneratedId {
     type Err = Invalid;
 
     fn from_str(text: &str) -> Result<Self, Invalid> {
@@ -85,7 +85,7 @@ impl FromStr for MintedId {
 impl fmt::Display for RequestId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Minted(id) => id.fmt(f),
+            Self::Generated(id) => id.fmt(f),
             Self::Chosen { name, .. } => name.escape_ascii().fmt(f),
         }
     }
@@ -97,7 +97,7 @@ mod tests {
 
     #[test]
     fn a_minted_id_keeps_its_parts() {
-        let id = MintedId::new(Timestamp(1_800_000_000_000), PartitionId(4095), u64::MAX);
+        let id = GeneratedId::new(Timestamp(1_800_000_000_000), PartitionId(4095), u64::MAX);
         assert_eq!(id.created(), Timestamp(1_800_000_000_000));
         assert_eq!(id.partition(), PartitionId(4095));
         assert_eq!(id.to_string().parse(), Ok(id));

@@ -5,7 +5,7 @@
 use bytes::Bytes;
 
 use crate::{
-    Append, Batch, Catalog, Condition, Invalid, Key, PartitionId, Request, RequestId, Stream,
+    Append, Batch, Catalog, Condition, Invalid, Key, PartitionId, Request, RequestId, StreamInfo,
     StreamPartition,
 };
 
@@ -30,7 +30,7 @@ pub(crate) fn qualify(routing_key: Option<&[u8]>, name: &[u8]) -> Option<Bytes> 
     Some([&[ESCAPE][..], &length, routing_key.unwrap_or_default(), name].concat().into())
 }
 
-impl Stream {
+impl StreamInfo {
     pub fn partition_of_key(&self, key: &[u8]) -> StreamPartition {
         StreamPartition(spread(key, self.partitions))
     }
@@ -61,7 +61,7 @@ impl Catalog {
     /// batch under the same ID meets the first.
     pub fn partition_of_id(&self, id: &RequestId) -> Result<PartitionId, Invalid> {
         match id {
-            RequestId::Minted(id) => self.existing(id.partition()),
+            RequestId::Generated(id) => self.existing(id.partition()),
             RequestId::Chosen { name, routing_key, .. } => {
                 Ok(self.partition_of_key(routing_key.as_ref().unwrap_or(name)))
             }
@@ -77,18 +77,18 @@ impl Catalog {
         }
         if let Some(append) = batch.events.first() {
             let stream = self.stream(&append.stream)?;
-            return self.locate(stream, stream.partition_of(append));
+            return self.raft_partition(stream, stream.partition_of(append));
         }
         if let Some(key) = batch.writes.first().map(|write| &write.key).or(batch.reads.first()) {
             return Ok(self.partition_of_row(key));
         }
-        if let Some(progress) = batch.progress.first() {
+        if let Some(progress) = batch.offset_commits.first() {
             return Ok(self.partition_of_group(&progress.group));
         }
         match batch.conditions.first() {
             Some(Condition::Key { key, .. }) => Ok(self.partition_of_row(key)),
             Some(Condition::NextOffset { stream, partition, .. }) => {
-                self.locate(self.stream(stream)?, *partition)
+                self.raft_partition(self.stream(stream)?, *partition)
             }
             None => Err(Invalid::Malformed("the batch is empty".into())),
         }
@@ -100,7 +100,7 @@ impl Catalog {
             Request::Batch(batch) => self.home(batch),
             Request::Get(key) => Ok(self.partition_of_row(key)),
             Request::EndOffset { stream, partition } => {
-                self.locate(self.stream(stream)?, *partition)
+                self.raft_partition(self.stream(stream)?, *partition)
             }
         }
     }

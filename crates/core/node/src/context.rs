@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kore_commit::BatchPlan;
 use kore_control::{ClusterMap, GroupId, Placement};
-use kore_model::{Instant, NodeId, PartitionId, Refusal, Resource, Response, Timestamp};
+use kore_model::{Instant, NodeId, PartitionId, NotAttempted, Resource, Response, Timestamp};
 use kore_partition::TimeBounds;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -190,14 +190,14 @@ impl Context<'_> {
     }
 
     /// Why this node may not begin the batch.
-    pub fn lack_of_room(&self, plan: &BatchPlan) -> Option<Refusal> {
+    pub fn lack_of_room(&self, plan: &BatchPlan) -> Option<NotAttempted> {
         if self.state.near_limit.is_empty() && !self.state.is_disk_full {
             return None;
         }
         plan.adds_to().next()?;
         let near = plan.adds_to().find_map(|partition| self.shortage(partition.into()));
-        let near = near.map(|(node, resource)| Refusal::NearLimit { node, resource });
-        near.or(self.state.is_disk_full.then_some(Refusal::DiskFull))
+        let near = near.map(|(node, resource)| NotAttempted::NearLimit { node, resource });
+        near.or(self.state.is_disk_full.then_some(NotAttempted::DiskFull))
     }
 
     pub fn is_short_of(&self, node: NodeId, resource: Resource) -> bool {
@@ -232,8 +232,8 @@ impl Context<'_> {
         self.effects.push(Effect::Reply { caller, response });
     }
 
-    pub fn refuse(&mut self, caller: Caller, refusal: Refusal) {
-        self.reply(caller, Response::Refused(refusal));
+    pub fn refuse(&mut self, caller: Caller, refusal: NotAttempted) {
+        self.reply(caller, Response::NotAttempted(refusal));
     }
 
     /// A node for whose sake the group may not grow. One that runs out of memory is killed, so any

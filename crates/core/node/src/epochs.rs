@@ -91,7 +91,7 @@ impl Epochs {
         if let Some(report) = response.term_report_mut() {
             let this = report.node;
             let epoch = |node| if node == this { Some(own) } else { self.of(node) };
-            report.name_processes(|node| Some(epoch(node)?.incarnation.0));
+            report.set_incarnations(|node| Some(epoch(node)?.incarnation.0));
         }
     }
 

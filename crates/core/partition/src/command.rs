@@ -3,7 +3,7 @@
 use std::fmt;
 
 use derive_more::Display;
-use kore_model::{PartitionId, Receipt, Rejection, Timestamp};
+use kore_model::{PartitionId, Receipt, AbortReason, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::{Collection, Participants, PartResults, SubBatch};
@@ -120,7 +120,7 @@ pub struct Decide<S = SubBatch> {
     pub priority: Priority,
     pub share: S,
     /// What the votes came to.
-    pub tally: Result<PartResults, Rejection>,
+    pub tally: Result<PartResults, AbortReason>,
     /// Those that hold an intent for the attempt.
     pub participants: Participants,
 }
@@ -135,5 +135,5 @@ pub enum Decision {
     /// Committed: apply the share and release it. The ID's partition gets the receipt to keep.
     Commit(Option<Receipt>),
     /// To the ID's partition: keep this answer, and drop the rest.
-    Reject(Rejection),
+    Reject(AbortReason),
 }

@@ -5,7 +5,10 @@
 
 use bytes::Bytes;
 use derive_more::From;
-use kore_model::{Add, Found, Offset, Placed, Rejection, Saved, Version, Written, limits};
+use kore_model::{
+    Add, FoundState, Offset, EventOffset, AbortReason, CommittedOffset, Version, WriteResult,
+    limits,
+};
 
 use crate::locks::{Mode, Target};
 use crate::output::Outputs;
@@ -17,7 +20,7 @@ use crate::{Attempt, IdLifetime, KeyRef, BatchPart, Partition, Duplicate, PartRe
 
 #[derive(Debug, From)]
 pub(crate) enum Obstacle {
-    Rejection(Rejection),
+    Rejection(AbortReason),
     Duplicate(Duplicate),
     /// The answer depends on how undecided batches end.
     Conflict,
@@ -41,29 +44,29 @@ impl Partition {
             && share.parts().any(|(_, part)| self.dropped.contains(&part.collection()))
         {
             rare!("a batch met a dropped table or stream");
-            return Err(Rejection::Dropped.into());
+            return Err(AbortReason::Dropped.into());
         }
         self.expire_for(share)?;
         let (mut results, mut read_bytes) = (PartResults::default(), 0);
         for (number, part) in share.parts() {
-            let failed = |found| Rejection::ConditionFailed { condition: number, found };
+            let failed = |found| AbortReason::ConditionFailed { condition: number, found };
             match part {
                 BatchPart::Expect(key, expect) => self.check(key, expect).map_err(failed)?,
                 BatchPart::NextOffset(stream, expected) if self.next_offset(stream) != expected => {
-                    return Err(failed(Found::NextOffset(self.next_offset(stream))).into());
+                    return Err(failed(FoundState::NextOffset(self.next_offset(stream))).into());
                 }
                 BatchPart::Read(key) => {
                     let row = self.read(key);
                     read_bytes += row.as_ref().map_or(0, |row| row.value.len());
                     if read_bytes > share.read_bytes_max {
-                        return Err(Rejection::ReadsTooLarge.into());
+                        return Err(AbortReason::ReadsTooLarge.into());
                     }
                     results.push(number, Yield::Read(row.map(Box::new)));
                 }
                 BatchPart::Write(key, change) => {
                     let written = match change {
                         ChangeRef::Add(add) => self.evaluate_add(attempt, number, key, &add)?,
-                        _ => Written::Version(self.next_version()),
+                        _ => WriteResult::Version(self.next_version()),
                     };
                     results.push(number, Yield::Write(written));
                 }
@@ -71,12 +74,12 @@ impl Partition {
                     if self.check(key, ExpectRef::Value(claim)).is_err() =>
                 {
                     rare!("a replaced member was fenced");
-                    return Err(Rejection::Fenced { position: number }.into());
+                    return Err(AbortReason::Fenced { index: number }.into());
                 }
                 BatchPart::Advance(key, Some(from), _) if self.saved(key) != from => {
                     rare!("a position had moved");
                     return Err(
-                        Rejection::Moved { position: number, found: self.saved(key) }.into()
+                        AbortReason::OffsetMoved { index: number, found: self.saved(key) }.into()
                     );
                 }
                 BatchPart::NextOffset(..)
@@ -88,15 +91,16 @@ impl Partition {
         Ok(results)
     }
 
-    fn check(&self, key: KeyRef, expect: ExpectRef) -> Result<(), Found> {
+    fn check(&self, key: KeyRef, expect: ExpectRef) -> Result<(), FoundState> {
         match (self.row(key), expect) {
             (None, ExpectRef::Absent) | (Some(_), ExpectRef::Present) => Ok(()),
             (Some(row), ExpectRef::Version(version)) if row.version == version => Ok(()),
             (Some(row), ExpectRef::Value(value)) if row.value == value => Ok(()),
-            (None, _) => Err(Found::Absent),
-            (Some(row), _) => Err(Found::Present {
+            (None, _) => Err(FoundState::Absent),
+            (Some(row), _) => Err(FoundState::Present {
                 version: row.version,
-                value: (expect == ExpectRef::Absent && row.value.len() <= limits::KEPT_BYTES)
+                value: (expect == ExpectRef::Absent
+                    && row.value.len() <= limits::STORED_OUTCOME_BYTES)
                     .then(|| Bytes::copy_from_slice(row.value)),
             }),
         }
@@ -108,20 +112,21 @@ impl Partition {
         write: u32,
         key: KeyRef,
         add: &Add,
-    ) -> Result<Written, Obstacle> {
-        let current = self.counter(key).ok_or(Rejection::NotACounter { write })?;
+    ) -> Result<WriteResult, Obstacle> {
+        let current = self.counter(key).ok_or(AbortReason::NotACounter { write })?;
         if !add.is_bounded() && self.could_overflow(attempt, key, current, add.delta) {
             rare!("pending adds could overflow");
             return Err(Obstacle::Conflict);
         }
-        let value = current.checked_add(add.delta).ok_or(Rejection::Overflow { write, current })?;
+        let value =
+            current.checked_add(add.delta).ok_or(AbortReason::Overflow { write, current })?;
         if !add.is_bounded() {
-            return Ok(Written::Added);
+            return Ok(WriteResult::Added);
         }
         if !(add.floor.unwrap_or(i64::MIN)..=add.ceiling.unwrap_or(i64::MAX)).contains(&value) {
-            return Err(Rejection::OutOfBounds { write, current }.into());
+            return Err(AbortReason::OutOfBounds { write, current }.into());
         }
-        Ok(Written::Counter { version: self.next_version(), value })
+        Ok(WriteResult::Counter { version: self.next_version(), value })
     }
 
     /// Whether other adds are pending on the key, and some of them with ours would overflow it.
@@ -144,7 +149,9 @@ impl Partition {
 
     /// A group that has saved no position is at the start.
     fn saved(&self, key: KeyRef) -> Offset {
-        self.row(key).and_then(|row| Saved::decode(row.value).position()).unwrap_or_default()
+        self.row(key)
+            .and_then(|row| CommittedOffset::decode(row.value).valid_offset())
+            .unwrap_or_default()
     }
 
     fn next_version(&mut self) -> Version {
@@ -163,17 +170,19 @@ impl Partition {
             match part {
                 BatchPart::Write(key, change) => {
                     let version = match writes.next().expect("each write was evaluated") {
-                        Written::Version(version) | Written::Counter { version, .. } => version,
-                        Written::Added => self.next_version(),
+                        WriteResult::Version(version) | WriteResult::Counter { version, .. } => {
+                            version
+                        }
+                        WriteResult::Added => self.next_version(),
                     };
                     self.write(key, change, version);
                 }
                 BatchPart::Event(stream, partition, event) => {
                     let offset = self.publish(stream, event.keep(share.within), out);
-                    placed.push(number, Yield::Event(Placed { partition, offset }));
+                    placed.push(number, Yield::Event(EventOffset { partition, offset }));
                 }
                 BatchPart::Advance(key, _, to) => {
-                    let value = &Saved::at(self.saved(key).max(to)).encode();
+                    let value = &CommittedOffset::at(self.saved(key).max(to)).encode();
                     let version = self.next_version();
                     self.write(key, ChangeRef::Put { value, ttl: None }, version);
                 }

@@ -5,7 +5,7 @@
 
 use std::mem::take;
 
-use kore_model::{Rejection, Verdict};
+use kore_model::{AbortReason, FinalOutcome};
 
 use crate::evaluate::Obstacle;
 use crate::intent::{Intent, Turn};
@@ -45,7 +45,7 @@ impl Partition {
         let judged = tally.map_err(Obstacle::Rejection).and_then(|away| {
             let own = self.evaluate(attempt, share)?;
             if own.read_bytes() + away.read_bytes() > share.read_bytes_max {
-                return Err(Rejection::ReadsTooLarge.into());
+                return Err(AbortReason::ReadsTooLarge.into());
             }
             Ok((own, away))
         });
@@ -104,7 +104,7 @@ impl Partition {
         &mut self,
         attempt: Attempt,
         participants: Participants,
-        verdict: Verdict,
+        verdict: FinalOutcome,
     ) -> DecideResult {
         let record = TxnRecord::settling(participants, &verdict);
         if !record.participants.is_empty() {

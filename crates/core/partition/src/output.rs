@@ -1,6 +1,6 @@
 //! What applying a command has to tell. Every replica publishes; only the leader acts on the rest.
 
-use kore_model::{Event, Offset, Rejection, StreamId, Timestamp, Verdict};
+use kore_model::{Event, Offset, AbortReason, StreamId, Timestamp, FinalOutcome};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -42,7 +42,7 @@ pub enum Vote {
     /// The intent at `position` holds the share, and nothing can now stop it from applying.
     Yes { position: ApplyPosition, results: PartResults },
     /// If the share has the request ID, the intent at `position` holds it for the rejection.
-    No { position: Option<ApplyPosition>, rejection: Rejection },
+    No { position: Option<ApplyPosition>, rejection: AbortReason },
     /// The request ID settles the matter, whatever the other votes say.
     Duplicate(Duplicate),
     /// An older batch is in the way. This says nothing of the conditions: that batch may abort.
@@ -52,7 +52,7 @@ pub enum Vote {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DecideResult {
     /// Final. There is a record if any participant must be told.
-    Verdict(Verdict),
+    Verdict(FinalOutcome),
     /// Committed, with a record, but events away from home need offsets before the reply.
     Placing,
     /// The command did nothing, as the request ID settles the matter.

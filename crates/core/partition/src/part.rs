@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{
-    Add, Change, Collection, Event, Expect, Header, Offset, StreamId, StreamPartition, TableId,
+    Add, Mutation, Collection, Event, Expect, Header, Offset, StreamId, StreamPartition, TableId,
     Timestamp, Version,
 };
 use serde::{Deserialize, Serialize};
@@ -116,12 +116,12 @@ impl<'a> From<&'a Expect> for ExpectRef<'a> {
     }
 }
 
-impl<'a> From<&'a Change> for ChangeRef<'a> {
-    fn from(change: &'a Change) -> Self {
+impl<'a> From<&'a Mutation> for ChangeRef<'a> {
+    fn from(change: &'a Mutation) -> Self {
         match change {
-            Change::Put { value, ttl } => Self::Put { value, ttl: *ttl },
-            Change::Delete => Self::Delete,
-            Change::Add(add) => Self::Add(*add),
+            Mutation::Put { value, ttl } => Self::Put { value, ttl: *ttl },
+            Mutation::Delete => Self::Delete,
+            Mutation::Add(add) => Self::Add(*add),
         }
     }
 }

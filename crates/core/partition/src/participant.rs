@@ -1,6 +1,6 @@
 //! A batch away from its home: Prepare, then Resolve.
 
-use kore_model::Verdict;
+use kore_model::FinalOutcome;
 
 use crate::evaluate::Obstacle;
 use crate::intent::{Intent, State, Turn};
@@ -146,7 +146,12 @@ impl Partition {
     }
 
     /// Unlocks the share, and keeps the verdict if it has the request ID.
-    pub(crate) fn settle(&mut self, attempt: Attempt, share: &ShareRef, verdict: Option<&Verdict>) {
+    pub(crate) fn settle(
+        &mut self,
+        attempt: Attempt,
+        share: &ShareRef,
+        verdict: Option<&FinalOutcome>,
+    ) {
         self.unlock(attempt, share.locks());
         if let Some(id) = &share.id {
             let verdict = verdict.expect("the ID's partition is told the verdict");

@@ -3,7 +3,7 @@
 //! An attempt with no record has not committed, or has been applied everywhere and forgotten.
 //! Either way an intent that still asks about it is to be aborted.
 
-use kore_model::{PartitionId, Verdict};
+use kore_model::{PartitionId, FinalOutcome};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -30,12 +30,12 @@ pub(crate) enum Phase {
     /// Committed, with every result but the offsets of events away from home.
     Placing(Box<PartResults>),
     /// The verdict is kept only if a participant has the request ID to store it under.
-    Settling(Option<Box<Verdict>>),
+    Settling(Option<Box<FinalOutcome>>),
 }
 
 impl TxnRecord {
     /// It has no participants if nobody need be told.
-    pub fn settling(mut participants: Participants, verdict: &Verdict) -> Self {
+    pub fn settling(mut participants: Participants, verdict: &FinalOutcome) -> Self {
         participants.retain(|participant| verdict.is_ok() || participant.has_id);
         let kept = participants.iter().any(|participant| participant.has_id);
         Self { participants, phase: Phase::Settling(kept.then(|| verdict.clone().into())) }

@@ -12,7 +12,7 @@ use std::hash::{BuildHasher, Hash, Hasher};
 use std::time::Duration;
 
 use hashbrown::{DefaultHashBuilder, HashMap, HashTable};
-use kore_model::{Timestamp, Verdict};
+use kore_model::{Timestamp, FinalOutcome};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -26,7 +26,7 @@ const INLINE_BYTES: usize = 24;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Duplicate {
     /// It was run before, with this result.
-    Answered(Verdict),
+    Answered(FinalOutcome),
     /// Another batch was run under its ID.
     Reused,
     /// It may have been run, and forgotten.
@@ -136,7 +136,7 @@ impl RequestIds {
         }
     }
 
-    pub fn remember(&mut self, id: &RequestIdPart, verdict: &Verdict, stamp: TimeBounds) {
+    pub fn remember(&mut self, id: &RequestIdPart, verdict: &FinalOutcome, stamp: TimeBounds) {
         assert!(self.answer(id).is_none(), "a request ID gets one verdict");
         let (due, until, is_chosen) = match id.lifetime {
             IdLifetime::Minted { created } | IdLifetime::Lookup { created } => {
@@ -272,7 +272,7 @@ impl RequestIds {
 }
 
 /// With no room to spare, for it is kept as long as its ID.
-fn pack(verdict: &Verdict) -> Packed {
+fn pack(verdict: &FinalOutcome) -> Packed {
     let mut inline = [0; INLINE_BYTES];
     match postcard::to_slice(verdict, &mut inline).map(|packed| packed.len()) {
         Ok(len) => Packed::from_buf_and_len(inline, len),

@@ -1,6 +1,6 @@
 //! A receipt in the making.
 
-use kore_model::{Placed, Receipt, Row, Written};
+use kore_model::{EventOffset, Receipt, Row, WriteResult};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -11,8 +11,8 @@ pub struct PartResults(SmallVec<[(u32, Yield); 2]>);
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Yield {
     Read(Option<Box<Row>>),
-    Write(Written),
-    Event(Placed),
+    Write(WriteResult),
+    Event(EventOffset),
 }
 
 impl PartResults {
@@ -32,7 +32,7 @@ impl PartResults {
         self.0.push((number, result));
     }
 
-    pub(crate) fn writes(&self) -> impl Iterator<Item = Written> {
+    pub(crate) fn writes(&self) -> impl Iterator<Item = WriteResult> {
         self.0.iter().filter_map(|(_, it)| if let Yield::Write(it) = it { Some(*it) } else { None })
     }
 

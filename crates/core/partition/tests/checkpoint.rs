@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Change, PartitionId, TableId, Timestamp};
+use kore_model::{Mutation, PartitionId, TableId, Timestamp};
 use kore_partition::{
     Attempt, PartitionCommand, Decide, EntryBuilder, SubBatchHeader, IdLifetime, RequestIdPart,
     CheckpointLoader, LocalRead, BatchPart, Participants, Partition, ApplyPosition, Priority,
@@ -41,7 +41,7 @@ fn row_key(key: u8) -> RowKey {
     RowKey { table: TableId(u32::from(key % 2)), bytes: vec![key].into() }
 }
 
-fn write(sequence: u64, key: u8, change: Change, id: RequestIdPart) -> PartitionCommand {
+fn write(sequence: u64, key: u8, change: Mutation, id: RequestIdPart) -> PartitionCommand {
     let attempt = Attempt { home: ID, term: 1, session: kore_partition::SessionId::HOME, sequence };
     let (head, key) = (SubBatchHeader { id: Some(id), read_limit: None }, row_key(key));
     let share = SubBatch::new(head, &[(0, BatchPart::Write((&key).into(), (&change).into()))]);
@@ -84,11 +84,11 @@ proptest! {
                     if partition.repeat(&id).is_none() {
                         lasting.insert(key, (!ttl).then(|| Some(value.clone())));
                     }
-                    write(sequence, key, Change::Put { value, ttl: ttl.then_some(WINDOW) }, id)
+                    write(sequence, key, Mutation::Put { value, ttl: ttl.then_some(WINDOW) }, id)
                 }
                 Step::Delete { key } => {
                     lasting.insert(key, Some(None));
-                    write(sequence, key, Change::Delete, id(false))
+                    write(sequence, key, Mutation::Delete, id(false))
                 }
                 Step::Expire { after_ms } => {
                     now.0 += after_ms;

@@ -31,7 +31,7 @@ pub struct Records {
 /// A record that is only looked at. Unlike a [`Record`], it costs no allocation and no counting of
 /// references.
 #[derive(Clone, Copy, Debug)]
-pub struct Glimpse<'a> {
+pub struct RecordRef<'a> {
     pub offset: Offset,
     pub time: Timestamp,
     pub created: Option<Timestamp>,
@@ -59,14 +59,14 @@ impl Iterator for Records {
     type Item = Result<Record, DecodeError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        Some(self.glimpse_from(Offset(0))?.map(Record::from))
+        Some(self.next_ref_from(Offset(0))?.map(Record::from))
     }
 }
 
 impl Records {
     /// Takes the next record that is at `first` or later.
     #[inline]
-    pub fn glimpse_from(&mut self, first: Offset) -> Option<Result<Glimpse<'_>, DecodeError>> {
+    pub fn next_ref_from(&mut self, first: Offset) -> Option<Result<RecordRef<'_>, DecodeError>> {
         let Self { bytes, place } = self;
         while place.current.is_some() || place.at < bytes.len() {
             match place.take(bytes) {
@@ -84,7 +84,7 @@ impl Records {
 
 impl Place {
     #[inline]
-    fn take<'a>(&mut self, owner: &'a Bytes) -> Result<Glimpse<'a>, DecodeError> {
+    fn take<'a>(&mut self, owner: &'a Bytes) -> Result<RecordRef<'a>, DecodeError> {
         let Current { header, taken, end } = self.current.map_or_else(|| self.enter(owner), Ok)?;
         let mut rest = Fields(&owner[self.at..end]);
         let mut fields = Fields(rest.slice().flatten().ok_or(Malformed("record length"))?);
@@ -99,7 +99,7 @@ impl Place {
         if self.current.is_none() && self.at < end {
             return Err(Malformed("record count"));
         }
-        Ok(Glimpse { offset, time: header.time, created, key, value, headers: fields, owner })
+        Ok(RecordRef { offset, time: header.time, created, key, value, headers: fields, owner })
     }
 
     fn enter(&mut self, bytes: &[u8]) -> Result<Current, DecodeError> {
@@ -110,9 +110,9 @@ impl Place {
     }
 }
 
-impl From<Glimpse<'_>> for Record {
+impl From<RecordRef<'_>> for Record {
     fn from(
-        Glimpse { offset, time, created, key, value, headers: fields, owner }: Glimpse,
+        RecordRef { offset, time, created, key, value, headers: fields, owner }: RecordRef,
     ) -> Self {
         let share = |field: Option<&[u8]>| field.map(|slice| owner.slice_ref(slice));
         let mut headers = Vec::new();

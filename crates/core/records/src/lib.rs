@@ -14,7 +14,7 @@ mod varint;
 use kore_model::{Event, Offset, Timestamp};
 use thiserror::Error;
 
-pub use decode::{Glimpse, Records, decode, decode_records};
+pub use decode::{RecordRef, Records, decode, decode_records};
 pub use encode::{encode, encoded_len};
 pub use header::RecordBatch;
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use clap::Parser;
 use kore_client::{Client, Consumer, Delivery, Error};
-use kore_model::{Add, Batch, Event, Invalid, Key, Name, Outcome, Refusal, Rejection, Retention};
+use kore_model::{Add, Batch, Event, Invalid, Key, Name, Outcome, NotAttempted, AbortReason, Retention};
 
 #[derive(Parser)]
 struct Args {
@@ -61,11 +61,11 @@ async fn keep_books(consumer: &mut Consumer, args: &Args) -> Result<(), Error> {
         // come again, to this process or another. So there is nothing here to retry or undo.
         match consumer.commit(post(&payments, args)).await {
             Outcome::Committed(_) => {}
-            Outcome::Rejected(why @ Rejection::Fenced { .. }) => println!("fenced: {why}"),
-            Outcome::Rejected(why @ Rejection::Moved { .. }) => println!("overtaken: {why}"),
-            Outcome::Rejected(why) => return Err(why.into()),
-            Outcome::Refused(why) if !why.is_retryable() => return Err(why.into()),
-            Outcome::Refused(why) => println!("refused: {why}"),
+            Outcome::Aborted(why @ AbortReason::Fenced { .. }) => println!("fenced: {why}"),
+            Outcome::Aborted(why @ AbortReason::OffsetMoved { .. }) => println!("overtaken: {why}"),
+            Outcome::Aborted(why) => return Err(why.into()),
+            Outcome::NotAttempted(why) if !why.is_retryable() => return Err(why.into()),
+            Outcome::NotAttempted(why) => println!("refused: {why}"),
             Outcome::Unknown(why) => println!("unknown: {why}"),
         }
     }
@@ -98,7 +98,7 @@ fn parse(payment: &Event) -> Option<(Bytes, i64)> {
 
 async fn create_what_is_missing(client: &Client, args: &Args) -> Result<(), Error> {
     let unless_it_exists = |created| match created {
-        Err(Error::Refused(Refusal::Invalid(Invalid::AlreadyExists(_)))) => Ok(()),
+        Err(Error::NotAttempted(NotAttempted::Invalid(Invalid::AlreadyExists(_)))) => Ok(()),
         other => other,
     };
     let catalog = &client.map().catalog;

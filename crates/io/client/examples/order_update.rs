@@ -11,7 +11,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use kore_client::{Client, Error, Start};
-use kore_model::{Batch, Event, Expect, Found, Invalid, Key, Outcome, Refusal, Rejection, Retention};
+use kore_model::{
+    Batch, Event, Expect, FoundState, Invalid, Key, Outcome, NotAttempted, AbortReason, Retention,
+};
 
 const CLAIM_TTL: Duration = Duration::from_secs(24 * 3600);
 
@@ -53,16 +55,16 @@ async fn pay(client: &Client, idempotency_key: &str, order: &str) -> Result<Stri
                 let event = receipt.events[0];
                 return Ok(format!("paid: partition {}, offset {}", event.partition, event.offset));
             }
-            Outcome::Rejected(Rejection::ConditionFailed {
+            Outcome::Aborted(AbortReason::ConditionFailed {
                 condition: 0,
-                found: Found::Present { value: Some(first), .. },
+                found: FoundState::Present { value: Some(first), .. },
             }) => {
                 return Ok(format!("a repeat of a request that was \"{}\"", first.escape_ascii()));
             }
             // The order changed after it was read. Nothing was applied, so read it again.
-            Outcome::Rejected(Rejection::ConditionFailed { .. }) => {}
-            Outcome::Rejected(why) => return Err(why.into()),
-            Outcome::Refused(why) => return Err(why.into()),
+            Outcome::Aborted(AbortReason::ConditionFailed { .. }) => {}
+            Outcome::Aborted(why) => return Err(why.into()),
+            Outcome::NotAttempted(why) => return Err(why.into()),
             // The shopper may safely try again: if this did commit, it holds the claim.
             Outcome::Unknown(why) => return Err(why.into()),
         }
@@ -71,7 +73,7 @@ async fn pay(client: &Client, idempotency_key: &str, order: &str) -> Result<Stri
 
 fn unless_it_exists(created: Result<(), Error>) -> Result<(), Error> {
     match created {
-        Err(Error::Refused(Refusal::Invalid(Invalid::AlreadyExists(_)))) => Ok(()),
+        Err(Error::NotAttempted(NotAttempted::Invalid(Invalid::AlreadyExists(_)))) => Ok(()),
         other => other,
     }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use futures::future::join_all;
 use kore_control::{MetadataChange, ClusterMap, GroupId, MetadataProposal, NodeState};
 use kore_health::Health;
-use kore_model::{Name, NodeId, Response, Retention, Stream, StreamPartition, Timestamp};
+use kore_model::{Name, NodeId, Response, Retention, StreamInfo, StreamPartition, Timestamp};
 use kore_wire::{Leadership, NodeStatus};
 
 use crate::policy::Task;
@@ -83,12 +83,12 @@ impl Client {
         Ok(self.describe().await?.catalog.tables.keys().cloned().collect())
     }
 
-    pub async fn streams(&self) -> Result<BTreeMap<Name, Stream>, Error> {
+    pub async fn streams(&self) -> Result<BTreeMap<Name, StreamInfo>, Error> {
         Ok(self.describe().await?.catalog.streams.clone())
     }
 
     /// The stream that has this name now.
-    pub async fn stream(&self, name: &Name) -> Result<Stream, Error> {
+    pub async fn stream(&self, name: &Name) -> Result<StreamInfo, Error> {
         if self.describe().await?.catalog.stream(name).is_err() {
             // That map may be behind. A request waits for one that is not.
             self.end_offset(name.clone(), StreamPartition(0)).await?;

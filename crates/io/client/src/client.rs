@@ -6,8 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::ClusterMap;
 use kore_model::{
-    Add, Batch, Doubt, Event, Expect, Key, Name, Offset, Outcome, Placed, Receipt, Request,
-    RequestId, Response, Row, StreamPartition, Version, Written,
+    Add, Batch, UnknownOutcome, Event, Expect, Key, Name, Offset, Outcome, EventOffset, Receipt,
+    Request, RequestId, Response, Row, StreamPartition, Version, WriteResult,
 };
 
 use crate::driver::{self, Driver};
@@ -40,14 +40,14 @@ impl Client {
 
     /// Commits the batch whole or not at all. One that writes is given an ID if it has none.
     ///
-    /// [`Outcome::Refused`] means that no copy sent by this call was run. To follow up an
+    /// [`Outcome::NotAttempted`] means that no copy sent by this call was run. To follow up an
     /// [`Outcome::Unknown`], give the batch an ID from [`Self::mint_id`] first, and resend it.
     pub async fn commit(&self, batch: Batch) -> Outcome {
         match self.call(Request::Batch(batch), self.timeout).await {
-            Response::Verdict(verdict) => verdict.into(),
-            Response::Refused(refusal) => Outcome::Refused(refusal),
+            Response::Final(verdict) => verdict.into(),
+            Response::NotAttempted(refusal) => Outcome::NotAttempted(refusal),
             Response::Unknown(doubt) => Outcome::Unknown(doubt),
-            _ => Outcome::Unknown(Doubt::Interrupted),
+            _ => Outcome::Unknown(UnknownOutcome::Interrupted),
         }
     }
 
@@ -93,7 +93,7 @@ impl Client {
         self.version(Batch::new().delete(key)).await
     }
 
-    /// Losing is an [`Error::Rejected`], which says what was found instead.
+    /// Losing is an [`Error::Aborted`], which says what was found instead.
     pub async fn compare_and_set(
         &self,
         key: Key,
@@ -106,15 +106,19 @@ impl Client {
     /// Returns the sum if the add is bounded. An unbounded one does not learn it.
     pub async fn add(&self, key: Key, add: Add) -> Result<Option<i64>, Error> {
         match self.receipt(Batch::new().add(key, add)).await?.writes[..] {
-            [Written::Counter { value, .. }] => Ok(Some(value)),
+            [WriteResult::Counter { value, .. }] => Ok(Some(value)),
             _ => Ok(None),
         }
     }
 
-    pub async fn append(&self, stream: impl Into<Name>, event: Event) -> Result<Placed, Error> {
+    pub async fn append(
+        &self,
+        stream: impl Into<Name>,
+        event: Event,
+    ) -> Result<EventOffset, Error> {
         match self.receipt(Batch::new().append(stream, event)).await?.events[..] {
             [placed] => Ok(placed),
-            _ => Err(Doubt::Interrupted.into()),
+            _ => Err(UnknownOutcome::Interrupted.into()),
         }
     }
 
@@ -148,15 +152,15 @@ impl Client {
 
     pub(crate) async fn receipt(&self, batch: Batch) -> Result<Receipt, Error> {
         match self.call(Request::Batch(batch), self.timeout).await {
-            Response::Verdict(Ok(receipt)) => Ok(receipt),
+            Response::Final(Ok(receipt)) => Ok(receipt),
             other => Err(Error::instead(other)),
         }
     }
 
     async fn version(&self, batch: Batch) -> Result<Version, Error> {
         match self.receipt(batch).await?.writes[..] {
-            [Written::Version(version)] => Ok(version),
-            _ => Err(Doubt::Interrupted.into()),
+            [WriteResult::Version(version)] => Ok(version),
+            _ => Err(UnknownOutcome::Interrupted.into()),
         }
     }
 }

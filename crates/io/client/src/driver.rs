@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, SystemTime};
 
 use kore_control::ClusterMap;
-use kore_model::{Doubt, Instant, NodeId, Refusal, Response, Timestamp};
+use kore_model::{UnknownOutcome, Instant, NodeId, NotAttempted, Response, Timestamp};
 use kore_wire::{Fetch, Page};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
@@ -81,11 +81,11 @@ impl Driver {
     pub async fn run(&self, task: Task, timeout: Duration) -> Response {
         let (waiter, response) = oneshot::channel();
         self.step(&mut self.state.lock(), Input::Submit { waiter, task, timeout, wall: wall() });
-        response.await.unwrap_or(Response::Unknown(Doubt::Interrupted))
+        response.await.unwrap_or(Response::Unknown(UnknownOutcome::Interrupted))
     }
 
     /// Asks one node, once. `None` if its link fails.
-    pub async fn fetch(&self, node: NodeId, fetch: Fetch) -> Option<Result<Page, Refusal>> {
+    pub async fn fetch(&self, node: NodeId, fetch: Fetch) -> Option<Result<Page, NotAttempted>> {
         self.grpc(node).await?.fetch(fetch).await.ok()
     }
 

@@ -1,7 +1,7 @@
 //! What the client's calls can fail with.
 
-use kore_model::group::{Denial};
-use kore_model::{Doubt, Invalid, Refusal, Rejection, Response};
+use kore_model::group::{GroupError};
+use kore_model::{UnknownOutcome, Invalid, NotAttempted, AbortReason, Response};
 use kore_records::DecodeError;
 use thiserror::Error;
 
@@ -9,16 +9,16 @@ use thiserror::Error;
 pub enum Error {
     /// Final: the write will never apply.
     #[error(transparent)]
-    Rejected(#[from] Rejection),
+    Aborted(#[from] AbortReason),
     /// No copy of the request changed anything.
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    NotAttempted(#[from] NotAttempted),
     /// If it was a write, it may have committed, or may yet.
     #[error(transparent)]
-    Unknown(#[from] Doubt),
+    Unknown(#[from] UnknownOutcome),
     /// A group's coordinator said no, and changed nothing.
     #[error(transparent)]
-    Denied(Denial),
+    Group(GroupError),
     /// A question for one particular node got no answer.
     #[error("no answer from {address}: {why}")]
     Unreachable { address: String, why: String },
@@ -28,16 +28,16 @@ pub enum Error {
 
 impl From<Invalid> for Error {
     fn from(invalid: Invalid) -> Self {
-        Self::Refused(invalid.into())
+        Self::NotAttempted(invalid.into())
     }
 }
 
-impl From<Denial> for Error {
-    fn from(denial: Denial) -> Self {
+impl From<GroupError> for Error {
+    fn from(denial: GroupError) -> Self {
         match denial {
-            Denial::Refused(refusal) => refusal.into(),
-            Denial::InDoubt => Doubt::Interrupted.into(),
-            other => Self::Denied(other),
+            GroupError::NotAttempted(refusal) => refusal.into(),
+            GroupError::UnknownOutcome => UnknownOutcome::Interrupted.into(),
+            other => Self::Group(other),
         }
     }
 }
@@ -46,9 +46,9 @@ impl Error {
     /// Whether waiting may mend it.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Refused(refusal) => refusal.is_retryable(),
+            Self::NotAttempted(refusal) => refusal.is_retryable(),
             Self::Unknown(_) | Self::Unreachable { .. } => true,
-            Self::Rejected(_) | Self::Denied(_) | Self::Damaged(_) => false,
+            Self::Aborted(_) | Self::Group(_) | Self::Damaged(_) => false,
         }
     }
 
@@ -56,10 +56,10 @@ impl Error {
     /// proves nothing either way.
     pub(crate) fn instead(response: Response) -> Self {
         match response {
-            Response::Verdict(Err(rejection)) => rejection.into(),
-            Response::Refused(refusal) => refusal.into(),
+            Response::Final(Err(rejection)) => rejection.into(),
+            Response::NotAttempted(refusal) => refusal.into(),
             Response::Unknown(doubt) => doubt.into(),
-            _ => Doubt::Interrupted.into(),
+            _ => UnknownOutcome::Interrupted.into(),
         }
     }
 }

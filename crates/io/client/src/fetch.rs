@@ -5,7 +5,7 @@
 use std::time::Duration;
 
 use kore_control::ClusterMap;
-use kore_model::{Invalid, NodeId, PartitionId, Refusal};
+use kore_model::{Invalid, NodeId, PartitionId, NotAttempted};
 use kore_wire::{Fetch, Page};
 use tokio::time::{sleep, timeout};
 
@@ -25,11 +25,15 @@ impl Client {
         }
         let partition = carrier(&self.map(), &fetch)?;
         let page = timeout(self.timeout.saturating_add(fetch.wait), self.fetch_anywhere(&fetch));
-        page.await.map_err(|_| Refusal::Unavailable { partition: Some(partition) })?
+        page.await.map_err(|_| NotAttempted::Unavailable { partition: Some(partition) })?
     }
 
     /// Asks one node, once, for what it has itself. `None` if it cannot be reached.
-    pub async fn fetch_from(&self, node: NodeId, fetch: Fetch) -> Option<Result<Page, Refusal>> {
+    pub async fn fetch_from(
+        &self,
+        node: NodeId,
+        fetch: Fetch,
+    ) -> Option<Result<Page, NotAttempted>> {
         self.driver.fetch(node, Fetch { decoded: false, direct: true, ..fetch }).await
     }
 
@@ -43,8 +47,8 @@ impl Client {
                 let asked = self.fetch_from(node, Fetch { stream_id, ..fetch.clone() });
                 match timeout(fetch.wait.saturating_add(patience), asked).await {
                     Ok(Some(Ok(page))) => return Ok(page),
-                    Ok(Some(Err(Refusal::Invalid(Invalid::UnknownStream(_))))) => {}
-                    Ok(Some(Err(Refusal::Invalid(invalid)))) => return Err(invalid.into()),
+                    Ok(Some(Err(NotAttempted::Invalid(Invalid::UnknownStream(_))))) => {}
+                    Ok(Some(Err(NotAttempted::Invalid(invalid)))) => return Err(invalid.into()),
                     Ok(Some(Err(_retryable))) => {}
                     Ok(None) | Err(_) => self.driver.with(|dispatcher| dispatcher.suspect(node)),
                 }
@@ -58,5 +62,5 @@ impl Client {
 }
 
 fn carrier(map: &ClusterMap, fetch: &Fetch) -> Result<PartitionId, Invalid> {
-    map.catalog.locate(map.catalog.stream(&fetch.stream)?, fetch.from.partition)
+    map.catalog.raft_partition(map.catalog.stream(&fetch.stream)?, fetch.from.partition)
 }

@@ -13,8 +13,8 @@
 //!     .append("payments", Event::new("merchant/3", "order 7 is paid"));
 //! match client.commit(batch).await {
 //!     Outcome::Committed(receipt) => println!("published at {:?}", receipt.events[0]),
-//!     Outcome::Rejected(why) => println!("it will never apply: {why}"),
-//!     Outcome::Refused(why) => println!("it was not run: {why}"),
+//!     Outcome::Aborted(why) => println!("it will never apply: {why}"),
+//!     Outcome::NotAttempted(why) => println!("it was not run: {why}"),
 //!     Outcome::Unknown(why) => println!("it may have applied: {why}"),
 //! }
 //! # Ok(()) }
@@ -42,10 +42,9 @@ pub use error::Error;
 pub use group::{Consumer, GroupStatus, Joining, LaneStatus};
 pub use kore_control::{Grant, Quotas, Token, TokenId, User, UserChange};
 pub use kore_model::group::{
-    Denial, Description as GroupDescription, Lane, Profile, State as GroupState,
-    Summary as GroupSummary,
+    GroupError, GroupDescription, StreamPartitionRef, MemberDescription, GroupState, GroupSummary,
 };
-pub use kore_records::{Glimpse, Record};
+pub use kore_records::{RecordRef, Record};
 pub use kore_tls::Connector;
 pub use kore_wire::{Fetch, Gauge, NodeStatus, Page, Position, ReplicaStatus, Start};
 pub use policy::Counts;

@@ -7,7 +7,7 @@ use futures::future::join_all;
 use kore_control::{
     MetadataChange, ClusterMap, Grant, GroupId, MetadataProposal, Quotas, Token, User, UserChange,
 };
-use kore_model::{Invalid, Name, NodeId, Refusal, Response};
+use kore_model::{Invalid, Name, NodeId, NotAttempted, Response};
 use tokio::time::{sleep, timeout};
 
 use crate::driver::wall;
@@ -70,7 +70,7 @@ impl Client {
     /// All but `root`. They come from the control group's leader, if it answers.
     pub async fn users(&self) -> Result<BTreeMap<Name, User>, Error> {
         let map = self.describe().await?;
-        let mut failure = Refusal::Unavailable { partition: None }.into();
+        let mut failure = NotAttempted::Unavailable { partition: None }.into();
         for node in self.driver.with(|dispatcher| dispatcher.replicas(GroupId::Control)) {
             let target = self.driver.member(&map, node);
             match Connection::ask(target, self.timeout, Connection::list_users).await {
@@ -87,7 +87,8 @@ impl Client {
             let describe = |node: Connection| node.describe(version.saturating_sub(1));
             match Connection::ask(self.driver.member(map, node), self.timeout, describe).await {
                 Ok(description) if description.map.is_none() => sleep(SPREAD_POLL).await,
-                Ok(_) | Err(Error::Refused(Refusal::Invalid(Invalid::Unauthenticated))) => {
+                Ok(_)
+                | Err(Error::NotAttempted(NotAttempted::Invalid(Invalid::Unauthenticated))) => {
                     return true;
                 }
                 Err(_) => return false,

@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{MetadataChange, ClusterMap, Permission};
-use kore_model::group::{Reply, Summary};
+use kore_model::group::{GroupResult, GroupSummary};
 use kore_model::{
-    Invalid, Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId, Timestamp,
+    Invalid, Name, NodeId, Offset, PartitionId, NotAttempted, Request, Response, StreamId,
+    Timestamp,
 };
 use kore_wire::{Leadership, Page, Start};
 
@@ -65,11 +66,11 @@ pub trait BrokerBackend: Send + Sync + 'static {
     fn call_coordinator(
         &self,
         group: Name,
-        request: kore_model::group::Request,
-    ) -> impl Future<Output = Reply> + Send;
+        request: kore_model::group::GroupRequest,
+    ) -> impl Future<Output = GroupResult> + Send;
 
     /// Those that this node coordinates, unless some of them have yet to be loaded.
-    fn groups(&self) -> impl Future<Output = Option<Vec<Summary>>> + Send;
+    fn groups(&self) -> impl Future<Output = Option<Vec<GroupSummary>>> + Send;
 
     /// From the first offset that this node's replica has not dropped, to its end.
     fn retained_offsets(&self, place: &TopicPartition) -> Range<Offset>;
@@ -79,7 +80,7 @@ pub trait BrokerBackend: Send + Sync + 'static {
     fn earliest(
         &self,
         place: &TopicPartition,
-    ) -> impl Future<Output = Result<Offset, Refusal>> + Send;
+    ) -> impl Future<Output = Result<Offset, NotAttempted>> + Send;
 
     /// An offset from `from` on, before which this replica's index shows every event's timestamp to
     /// be older than `timestamp`.
@@ -96,7 +97,7 @@ pub trait BrokerBackend: Send + Sync + 'static {
         place: &TopicPartition,
         from: Start,
         max_bytes: usize,
-    ) -> impl Future<Output = Result<Page, Refusal>> + Send;
+    ) -> impl Future<Output = Result<Page, NotAttempted>> + Send;
 
     /// The page that all who tail the bell's `nth` partition share, unless `from` is too far back.
     fn cached_page(

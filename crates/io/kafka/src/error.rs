@@ -4,7 +4,7 @@ use std::io;
 
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::protocol::StrBytes;
-use kore_model::{Invalid, Refusal, Rejection, Response};
+use kore_model::{Invalid, NotAttempted, AbortReason, Response};
 use thiserror::Error;
 
 /// Why a connection is closed.
@@ -53,8 +53,8 @@ impl Failure {
     /// For a response that is not the success that was hoped for.
     pub fn instead(response: Response) -> Self {
         match response {
-            Response::Refused(refusal) => refusal.into(),
-            Response::Verdict(Err(Rejection::Dropped)) => Code::UnknownTopicOrPartition.into(),
+            Response::NotAttempted(refusal) => refusal.into(),
+            Response::Final(Err(AbortReason::Dropped)) => Code::UnknownTopicOrPartition.into(),
             Response::Unknown(doubt) => Self::new(Code::RequestTimedOut, doubt),
             other => Self::new(Code::UnknownServerError, format!("{other:?}")),
         }
@@ -74,13 +74,15 @@ impl From<Code> for Failure {
 }
 
 /// To Kafka's clients too, each of these codes means that nothing was written.
-impl From<Refusal> for Failure {
-    fn from(refusal: Refusal) -> Self {
+impl From<NotAttempted> for Failure {
+    fn from(refusal: NotAttempted) -> Self {
         let code = match &refusal {
-            Refusal::NotLeader { .. } | Refusal::Unavailable { .. } => Code::NotLeaderOrFollower,
-            Refusal::Busy { .. } | Refusal::Contended => Code::NotEnoughReplicas,
-            Refusal::DiskFull | Refusal::NearLimit { .. } => Code::KafkaStorageError,
-            Refusal::Invalid(invalid) => match invalid {
+            NotAttempted::NotLeader { .. } | NotAttempted::Unavailable { .. } => {
+                Code::NotLeaderOrFollower
+            }
+            NotAttempted::Busy { .. } | NotAttempted::Contended => Code::NotEnoughReplicas,
+            NotAttempted::DiskFull | NotAttempted::NearLimit { .. } => Code::KafkaStorageError,
+            NotAttempted::Invalid(invalid) => match invalid {
                 Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. } => {
                     Code::UnknownTopicOrPartition
                 }
@@ -99,6 +101,6 @@ impl From<Refusal> for Failure {
 
 impl From<Invalid> for Failure {
     fn from(invalid: Invalid) -> Self {
-        Refusal::from(invalid).into()
+        NotAttempted::from(invalid).into()
     }
 }

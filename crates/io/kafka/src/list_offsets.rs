@@ -47,7 +47,7 @@ impl<H: BrokerBackend> Broker<H> {
         let request = Request::EndOffset { stream: place.name.clone(), partition: place.partition };
         match self.host.call(request, TIMEOUT).await {
             Response::Offset(end) => Ok(end),
-            Response::Refused(why) if !why.is_retryable() => Err(Failure::from(why).code),
+            Response::NotAttempted(why) if !why.is_retryable() => Err(Failure::from(why).code),
             _ => Err(Code::NotLeaderOrFollower),
         }
     }
@@ -109,7 +109,7 @@ impl<H: BrokerBackend> Broker<H> {
             let page = self.host.read(place, Start::Offset(from), PAGE_BYTES).await;
             let page = page.ok().filter(|it| !it.is_empty()).ok_or(Code::NotLeaderOrFollower)?;
             let mut records = kore_records::decode(page.batches);
-            while let Some(record) = records.glimpse_from(from) {
+            while let Some(record) = records.next_ref_from(from) {
                 let record = record.map_err(|_| Code::KafkaStorageError)?;
                 let created = record.created.unwrap_or(record.time);
                 if created >= time {

@@ -9,7 +9,7 @@ use anyhow::{anyhow, bail, ensure};
 use bytes::{Buf, Bytes};
 use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::{ApiKey, SaslAuthenticateResponse, SaslHandshakeResponse};
-use kore_model::Refusal;
+use kore_model::NotAttempted;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::connection::api_versions;
@@ -25,7 +25,7 @@ const REQUESTS_MAX: usize = 4;
 /// Returns what `check` made of the user's name and the password. It reads nothing that follows.
 ///
 /// A client that sends anything else first gets [`ErrorKind::InvalidData`].
-pub async fn log_in<T, F: Future<Output = Result<T, Refusal>>>(
+pub async fn log_in<T, F: Future<Output = Result<T, NotAttempted>>>(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
     check: impl FnOnce(String, String) -> F,
 ) -> io::Result<T> {

@@ -6,7 +6,7 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::TopicName;
 use kafka_protocol::protocol::StrBytes;
 use kore_control::{ClusterMap, Permission, Right};
-use kore_model::{Name, NodeId, PartitionId, Stream, StreamId, StreamPartition};
+use kore_model::{Name, NodeId, PartitionId, StreamInfo, StreamId, StreamPartition};
 use uuid::Uuid;
 
 use crate::{Broker, BrokerBackend};
@@ -26,7 +26,7 @@ pub struct TopicPartition {
 pub struct Topic<'a> {
     map: &'a ClusterMap,
     pub name: &'a Name,
-    pub stream: &'a Stream,
+    pub stream: &'a StreamInfo,
 }
 
 impl<'a> Topic<'a> {
@@ -54,7 +54,7 @@ impl<'a> Topic<'a> {
 
     pub fn place(&self, partition: i32) -> Result<TopicPartition, Code> {
         let partition = StreamPartition(partition as u32);
-        let raft_partition = self.map.catalog.locate(self.stream, partition);
+        let raft_partition = self.map.catalog.raft_partition(self.stream, partition);
         let raft_partition = raft_partition.map_err(|_| Code::UnknownTopicOrPartition)?;
         Ok(TopicPartition {
             name: self.name.clone(),

@@ -10,7 +10,7 @@ use kafka_protocol::messages::{
     CreateTopicsRequest, CreateTopicsResponse, DeleteTopicsRequest, DeleteTopicsResponse,
 };
 use kore_control::{MetadataChange, ClusterMap, Right};
-use kore_model::{Invalid, Refusal, Response, limits};
+use kore_model::{Invalid, NotAttempted, Response, limits};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
@@ -74,8 +74,10 @@ impl<H: BrokerBackend> Broker<H> {
         while let Some(left) = deadline.checked_duration_since(Instant::now()) {
             match self.host.alter_cluster(change.clone(), left).await {
                 Response::Changed { .. } => return Ok(()),
-                Response::Refused(Refusal::Busy { retry_after }) => sleep(retry_after).await,
-                Response::Refused(refusal) if refusal.is_retryable() => break,
+                Response::NotAttempted(NotAttempted::Busy { retry_after }) => {
+                    sleep(retry_after).await
+                }
+                Response::NotAttempted(refusal) if refusal.is_retryable() => break,
                 other => return Err(Failure::instead(other)),
             }
         }

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use kore_model::{
-    Add, Advance, Append, Batch, Change, Condition, Event, Expect, Generation, Header, Invalid,
-    Key, MintedId, Offset, PartitionId, Progress, RequestId, StreamPartition, Timestamp, Version,
-    Write,
+    Add, PartitionCommit, Append, Batch, Mutation, Condition, Event, Expect, Generation, Header,
+    Invalid, Key, GeneratedId, Offset, PartitionId, OffsetCommit, RequestId, StreamPartition,
+    Timestamp, Version, Write,
 };
 
 use crate::field::{each, millis, required, try_each};
@@ -20,7 +20,7 @@ impl From<Batch> for pb::Batch {
             reads: each(batch.reads),
             writes: each(batch.writes),
             events: each(batch.events),
-            progress: each(batch.progress),
+            progress: each(batch.offset_commits),
         }
     }
 }
@@ -36,7 +36,7 @@ impl TryFrom<pb::Batch> for Batch {
             reads: each(batch.reads),
             writes: try_each(batch.writes)?,
             events: try_each(batch.events)?,
-            progress: each(batch.progress),
+            offset_commits: each(batch.progress),
         })
     }
 }
@@ -44,7 +44,7 @@ impl TryFrom<pb::Batch> for Batch {
 impl From<RequestId> for pb::RequestId {
     fn from(id: RequestId) -> Self {
         let kind = match id {
-            RequestId::Minted(MintedId(id)) => {
+            RequestId::Generated(GeneratedId(id)) => {
                 request_id::Kind::Minted(pb::MintedId { high: (id >> 64) as u64, low: id as u64 })
             }
             RequestId::Chosen { name, routing_key, keep } => {
@@ -61,7 +61,7 @@ impl TryFrom<pb::RequestId> for RequestId {
     fn try_from(id: pb::RequestId) -> Result<Self, Invalid> {
         Ok(match required(id.kind, "a request ID")? {
             request_id::Kind::Minted(pb::MintedId { high, low }) => {
-                Self::Minted(MintedId(u128::from(high) << 64 | u128::from(low)))
+                Self::Generated(GeneratedId(u128::from(high) << 64 | u128::from(low)))
             }
             request_id::Kind::Chosen(pb::ChosenId { name, routing_key, keep_ms }) => {
                 Self::Chosen { name, routing_key, keep: Duration::from_millis(keep_ms) }
@@ -131,12 +131,12 @@ impl TryFrom<pb::Condition> for Condition {
 
 impl From<Write> for pb::Write {
     fn from(write: Write) -> Self {
-        let change = match write.change {
-            Change::Put { value, ttl } => {
+        let change = match write.mutation {
+            Mutation::Put { value, ttl } => {
                 write::Change::Put(pb::Put { value, ttl_ms: ttl.map(millis) })
             }
-            Change::Delete => write::Change::Delete(Unit {}),
-            Change::Add(Add { delta, floor, ceiling }) => {
+            Mutation::Delete => write::Change::Delete(Unit {}),
+            Mutation::Add(Add { delta, floor, ceiling }) => {
                 write::Change::Add(pb::Add { delta, floor, ceiling })
             }
         };
@@ -150,14 +150,14 @@ impl TryFrom<pb::Write> for Write {
     fn try_from(write: pb::Write) -> Result<Self, Invalid> {
         let change = match required(write.change, "a write's change")? {
             write::Change::Put(pb::Put { value, ttl_ms }) => {
-                Change::Put { value, ttl: ttl_ms.map(Duration::from_millis) }
+                Mutation::Put { value, ttl: ttl_ms.map(Duration::from_millis) }
             }
-            write::Change::Delete(_) => Change::Delete,
+            write::Change::Delete(_) => Mutation::Delete,
             write::Change::Add(pb::Add { delta, floor, ceiling }) => {
-                Change::Add(Add { delta, floor, ceiling })
+                Mutation::Add(Add { delta, floor, ceiling })
             }
         };
-        Ok(Self { key: required(write.key, "a write's key")?.into(), change })
+        Ok(Self { key: required(write.key, "a write's key")?.into(), mutation: change })
     }
 }
 
@@ -199,30 +199,30 @@ impl From<pb::Event> for Event {
     }
 }
 
-impl From<Progress> for pb::Progress {
-    fn from(Progress { group, member, stream, advances }: Progress) -> Self {
+impl From<OffsetCommit> for pb::Progress {
+    fn from(OffsetCommit { group, member, stream, partitions }: OffsetCommit) -> Self {
         let (group, member, stream) = (group.into(), member.into(), stream.into());
-        Self { group, member, stream, advances: each(advances) }
+        Self { group, member, stream, advances: each(partitions) }
     }
 }
 
-impl From<pb::Progress> for Progress {
+impl From<pb::Progress> for OffsetCommit {
     fn from(pb::Progress { group, member, stream, advances }: pb::Progress) -> Self {
         let (group, member, stream) = (group.into(), member.into(), stream.into());
-        Self { group, member, stream, advances: each(advances) }
+        Self { group, member, stream, partitions: each(advances) }
     }
 }
 
-impl From<Advance> for pb::Advance {
-    fn from(Advance { partition, generation, from, to }: Advance) -> Self {
-        let from = from.map(|from| from.0);
-        Self { partition: partition.0, generation: generation.0, from, to: to.0 }
+impl From<PartitionCommit> for pb::Advance {
+    fn from(PartitionCommit { partition, generation, expected, offset }: PartitionCommit) -> Self {
+        let expected = expected.map(|expected| expected.0);
+        Self { partition: partition.0, generation: generation.0, from: expected, to: offset.0 }
     }
 }
 
-impl From<pb::Advance> for Advance {
+impl From<pb::Advance> for PartitionCommit {
     fn from(pb::Advance { partition, generation, from, to }: pb::Advance) -> Self {
         let (partition, generation) = (StreamPartition(partition), Generation(generation));
-        Self { partition, generation, from: from.map(Offset), to: Offset(to) }
+        Self { partition, generation, expected: from.map(Offset), offset: Offset(to) }
     }
 }

@@ -140,12 +140,12 @@ impl From<pb::EndOffsetRequest> for pb::Call {
 impl From<Answer> for pb::Answer {
     fn from(Answer { number, minted, response }: Answer) -> Self {
         let response = match response {
-            Response::Verdict(Ok(receipt)) => answer::Response::Committed(receipt.into()),
-            Response::Verdict(Err(rejection)) => answer::Response::Rejected(rejection.into()),
+            Response::Final(Ok(receipt)) => answer::Response::Committed(receipt.into()),
+            Response::Final(Err(rejection)) => answer::Response::Rejected(rejection.into()),
             Response::Row(row) => answer::Response::Lookup(row.into()),
             Response::Offset(offset) => answer::Response::EndOffset(offset.0),
             Response::Changed { map_version } => answer::Response::Changed(map_version),
-            Response::Refused(refusal) => answer::Response::Refused(refusal.into()),
+            Response::NotAttempted(refusal) => answer::Response::Refused(refusal.into()),
             Response::Unknown(doubt) => answer::Response::Unknown(pb::Doubt::from(doubt).into()),
             Response::Unconfirmed(read) => answer::Response::Unconfirmed(Box::new((*read).into())),
             Response::Term(report) => answer::Response::Term((*report).into()),
@@ -164,12 +164,12 @@ impl TryFrom<pb::Answer> for Answer {
 
     fn try_from(pb::Answer { number, minted, response, .. }: pb::Answer) -> Result<Self, Invalid> {
         let response = match required(response, "the response")? {
-            answer::Response::Committed(receipt) => Response::Verdict(Ok(receipt.try_into()?)),
-            answer::Response::Rejected(rejection) => Response::Verdict(Err(rejection.try_into()?)),
+            answer::Response::Committed(receipt) => Response::Final(Ok(receipt.try_into()?)),
+            answer::Response::Rejected(rejection) => Response::Final(Err(rejection.try_into()?)),
             answer::Response::Lookup(lookup) => Response::Row(lookup.into()),
             answer::Response::EndOffset(offset) => Response::Offset(Offset(offset)),
             answer::Response::Changed(map_version) => Response::Changed { map_version },
-            answer::Response::Refused(refusal) => Response::Refused(refusal.try_into()?),
+            answer::Response::Refused(refusal) => Response::NotAttempted(refusal.try_into()?),
             answer::Response::Unknown(number) => Response::Unknown(doubt(number)?),
             answer::Response::Unconfirmed(read) => {
                 Response::Unconfirmed(Box::new((*read).try_into()?))

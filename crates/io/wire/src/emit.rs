@@ -5,8 +5,8 @@
 //! generated code.
 
 use kore_model::{
-    Append, Batch, Change, Condition, Event, Expect, Key, MintedId, Receipt, Request, RequestId,
-    Response, Row, Write, Written,
+    Append, Batch, Mutation, Condition, Event, Expect, Key, GeneratedId, Receipt, Request,
+    RequestId, Response, Row, Write, WriteResult,
 };
 use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
@@ -40,7 +40,7 @@ pub fn call(number: u64, options: Options, request: &Request, out: &mut Vec<u8>)
 pub fn answer(answer: Answer, out: &mut Vec<u8>) {
     let mut fields = Fields(out);
     match (&answer.minted, &answer.response) {
-        (None, Response::Verdict(Ok(receipt))) => {
+        (None, Response::Final(Ok(receipt))) => {
             fields.varint(1, answer.number).message(3, |it| it.receipt(receipt));
         }
         (None, Response::Row(row)) => _ = fields.varint(1, answer.number).lookup(5, row),
@@ -66,13 +66,13 @@ impl Fields<'_> {
         self.bytes(1, value).varint(2, version.0).each(expires, |it, time| it.varint(3, time.0))
     }
 
-    fn written(&mut self, written: Written) -> &mut Self {
+    fn written(&mut self, written: WriteResult) -> &mut Self {
         match written {
-            Written::Version(version) => self.varint(1, version.0),
-            Written::Counter { version, value } => {
+            WriteResult::Version(version) => self.varint(1, version.0),
+            WriteResult::Counter { version, value } => {
                 self.message(2, |it| it.varint(1, version.0).signed(2, value))
             }
-            Written::Added => self.unit(3),
+            WriteResult::Added => self.unit(3),
         }
     }
 }
@@ -81,7 +81,7 @@ impl Fields<'_> {
 impl Fields<'_> {
     fn batch(
         &mut self,
-        Batch { id, home, conditions, reads, writes, events, progress }: &Batch,
+        Batch { id, home, conditions, reads, writes, events, offset_commits: progress }: &Batch,
     ) -> &mut Self {
         self.each(id, |it, id| it.message(1, |it| it.id(id)))
             .each(home, |it, home| it.varint(2, home.0))
@@ -96,7 +96,7 @@ impl Fields<'_> {
 
     fn id(&mut self, id: &RequestId) -> &mut Self {
         match id {
-            RequestId::Minted(MintedId(id)) => {
+            RequestId::Generated(GeneratedId(id)) => {
                 self.message(1, |it| it.fixed(1, (id >> 64) as u64).fixed(2, *id as u64))
             }
             RequestId::Chosen { name, routing_key, keep } => self.message(2, |it| {
@@ -129,14 +129,14 @@ impl Fields<'_> {
         }
     }
 
-    fn write(&mut self, Write { key, change }: &Write) -> &mut Self {
+    fn write(&mut self, Write { key, mutation: change }: &Write) -> &mut Self {
         self.key(1, key);
         match change {
-            Change::Put { value, ttl } => self.message(2, |it| {
+            Mutation::Put { value, ttl } => self.message(2, |it| {
                 it.bytes(1, value).each(*ttl, |it, ttl| it.varint(2, millis(ttl)))
             }),
-            Change::Delete => self.unit(3),
-            Change::Add(add) => self.message(4, |it| {
+            Mutation::Delete => self.unit(3),
+            Mutation::Add(add) => self.message(4, |it| {
                 it.signed(1, add.delta)
                     .each(add.floor, |it, floor| it.signed(2, floor))
                     .each(add.ceiling, |it, ceiling| it.signed(3, ceiling))

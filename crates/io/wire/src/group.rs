@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use kore_model::group::{
-    Answer, Assignment, Denial, Description, Heartbeat, Lane, Origin, Profile, Reply, Request,
-    State, Subscription, Summary,
+    GroupResponse, Assignment, GroupError, GroupDescription, GroupHeartbeat, StreamPartitionRef,
+    ClientInfo, MemberDescription, GroupResult, GroupRequest, GroupState, GroupSubscription,
+    GroupSummary,
 };
-use kore_model::{Generation, Invalid, Name, Offset, PartitionId, Saved, StreamPartition};
+use kore_model::{Generation, Invalid, Name, Offset, PartitionId, CommittedOffset, StreamPartition};
 
 use crate::Options;
 use crate::field::{each, required, short_millis, try_each};
@@ -16,37 +17,41 @@ use crate::pb::{self, Unit, denial, group_answer, group_description, group_reque
 pub struct GroupCall {
     pub group: Name,
     pub options: Options,
-    pub request: GroupRequest,
+    pub request: NativeGroupRequest,
 }
 
 /// Those of a coordinator's [`Request`]s that are not Kafka's.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum GroupRequest {
-    Heartbeat(Heartbeat),
+pub enum NativeGroupRequest {
+    Heartbeat(GroupHeartbeat),
     Leave(Name),
     /// Of these lanes, or of all if there is none.
-    Positions(Vec<Lane>),
-    Reset(Vec<(Lane, Saved)>),
+    FetchOffsets(Vec<StreamPartitionRef>),
+    ResetOffsets(Vec<(StreamPartitionRef, CommittedOffset)>),
     Describe,
     Delete,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct GroupList {
-    pub groups: Vec<Summary>,
+    pub groups: Vec<GroupSummary>,
     /// Those whose groups are all in the list.
     pub partitions: Vec<PartitionId>,
 }
 
-impl From<GroupRequest> for Request {
-    fn from(request: GroupRequest) -> Self {
+impl From<NativeGroupRequest> for GroupRequest {
+    fn from(request: NativeGroupRequest) -> Self {
         match request {
-            GroupRequest::Heartbeat(beat) => Self::Heartbeat(beat),
-            GroupRequest::Leave(member) => Self::Leave { member, instance: None },
-            GroupRequest::Positions(of) => Self::Positions(Some(of).filter(|of| !of.is_empty())),
-            GroupRequest::Reset(positions) => Self::Save { by: None, positions },
-            GroupRequest::Describe => Self::Describe,
-            GroupRequest::Delete => Self::Delete,
+            NativeGroupRequest::Heartbeat(beat) => Self::Heartbeat(beat),
+            NativeGroupRequest::Leave(member) => Self::Leave { member, instance: None },
+            NativeGroupRequest::FetchOffsets(of) => {
+                Self::FetchOffsets(Some(of).filter(|of| !of.is_empty()))
+            }
+            NativeGroupRequest::ResetOffsets(positions) => {
+                Self::CommitOffsets { identity: None, offsets: positions }
+            }
+            NativeGroupRequest::Describe => Self::Describe,
+            NativeGroupRequest::Delete => Self::Delete,
         }
     }
 }
@@ -55,12 +60,12 @@ impl From<GroupCall> for pb::GroupRequest {
     fn from(GroupCall { group, options, request }: GroupCall) -> Self {
         use group_request::{Lanes, Request};
         let request = match request {
-            GroupRequest::Heartbeat(beat) => Request::Heartbeat(beat.into()),
-            GroupRequest::Leave(member) => Request::Leave(member.into()),
-            GroupRequest::Positions(of) => Request::Positions(Lanes { lanes: each(of) }),
-            GroupRequest::Reset(positions) => Request::Reset(positions.into()),
-            GroupRequest::Describe => Request::Describe(Unit {}),
-            GroupRequest::Delete => Request::Delete(Unit {}),
+            NativeGroupRequest::Heartbeat(beat) => Request::Heartbeat(beat.into()),
+            NativeGroupRequest::Leave(member) => Request::Leave(member.into()),
+            NativeGroupRequest::FetchOffsets(of) => Request::Positions(Lanes { lanes: each(of) }),
+            NativeGroupRequest::ResetOffsets(positions) => Request::Reset(positions.into()),
+            NativeGroupRequest::Describe => Request::Describe(Unit {}),
+            NativeGroupRequest::Delete => Request::Delete(Unit {}),
         };
         Self { group: group.into(), options: Some(options.into()), request: Some(request) }
     }
@@ -72,90 +77,88 @@ impl TryFrom<pb::GroupRequest> for GroupCall {
     fn try_from(call: pb::GroupRequest) -> Result<Self, Invalid> {
         use group_request::Request;
         let request = match required(call.request, "the request")? {
-            Request::Heartbeat(beat) => GroupRequest::Heartbeat(beat.into()),
-            Request::Leave(member) => GroupRequest::Leave(member.into()),
-            Request::Positions(of) => GroupRequest::Positions(each(of.lanes)),
-            Request::Reset(positions) => GroupRequest::Reset(positions.try_into()?),
-            Request::Describe(_) => GroupRequest::Describe,
-            Request::Delete(_) => GroupRequest::Delete,
+            Request::Heartbeat(beat) => NativeGroupRequest::Heartbeat(beat.into()),
+            Request::Leave(member) => NativeGroupRequest::Leave(member.into()),
+            Request::Positions(of) => NativeGroupRequest::FetchOffsets(each(of.lanes)),
+            Request::Reset(positions) => NativeGroupRequest::ResetOffsets(positions.try_into()?),
+            Request::Describe(_) => NativeGroupRequest::Describe,
+            Request::Delete(_) => NativeGroupRequest::Delete,
         };
         Ok(Self { group: call.group.into(), options: call.options.into(), request })
     }
 }
 
-impl From<Heartbeat> for pb::Heartbeat {
-    fn from(beat: Heartbeat) -> Self {
+impl From<GroupHeartbeat> for pb::Heartbeat {
+    fn from(beat: GroupHeartbeat) -> Self {
         Self {
             member: beat.member.into(),
-            origin: Some(beat.origin.into()),
+            origin: Some(beat.client.into()),
             stream: beat.subscription.stream.into(),
             partitions: beat.subscription.partitions.iter().map(|partition| partition.0).collect(),
             session_timeout_ms: short_millis(beat.session_timeout),
             release_timeout_ms: short_millis(beat.release_timeout),
-            heard: beat.heard.0,
-            obeyed: beat.obeyed.0,
+            heard: beat.known_generation.0,
+            obeyed: beat.acked_generation.0,
         }
     }
 }
 
-impl From<pb::Heartbeat> for Heartbeat {
+impl From<pb::Heartbeat> for GroupHeartbeat {
     fn from(beat: pb::Heartbeat) -> Self {
         let partitions = beat.partitions.into_iter().map(StreamPartition).collect();
         Self {
             member: beat.member.into(),
-            origin: beat.origin.unwrap_or_default().into(),
-            subscription: Subscription { stream: beat.stream.into(), partitions },
+            client: beat.origin.unwrap_or_default().into(),
+            subscription: GroupSubscription { stream: beat.stream.into(), partitions },
             session_timeout: Duration::from_millis(beat.session_timeout_ms.into()),
             release_timeout: Duration::from_millis(beat.release_timeout_ms.into()),
-            heard: Generation(beat.heard),
-            obeyed: Generation(beat.obeyed),
+            known_generation: Generation(beat.heard),
+            acked_generation: Generation(beat.obeyed),
         }
     }
 }
 
-impl From<Origin> for pb::Origin {
-    fn from(Origin { client, host }: Origin) -> Self {
+impl From<ClientInfo> for pb::Origin {
+    fn from(ClientInfo { id: client, host }: ClientInfo) -> Self {
         Self { client: client.into(), host: host.into() }
     }
 }
 
-impl From<pb::Origin> for Origin {
+impl From<pb::Origin> for ClientInfo {
     fn from(pb::Origin { client, host }: pb::Origin) -> Self {
-        Self { client: client.into(), host: host.into() }
+        Self { id: client.into(), host: host.into() }
     }
 }
 
-impl From<Lane> for pb::StreamPartition {
-    fn from(Lane { stream, partition }: Lane) -> Self {
+impl From<StreamPartitionRef> for pb::StreamPartition {
+    fn from(StreamPartitionRef { stream, partition }: StreamPartitionRef) -> Self {
         Self { stream: stream.into(), partition: partition.0 }
     }
 }
 
-impl From<pb::StreamPartition> for Lane {
+impl From<pb::StreamPartition> for StreamPartitionRef {
     fn from(pb::StreamPartition { stream, partition }: pb::StreamPartition) -> Self {
         Self { stream: stream.into(), partition: StreamPartition(partition) }
     }
 }
 
-impl From<Vec<(Lane, Saved)>> for pb::SavedPositions {
-    fn from(positions: Vec<(Lane, Saved)>) -> Self {
-        let position = |(lane, Saved { offset, note }): (Lane, _)| pb::saved_positions::Saved {
-            lane: Some(lane.into()),
-            offset: offset.0,
-            note,
+impl From<Vec<(StreamPartitionRef, CommittedOffset)>> for pb::SavedPositions {
+    fn from(positions: Vec<(StreamPartitionRef, CommittedOffset)>) -> Self {
+        let position = |(lane, CommittedOffset { offset, metadata }): (StreamPartitionRef, _)| {
+            pb::saved_positions::Saved { lane: Some(lane.into()), offset: offset.0, note: metadata }
         };
         Self { positions: positions.into_iter().map(position).collect() }
     }
 }
 
-impl TryFrom<pb::SavedPositions> for Vec<(Lane, Saved)> {
+impl TryFrom<pb::SavedPositions> for Vec<(StreamPartitionRef, CommittedOffset)> {
     type Error = Invalid;
 
     fn try_from(saved: pb::SavedPositions) -> Result<Self, Invalid> {
-        let position = |pb::saved_positions::Saved { lane, offset, note }| {
+        let position = |pb::saved_positions::Saved { lane, offset, note: metadata }| {
             Ok((
                 required(lane, "a position's lane")?.into(),
-                Saved { offset: Offset(offset), note },
+                CommittedOffset { offset: Offset(offset), metadata },
             ))
         };
         saved.positions.into_iter().map(position).collect()
@@ -163,21 +166,21 @@ impl TryFrom<pb::SavedPositions> for Vec<(Lane, Saved)> {
 }
 
 /// What only Kafka's requests are answered is left unset.
-impl From<Reply> for pb::GroupAnswer {
-    fn from(reply: Reply) -> Self {
+impl From<GroupResult> for pb::GroupAnswer {
+    fn from(reply: GroupResult) -> Self {
         use group_answer::Response;
         let response = match reply {
-            Ok(Answer::Done) => Response::Done(Unit {}),
-            Ok(Answer::Assigned(Assignment { generation, partitions })) => {
+            Ok(GroupResponse::Done) => Response::Done(Unit {}),
+            Ok(GroupResponse::Assigned(Assignment { generation, partitions })) => {
                 let partitions = partitions.into_iter().map(|(p, given)| (p.0, given.0)).collect();
                 Response::Assigned(pb::Assignment { generation: generation.0, partitions })
             }
-            Ok(Answer::Positions(mut positions)) => {
-                positions.retain(|(_, saved)| saved.position().is_some());
+            Ok(GroupResponse::Offsets(mut positions)) => {
+                positions.retain(|(_, saved)| saved.valid_offset().is_some());
                 Response::Positions(positions.into())
             }
-            Ok(Answer::Described(description)) => Response::Description(description.into()),
-            Ok(Answer::Joined(_) | Answer::Synced(_) | Answer::Listed(_)) => {
+            Ok(GroupResponse::Described(description)) => Response::Description(description.into()),
+            Ok(GroupResponse::Joined(_) | GroupResponse::Synced(_) | GroupResponse::Listed(_)) => {
                 return Self::default();
             }
             Err(denial) => Response::Denied(denial.into()),
@@ -186,71 +189,74 @@ impl From<Reply> for pb::GroupAnswer {
     }
 }
 
-impl TryFrom<pb::GroupAnswer> for Reply {
+impl TryFrom<pb::GroupAnswer> for GroupResult {
     type Error = Invalid;
 
     fn try_from(answer: pb::GroupAnswer) -> Result<Self, Invalid> {
         use group_answer::Response;
         Ok(Ok(match required(answer.response, "the response")? {
-            Response::Done(_) => Answer::Done,
+            Response::Done(_) => GroupResponse::Done,
             Response::Assigned(pb::Assignment { generation, partitions }) => {
                 let held = |(p, given)| (StreamPartition(p), Generation(given));
                 let partitions = partitions.into_iter().map(held).collect();
-                Answer::Assigned(Assignment { generation: Generation(generation), partitions })
+                GroupResponse::Assigned(Assignment {
+                    generation: Generation(generation),
+                    partitions,
+                })
             }
-            Response::Positions(positions) => Answer::Positions(positions.try_into()?),
-            Response::Description(description) => Answer::Described(description.try_into()?),
+            Response::Positions(positions) => GroupResponse::Offsets(positions.try_into()?),
+            Response::Description(description) => GroupResponse::Described(description.try_into()?),
             Response::Denied(denial) => return denial.try_into().map(Err),
         }))
     }
 }
 
-impl From<Denial> for pb::Denial {
-    fn from(denial: Denial) -> Self {
+impl From<GroupError> for pb::Denial {
+    fn from(denial: GroupError) -> Self {
         use denial::Reason;
         let reason = match denial {
-            Denial::Refused(refusal) => Reason::Refused(refusal.into()),
-            Denial::InDoubt => Reason::InDoubt(Unit {}),
-            Denial::InvalidName => Reason::InvalidName(Unit {}),
-            Denial::UnknownGroup => Reason::UnknownGroup(Unit {}),
-            Denial::UnknownMember => Reason::UnknownMember(Unit {}),
-            Denial::Incompatible => Reason::Incompatible(Unit {}),
-            Denial::InvalidTimeout => Reason::InvalidTimeout(Unit {}),
-            Denial::Active => Reason::Active(Unit {}),
-            Denial::IdRequired(_)
-            | Denial::StaleGeneration
-            | Denial::Rebalancing
-            | Denial::InstanceReplaced => return Self::default(),
+            GroupError::NotAttempted(refusal) => Reason::Refused(refusal.into()),
+            GroupError::UnknownOutcome => Reason::InDoubt(Unit {}),
+            GroupError::InvalidName => Reason::InvalidName(Unit {}),
+            GroupError::UnknownGroup => Reason::UnknownGroup(Unit {}),
+            GroupError::UnknownMember => Reason::UnknownMember(Unit {}),
+            GroupError::Incompatible => Reason::Incompatible(Unit {}),
+            GroupError::InvalidTimeout => Reason::InvalidTimeout(Unit {}),
+            GroupError::NotEmpty => Reason::Active(Unit {}),
+            GroupError::MemberIdRequired(_)
+            | GroupError::StaleGeneration
+            | GroupError::Rebalancing
+            | GroupError::InstanceReplaced => return Self::default(),
         };
         Self { reason: Some(reason) }
     }
 }
 
-impl TryFrom<pb::Denial> for Denial {
+impl TryFrom<pb::Denial> for GroupError {
     type Error = Invalid;
 
     fn try_from(denial: pb::Denial) -> Result<Self, Invalid> {
         use denial::Reason;
         Ok(match required(denial.reason, "a denial's reason")? {
-            Reason::Refused(refusal) => Self::Refused(refusal.try_into()?),
-            Reason::InDoubt(_) => Self::InDoubt,
+            Reason::Refused(refusal) => Self::NotAttempted(refusal.try_into()?),
+            Reason::InDoubt(_) => Self::UnknownOutcome,
             Reason::InvalidName(_) => Self::InvalidName,
             Reason::UnknownGroup(_) => Self::UnknownGroup,
             Reason::UnknownMember(_) => Self::UnknownMember,
             Reason::Incompatible(_) => Self::Incompatible,
             Reason::InvalidTimeout(_) => Self::InvalidTimeout,
-            Reason::Active(_) => Self::Active,
+            Reason::Active(_) => Self::NotEmpty,
         })
     }
 }
 
-impl From<Summary> for pb::GroupSummary {
-    fn from(Summary { group, state, protocol_type, members }: Summary) -> Self {
+impl From<GroupSummary> for pb::GroupSummary {
+    fn from(GroupSummary { group, state, protocol_type, members }: GroupSummary) -> Self {
         let state = match state {
-            State::Empty => group_summary::State::Empty,
-            State::Joining => group_summary::State::Joining,
-            State::Assigning => group_summary::State::Assigning,
-            State::Stable => group_summary::State::Stable,
+            GroupState::Empty => group_summary::State::Empty,
+            GroupState::Joining => group_summary::State::Joining,
+            GroupState::Assigning => group_summary::State::Assigning,
+            GroupState::Stable => group_summary::State::Stable,
         };
         Self {
             group: group.into(),
@@ -261,15 +267,15 @@ impl From<Summary> for pb::GroupSummary {
     }
 }
 
-impl TryFrom<pb::GroupSummary> for Summary {
+impl TryFrom<pb::GroupSummary> for GroupSummary {
     type Error = Invalid;
 
     fn try_from(summary: pb::GroupSummary) -> Result<Self, Invalid> {
         let state = match required(summary.state.try_into().ok(), "a group's state")? {
-            group_summary::State::Empty => State::Empty,
-            group_summary::State::Joining => State::Joining,
-            group_summary::State::Assigning => State::Assigning,
-            group_summary::State::Stable => State::Stable,
+            group_summary::State::Empty => GroupState::Empty,
+            group_summary::State::Joining => GroupState::Joining,
+            group_summary::State::Assigning => GroupState::Assigning,
+            group_summary::State::Stable => GroupState::Stable,
         };
         let (group, protocol_type) = (summary.group.into(), summary.protocol_type.into());
         Ok(Self { group, state, protocol_type, members: summary.members })
@@ -277,13 +283,13 @@ impl TryFrom<pb::GroupSummary> for Summary {
 }
 
 /// Without what only a Kafka client could read.
-impl From<Description> for pb::GroupDescription {
-    fn from(Description { summary, generation, protocol, members }: Description) -> Self {
-        let member = |profile: Profile| group_description::Member {
+impl From<GroupDescription> for pb::GroupDescription {
+    fn from(GroupDescription { summary, generation, protocol, members }: GroupDescription) -> Self {
+        let member = |profile: MemberDescription| group_description::Member {
             member: profile.member.into(),
             instance: profile.instance.map(Into::into),
-            origin: Some(profile.origin.into()),
-            lanes: each(profile.lanes),
+            origin: Some(profile.client.into()),
+            lanes: each(profile.partitions),
         };
         Self {
             summary: Some(summary.into()),
@@ -294,16 +300,16 @@ impl From<Description> for pb::GroupDescription {
     }
 }
 
-impl TryFrom<pb::GroupDescription> for Description {
+impl TryFrom<pb::GroupDescription> for GroupDescription {
     type Error = Invalid;
 
     fn try_from(description: pb::GroupDescription) -> Result<Self, Invalid> {
-        let profile = |member: group_description::Member| Profile {
+        let profile = |member: group_description::Member| MemberDescription {
             member: member.member.into(),
             instance: member.instance.map(Into::into),
-            origin: member.origin.unwrap_or_default().into(),
-            lanes: each(member.lanes),
-            ..Profile::default()
+            client: member.origin.unwrap_or_default().into(),
+            partitions: each(member.lanes),
+            ..MemberDescription::default()
         };
         Ok(Self {
             summary: required(description.summary, "a group's summary")?.try_into()?,

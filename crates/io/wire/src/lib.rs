@@ -34,7 +34,7 @@ pub mod pb {
 pub use call::{Answer, Call, DEFAULT_TIMEOUT, Inquiry, Options};
 pub use cluster::{Amend, Description, Gauge, Leadership, NodeStatus, ReplicaStatus};
 pub use destination::Destination;
-pub use group::{GroupCall, GroupList, GroupRequest};
+pub use group::{GroupCall, GroupList, NativeGroupRequest};
 pub use page::{Page, PageRecords};
 pub use stream::{Fetch, KEEP_ALIVE, Position, Push, Role, Start, Stop, Subscription};
 

@@ -7,7 +7,7 @@
 use std::io::{self, ErrorKind};
 
 use kore_control::Token;
-use kore_model::{Invalid, Refusal};
+use kore_model::{Invalid, NotAttempted};
 use prost::Message;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tonic::{Code, Status};
@@ -20,12 +20,12 @@ pub const MAGIC: [u8; 7] = *b"\x03login1";
 const BYTES_MAX: usize = 1 << 10;
 
 /// How gRPC refuses a caller, or a request whose answer has no room for a refusal. The details
-/// are the `Refusal`.
-pub fn status(refusal: Refusal) -> Status {
+/// are the `NotAttempted`.
+pub fn status(refusal: NotAttempted) -> Status {
     let code = match refusal {
-        Refusal::Invalid(Invalid::Unauthenticated) => Code::Unauthenticated,
-        Refusal::Invalid(_) => Code::PermissionDenied,
-        Refusal::Busy { .. } => Code::ResourceExhausted,
+        NotAttempted::Invalid(Invalid::Unauthenticated) => Code::Unauthenticated,
+        NotAttempted::Invalid(_) => Code::PermissionDenied,
+        NotAttempted::Busy { .. } => Code::ResourceExhausted,
         _ => Code::Unavailable,
     };
     Status::with_details(
@@ -36,7 +36,7 @@ pub fn status(refusal: Refusal) -> Status {
 }
 
 /// The reverse of [`status`]. `None` for any other status.
-pub fn refusal(status: &Status) -> Option<Refusal> {
+pub fn refusal(status: &Status) -> Option<NotAttempted> {
     pb::Refusal::decode(status.details()).ok()?.try_into().ok()
 }
 
@@ -44,7 +44,7 @@ pub fn refusal(status: &Status) -> Option<Refusal> {
 pub async fn log_in(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
     token: Option<&Token>,
-) -> io::Result<Result<(), Refusal>> {
+) -> io::Result<Result<(), NotAttempted>> {
     let token = token.map_or("", Token::expose).as_bytes();
     // What is longer is no token, and is refused as well when it is cut.
     let token = &token[..token.len().min(BYTES_MAX)];
@@ -71,7 +71,7 @@ pub async fn read_token(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Opt
 
 pub async fn answer(
     socket: &mut (impl AsyncWrite + Unpin),
-    refusal: Option<Refusal>,
+    refusal: Option<NotAttempted>,
 ) -> io::Result<()> {
     let response = refusal.map(|why| pb::answer::Response::Refused(why.into()));
     let mut bytes = Vec::new();

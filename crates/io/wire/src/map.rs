@@ -6,8 +6,8 @@ use kore_control::{
     ClusterId, ClusterMap, DiskId, ClusterMember, Placement, ClusterSettings, NodeState,
 };
 use kore_model::{
-    Catalog, Collection, Invalid, Name, NodeId, PartitionId, Retention, Stream, StreamId, TableId,
-    Timestamp,
+    Catalog, Collection, Invalid, Name, NodeId, PartitionId, Retention, StreamInfo, StreamId,
+    TableId, Timestamp,
 };
 
 use crate::field::{millis, node_numbers, nodes, required, try_each};
@@ -89,7 +89,8 @@ fn catalog(all: u32, tables: Vec<pb::Table>, streams: Vec<pb::Stream>) -> Result
             return Err(Invalid::Malformed(format!("`{name}` does not fit the cluster")));
         }
         let retention = required(retention, "a stream's retention")?.into();
-        let stream = Stream { id: StreamId(id), first: PartitionId(first), partitions, retention };
+        let stream =
+            StreamInfo { id: StreamId(id), first: PartitionId(first), partitions, retention };
         catalog.streams.insert(name.into(), stream);
     }
     Ok(catalog)

@@ -1,8 +1,8 @@
 //! The two final outcomes: receipts and rejections.
 
 use kore_model::{
-    Found, Invalid, Offset, Placed, Receipt, Rejection, Row, StreamPartition, Timestamp, Version,
-    Written,
+    FoundState, Invalid, Offset, EventOffset, Receipt, AbortReason, Row, StreamPartition,
+    Timestamp, Version, WriteResult,
 };
 
 use crate::field::{each, required, try_each};
@@ -44,20 +44,20 @@ impl From<pb::Lookup> for Option<Row> {
     }
 }
 
-impl From<Written> for pb::Written {
-    fn from(written: Written) -> Self {
+impl From<WriteResult> for pb::Written {
+    fn from(written: WriteResult) -> Self {
         let kind = match written {
-            Written::Version(version) => written::Kind::Version(version.0),
-            Written::Counter { version, value } => {
+            WriteResult::Version(version) => written::Kind::Version(version.0),
+            WriteResult::Counter { version, value } => {
                 written::Kind::Counter(written::Counter { version: version.0, value })
             }
-            Written::Added => written::Kind::Added(Unit {}),
+            WriteResult::Added => written::Kind::Added(Unit {}),
         };
         Self { kind: Some(kind) }
     }
 }
 
-impl TryFrom<pb::Written> for Written {
+impl TryFrom<pb::Written> for WriteResult {
     type Error = Invalid;
 
     fn try_from(written: pb::Written) -> Result<Self, Invalid> {
@@ -71,33 +71,35 @@ impl TryFrom<pb::Written> for Written {
     }
 }
 
-impl From<Placed> for pb::Placed {
-    fn from(placed: Placed) -> Self {
+impl From<EventOffset> for pb::Placed {
+    fn from(placed: EventOffset) -> Self {
         Self { partition: placed.partition.0, offset: placed.offset.0 }
     }
 }
 
-impl From<pb::Placed> for Placed {
+impl From<pb::Placed> for EventOffset {
     fn from(placed: pb::Placed) -> Self {
         Self { partition: StreamPartition(placed.partition), offset: Offset(placed.offset) }
     }
 }
 
-impl From<Rejection> for pb::Rejection {
-    fn from(rejection: Rejection) -> Self {
+impl From<AbortReason> for pb::Rejection {
+    fn from(rejection: AbortReason) -> Self {
         let reason = match rejection {
-            Rejection::ConditionFailed { condition, found } => {
+            AbortReason::ConditionFailed { condition, found } => {
                 Reason::ConditionFailed(ConditionFailed { condition, found: Some(found.into()) })
             }
-            Rejection::OutOfBounds { write, current } => {
+            AbortReason::OutOfBounds { write, current } => {
                 Reason::OutOfBounds(Counter { write, current })
             }
-            Rejection::Overflow { write, current } => Reason::Overflow(Counter { write, current }),
-            Rejection::NotACounter { write } => Reason::NotACounter(write),
-            Rejection::ReadsTooLarge => Reason::ReadsTooLarge(Unit {}),
-            Rejection::Dropped => Reason::Dropped(Unit {}),
-            Rejection::Fenced { position } => Reason::Fenced(position),
-            Rejection::Moved { position, found } => {
+            AbortReason::Overflow { write, current } => {
+                Reason::Overflow(Counter { write, current })
+            }
+            AbortReason::NotACounter { write } => Reason::NotACounter(write),
+            AbortReason::ReadsTooLarge => Reason::ReadsTooLarge(Unit {}),
+            AbortReason::Dropped => Reason::Dropped(Unit {}),
+            AbortReason::Fenced { index: position } => Reason::Fenced(position),
+            AbortReason::OffsetMoved { index: position, found } => {
                 Reason::Moved(Moved { position, found: found.0 })
             }
         };
@@ -105,7 +107,7 @@ impl From<Rejection> for pb::Rejection {
     }
 }
 
-impl TryFrom<pb::Rejection> for Rejection {
+impl TryFrom<pb::Rejection> for AbortReason {
     type Error = Invalid;
 
     fn try_from(rejection: pb::Rejection) -> Result<Self, Invalid> {
@@ -119,27 +121,27 @@ impl TryFrom<pb::Rejection> for Rejection {
             Reason::NotACounter(write) => Self::NotACounter { write },
             Reason::ReadsTooLarge(_) => Self::ReadsTooLarge,
             Reason::Dropped(_) => Self::Dropped,
-            Reason::Fenced(position) => Self::Fenced { position },
+            Reason::Fenced(position) => Self::Fenced { index: position },
             Reason::Moved(Moved { position, found }) => {
-                Self::Moved { position, found: Offset(found) }
+                Self::OffsetMoved { index: position, found: Offset(found) }
             }
         })
     }
 }
 
-impl From<Found> for condition_failed::Found {
-    fn from(found: Found) -> Self {
+impl From<FoundState> for condition_failed::Found {
+    fn from(found: FoundState) -> Self {
         match found {
-            Found::Absent => Self::Absent(Unit {}),
-            Found::Present { version, value } => {
+            FoundState::Absent => Self::Absent(Unit {}),
+            FoundState::Present { version, value } => {
                 Self::Present(Present { version: version.0, value })
             }
-            Found::NextOffset(offset) => Self::NextOffset(offset.0),
+            FoundState::NextOffset(offset) => Self::NextOffset(offset.0),
         }
     }
 }
 
-impl From<condition_failed::Found> for Found {
+impl From<condition_failed::Found> for FoundState {
     fn from(found: condition_failed::Found) -> Self {
         match found {
             condition_failed::Found::Absent(_) => Self::Absent,

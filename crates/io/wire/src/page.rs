@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use kore_model::{Invalid, Offset, StreamPartition};
-use kore_records::{DecodeError, Glimpse, Record, RecordBatch, Records};
+use kore_records::{DecodeError, RecordRef, Record, RecordBatch, Records};
 
 use crate::pb;
 
@@ -74,9 +74,9 @@ impl Page {
 impl PageRecords {
     /// Like [`Iterator::next`], and cheaper, for a reader that keeps nothing of the record.
     #[inline]
-    pub fn glimpse(&mut self) -> Option<Result<Glimpse<'_>, DecodeError>> {
+    pub fn next_ref(&mut self) -> Option<Result<RecordRef<'_>, DecodeError>> {
         let due = Some(self.due).filter(|&due| due < self.next)?;
-        let record = match self.records.glimpse_from(due) {
+        let record = match self.records.next_ref_from(due) {
             Some(Ok(record)) if record.offset > due => Err(DecodeError::Malformed("offset")),
             Some(record) => record,
             None => Err(DecodeError::Truncated),
@@ -90,7 +90,7 @@ impl Iterator for PageRecords {
     type Item = Result<Record, DecodeError>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        Some(self.glimpse()?.map(Record::from))
+        Some(self.next_ref()?.map(Record::from))
     }
 }
 

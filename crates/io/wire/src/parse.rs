@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{
-    Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, MintedId, Name, Offset,
+    Add, Append, Batch, Mutation, Condition, Event, Expect, Header, Key, GeneratedId, Name, Offset,
     PartitionId, Request, RequestId, StreamPartition, Timestamp, Version, Write,
 };
 use prost::encoding::{WireType, decode_varint};
@@ -46,7 +46,7 @@ impl Fields<'_> {
             reads: self.list(4, Self::key),
             writes: self.list(5, Self::write),
             events: self.list(6, Self::append),
-            progress: Vec::new(),
+            offset_commits: Vec::new(),
         })
     }
 
@@ -55,8 +55,8 @@ impl Fields<'_> {
     }
 
     fn id(&mut self) -> Option<RequestId> {
-        let minted = self.message(1, |it| Some(MintedId(it.fixed(1) << 64 | it.fixed(2))));
-        minted.map(RequestId::Minted).or_else(|| {
+        let minted = self.message(1, |it| Some(GeneratedId(it.fixed(1) << 64 | it.fixed(2))));
+        minted.map(RequestId::Generated).or_else(|| {
             self.message(2, |it| {
                 let name = it.bytes(1).unwrap_or_default();
                 let keep = Duration::from_millis(it.number(2));
@@ -91,19 +91,19 @@ impl Fields<'_> {
     fn write(&mut self) -> Option<Write> {
         let key = self.message(1, Self::key)?;
         let change = (self.message(2, Self::put))
-            .or_else(|| self.message(3, |_| Some(Change::Delete)))
+            .or_else(|| self.message(3, |_| Some(Mutation::Delete)))
             .or_else(|| self.message(4, Self::add))?;
-        Some(Write { key, change })
+        Some(Write { key, mutation: change })
     }
 
-    fn put(&mut self) -> Option<Change> {
+    fn put(&mut self) -> Option<Mutation> {
         let value = self.bytes(1).unwrap_or_default();
-        Some(Change::Put { value, ttl: self.varint(2).map(Duration::from_millis) })
+        Some(Mutation::Put { value, ttl: self.varint(2).map(Duration::from_millis) })
     }
 
-    fn add(&mut self) -> Option<Change> {
+    fn add(&mut self) -> Option<Mutation> {
         let delta = self.signed(1).unwrap_or(0);
-        Some(Change::Add(Add { delta, floor: self.signed(2), ceiling: self.signed(3) }))
+        Some(Mutation::Add(Add { delta, floor: self.signed(2), ceiling: self.signed(3) }))
     }
 
     fn append(&mut self) -> Option<Append> {
@@ -201,7 +201,7 @@ mod tests {
     fn both_our_writer_and_the_generated_one_use_the_usual_form() {
         let key = Key::new("orders", "7");
         let batch = Batch::new()
-            .with_id(RequestId::Minted(MintedId(u128::MAX / 3)))
+            .with_id(RequestId::Generated(GeneratedId(u128::MAX / 3)))
             .expect(key.clone(), Expect::Absent)
             .put_with_ttl(key.clone(), "paid", DEFAULT_TIMEOUT)
             .read(key.clone().routed_by("merchant"))

@@ -85,7 +85,7 @@ impl Frame {
 
 #[cfg(test)]
 mod tests {
-    use kore_model::{Offset, Refusal, StreamPartition};
+    use kore_model::{Offset, NotAttempted, StreamPartition};
 
     use super::*;
     use crate::Stop;
@@ -94,7 +94,7 @@ mod tests {
     fn a_frame_is_read_as_any_other_push() {
         let (partition, [first, next, end]) = (StreamPartition(7), [0, 300, 1 << 40].map(Offset));
         let page = |len| Page { partition, first, next, end, batches: vec![9; len].into() };
-        let stops = vec![Stop::new(partition, Refusal::Unavailable { partition: None })];
+        let stops = vec![Stop::new(partition, NotAttempted::Unavailable { partition: None })];
         let pages = [0, 70_000, 200, 2000].map(page).into();
         for push in [Push::default(), Push { pages, stops }] {
             let frame = Frame::new(push.clone());

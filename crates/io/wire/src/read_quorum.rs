@@ -1,6 +1,6 @@
 //! The two answers with which a client confirms a get.
 
-use kore_model::{Invalid, NodeId, ProcessId, TermReport, UnconfirmedRead};
+use kore_model::{Invalid, NodeId, NodeIncarnation, TermReport, UnconfirmedRead};
 
 use crate::field::required;
 use crate::pb;
@@ -25,16 +25,23 @@ impl TryFrom<pb::UnconfirmedRead> for UnconfirmedRead {
 }
 
 impl From<TermReport> for pb::TermReport {
-    fn from(TermReport { node, term, processes }: TermReport) -> Self {
-        let process = |ProcessId { node, incarnation }| pb::ProcessId { node: node.0, incarnation };
-        Self { node: node.0, term, processes: processes.into_iter().map(process).collect() }
+    fn from(TermReport { node, term, incarnations }: TermReport) -> Self {
+        let process =
+            |NodeIncarnation { node, incarnation }| pb::ProcessId { node: node.0, incarnation };
+        Self { node: node.0, term, processes: incarnations.into_iter().map(process).collect() }
     }
 }
 
 impl From<pb::TermReport> for TermReport {
     fn from(pb::TermReport { node, term, processes }: pb::TermReport) -> Self {
-        let process =
-            |pb::ProcessId { node, incarnation }| ProcessId { node: NodeId(node), incarnation };
-        Self { node: NodeId(node), term, processes: processes.into_iter().map(process).collect() }
+        let process = |pb::ProcessId { node, incarnation }| NodeIncarnation {
+            node: NodeId(node),
+            incarnation,
+        };
+        Self {
+            node: NodeId(node),
+            term,
+            incarnations: processes.into_iter().map(process).collect(),
+        }
     }
 }

@@ -2,42 +2,44 @@
 
 use std::time::Duration;
 
-use kore_model::{Doubt, Invalid, NodeId, Offset, PartitionId, Refusal, Resource};
+use kore_model::{UnknownOutcome, Invalid, NodeId, Offset, PartitionId, NotAttempted, Resource};
 
 use crate::field::{millis, required};
 use crate::pb::refusal::near_limit;
 use crate::pb::{self, Unit, invalid, refusal};
 
-impl From<Refusal> for pb::Refusal {
-    fn from(refusal: Refusal) -> Self {
+impl From<NotAttempted> for pb::Refusal {
+    fn from(refusal: NotAttempted) -> Self {
         use refusal::Reason;
         let reason = match refusal {
-            Refusal::NotLeader { partition, leader } => Reason::NotLeader(refusal::NotLeader {
-                partition: partition.map(|partition| partition.0),
-                leader: leader.map(|node| node.0),
-            }),
-            Refusal::Busy { retry_after } => {
+            NotAttempted::NotLeader { partition, leader } => {
+                Reason::NotLeader(refusal::NotLeader {
+                    partition: partition.map(|partition| partition.0),
+                    leader: leader.map(|node| node.0),
+                })
+            }
+            NotAttempted::Busy { retry_after } => {
                 Reason::Busy(refusal::Busy { retry_after_ms: millis(retry_after) })
             }
-            Refusal::Contended => Reason::Contended(Unit {}),
-            Refusal::Unavailable { partition } => Reason::Unavailable(refusal::Unavailable {
+            NotAttempted::Contended => Reason::Contended(Unit {}),
+            NotAttempted::Unavailable { partition } => Reason::Unavailable(refusal::Unavailable {
                 partition: partition.map(|partition| partition.0),
             }),
-            Refusal::DiskFull => Reason::DiskFull(Unit {}),
-            Refusal::NearLimit { node, resource } => {
+            NotAttempted::DiskFull => Reason::DiskFull(Unit {}),
+            NotAttempted::NearLimit { node, resource } => {
                 let resource = match resource {
                     Resource::Memory => near_limit::Resource::Memory,
                     Resource::Disk => near_limit::Resource::Disk,
                 };
                 Reason::NearLimit(refusal::NearLimit { node: node.0, resource: resource.into() })
             }
-            Refusal::Invalid(invalid) => Reason::Invalid(invalid.into()),
+            NotAttempted::Invalid(invalid) => Reason::Invalid(invalid.into()),
         };
         Self { reason: Some(reason) }
     }
 }
 
-impl TryFrom<pb::Refusal> for Refusal {
+impl TryFrom<pb::Refusal> for NotAttempted {
     type Error = Invalid;
 
     fn try_from(refusal: pb::Refusal) -> Result<Self, Invalid> {
@@ -140,21 +142,21 @@ impl From<invalid::Reason> for Invalid {
     }
 }
 
-impl From<Doubt> for pb::Doubt {
-    fn from(doubt: Doubt) -> Self {
+impl From<UnknownOutcome> for pb::Doubt {
+    fn from(doubt: UnknownOutcome) -> Self {
         match doubt {
-            Doubt::TimedOut => Self::TimedOut,
-            Doubt::Interrupted => Self::Interrupted,
-            Doubt::TooOld => Self::TooOld,
+            UnknownOutcome::TimedOut => Self::TimedOut,
+            UnknownOutcome::Interrupted => Self::Interrupted,
+            UnknownOutcome::TooOld => Self::TooOld,
         }
     }
 }
 
-pub fn doubt(number: i32) -> Result<Doubt, Invalid> {
+pub fn doubt(number: i32) -> Result<UnknownOutcome, Invalid> {
     let doubt = match pb::Doubt::try_from(number) {
-        Ok(pb::Doubt::TimedOut) => Some(Doubt::TimedOut),
-        Ok(pb::Doubt::Interrupted) => Some(Doubt::Interrupted),
-        Ok(pb::Doubt::TooOld) => Some(Doubt::TooOld),
+        Ok(pb::Doubt::TimedOut) => Some(UnknownOutcome::TimedOut),
+        Ok(pb::Doubt::Interrupted) => Some(UnknownOutcome::Interrupted),
+        Ok(pb::Doubt::TooOld) => Some(UnknownOutcome::TooOld),
         Ok(pb::Doubt::Unspecified) | Err(_) => None,
     };
     required(doubt, "the reason for a doubt")

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use kore_model::{Invalid, Name, NodeId, Offset, Refusal, StreamId, StreamPartition, Timestamp, limits};
+use kore_model::{
+    Invalid, Name, NodeId, Offset, NotAttempted, StreamId, StreamPartition, Timestamp, limits,
+};
 
 use crate::Page;
 use crate::field::{each, required, short_millis, try_each};
@@ -73,13 +75,13 @@ pub struct Push {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stop {
     pub partition: StreamPartition,
-    pub why: Refusal,
+    pub why: NotAttempted,
     /// The follower that a leader refers the reader to.
     pub follower: Option<NodeId>,
 }
 
 impl Stop {
-    pub fn new(partition: StreamPartition, why: Refusal) -> Self {
+    pub fn new(partition: StreamPartition, why: NotAttempted) -> Self {
         Self { partition, why, follower: None }
     }
 }
@@ -166,8 +168,8 @@ impl TryFrom<pb::FetchRequest> for Fetch {
     }
 }
 
-impl From<Result<pb::Page, Refusal>> for pb::FetchResponse {
-    fn from(result: Result<pb::Page, Refusal>) -> Self {
+impl From<Result<pb::Page, NotAttempted>> for pb::FetchResponse {
+    fn from(result: Result<pb::Page, NotAttempted>) -> Self {
         let result = match result {
             Ok(page) => fetch_response::Result::Page(page),
             Err(refusal) => fetch_response::Result::Refused(refusal.into()),
@@ -176,7 +178,7 @@ impl From<Result<pb::Page, Refusal>> for pb::FetchResponse {
     }
 }
 
-impl TryFrom<pb::FetchResponse> for Result<Page, Refusal> {
+impl TryFrom<pb::FetchResponse> for Result<Page, NotAttempted> {
     type Error = Invalid;
 
     fn try_from(response: pb::FetchResponse) -> Result<Self, Invalid> {

@@ -60,16 +60,22 @@ fn calls() -> Vec<Call> {
     let next = Condition::NextOffset { stream: stream.clone(), partition, offset: Offset(3) };
     batch.conditions.push(next);
     batch.home = Some(PartitionId(0));
-    let minted = RequestId::Minted(MintedId::new(Timestamp(1 << 40), PartitionId(9), u64::MAX));
+    let minted =
+        RequestId::Generated(GeneratedId::new(Timestamp(1 << 40), PartitionId(9), u64::MAX));
     let chosen = RequestId::chosen("x".into(), Duration::from_secs(1));
     let (name, routing_key) = ("x".into(), Some("merchant".into()));
     let routed = RequestId::Chosen { name, routing_key, keep: Duration::from_secs(1) };
-    let advance =
-        Advance { partition, generation: Generation(2), from: Some(Offset(0)), to: Offset(5) };
-    let advances = vec![advance, Advance { from: None, ..advance }];
-    let progress = Progress { group: "g".into(), member: "m".into(), stream: "s".into(), advances };
+    let advance = PartitionCommit {
+        partition,
+        generation: Generation(2),
+        expected: Some(Offset(0)),
+        offset: Offset(5),
+    };
+    let partitions = vec![advance, PartitionCommit { expected: None, ..advance }];
+    let progress =
+        OffsetCommit { group: "g".into(), member: "m".into(), stream: "s".into(), partitions };
     let requests = [
-        Request::Batch(batch.clone().save(progress)),
+        Request::Batch(batch.clone().commit_offsets(progress)),
         Request::Batch(batch.clone().with_id(minted)),
         Request::Batch(batch.clone().with_id(routed)),
         Request::Batch(batch.with_id(chosen)),
@@ -79,7 +85,7 @@ fn calls() -> Vec<Call> {
     requests.map(|request| Call { number: 7, options: OPTIONS, request }).into()
 }
 
-fn refusals() -> impl Iterator<Item = Refusal> {
+fn refusals() -> impl Iterator<Item = NotAttempted> {
     let invalid = [
         Invalid::TooLarge { what: "a key".into(), size: 2, limit: 1 },
         Invalid::UnknownTable("t".into()),
@@ -92,14 +98,14 @@ fn refusals() -> impl Iterator<Item = Refusal> {
         Invalid::Malformed("why".into()),
     ];
     let passing = [
-        Refusal::NotLeader { partition: Some(PartitionId(0)), leader: Some(NodeId(2)) },
-        Refusal::Busy { retry_after: Duration::from_millis(5) },
-        Refusal::Contended,
-        Refusal::Unavailable { partition: None },
-        Refusal::DiskFull,
-        Refusal::NearLimit { node: NodeId(2), resource: kore_model::Resource::Disk },
+        NotAttempted::NotLeader { partition: Some(PartitionId(0)), leader: Some(NodeId(2)) },
+        NotAttempted::Busy { retry_after: Duration::from_millis(5) },
+        NotAttempted::Contended,
+        NotAttempted::Unavailable { partition: None },
+        NotAttempted::DiskFull,
+        NotAttempted::NearLimit { node: NodeId(2), resource: kore_model::Resource::Disk },
     ];
-    invalid.map(Refusal::Invalid).into_iter().chain(passing)
+    invalid.map(NotAttempted::Invalid).into_iter().chain(passing)
 }
 
 fn answers() -> Vec<Answer> {
@@ -108,35 +114,38 @@ fn answers() -> Vec<Answer> {
     let receipt = Receipt {
         reads: vec![None, Some(row.clone())],
         writes: vec![
-            Written::Version(version),
-            Written::Counter { version, value: -1 },
-            Written::Added,
+            WriteResult::Version(version),
+            WriteResult::Counter { version, value: -1 },
+            WriteResult::Added,
         ],
-        events: vec![Placed { partition: StreamPartition(1), offset: Offset(0) }],
+        events: vec![EventOffset { partition: StreamPartition(1), offset: Offset(0) }],
     };
-    let present = Found::Present { version, value: Some("".into()) };
-    let failed = [Found::Absent, present, Found::NextOffset(Offset(0))]
-        .map(|found| Rejection::ConditionFailed { condition: 1, found });
+    let present = FoundState::Present { version, value: Some("".into()) };
+    let failed = [FoundState::Absent, present, FoundState::NextOffset(Offset(0))]
+        .map(|found| AbortReason::ConditionFailed { condition: 1, found });
     let rejections = failed.into_iter().chain([
-        Rejection::OutOfBounds { write: 1, current: -2 },
-        Rejection::Overflow { write: 1, current: i64::MAX },
-        Rejection::NotACounter { write: 0 },
-        Rejection::ReadsTooLarge,
-        Rejection::Dropped,
-        Rejection::Fenced { position: 0 },
-        Rejection::Moved { position: 1, found: Offset(2) },
+        AbortReason::OutOfBounds { write: 1, current: -2 },
+        AbortReason::Overflow { write: 1, current: i64::MAX },
+        AbortReason::NotACounter { write: 0 },
+        AbortReason::ReadsTooLarge,
+        AbortReason::Dropped,
+        AbortReason::Fenced { index: 0 },
+        AbortReason::OffsetMoved { index: 1, found: Offset(2) },
     ]);
     let successes = [
-        Response::Verdict(Ok(receipt)),
+        Response::Final(Ok(receipt)),
         Response::Row(Some(row)),
         Response::Row(None),
         Response::Offset(Offset(0)),
         Response::Changed { map_version: 2 },
     ];
     (successes.into_iter())
-        .chain(rejections.map(|rejection| Response::Verdict(Err(rejection))))
-        .chain(refusals().map(Response::Refused))
-        .chain([Doubt::TimedOut, Doubt::Interrupted, Doubt::TooOld].map(Response::Unknown))
+        .chain(rejections.map(|rejection| Response::Final(Err(rejection))))
+        .chain(refusals().map(Response::NotAttempted))
+        .chain(
+            [UnknownOutcome::TimedOut, UnknownOutcome::Interrupted, UnknownOutcome::TooOld]
+                .map(Response::Unknown),
+        )
         .map(|response| Answer { number: 7, minted: None, response })
         .collect()
 }
@@ -209,29 +218,31 @@ fn every_kind_of_message_survives_the_wire() {
 #[test]
 fn what_is_said_of_groups_survives_the_wire() {
     use kore_model::group::{
-        Answer, Assignment, Denial, Description, Heartbeat, Lane, Origin, Profile, State,
-        Subscription, Summary,
+        GroupResponse, Assignment, GroupError, GroupDescription, GroupHeartbeat,
+        StreamPartitionRef, ClientInfo, MemberDescription, GroupState, GroupSubscription,
+        GroupSummary,
     };
 
-    let (partition, origin) = (StreamPartition(1), Origin { client: "c".into(), host: "h".into() });
-    let lane = Lane { stream: "s".into(), partition };
-    let positions = vec![(lane.clone(), Saved { offset: Offset(2), note: "n".into() })];
-    let beat = Heartbeat {
+    let (partition, origin) = (StreamPartition(1), ClientInfo { id: "c".into(), host: "h".into() });
+    let lane = StreamPartitionRef { stream: "s".into(), partition };
+    let positions =
+        vec![(lane.clone(), CommittedOffset { offset: Offset(2), metadata: "n".into() })];
+    let beat = GroupHeartbeat {
         member: "m".into(),
-        origin: origin.clone(),
-        subscription: Subscription { stream: "s".into(), partitions: vec![partition] },
+        client: origin.clone(),
+        subscription: GroupSubscription { stream: "s".into(), partitions: vec![partition] },
         session_timeout: Duration::from_secs(1),
         release_timeout: Duration::from_secs(2),
-        heard: Generation(4),
-        obeyed: Generation(3),
+        known_generation: Generation(4),
+        acked_generation: Generation(3),
     };
     let requests = [
-        GroupRequest::Heartbeat(beat),
-        GroupRequest::Leave("m".into()),
-        GroupRequest::Positions(vec![lane.clone()]),
-        GroupRequest::Reset(positions.clone()),
-        GroupRequest::Describe,
-        GroupRequest::Delete,
+        NativeGroupRequest::Heartbeat(beat),
+        NativeGroupRequest::Leave("m".into()),
+        NativeGroupRequest::FetchOffsets(vec![lane.clone()]),
+        NativeGroupRequest::ResetOffsets(positions.clone()),
+        NativeGroupRequest::Describe,
+        NativeGroupRequest::Delete,
     ];
     survives::<pb::GroupRequest, _>(requests.map(|request| GroupCall {
         group: "g".into(),
@@ -239,13 +250,17 @@ fn what_is_said_of_groups_survives_the_wire() {
         request,
     }));
 
-    let summary =
-        Summary { group: "g".into(), state: State::Joining, protocol_type: "t".into(), members: 1 };
-    let members = vec![Profile {
+    let summary = GroupSummary {
+        group: "g".into(),
+        state: GroupState::Joining,
+        protocol_type: "t".into(),
+        members: 1,
+    };
+    let members = vec![MemberDescription {
         instance: Some("i".into()),
-        origin,
-        lanes: vec![lane],
-        ..Profile::default()
+        client: origin,
+        partitions: vec![lane],
+        ..MemberDescription::default()
     }];
     let (generation, partitions) = (Generation(4), [(partition, Generation(3))].into());
     survives::<pb::GroupList, _>([GroupList {
@@ -253,14 +268,19 @@ fn what_is_said_of_groups_survives_the_wire() {
         partitions: vec![PartitionId(2)],
     }]);
     survives::<pb::GroupAnswer, _>([
-        Ok(Answer::Done),
-        Ok(Answer::Assigned(Assignment { generation, partitions })),
-        Ok(Answer::Positions(positions)),
-        Ok(Answer::Described(Description { summary, generation, protocol: "p".into(), members })),
-        Err(Refusal::Contended.into()),
-        Err(Denial::InDoubt),
-        Err(Denial::UnknownMember),
-        Err(Denial::Active),
+        Ok(GroupResponse::Done),
+        Ok(GroupResponse::Assigned(Assignment { generation, partitions })),
+        Ok(GroupResponse::Offsets(positions)),
+        Ok(GroupResponse::Described(GroupDescription {
+            summary,
+            generation,
+            protocol: "p".into(),
+            members,
+        })),
+        Err(NotAttempted::Contended.into()),
+        Err(GroupError::UnknownOutcome),
+        Err(GroupError::UnknownMember),
+        Err(GroupError::NotEmpty),
     ]);
 }
 
@@ -332,7 +352,7 @@ fn an_answer_that_says_nothing_known_is_no_answer() {
     let from_a_later_version = [0x08, 7, 0x7a, 0];
     assert_eq!(decode::<pb::Answer, Answer>(&from_a_later_version), None);
     assert_eq!(decode::<pb::Answer, Answer>(&[]), None);
-    assert_eq!(decode::<pb::FetchResponse, Result<Page, Refusal>>(&[]), None);
+    assert_eq!(decode::<pb::FetchResponse, Result<Page, NotAttempted>>(&[]), None);
 }
 
 #[test]

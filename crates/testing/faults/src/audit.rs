@@ -4,7 +4,7 @@
 use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, stream};
 use kore_client::{Fetch, Start};
-use kore_model::{Key, Name, Offset, Refusal, Request, Response, StreamPartition};
+use kore_model::{Key, Name, Offset, NotAttempted, Request, Response, StreamPartition};
 use kore_wire::{DEFAULT_TIMEOUT, pb};
 
 use crate::clients::Clients;
@@ -51,7 +51,7 @@ async fn ask(clients: &Clients, request: Request) -> Result<Response> {
     patience::until(&what, || async {
         let route = clients.any_library(&mut rand::rng());
         match clients.call(route, request.clone(), DEFAULT_TIMEOUT).await {
-            failure @ (Response::Refused(_) | Response::Unknown(_)) => bail!("{failure:?}"),
+            failure @ (Response::NotAttempted(_) | Response::Unknown(_)) => bail!("{failure:?}"),
             response => Ok(response),
         }
     })
@@ -104,8 +104,8 @@ async fn page(
     };
     match node.fetch(Fetch { decoded: true, direct: true, ..fetch }.into()).await? {
         pb::fetch_response::Result::Page(page) => Ok(Some(node::events(page))),
-        pb::fetch_response::Result::Refused(refusal) => match Refusal::try_from(refusal)? {
-            Refusal::NotLeader { .. } => Ok(None),
+        pb::fetch_response::Result::Refused(refusal) => match NotAttempted::try_from(refusal)? {
+            NotAttempted::NotLeader { .. } => Ok(None),
             other => Err(other.into()),
         },
     }

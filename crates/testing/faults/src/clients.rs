@@ -11,7 +11,9 @@ use anyhow::{Context, Result};
 use kore_check::record::{self, Answer, Call, Delivered, Delivery, Micros, Record, Terms};
 use kore_client::{Builder, Client, Error};
 use kore_control::ClusterMap;
-use kore_model::{Doubt, Invalid, Key, Name, Refusal, Request, Response, Retention, StreamPartition};
+use kore_model::{
+    UnknownOutcome, Invalid, Key, Name, NotAttempted, Request, Response, Retention, StreamPartition,
+};
 use kore_wire::Options;
 use parking_lot::Mutex;
 use rand::Rng;
@@ -93,7 +95,7 @@ impl Names {
     /// Another recorder may get there first.
     async fn create(&self, client: &Client) -> Result<Arc<ClusterMap>, Error> {
         let unless_taken = |result| match result {
-            Err(Error::Refused(Refusal::Invalid(Invalid::AlreadyExists(_)))) => Ok(()),
+            Err(Error::NotAttempted(NotAttempted::Invalid(Invalid::AlreadyExists(_)))) => Ok(()),
             other => other,
         };
         for table in &self.tables {
@@ -175,7 +177,7 @@ impl Clients {
                 let call = self.libraries[n].call(request, timeout);
                 let response = time::timeout(timeout + LATENESS_MAX, call)
                     .await
-                    .unwrap_or(Response::Unknown(Doubt::TimedOut));
+                    .unwrap_or(Response::Unknown(UnknownOutcome::TimedOut));
                 (format_smolstr!("{}/library{n}", self.name), response)
             }
             Route::Node { node, direct } => {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kore_client::{Builder, Grpc};
-use kore_model::{Doubt, Event, Request, Response};
+use kore_model::{UnknownOutcome, Event, Request, Response};
 use kore_wire::{Answer, Call, NodeStatus, Options, pb};
 use parking_lot::Mutex;
 use tokio::time::timeout;
@@ -65,7 +65,7 @@ impl Node {
             Some(Answer::try_from(answer.ok()?.into_inner()).ok()?.response)
         };
         let response = timeout(options.timeout + GRACE, exchange).await;
-        response.ok().flatten().unwrap_or(Response::Unknown(Doubt::Interrupted))
+        response.ok().flatten().unwrap_or(Response::Unknown(UnknownOutcome::Interrupted))
     }
 
     pub async fn fetch(&self, request: pb::FetchRequest) -> Result<pb::fetch_response::Result> {

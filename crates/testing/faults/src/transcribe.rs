@@ -2,8 +2,9 @@
 
 use kore_check::record::{self, Answer, Log, Seat, Text};
 use kore_model::{
-    Batch, Catalog, Change, Condition, Doubt, Expect, Found, Invalid, Key, Name, Receipt, Refusal,
-    Rejection, Request, RequestId, Response, Row, StreamPartition, Written,
+    Batch, Catalog, Mutation, Condition, UnknownOutcome, Expect, FoundState, Invalid, Key, Name,
+    Receipt, NotAttempted, AbortReason, Request, RequestId, Response, Row, StreamPartition,
+    WriteResult,
 };
 use smol_str::{ToSmolStr, format_smolstr};
 
@@ -20,13 +21,13 @@ pub fn request(request: &Request, catalog: &Catalog) -> record::Request {
 
 pub fn answer(response: &Response) -> Answer {
     match response {
-        Response::Verdict(Ok(given)) => Answer::Committed(receipt(given).into()),
-        Response::Verdict(Err(given)) => Answer::Rejected(rejection(given)),
+        Response::Final(Ok(given)) => Answer::Committed(receipt(given).into()),
+        Response::Final(Err(given)) => Answer::Rejected(rejection(given)),
         Response::Row(found) => Answer::Row(found.as_ref().map(row)),
         Response::Offset(end) => Answer::End(end.0),
-        Response::Refused(Refusal::Invalid(Invalid::IdReused)) => Answer::IdReused,
-        Response::Refused(refusal) => Answer::Refused(refusal.to_smolstr()),
-        Response::Unknown(Doubt::TooOld) => Answer::TooOld,
+        Response::NotAttempted(NotAttempted::Invalid(Invalid::IdReused)) => Answer::IdReused,
+        Response::NotAttempted(refusal) => Answer::Refused(refusal.to_smolstr()),
+        Response::Unknown(UnknownOutcome::TooOld) => Answer::TooOld,
         Response::Unknown(_) => Answer::Unknown,
         Response::Changed { .. } => Answer::Rejected(record::Rejection::Other("changed".into())),
         Response::Unconfirmed(_) | Response::Term(_) => {
@@ -58,19 +59,23 @@ pub fn batch(batch: &Batch, catalog: &Catalog) -> record::Batch {
     for append in &batch.events {
         let stream = &catalog.streams[&append.stream];
         let partition = stream.partition_of(append);
-        partitions.extend(catalog.locate(stream, partition).map(|partition| partition.0));
+        partitions.extend(catalog.raft_partition(stream, partition).map(|partition| partition.0));
         events.push((log(&append.stream, partition), event_label(&append.event)));
     }
     record::Batch {
         id: batch.id.as_ref().map(ToSmolStr::to_smolstr),
         minted: match batch.id {
-            Some(RequestId::Minted(id)) => Some(id.created().0 * 1000),
+            Some(RequestId::Generated(id)) => Some(id.created().0 * 1000),
             _ => None,
         },
         partitions,
         conditions: batch.conditions.iter().map(condition).collect(),
         reads: batch.reads.iter().map(key).collect(),
-        writes: batch.writes.iter().map(|write| (key(&write.key), change(&write.change))).collect(),
+        writes: batch
+            .writes
+            .iter()
+            .map(|write| (key(&write.key), change(&write.mutation)))
+            .collect(),
         events,
         ..record::Batch::default()
     }
@@ -91,13 +96,13 @@ fn condition(condition: &Condition) -> record::Condition {
     }
 }
 
-fn change(change: &Change) -> record::Change {
+fn change(change: &Mutation) -> record::Change {
     match change {
-        Change::Put { value, ttl } => {
+        Mutation::Put { value, ttl } => {
             record::Change::Put { value: label(value), ttl: ttl.map(micros) }
         }
-        Change::Delete => record::Change::Delete,
-        Change::Add(add) => {
+        Mutation::Delete => record::Change::Delete,
+        Mutation::Add(add) => {
             record::Change::Add { delta: add.delta, floor: add.floor, ceiling: add.ceiling }
         }
     }
@@ -108,12 +113,12 @@ fn row(row: &Row) -> record::Row {
 }
 
 fn receipt(receipt: &Receipt) -> record::Receipt {
-    let written = |written: &Written| match *written {
-        Written::Version(version) => record::Written { version: Some(version.0), sum: None },
-        Written::Counter { version, value } => {
+    let written = |written: &WriteResult| match *written {
+        WriteResult::Version(version) => record::Written { version: Some(version.0), sum: None },
+        WriteResult::Counter { version, value } => {
             record::Written { version: Some(version.0), sum: Some(value) }
         }
-        Written::Added => record::Written::default(),
+        WriteResult::Added => record::Written::default(),
     };
     record::Receipt {
         reads: receipt.reads.iter().map(|found| found.as_ref().map(row)).collect(),
@@ -122,21 +127,23 @@ fn receipt(receipt: &Receipt) -> record::Receipt {
     }
 }
 
-fn rejection(rejection: &Rejection) -> record::Rejection {
+fn rejection(rejection: &AbortReason) -> record::Rejection {
     use record::Rejection::{Absent, Fenced, NextOffset, Other, OutOfBounds, Present};
     match *rejection {
-        Rejection::ConditionFailed { condition, ref found } => {
+        AbortReason::ConditionFailed { condition, ref found } => {
             let condition = condition as usize;
             match found {
-                Found::Absent => Absent { condition },
-                Found::Present { version, value } => {
+                FoundState::Absent => Absent { condition },
+                FoundState::Present { version, value } => {
                     Present { condition, version: version.0, value: value.as_deref().map(label) }
                 }
-                Found::NextOffset(offset) => NextOffset { condition, offset: offset.0 },
+                FoundState::NextOffset(offset) => NextOffset { condition, offset: offset.0 },
             }
         }
-        Rejection::OutOfBounds { write, current } => OutOfBounds { write: write as usize, current },
-        Rejection::Fenced { .. } | Rejection::Moved { .. } => Fenced,
+        AbortReason::OutOfBounds { write, current } => {
+            OutOfBounds { write: write as usize, current }
+        }
+        AbortReason::Fenced { .. } | AbortReason::OffsetMoved { .. } => Fenced,
         _ => Other(rejection.to_smolstr()),
     }
 }

@@ -1,6 +1,6 @@
 //! Any bytes, as each message that a client may get. It routes by a map, and reads a page.
 
-use kore_model::{Batch, Event, Key, Offset, Refusal, Request, StreamPartition};
+use kore_model::{Batch, Event, Key, Offset, NotAttempted, Request, StreamPartition};
 use kore_wire::{Answer, Description, GroupList, NodeStatus, Page, Push, Stop, pb};
 use prost::Message;
 
@@ -9,9 +9,10 @@ use crate::{batches, records};
 pub fn run(bytes: &[u8]) {
     decode::<pb::Answer, Answer>(bytes);
     decode::<pb::NodeStatus, NodeStatus>(bytes);
-    decode::<pb::GroupAnswer, kore_model::group::Reply>(bytes);
+    decode::<pb::GroupAnswer, kore_model::group::GroupResult>(bytes);
     decode::<pb::GroupList, GroupList>(bytes);
-    let fetched = decode::<pb::FetchResponse, Result<Page, Refusal>>(bytes).and_then(Result::ok);
+    let fetched =
+        decode::<pb::FetchResponse, Result<Page, NotAttempted>>(bytes).and_then(Result::ok);
     let pushed = decode::<pb::Push, Push>(bytes).unwrap_or_default().pages;
     for page in pushed.into_iter().chain(fetched) {
         if let Ok(records) = page.records().collect::<Result<Vec<_>, _>>() {
@@ -41,7 +42,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let (partition, first, next) = (StreamPartition(0), Offset(0), Offset(1));
         let page = Page { partition, first, next, end: next, batches: batches.into() };
         seeds.push(pb::FetchResponse::from(Ok(page.clone().into())).encode_to_vec());
-        let stops = vec![Stop::new(partition, Refusal::Contended)];
+        let stops = vec![Stop::new(partition, NotAttempted::Contended)];
         seeds.push(pb::Push::from(Push { pages: vec![page], stops }).encode_to_vec());
     }
     seeds

@@ -8,9 +8,9 @@ use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use kore_control::{MetadataChange, MetadataProposal, NodeState};
 use kore_model::{
-    Add, Advance, Append, Batch, Change, Condition, Event, Expect, Generation, Header, Key,
-    MintedId, Name, NodeId, Offset, PartitionId, Progress, Request, RequestId, Retention,
-    StreamPartition, Timestamp, Version, Write, limits,
+    Add, PartitionCommit, Append, Batch, Mutation, Condition, Event, Expect, Generation, Header,
+    Key, GeneratedId, Name, NodeId, Offset, PartitionId, OffsetCommit, Request, RequestId,
+    Retention, StreamPartition, Timestamp, Version, Write, limits,
 };
 
 use crate::rig::{ID_WINDOW, PARTITIONS, STREAM, TABLE};
@@ -64,29 +64,29 @@ impl Hostile<'_> {
         let mut batch = Batch { id, home, ..Batch::new() };
         for _ in 0..=self.choice(6)? {
             match self.choice(8)? {
-                0 if self.is_rare()? => batch.progress.push(self.progress()?),
+                0 if self.is_rare()? => batch.offset_commits.push(self.progress()?),
                 0 => batch.conditions.push(self.condition()?),
                 1 => batch.reads.push(self.key()?),
                 2 | 3 => batch.events.push(self.append()?),
-                _ => batch.writes.push(Write { key: self.key()?, change: self.change()? }),
+                _ => batch.writes.push(Write { key: self.key()?, mutation: self.change()? }),
             }
         }
         Ok(batch)
     }
 
-    fn progress(&mut self) -> Result<Progress> {
-        let advance = Advance {
+    fn progress(&mut self) -> Result<OffsetCommit> {
+        let advance = PartitionCommit {
             partition: StreamPartition(self.partition()?),
             generation: Generation(self.0.arbitrary()?),
-            from: self.maybe(Self::number)?.map(Offset),
-            to: Offset(self.number()?),
+            expected: self.maybe(Self::number)?.map(Offset),
+            offset: Offset(self.number()?),
         };
-        let advances = vec![advance; self.choice(3)?.into()];
-        Ok(Progress {
+        let partitions = vec![advance; self.choice(3)?.into()];
+        Ok(OffsetCommit {
             group: self.name("g")?,
             member: self.name("m")?,
             stream: self.name(STREAM)?,
-            advances,
+            partitions,
         })
     }
 
@@ -94,13 +94,13 @@ impl Hostile<'_> {
         let window = ID_WINDOW.as_millis() as u64;
         let created = match self.choice(16)? {
             0..4 => return Ok(RequestId::chosen(self.key()?.bytes, self.span()?)),
-            4 => return Ok(RequestId::Minted(MintedId(self.0.arbitrary()?))),
+            4 => return Ok(RequestId::Generated(GeneratedId(self.0.arbitrary()?))),
             5 => now.0 - window,
             6 => now.0 + window,
             _ => now.0 - now.0 % window,
         };
         let (partition, random) = (PartitionId(self.partition()?), self.choice(16)?.into());
-        Ok(RequestId::Minted(MintedId::new(Timestamp(created), partition, random)))
+        Ok(RequestId::Generated(GeneratedId::new(Timestamp(created), partition, random)))
     }
 
     fn condition(&mut self) -> Result<Condition> {
@@ -118,12 +118,12 @@ impl Hostile<'_> {
         Ok(Condition::Key { key: self.key()?, expect })
     }
 
-    fn change(&mut self) -> Result<Change> {
+    fn change(&mut self) -> Result<Mutation> {
         Ok(match self.choice(6)? {
-            0 | 1 => Change::Put { value: self.value()?, ttl: self.maybe(Self::span)? },
-            2 => Change::Delete,
-            3 | 4 => Change::Add(Add::unbounded(self.signed()?)),
-            _ => Change::Add(Add {
+            0 | 1 => Mutation::Put { value: self.value()?, ttl: self.maybe(Self::span)? },
+            2 => Mutation::Delete,
+            3 | 4 => Mutation::Add(Add::unbounded(self.signed()?)),
+            _ => Mutation::Add(Add {
                 delta: self.signed()?,
                 floor: self.maybe(Self::signed)?,
                 ceiling: self.maybe(Self::signed)?,

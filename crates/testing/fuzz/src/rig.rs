@@ -119,7 +119,7 @@ impl Rig {
         for node in 0..self.nodes.len() {
             match Job::new(&self.map, request) {
                 Ok(job) => self.offer(node, job),
-                Err(invalid) => self.responses.push(Response::Refused(invalid.into())),
+                Err(invalid) => self.responses.push(Response::NotAttempted(invalid.into())),
             }
         }
     }

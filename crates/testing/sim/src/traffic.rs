@@ -62,7 +62,7 @@ impl Traffic {
             match &world.news[index] {
                 &News::Answered(_, id, ref response) => {
                     self.workload.learn(&world.history[id], response);
-                    if matches!(response, Response::Verdict(Ok(_))) && self.chance.percent(10) {
+                    if matches!(response, Response::Final(Ok(_))) && self.chance.percent(10) {
                         self.look_at(id, world);
                     }
                 }

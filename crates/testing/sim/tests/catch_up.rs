@@ -78,7 +78,7 @@ fn nothing_commits_on_the_strength_of_a_follower_that_is_restoring() -> Judgemen
     story.run_until("B has skipped", |story| story.replica(b).restoring)?;
 
     let response = story.try_to_put(Key::new(TABLE, "late"))?;
-    assert!(!matches!(response, Response::Verdict(_)), "{response:?}");
+    assert!(!matches!(response, Response::Final(_)), "{response:?}");
     assert!(story.replica(b).last_index > held.last_index, "B takes the tail all the same");
 
     // A leader that has forgotten who is restoring is no different.
@@ -266,7 +266,7 @@ impl Story {
     fn write(&mut self, count: usize) -> Judgement {
         for _ in 0..count {
             let response = self.try_to_put(self.key(self.writes))?;
-            assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
+            assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
             self.writes += 1;
         }
         Ok(())

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use kore_model::{Batch, ClockState, Key, MintedId, PartitionId, Refusal, Request, RequestId, Response};
+use kore_model::{
+    Batch, ClockState, Key, GeneratedId, PartitionId, NotAttempted, Request, RequestId, Response,
+};
 use kore_sim::{Cluster, HostId, Judgement, PATIENCE, Shape, TABLE, World, wall_clock};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -75,7 +77,8 @@ fn an_id_that_was_dated_by_the_wrong_clocks_keeps_its_verdict() -> Judgement {
     let mut world = with_a_key()?;
     set_clocks(&mut world, 3, HOUR_MS);
     world.run_for(SECOND)?;
-    let id = RequestId::Minted(MintedId::new(wall_clock(world.now() + HOUR), PartitionId(0), 0));
+    let id =
+        RequestId::Generated(GeneratedId::new(wall_clock(world.now() + HOUR), PartitionId(0), 0));
     let batch = Batch::new().put(Key::new(TABLE, "paid"), "once").with_id(id);
     let operation =
         world.history.begin(Request::Batch(Batch { home: Some(PartitionId(0)), ..batch }));
@@ -86,7 +89,7 @@ fn an_id_that_was_dated_by_the_wrong_clocks_keeps_its_verdict() -> Judgement {
         set_clocks(&mut world, 3, 0);
         world.run_for(SECOND)?;
     }
-    assert!(matches!(answers[0], Response::Verdict(Ok(_))));
+    assert!(matches!(answers[0], Response::Final(Ok(_))));
     assert_eq!(answers[0], answers[1]);
     Ok(())
 }
@@ -100,19 +103,19 @@ fn a_remote_coordinator_calls_no_id_from_the_future() -> Judgement {
     let (home, coordinator) = (PartitionId(0), PartitionId(1));
     let mut keys = (0..).map(|n| Key::new(TABLE, format!("paid/{n}")));
     let key = keys.find(|key| world.cluster.map().catalog.partition_of_row(key) == coordinator);
-    let id = RequestId::Minted(MintedId::new(wall_clock(world.now() + HOUR), home, 0));
+    let id = RequestId::Generated(GeneratedId::new(wall_clock(world.now() + HOUR), home, 0));
     let batch = Batch::new().put(key.unwrap(), "once").with_id(id);
     let operation = world.history.begin(Request::Batch(Batch { home: Some(home), ..batch }));
     let call = world.begin_call(0, operation, PATIENCE);
-    assert!(matches!(world.finish(call)?, Response::Verdict(Ok(_))));
+    assert!(matches!(world.finish(call)?, Response::Final(Ok(_))));
 
     set_clocks(&mut world, 3, 0);
     world.run_for(SECOND)?;
     let leader = world.cluster.leaders(coordinator.into())[0];
     world.send_remote_copy(leader, operation, coordinator, SECOND);
     world.run_for(SECOND)?;
-    let go_home = Refusal::NotLeader { partition: Some(home), leader: None };
-    assert_eq!(world.history.last_answer(operation), Some(&Response::Refused(go_home)));
+    let go_home = NotAttempted::NotLeader { partition: Some(home), leader: None };
+    assert_eq!(world.history.last_answer(operation), Some(&Response::NotAttempted(go_home)));
     Ok(())
 }
 
@@ -232,11 +235,11 @@ fn restart_all(world: &mut World, stop: fn(&mut Cluster, HostId), down: Duration
 }
 
 fn put(world: &mut World, name: &'static str, ttl: Duration) -> Judgement {
-    let minted = MintedId::new(wall_clock(world.now()), PartitionId(0), 0);
+    let minted = GeneratedId::new(wall_clock(world.now()), PartitionId(0), 0);
     let batch = Batch::new().put_with_ttl(Key::new(TABLE, name), name, ttl);
     let response =
-        world.call(Request::Batch(batch.with_id(RequestId::Minted(minted))), PATIENCE)?;
-    assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
+        world.call(Request::Batch(batch.with_id(RequestId::Generated(minted))), PATIENCE)?;
+    assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     Ok(())
 }
 
@@ -254,7 +257,7 @@ fn such_an_id_keeps_its_verdict_away_from_home_too_and_a_new_one_is_refused() ->
     world.run_for(SECOND)?;
     let created = wall_clock(world.now() + HOUR);
     let [sent, unsent] = [0, 1].map(|random| {
-        let id = RequestId::Minted(MintedId::new(created, PartitionId(1), random));
+        let id = RequestId::Generated(GeneratedId::new(created, PartitionId(1), random));
         let batch = Batch::new().put(Key::new(TABLE, format!("paid{random}")), "once").with_id(id);
         world.history.begin(Request::Batch(Batch { home: Some(PartitionId(0)), ..batch }))
     });
@@ -265,9 +268,9 @@ fn such_an_id_keeps_its_verdict_away_from_home_too_and_a_new_one_is_refused() ->
         set_clocks(&mut world, 3, 0);
         world.run_for(SECOND)?;
     }
-    assert!(matches!(answers[0], Response::Verdict(Ok(_))));
+    assert!(matches!(answers[0], Response::Final(Ok(_))));
     assert_eq!(answers[0], answers[1]);
-    assert_eq!(answers[2], Response::Refused(kore_model::Invalid::IdFromFuture.into()));
+    assert_eq!(answers[2], Response::NotAttempted(kore_model::Invalid::IdFromFuture.into()));
     assert!(!has(&mut world, "paid1")?);
     world.settle()
 }

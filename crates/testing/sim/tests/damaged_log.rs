@@ -51,7 +51,7 @@ fn write(world: &mut World) -> Judgement {
         let batch = Batch::new().put(Key::new(TABLE, format!("row/{row}")), label.clone());
         let batch = batch.with_id(RequestId::chosen(label, FOR_EVER));
         let response = world.call(Request::Batch(batch), PATIENCE)?;
-        assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
+        assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     }
     world.run_for(A_WHILE)
 }

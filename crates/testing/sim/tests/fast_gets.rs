@@ -36,7 +36,7 @@ fn put_at(world: &mut World, leader: HostId) -> Judgement<Bytes> {
     let batch = Batch::new().with_id(RequestId::chosen(label.clone(), FOR_EVER));
     let put = Request::Batch(batch.put(Key::new(TABLE, "key"), label.clone()));
     let response = world.ask(leader, put, PATIENCE)?;
-    assert!(matches!(response, Some(Response::Verdict(Ok(_)))), "{response:?}");
+    assert!(matches!(response, Some(Response::Final(Ok(_)))), "{response:?}");
     Ok(label)
 }
 

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use kore_groups::{Caller};
 use kore_model::group::{
-    Allotment, Answer, Credentials, Denial, Heartbeat, Join, Joined, Lane, Origin, Protocol, Reply,
-    Request, State, Subscription, Sync,
+    MemberAssignment, GroupResponse, MemberIdentity, GroupError, GroupHeartbeat, JoinGroup,
+    JoinGroupResult, StreamPartitionRef, ClientInfo, GroupProtocol, GroupResult, GroupRequest,
+    GroupState, GroupSubscription, SyncGroup,
 };
 use kore_model::{
-    Advance, Append, Batch, Event, Generation, Name, Offset, PartitionId, Progress, Rejection,
-    RequestId, Response, Saved, StreamPartition,
+    PartitionCommit, Append, Batch, Event, Generation, Name, Offset, PartitionId, OffsetCommit,
+    AbortReason, RequestId, Response, CommittedOffset, StreamPartition,
 };
 use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, STREAM, Shape, World};
 
@@ -34,41 +35,41 @@ impl Story {
         self.0.cluster.leaders(self.partition().into())[0]
     }
 
-    fn send(&mut self, request: Request) -> Caller {
+    fn send(&mut self, request: GroupRequest) -> Caller {
         self.0.ask_group(self.coordinator(), GROUP.into(), request)
     }
 
-    fn wait(&mut self, caller: Caller, limit: Duration) -> Judgement<Option<Reply>> {
+    fn wait(&mut self, caller: Caller, limit: Duration) -> Judgement<Option<GroupResult>> {
         self.0.run_until(limit, |world| world.history.groups.reply(caller).is_some())?;
         Ok(self.0.history.groups.reply(caller).cloned())
     }
 
-    fn reply(&mut self, caller: Caller) -> Judgement<Reply> {
+    fn reply(&mut self, caller: Caller) -> Judgement<GroupResult> {
         Ok(self.wait(caller, 2 * PATIENCE)?.expect("a reply comes"))
     }
 
-    fn ask(&mut self, request: Request) -> Judgement<Reply> {
+    fn ask(&mut self, request: GroupRequest) -> Judgement<GroupResult> {
         let caller = self.send(request);
         self.reply(caller)
     }
 
     fn position(&mut self) -> Judgement<Option<Offset>> {
-        match self.ask(Request::Positions(Some(vec![lane()])))? {
-            Ok(Answer::Positions(saved)) => Ok(saved.first().map(|(_, saved)| saved.offset)),
+        match self.ask(GroupRequest::FetchOffsets(Some(vec![lane()])))? {
+            Ok(GroupResponse::Offsets(saved)) => Ok(saved.first().map(|(_, saved)| saved.offset)),
             other => panic!("{other:?}"),
         }
     }
 
-    fn state(&mut self) -> Judgement<Result<(State, u32), Denial>> {
-        Ok(self.ask(Request::Describe)?.map(|answer| match answer {
-            Answer::Described(it) => (it.summary.state, it.summary.members),
+    fn state(&mut self) -> Judgement<Result<(GroupState, u32), GroupError>> {
+        Ok(self.ask(GroupRequest::Describe)?.map(|answer| match answer {
+            GroupResponse::Described(it) => (it.summary.state, it.summary.members),
             other => panic!("{other:?}"),
         }))
     }
 
-    fn joined(&mut self, caller: Caller) -> Judgement<Joined> {
+    fn joined(&mut self, caller: Caller) -> Judgement<JoinGroupResult> {
         match self.reply(caller)? {
-            Ok(Answer::Joined(joined)) => Ok(joined),
+            Ok(GroupResponse::Joined(joined)) => Ok(joined),
             other => panic!("{other:?}"),
         }
     }
@@ -88,22 +89,22 @@ impl Story {
             }
         });
         let label = world.history.next_id().label(0);
-        let advance = Advance {
+        let advance = PartitionCommit {
             partition: FIRST,
             generation: Generation(1),
-            from: Some(Offset(0)),
-            to: Offset(7),
+            expected: Some(Offset(0)),
+            offset: Offset(7),
         };
-        let progress = Progress {
+        let progress = OffsetCommit {
             group: GROUP.into(),
             member: "old".into(),
             stream: STREAM.into(),
-            advances: vec![advance],
+            partitions: vec![advance],
         };
         let event = Event { value: Some(label.clone()), ..Event::default() };
         let events = vec![Append { stream: STREAM.into(), partition: Some(home), event }];
         let batch = Batch { events, ..Batch::new() }
-            .save(progress)
+            .commit_offsets(progress)
             .with_id(RequestId::chosen(label, FOR_EVER));
         let operation = world.history.begin(kore_model::Request::Batch(batch));
         world.begin_call(0, operation, PATIENCE);
@@ -111,8 +112,8 @@ impl Story {
     }
 
     /// Two static Kafka members, of which the first leads and holds the partition.
-    fn stable_pair(&mut self) -> Judgement<[Credentials; 2]> {
-        let callers = ["a", "b"].map(|instance| self.send(Request::Join(join(instance))));
+    fn stable_pair(&mut self) -> Judgement<[MemberIdentity; 2]> {
+        let callers = ["a", "b"].map(|instance| self.send(GroupRequest::Join(join(instance))));
         let (a, b) = (self.joined(callers[0])?, self.joined(callers[1])?);
         assert_eq!((&b.leader, a.members.len(), b.members.len()), (&a.member, 2, 0));
         let pair = [credentials(&a, "a"), credentials(&b, "b")];
@@ -123,60 +124,68 @@ impl Story {
     }
 }
 
-fn lane() -> Lane {
-    Lane { stream: STREAM.into(), partition: FIRST }
+fn lane() -> StreamPartitionRef {
+    StreamPartitionRef { stream: STREAM.into(), partition: FIRST }
 }
 
-fn heartbeat(member: &str) -> Request {
-    Request::Heartbeat(Heartbeat {
+fn heartbeat(member: &str) -> GroupRequest {
+    GroupRequest::Heartbeat(GroupHeartbeat {
         member: member.into(),
-        origin: Origin::default(),
-        subscription: Subscription { stream: STREAM.into(), partitions: vec![FIRST] },
+        client: ClientInfo::default(),
+        subscription: GroupSubscription { stream: STREAM.into(), partitions: vec![FIRST] },
         session_timeout: SESSION,
         release_timeout: SESSION,
-        heard: Generation(0),
-        obeyed: Generation(0),
+        known_generation: Generation(0),
+        acked_generation: Generation(0),
     })
 }
 
-fn join(instance: &str) -> Join {
-    Join {
+fn join(instance: &str) -> JoinGroup {
+    JoinGroup {
         member: "".into(),
         instance: Some(instance.into()),
-        origin: Origin { client: instance.into(), host: "".into() },
+        client: ClientInfo { id: instance.into(), host: "".into() },
         session_timeout: SESSION,
         rebalance_timeout: SESSION,
         protocol_type: "consumer".into(),
-        protocols: vec![Protocol { name: "range".into(), metadata: "payments".into() }],
+        protocols: vec![GroupProtocol { name: "range".into(), metadata: "payments".into() }],
         needs_id: true,
         can_skip_assignment: true,
     }
 }
 
-fn credentials(joined: &Joined, instance: &str) -> Credentials {
+fn credentials(joined: &JoinGroupResult, instance: &str) -> MemberIdentity {
     let (member, generation) = (joined.member.clone(), joined.generation);
-    Credentials { member, instance: Some(instance.into()), generation }
+    MemberIdentity { member, instance: Some(instance.into()), generation }
 }
 
-fn sync(by: &Credentials, holder: Option<&Credentials>) -> Request {
-    let share = |holder: &Credentials| Allotment {
+fn sync(by: &MemberIdentity, holder: Option<&MemberIdentity>) -> GroupRequest {
+    let share = |holder: &MemberIdentity| MemberAssignment {
         member: holder.member.clone(),
         assignment: vec![0].into(),
-        lanes: vec![lane()],
+        partitions: vec![lane()],
     };
-    let shares = holder.map(share).into_iter().collect();
-    Request::Sync(Sync { by: by.clone(), protocol_type: None, protocol: None, shares })
+    let assignments = holder.map(share).into_iter().collect();
+    GroupRequest::Sync(SyncGroup {
+        identity: by.clone(),
+        protocol_type: None,
+        protocol: None,
+        assignments,
+    })
 }
 
-fn save(by: Option<&Credentials>, offset: u64) -> Request {
-    Request::Save { by: by.cloned(), positions: vec![(lane(), Saved::at(Offset(offset)))] }
+fn save(by: Option<&MemberIdentity>, offset: u64) -> GroupRequest {
+    GroupRequest::CommitOffsets {
+        identity: by.cloned(),
+        offsets: vec![(lane(), CommittedOffset::at(Offset(offset)))],
+    }
 }
 
 #[test]
 fn an_heir_is_told_only_once_the_batch_in_flight_has_ended() -> Judgement {
     let mut story = Story::new()?;
     story.strand_a_batch()?;
-    story.send(Request::Leave { member: "old".into(), instance: None });
+    story.send(GroupRequest::Leave { member: "old".into(), instance: None });
     story.0.run_for(Duration::from_millis(10))?;
     let heir = story.send(heartbeat("new"));
     assert_eq!(story.wait(heir, Duration::from_secs(1))?, None);
@@ -194,9 +203,9 @@ fn a_deposed_coordinator_neither_saves_nor_reads() -> Judgement {
     story.0.cluster.pause(old);
     story.0.run_for(Duration::from_secs(3))?;
     let [holder, _] = story.stable_pair()?;
-    assert_eq!(story.ask(save(Some(&holder), 7))?, Ok(Answer::Done));
+    assert_eq!(story.ask(save(Some(&holder), 7))?, Ok(GroupResponse::Done));
 
-    let stale = [Request::Positions(None), save(None, 1)]
+    let stale = [GroupRequest::FetchOffsets(None), save(None, 1)]
         .map(|it| story.0.ask_group(old, GROUP.into(), it));
     story.0.cluster.resume(old);
     assert!(story.reply(stale[0])?.is_err() && story.reply(stale[1])?.is_err());
@@ -211,10 +220,10 @@ fn kafka_members_outlive_their_coordinator_with_no_rebalance() -> Judgement {
     let [holder, other] = story.stable_pair()?;
     story.0.cluster.cut_power(story.coordinator());
     story.0.run_for(Duration::from_secs(3))?;
-    assert_eq!(story.ask(Request::Beat(other))?, Ok(Answer::Done));
-    assert_eq!(story.ask(save(Some(&holder), 7))?, Ok(Answer::Done));
-    assert_eq!(story.ask(heartbeat("native"))?, Err(Denial::Incompatible));
-    assert_eq!(story.ask(save(None, 0))?, Err(Denial::Active));
+    assert_eq!(story.ask(GroupRequest::ClassicHeartbeat(other))?, Ok(GroupResponse::Done));
+    assert_eq!(story.ask(save(Some(&holder), 7))?, Ok(GroupResponse::Done));
+    assert_eq!(story.ask(heartbeat("native"))?, Err(GroupError::Incompatible));
+    assert_eq!(story.ask(save(None, 0))?, Err(GroupError::NotEmpty));
     story.0.settle()
 }
 
@@ -222,13 +231,13 @@ fn kafka_members_outlive_their_coordinator_with_no_rebalance() -> Judgement {
 fn a_static_member_comes_back_unnoticed_and_its_old_self_is_shut_out() -> Judgement {
     let mut story = Story::new()?;
     let [old, other] = story.stable_pair()?;
-    let caller = story.send(Request::Join(join("a")));
+    let caller = story.send(GroupRequest::Join(join("a")));
     let back = story.joined(caller)?;
     assert!(back.skip_assignment && back.generation == old.generation);
     let synced = story.ask(sync(&credentials(&back, "a"), None))?;
-    assert!(matches!(synced, Ok(Answer::Synced(it)) if it.assignment == vec![0]));
-    assert_eq!(story.ask(Request::Beat(other))?, Ok(Answer::Done));
-    assert_eq!(story.ask(save(Some(&old), 7))?, Err(Denial::InstanceReplaced));
+    assert!(matches!(synced, Ok(GroupResponse::Synced(it)) if it.assignment == vec![0]));
+    assert_eq!(story.ask(GroupRequest::ClassicHeartbeat(other))?, Ok(GroupResponse::Done));
+    assert_eq!(story.ask(save(Some(&old), 7))?, Err(GroupError::InstanceReplaced));
     story.0.settle()
 }
 
@@ -236,20 +245,26 @@ fn a_static_member_comes_back_unnoticed_and_its_old_self_is_shut_out() -> Judgem
 fn a_member_saves_while_others_join_and_not_after() -> Judgement {
     let mut story = Story::new()?;
     let [holder, other] = story.stable_pair()?;
-    story.ask(Request::Leave { member: "".into(), instance: other.instance })?.unwrap();
-    assert_eq!(story.ask(Request::Beat(holder.clone()))?, Err(Denial::Rebalancing));
-    assert_eq!(story.ask(save(Some(&holder), 7))?, Ok(Answer::Done));
-    let caller = story.send(Request::Join(Join { member: holder.member.clone(), ..join("a") }));
+    story.ask(GroupRequest::Leave { member: "".into(), instance: other.instance })?.unwrap();
+    assert_eq!(
+        story.ask(GroupRequest::ClassicHeartbeat(holder.clone()))?,
+        Err(GroupError::Rebalancing)
+    );
+    assert_eq!(story.ask(save(Some(&holder), 7))?, Ok(GroupResponse::Done));
+    let caller =
+        story.send(GroupRequest::Join(JoinGroup { member: holder.member.clone(), ..join("a") }));
     let next = credentials(&story.joined(caller)?, "a");
-    assert_eq!(story.ask(save(Some(&holder), 8))?, Err(Denial::StaleGeneration));
-    assert_eq!(story.ask(save(Some(&next), 8))?, Err(Denial::Rebalancing));
-    assert_eq!(story.state()?, Ok((State::Assigning, 1)));
+    assert_eq!(story.ask(save(Some(&holder), 8))?, Err(GroupError::StaleGeneration));
+    assert_eq!(story.ask(save(Some(&next), 8))?, Err(GroupError::Rebalancing));
+    assert_eq!(story.state()?, Ok((GroupState::Assigning, 1)));
     story.0.settle()
 }
 
 #[test]
 fn a_group_left_with_no_members_stays_only_if_it_has_a_position() -> Judgement {
-    for (saves, fate) in [(false, Err(Denial::UnknownGroup)), (true, Ok((State::Empty, 0)))] {
+    for (saves, fate) in
+        [(false, Err(GroupError::UnknownGroup)), (true, Ok((GroupState::Empty, 0)))]
+    {
         let mut story = Story::new()?;
         let [holder, _] = story.stable_pair()?;
         if saves {
@@ -265,7 +280,7 @@ fn a_group_left_with_no_members_stays_only_if_it_has_a_position() -> Judgement {
 fn a_group_that_waits_for_a_stuck_batch_holds_up_no_other() -> Judgement {
     let mut story = Story::new()?;
     story.strand_a_batch()?;
-    story.send(Request::Leave { member: "old".into(), instance: None });
+    story.send(GroupRequest::Leave { member: "old".into(), instance: None });
     let (coordinator, catalog) = (story.coordinator(), story.0.cluster.map().catalog.clone());
     let is_beside = |it: &Name| catalog.partition_of_group(it) == catalog.partition_of_group(GROUP);
     let neighbour = (0..).map(|n| Name::from(format!("neighbour {n}"))).find(is_beside).unwrap();
@@ -275,7 +290,7 @@ fn a_group_that_waits_for_a_stuck_batch_holds_up_no_other() -> Judgement {
         story.0.run_for(then).and(reply)
     };
     assert!(matches!(ask(heartbeat("silent"), SESSION + Duration::from_secs(1))?, Some(Ok(_))));
-    assert_eq!(ask(save(None, 0), Duration::ZERO)?, Some(Ok(Answer::Done)));
+    assert_eq!(ask(save(None, 0), Duration::ZERO)?, Some(Ok(GroupResponse::Done)));
     story.0.settle()
 }
 
@@ -283,26 +298,29 @@ fn a_group_that_waits_for_a_stuck_batch_holds_up_no_other() -> Judgement {
 fn a_kafka_member_saves_in_a_batch_for_as_long_as_it_holds_the_partition() -> Judgement {
     let mut story = Story::new()?;
     let [holder, other] = story.stable_pair()?;
-    let commit = |story: &mut Story, by: &Credentials, to| {
-        let advances = vec![Advance {
+    let commit = |story: &mut Story, by: &MemberIdentity, to| {
+        let partitions = vec![PartitionCommit {
             partition: FIRST,
             generation: by.generation,
-            from: None,
-            to: Offset(to),
+            expected: None,
+            offset: Offset(to),
         }];
-        let progress = Progress {
+        let progress = OffsetCommit {
             group: GROUP.into(),
             member: by.member.clone(),
             stream: STREAM.into(),
-            advances,
+            partitions,
         };
         let id = RequestId::chosen(to.to_string().into(), FOR_EVER);
-        story.0.call(kore_model::Request::Batch(Batch::new().save(progress).with_id(id)), PATIENCE)
+        story.0.call(
+            kore_model::Request::Batch(Batch::new().commit_offsets(progress).with_id(id)),
+            PATIENCE,
+        )
     };
-    let fenced = Response::Verdict(Err(Rejection::Fenced { position: 0 }));
-    assert!(matches!(commit(&mut story, &holder, 1)?, Response::Verdict(Ok(_))));
+    let fenced = Response::Final(Err(AbortReason::Fenced { index: 0 }));
+    assert!(matches!(commit(&mut story, &holder, 1)?, Response::Final(Ok(_))));
     assert_eq!(commit(&mut story, &other, 2)?, fenced);
-    story.ask(Request::Leave { member: holder.member.clone(), instance: None })?.unwrap();
+    story.ask(GroupRequest::Leave { member: holder.member.clone(), instance: None })?.unwrap();
     assert_eq!(commit(&mut story, &holder, 3)?, fenced);
     assert_eq!(story.position()?, Some(Offset(1)));
     story.0.settle()

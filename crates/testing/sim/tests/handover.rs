@@ -42,7 +42,7 @@ fn no_batch_waits_for_a_timer_when_a_node_hands_over() -> Judgement {
             world.run_for(Duration::from_micros(500))?;
             open.retain(|&(operation, began)| {
                 slowest = slowest.max(world.now() - began);
-                !matches!(world.history.last_answer(operation), Some(Response::Verdict(_)))
+                !matches!(world.history.last_answer(operation), Some(Response::Final(_)))
             });
         }
         assert!(slowest < REMINDER, "with seed {seed} a batch took {slowest:?}");

@@ -156,7 +156,7 @@ fn put(world: &mut World) -> Judgement {
     let id = RequestId::chosen(name.clone().into(), FOR_EVER);
     let batch = Batch::new().put(Key::new(TABLE, name), "value").with_id(id);
     let response = world.call(Request::Batch(batch), PATIENCE)?;
-    assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
+    assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     Ok(())
 }
 

@@ -19,7 +19,7 @@ fn claim(world: &World, key: &'static str) -> Request {
 }
 
 fn wins(response: Option<Response>) -> bool {
-    matches!(response, Some(Response::Verdict(Ok(_))))
+    matches!(response, Some(Response::Final(Ok(_))))
 }
 
 fn commit(world: &mut World, key: &'static str) -> Judgement {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use kore_model::{Batch, Catalog, Key, PartitionId, Refusal, Request, RequestId, Response, limits};
+use kore_model::{Batch, Catalog, Key, PartitionId, NotAttempted, Request, RequestId, Response, limits};
 use kore_sim::{FOR_EVER, HostId, Judgement, PATIENCE, Shape, TABLE, World};
 
 const HOME: PartitionId = PartitionId(0);
@@ -15,7 +15,10 @@ fn a_partition_that_is_only_slow_is_busy() -> Judgement {
     let mut world = settled(3)?;
     world.cluster.hosts().for_each(|host| world.cluster[host].sync_micros = 900_000..900_001);
     let response = ask_a_crowded_home(&mut world, Duration::from_millis(600))?;
-    assert!(matches!(response, Some(Response::Refused(Refusal::Busy { .. }))), "{response:?}");
+    assert!(
+        matches!(response, Some(Response::NotAttempted(NotAttempted::Busy { .. }))),
+        "{response:?}"
+    );
     Ok(())
 }
 
@@ -26,7 +29,10 @@ fn a_partition_without_a_leader_is_unavailable() -> Judgement {
     world.cluster.kill(HostId(1));
     world.cluster.kill(HostId(2));
     let response = ask_a_crowded_home(&mut world, Duration::from_millis(550))?;
-    assert_eq!(response, Some(Response::Refused(Refusal::Unavailable { partition: Some(LATE) })));
+    assert_eq!(
+        response,
+        Some(Response::NotAttempted(NotAttempted::Unavailable { partition: Some(LATE) }))
+    );
     Ok(())
 }
 

@@ -365,7 +365,7 @@ fn update(world: &World, status: &'static str) -> Request {
 
 fn commit(world: &mut World, status: &'static str) -> Judgement {
     let response = world.call(update(world, status), PATIENCE)?;
-    assert!(matches!(response, Response::Verdict(Ok(_))), "{status}: {response:?}");
+    assert!(matches!(response, Response::Final(Ok(_))), "{status}: {response:?}");
     Ok(())
 }
 
@@ -384,7 +384,7 @@ fn nothing_is_answered(world: &mut World) -> Judgement {
             let write = Batch::new().with_id(id).delete(Key::new(TABLE, "other"));
             for request in [Request::Batch(write), Request::Get(order())] {
                 let response = world.ask(host, request, A_MOMENT)?;
-                let is_answer = matches!(response, Some(Response::Row(_) | Response::Verdict(_)));
+                let is_answer = matches!(response, Some(Response::Row(_) | Response::Final(_)));
                 assert!(!is_answer, "{host} answered {response:?}");
             }
         }

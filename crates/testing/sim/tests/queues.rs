@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_control::GroupId;
-use kore_model::{Batch, Key, PartitionId, Refusal, Request, RequestId, Response};
+use kore_model::{Batch, Key, PartitionId, NotAttempted, Request, RequestId, Response};
 use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Shape, TABLE, World};
 
 const PARTITIONS: u32 = 24;
@@ -34,7 +34,7 @@ fn while_no_vote_arrives() -> Judgement {
         if homes == 1 {
             for home in (3..PARTITIONS).step_by(3) {
                 let response = world.call(batch(&world, home, home, 10), PATIENCE)?;
-                assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
+                assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
             }
         }
     }
@@ -63,7 +63,7 @@ fn flood(world: &mut World, homes: u32) -> Judgement {
     let answers = operations.iter().filter_map(|&it| world.history.last_answer(it));
     let mut held = operations.len();
     for answer in answers {
-        assert!(matches!(answer, Response::Refused(Refusal::Busy { .. })), "{answer:?}");
+        assert!(matches!(answer, Response::NotAttempted(NotAttempted::Busy { .. })), "{answer:?}");
         held -= 1;
     }
     // One bound for those that wait, and two for those that have begun.

@@ -175,7 +175,7 @@ fn time_to_commit(world: &mut World, keys: &[&'static str]) -> Judgement<Duratio
     let put = |batch: Batch, key: &&'static str| batch.put(Key::new(TABLE, *key), name.clone());
     let batch = keys.iter().fold(Batch::new(), put).with_id(RequestId::chosen(name, FOR_EVER));
     let response = world.call(Request::Batch(batch), PATIENCE)?;
-    assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
+    assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
     Ok(world.now() - began)
 }
 

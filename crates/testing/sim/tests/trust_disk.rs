@@ -260,7 +260,7 @@ fn a_lone_node_takes_writes_wherever_damage_cut_its_log() -> Judgement {
         let (key, id) = (Key::new("new", "k"), RequestId::chosen("again".into(), FOR_EVER));
         let put = Request::Batch(Batch::new().with_id(id).put(key.clone(), "v"));
         let response = world.call(put, PATIENCE)?;
-        assert!(matches!(response, Response::Verdict(Ok(_))), "at {place}: {response:?}");
+        assert!(matches!(response, Response::Final(Ok(_))), "at {place}: {response:?}");
         let response = world.call(Request::Get(key), PATIENCE)?;
         assert!(matches!(response, Response::Row(Some(_))), "at {place}: {response:?}");
     }
@@ -390,7 +390,7 @@ fn write(world: &mut World, value: &'static str, times: usize) -> Judgement {
         let event = Event::new("k".repeat(500), label);
         let batch = Batch::new().with_id(id).put(key(), value).append(STREAM, event);
         let response = world.call(Request::Batch(batch), PATIENCE)?;
-        assert!(matches!(response, Response::Verdict(Ok(_))), "{value}: {response:?}");
+        assert!(matches!(response, Response::Final(Ok(_))), "{value}: {response:?}");
     }
     Ok(())
 }

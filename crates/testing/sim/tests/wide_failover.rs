@@ -34,7 +34,7 @@ fn a_coordinator_elsewhere_does_not_wait_for_a_timer_when_a_participant_is_kille
                 keep: FOR_EVER,
             };
             let response = world.ask(home, Request::Batch(batch.with_id(id)), PATIENCE)?;
-            assert!(matches!(response, Some(Response::Verdict(Ok(_)))), "{response:?}");
+            assert!(matches!(response, Some(Response::Final(Ok(_)))), "{response:?}");
             slow += u32::from(world.now() - began >= REMINDER);
         }
     }

@@ -13,7 +13,7 @@ use futures::future::{join_all, try_join_all};
 use kore_client::{Client, Consumer, Error};
 use kore_local::{Cluster, Options};
 use kore_model::{
-    Add, Advance, Batch, Event, Generation, Key, Offset, Outcome, Progress, Retention,
+    Add, PartitionCommit, Batch, Event, Generation, Key, Offset, Outcome, OffsetCommit, Retention,
     StreamPartition,
 };
 use tokio::task::JoinSet;
@@ -60,23 +60,27 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
 }
 
 impl Layout {
-    fn batch(self, group: &str, member: &Consumer, positions: u32, to: Offset) -> Batch {
+    fn batch(self, group: &str, member: &Consumer, positions: u32, offset: Offset) -> Batch {
         let partitions = (0..positions).map(StreamPartition);
         match self {
             Self::Together => {
-                let advance =
-                    |partition| Advance { partition, generation: Generation(1), from: None, to };
+                let advance = |partition| PartitionCommit {
+                    partition,
+                    generation: Generation(1),
+                    expected: None,
+                    offset,
+                };
                 let (member, advances) =
                     (member.member().clone(), partitions.map(advance).collect());
-                Batch::new().save(Progress {
+                Batch::new().commit_offsets(OffsetCommit {
                     group: group.into(),
                     member,
                     stream: STREAM.into(),
-                    advances,
+                    partitions: advances,
                 })
             }
             Self::Apart => partitions.fold(Batch::new(), |batch, partition| {
-                batch.put(Key::new("balances", format!("{group}/{partition}")), to.to_string())
+                batch.put(Key::new("balances", format!("{group}/{partition}")), offset.to_string())
             }),
         }
     }

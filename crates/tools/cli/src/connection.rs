@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use kore_client::{Client, Error};
-use kore_model::Refusal;
+use kore_model::NotAttempted;
 
 use crate::discovery;
 use crate::failure::{Failure, Kind};
@@ -47,12 +47,12 @@ impl Connection {
         let builder = Client::builder().timeout(self.timeout).with_env()?;
         let builder = builder.with_files(self.ca.clone(), self.token_file.clone())?;
         builder.connect(servers).await.map_err(|error| match error {
-            Error::Refused(Refusal::Unavailable { .. }) => {
+            Error::NotAttempted(NotAttempted::Unavailable { .. }) => {
                 Failure::new(Kind::Refused, "the node cannot check this token yet")
                     .advise("Nothing was sent.")
                     .advise("It has restarted, and lets in only root until it hears from a leader.")
             }
-            Error::Refused(refusal) => Failure::refused(&refusal, "Nothing was sent."),
+            Error::NotAttempted(refusal) => Failure::refused(&refusal, "Nothing was sent."),
             _ => {
                 let failure = Failure::new(
                     Kind::Refused,

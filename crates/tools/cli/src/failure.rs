@@ -7,9 +7,9 @@ use std::fmt::{self, Display};
 use std::io::{self, ErrorKind};
 use std::process::ExitCode;
 
-use kore_client::{Denial, Error};
+use kore_client::{GroupError, Error};
 use kore_control::GroupId;
-use kore_model::{Invalid, Refusal};
+use kore_model::{Invalid, NotAttempted};
 use serde::Serialize;
 use serde_json::{Map, Value};
 
@@ -58,9 +58,9 @@ impl Failure {
     }
 
     /// `effect` says what became of the request, as in "Nothing was written."
-    pub fn refused(refusal: &Refusal, effect: &str) -> Self {
+    pub fn refused(refusal: &NotAttempted, effect: &str) -> Self {
         let what = match refusal {
-            Refusal::Unavailable { partition } | Refusal::NotLeader { partition, .. } => {
+            NotAttempted::Unavailable { partition } | NotAttempted::NotLeader { partition, .. } => {
                 let group = partition.map_or(GroupId::Control, GroupId::from);
                 format!("no leader of {group} answered before the deadline")
             }
@@ -101,16 +101,18 @@ impl Failure {
     }
 }
 
-fn remedy(refusal: &Refusal) -> &'static str {
+fn remedy(refusal: &NotAttempted) -> &'static str {
     match refusal {
-        Refusal::Busy { .. } | Refusal::Contended => "Try again, or allow more with --timeout.",
-        Refusal::NotLeader { .. } | Refusal::Unavailable { .. } => CHECK_NODES,
-        Refusal::DiskFull => "Make room on the nodes' disks, and try again.",
-        Refusal::NearLimit { .. } => "Delete or drop data, or raise the limit, and try again.",
-        Refusal::Invalid(invalid) => match invalid {
+        NotAttempted::Busy { .. } | NotAttempted::Contended => {
+            "Try again, or allow more with --timeout."
+        }
+        NotAttempted::NotLeader { .. } | NotAttempted::Unavailable { .. } => CHECK_NODES,
+        NotAttempted::DiskFull => "Make room on the nodes' disks, and try again.",
+        NotAttempted::NearLimit { .. } => "Delete or drop data, or raise the limit, and try again.",
+        NotAttempted::Invalid(invalid) => match invalid {
             Invalid::UnknownTable(_) => "See `kore table list` and `kore table create`.",
             Invalid::UnknownStream(_) => "See `kore stream list` and `kore stream create`.",
-            Invalid::AlreadyExists(_) => "Use it as it is, drop it first, or choose another name.",
+            Invalid::AlreadyExists(_) => "Use it is, drop it first, or choose another name.",
             Invalid::IdReused => "Send the first batch exactly as it was, or use a new ID.",
             Invalid::OffsetDropped { .. } => "Start from an offset that is still kept.",
             Invalid::UnknownNode(_) | Invalid::NodeUnavailable(_) => CHECK_NODES,
@@ -138,12 +140,12 @@ impl From<Error> for Failure {
     fn from(error: Error) -> Self {
         const EFFECT: &str = "Nothing was changed.";
         match error {
-            Error::Refused(refusal) => Self::refused(&refusal, EFFECT),
-            Error::Rejected(rejection) => Self::new(Kind::Rejected, rejection).advise(EFFECT),
-            Error::Denied(denial) => {
+            Error::NotAttempted(refusal) => Self::refused(&refusal, EFFECT),
+            Error::Aborted(rejection) => Self::new(Kind::Rejected, rejection).advise(EFFECT),
+            Error::Group(denial) => {
                 let remedy = match denial {
-                    Denial::UnknownGroup => "See `kore group list`.",
-                    Denial::Active | Denial::Incompatible => {
+                    GroupError::UnknownGroup => "See `kore group list`.",
+                    GroupError::NotEmpty | GroupError::Incompatible => {
                         "Stop them first. `kore group describe` shows who they are."
                     }
                     _ => "Correct that, and try again.",

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use kore_model::{Add, Batch, Change, Expect, Name, Version};
+use kore_model::{Add, Batch, Mutation, Expect, Name, Version};
 use serde::Serialize;
 
 use crate::batch::{Lookup, Retry};
@@ -126,12 +126,12 @@ impl Verb {
                 Ok(output.print(&Reads { reads })?)
             }
             Self::Put { target, value, ttl } => {
-                let put = Change::Put { value: value.read()?.into(), ttl };
+                let put = Mutation::Put { value: value.read()?.into(), ttl };
                 target.write(put, connection, output).await
             }
-            Self::Delete(target) => target.write(Change::Delete, connection, output).await,
+            Self::Delete(target) => target.write(Mutation::Delete, connection, output).await,
             Self::Add { target, delta, floor, ceiling } => {
-                target.write(Change::Add(Add { delta, floor, ceiling }), connection, output).await
+                target.write(Mutation::Add(Add { delta, floor, ceiling }), connection, output).await
             }
         }
     }
@@ -140,7 +140,7 @@ impl Verb {
 impl Target {
     async fn write(
         self,
-        change: Change,
+        change: Mutation,
         connection: &Connection,
         output: Output,
     ) -> Result<(), Failure> {

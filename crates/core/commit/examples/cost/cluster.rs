@@ -153,7 +153,7 @@ impl Cluster {
                 }
                 TxnAction::Refuse { late, .. } => panic!("the votes of {late} are late"),
                 TxnAction::Reply { response, .. } => {
-                    assert!(matches!(response, Response::Verdict(Ok(_))), "{response:?}");
+                    assert!(matches!(response, Response::Final(Ok(_))), "{response:?}");
                 }
             }
         }

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use bytes::Bytes;
 use kore_model::{
-    Batch, Catalog, Event, Expect, Key, MintedId, PartitionId, RequestId, Retention, Stream,
+    Batch, Catalog, Event, Expect, Key, GeneratedId, PartitionId, RequestId, Retention, StreamInfo,
     StreamId, TableId, Timestamp,
 };
 use rand::rngs::SmallRng;
@@ -20,7 +20,7 @@ const OPEN_ORDERS: u64 = 50_000;
 
 pub static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let (first, retention) = (PartitionId(0), Retention::default());
-    let stream = Stream { id: StreamId(2), first, partitions: PARTITIONS, retention };
+    let stream = StreamInfo { id: StreamId(2), first, partitions: PARTITIONS, retention };
     let (tables, streams) = ([("orders".into(), TableId(1))], [("payments".into(), stream)]);
     Catalog { partitions: PARTITIONS, tables: tables.into(), streams: streams.into() }
 });
@@ -48,7 +48,7 @@ impl Orders {
         let rank = if is_hot { 0 } else { self.rng.sample(self.merchants) as u32 };
         let home = CATALOG.partition_of_key(&merchant(rank));
         let batch = Batch::new()
-            .with_id(RequestId::Minted(MintedId::new(now, home, self.rng.random())))
+            .with_id(RequestId::Generated(GeneratedId::new(now, home, self.rng.random())))
             .expect(claim.clone(), Expect::Absent)
             .put_with_ttl(claim, vec![0; 60], LIFETIME)
             .expect(status.clone(), expect)

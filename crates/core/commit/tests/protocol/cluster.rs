@@ -170,8 +170,8 @@ impl Cluster {
                     self.news.push(News::Sent(Letter { from, to, message }));
                 }
                 TxnAction::Refuse { caller, late } => {
-                    let refusal = kore_model::Refusal::Unavailable { partition: Some(late) };
-                    self.news.push(News::Replied(caller, Response::Refused(refusal)));
+                    let refusal = kore_model::NotAttempted::Unavailable { partition: Some(late) };
+                    self.news.push(News::Replied(caller, Response::NotAttempted(refusal)));
                 }
                 TxnAction::Reply { caller, response } => {
                     self.news.push(News::Replied(caller, response));

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kore_commit::BatchPlan;
-use kore_model::{MintedId, PartitionId, RequestId, Response};
+use kore_model::{GeneratedId, PartitionId, RequestId, Response};
 
 use crate::cluster::{Caller, Cluster, News, Seat};
 use crate::notation::{self, CATALOG};
@@ -54,7 +54,7 @@ fn remote_batches_that_wait_for_a_silent_partition_leave_room_for_the_rest() {
             }
             while cluster.commit(HOME).or(cluster.commit(coordinator)).is_some() {}
         }
-        assert!(matches!(answer, Some(Response::Verdict(Ok(_)))), "{:?}: {answer:?}", cluster.now);
+        assert!(matches!(answer, Some(Response::Final(Ok(_)))), "{:?}: {answer:?}", cluster.now);
     }
 }
 
@@ -72,7 +72,7 @@ fn crowd_in(mut cluster: Cluster, stuck: &str) {
         submit(&mut cluster, HOME, callers.next().expect("they never run out"), "emit other@0");
         cluster.commit(HOME);
         let last = cluster.news.pop();
-        assert!(matches!(last, Some(News::Replied(_, Response::Verdict(Ok(_))))), "{last:?}");
+        assert!(matches!(last, Some(News::Replied(_, Response::Final(Ok(_))))), "{last:?}");
     }
 }
 
@@ -82,6 +82,6 @@ fn submit(cluster: &mut Cluster, home: PartitionId, caller: Caller, parts: &str)
 }
 
 fn plan(cluster: &Cluster, home: PartitionId, caller: Caller, parts: &str) -> BatchPlan {
-    let id = RequestId::Minted(MintedId::new(cluster.time(), home, caller as u64));
+    let id = RequestId::Generated(GeneratedId::new(cluster.time(), home, caller as u64));
     BatchPlan::new(&CATALOG, &notation::batch(parts).unwrap().with_id(id)).unwrap()
 }

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use kore_model::{
     Add, Append, Batch, Catalog, Condition, Event, Expect, Key, Offset, PartitionId, Retention,
-    Stream, StreamId, StreamPartition, TableId, Version,
+    StreamInfo, StreamId, StreamPartition, TableId, Version,
 };
 use kore_partition::RowKey;
 
@@ -21,7 +21,7 @@ pub const STREAM: StreamId = StreamId(2);
 
 pub static CATALOG: LazyLock<Catalog> = LazyLock::new(|| {
     let (first, retention) = (PartitionId(0), Retention::default());
-    let stream = Stream { id: STREAM, first, partitions: PARTITIONS, retention };
+    let stream = StreamInfo { id: STREAM, first, partitions: PARTITIONS, retention };
     let (tables, streams) = ([("table".into(), TABLE)], [("stream".into(), stream)]);
     Catalog { partitions: PARTITIONS, tables: tables.into(), streams: streams.into() }
 });

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use kore_model::group::{Answer, Denial, Join, Joined, Protocol, State, Subscriber};
+use kore_model::group::{
+    GroupResponse, GroupError, JoinGroup, JoinGroupResult, GroupProtocol, GroupState, JoinedMember,
+};
 use kore_model::Name;
 use kore_model::limits::{at_most, check_name_size};
 use rand::Rng;
@@ -21,7 +23,12 @@ const PREFIX_BYTES: usize = 40;
 const PROTOCOLS_MAX: usize = 32;
 
 impl Classic {
-    pub fn join(&mut self, caller: Caller, join: &Join, turn: &mut Turn) -> Result<(), Denial> {
+    pub fn join(
+        &mut self,
+        caller: Caller,
+        join: &JoinGroup,
+        turn: &mut Turn,
+    ) -> Result<(), GroupError> {
         let replaced = join.instance.as_ref().and_then(|instance| self.with_instance(instance));
         self.check(join, replaced.as_ref().unwrap_or(&join.member))?;
         if !join.member.is_empty() {
@@ -30,7 +37,7 @@ impl Classic {
                 None => self.rejoin(caller, join, turn),
             };
         }
-        let prefix = limits::clip(&join.origin.client, PREFIX_BYTES);
+        let prefix = limits::clip(&join.client.id, PREFIX_BYTES);
         let name = Name::from(format!("{prefix}-{:016x}", turn.rng.random::<u64>()));
         if let Some(old) = replaced {
             self.replace(caller, &old, name, join, turn);
@@ -40,28 +47,28 @@ impl Classic {
         if join.needs_id && join.instance.is_none() {
             self.invited.insert(name.clone(), join.session_timeout);
             turn.change();
-            return Err(Denial::IdRequired(name));
+            return Err(GroupError::MemberIdRequired(name));
         }
         self.admit(caller, name, join, turn)
     }
 
     pub(super) fn begin_joining(&mut self, turn: &mut Turn) {
         turn.change();
-        if self.state != State::Joining {
-            self.members.values_mut().for_each(|it| it.answer(Err(Denial::Rebalancing), turn));
-            self.enter(State::Joining, turn);
+        if self.state != GroupState::Joining {
+            self.members.values_mut().for_each(|it| it.answer(Err(GroupError::Rebalancing), turn));
+            self.enter(GroupState::Joining, turn);
         }
     }
 
     /// Starts the next generation, if there is nobody left to wait for.
     pub(super) fn end_joining(&mut self, turn: &mut Turn) {
-        if self.state != State::Joining {
+        if self.state != GroupState::Joining {
             return;
         }
         if self.members.is_empty() {
             turn.next_generation();
             self.protocol = Name::default();
-            return self.enter(State::Empty, turn);
+            return self.enter(GroupState::Empty, turn);
         }
         let joined = self.members.iter().filter(|(_, member)| member.parked.is_some());
         let joined: Vec<Name> = joined.map(|(name, _)| name.clone()).collect();
@@ -74,15 +81,15 @@ impl Classic {
         }
         self.protocol = self.choose_protocol();
         turn.next_generation();
-        self.enter(State::Assigning, turn);
+        self.enter(GroupState::Assigning, turn);
         for name in joined {
-            let answer = Answer::Joined(self.joined(&name, turn));
+            let answer = GroupResponse::Joined(self.joined(&name, turn));
             self.members.get_mut(&name).expect("it has joined").answer(Ok(answer), turn);
         }
     }
 
     /// So that there is always a protocol that every member has.
-    fn check(&self, join: &Join, instead_of: &Name) -> Result<(), Denial> {
+    fn check(&self, join: &JoinGroup, instead_of: &Name) -> Result<(), GroupError> {
         limits::check_session(join.session_timeout)?;
         at_most("a member's number of protocols", join.protocols.len(), PROTOCOLS_MAX)?;
         for name in join.instance.iter().chain([&join.protocol_type]) {
@@ -93,22 +100,22 @@ impl Classic {
         let bytes = protocols.map(|it| it.name.len() + it.metadata.len()).sum();
         at_most("the size in bytes of a group's subscriptions", bytes, limits::OPAQUE_BYTES)?;
         let is_shared =
-            |it: &Protocol| others.clone().all(|other| other.metadata(&it.name).is_some());
+            |it: &GroupProtocol| others.clone().all(|other| other.metadata(&it.name).is_some());
         let is_of_a_kind = self.members.is_empty() || join.protocol_type == self.protocol_type;
         let fits =
             is_of_a_kind && !join.protocol_type.is_empty() && join.protocols.iter().any(is_shared);
-        fits.then_some(()).ok_or(Denial::Incompatible)
+        fits.then_some(()).ok_or(GroupError::Incompatible)
     }
 
     fn admit(
         &mut self,
         caller: Caller,
         name: Name,
-        join: &Join,
+        join: &JoinGroup,
         turn: &mut Turn,
-    ) -> Result<(), Denial> {
+    ) -> Result<(), GroupError> {
         if join.instance.as_ref().is_some_and(|instance| self.with_instance(instance).is_some()) {
-            return Err(Denial::InstanceReplaced);
+            return Err(GroupError::InstanceReplaced);
         }
         if self.members.is_empty() || !self.gathering.is_zero() {
             (self.gathering, self.protocol_type) = (GATHERING, join.protocol_type.clone());
@@ -122,21 +129,33 @@ impl Classic {
 
     /// One that says nothing new has lost our answer. But a leader rejoins a stable group because
     /// the streams have changed.
-    fn rejoin(&mut self, caller: Caller, join: &Join, turn: &mut Turn) -> Result<(), Denial> {
+    fn rejoin(
+        &mut self,
+        caller: Caller,
+        join: &JoinGroup,
+        turn: &mut Turn,
+    ) -> Result<(), GroupError> {
         let has_news = self.identify(&join.member, join.instance.as_ref())?.update(join)
-            || (self.state == State::Stable && join.member == self.leader);
-        if has_news || self.state == State::Joining {
+            || (self.state == GroupState::Stable && join.member == self.leader);
+        if has_news || self.state == GroupState::Joining {
             self.await_others(caller, &join.member, turn);
         } else {
-            turn.reply(caller, Ok(Answer::Joined(self.joined(&join.member, turn))));
+            turn.reply(caller, Ok(GroupResponse::Joined(self.joined(&join.member, turn))));
         }
         Ok(())
     }
 
     /// A static member has restarted. A stable group need not notice.
-    fn replace(&mut self, caller: Caller, old: &Name, new: Name, join: &Join, turn: &mut Turn) {
+    fn replace(
+        &mut self,
+        caller: Caller,
+        old: &Name,
+        new: Name,
+        join: &JoinGroup,
+        turn: &mut Turn,
+    ) {
         let mut member = self.members.remove(old).expect("it has the instance");
-        member.answer(Err(Denial::InstanceReplaced), turn);
+        member.answer(Err(GroupError::InstanceReplaced), turn);
         member.update(join);
         self.members.insert(new.clone(), member);
         turn.change();
@@ -144,7 +163,7 @@ impl Classic {
         if leads {
             self.leader = new.clone();
         }
-        if self.state != State::Stable || self.choose_protocol() != self.protocol {
+        if self.state != GroupState::Stable || self.choose_protocol() != self.protocol {
             return self.await_others(caller, &new, turn);
         }
         let mut joined = self.joined(&new, turn);
@@ -154,7 +173,7 @@ impl Classic {
             // It would assign in vain if it knew that it leads.
             (joined.leader, joined.members) = (old.clone(), Vec::new());
         }
-        turn.reply(caller, Ok(Answer::Joined(joined)));
+        turn.reply(caller, Ok(GroupResponse::Joined(joined)));
     }
 
     fn await_others(&mut self, caller: Caller, member: &Name, turn: &mut Turn) {
@@ -176,14 +195,14 @@ impl Classic {
         shared.iter().copied().min_by_key(|name| Reverse(votes(name))).cloned().unwrap_or_default()
     }
 
-    fn joined(&self, member: &Name, turn: &Turn) -> Joined {
-        let subscriber = |(name, member): (&Name, &Member)| Subscriber {
+    fn joined(&self, member: &Name, turn: &Turn) -> JoinGroupResult {
+        let subscriber = |(name, member): (&Name, &Member)| JoinedMember {
             member: name.clone(),
             instance: member.instance.clone(),
             metadata: member.metadata(&self.protocol).cloned().unwrap_or_default(),
         };
         let leads = *member == self.leader;
-        Joined {
+        JoinGroupResult {
             member: member.clone(),
             generation: turn.estate.generation,
             protocol_type: self.protocol_type.clone(),

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::group::{Denial, Join, Origin, Protocol, Reply};
+use kore_model::group::{GroupError, JoinGroup, ClientInfo, GroupProtocol, GroupResult};
 use kore_model::Name;
 use serde::{Deserialize, Serialize};
 
@@ -14,10 +14,10 @@ use crate::{Caller, limits};
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Member {
     pub instance: Option<Name>,
-    pub origin: Origin,
+    pub origin: ClientInfo,
     pub session_timeout: Duration,
     pub rebalance_timeout: Duration,
-    pub protocols: Vec<Protocol>,
+    pub protocols: Vec<GroupProtocol>,
     pub assignment: Bytes,
     pub lanes: Vec<LaneId>,
     /// It does not grow while the member waits for us.
@@ -30,8 +30,8 @@ pub struct Member {
 
 impl Member {
     /// Returns whether its protocols changed.
-    pub fn update(&mut self, join: &Join) -> bool {
-        self.origin = limits::clip_origin(&join.origin);
+    pub fn update(&mut self, join: &JoinGroup) -> bool {
+        self.origin = limits::clip_origin(&join.client);
         self.session_timeout = join.session_timeout;
         self.rebalance_timeout = join.rebalance_timeout;
         self.silence = Duration::ZERO;
@@ -44,10 +44,10 @@ impl Member {
 
     /// An earlier call that still waits is one that the member has given up on.
     pub fn park(&mut self, caller: Caller, turn: &mut Turn) {
-        turn.reply(self.parked.replace(caller), Err(Denial::Rebalancing));
+        turn.reply(self.parked.replace(caller), Err(GroupError::Rebalancing));
     }
 
-    pub fn answer(&mut self, reply: Reply, turn: &mut Turn) {
+    pub fn answer(&mut self, reply: GroupResult, turn: &mut Turn) {
         turn.reply(self.parked.take(), reply);
     }
 }

@@ -14,7 +14,10 @@ mod member;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kore_model::group::{Allotment, Answer, Credentials, Denial, Join, Profile, State, Sync, Synced};
+use kore_model::group::{
+    MemberAssignment, GroupResponse, MemberIdentity, GroupError, JoinGroup, MemberDescription,
+    GroupState, SyncGroup, SyncGroupResult,
+};
 use kore_model::limits::at_most;
 use kore_model::{Generation, Name};
 use serde::{Deserialize, Serialize};
@@ -27,7 +30,7 @@ use crate::{Caller, TICK, footprint, limits};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Classic {
-    pub state: State,
+    pub state: GroupState,
     pub protocol_type: Name,
     pub protocol: Name,
     leader: Name,
@@ -63,47 +66,55 @@ impl Classic {
     }
 
     /// Those of the member that is joining again, if it is one.
-    pub fn bytes_replaced_by(&self, join: &Join) -> usize {
+    pub fn bytes_replaced_by(&self, join: &JoinGroup) -> usize {
         let by_instance = join.instance.as_ref().and_then(|instance| self.with_instance(instance));
         let member = self.members.get(by_instance.as_ref().unwrap_or(&join.member));
         member.map_or(0, |it| footprint::MEMBER_BYTES + footprint::of_protocols(&it.protocols))
     }
 
-    pub fn sync(&mut self, caller: Caller, sync: Sync, turn: &mut Turn) -> Result<(), Denial> {
+    pub fn sync(
+        &mut self,
+        caller: Caller,
+        sync: SyncGroup,
+        turn: &mut Turn,
+    ) -> Result<(), GroupError> {
         let agrees = |theirs: &Option<Name>, ours| theirs.as_ref().is_none_or(|it| it == ours);
-        self.hear(&sync.by, turn)?;
+        self.hear(&sync.identity, turn)?;
         if !agrees(&sync.protocol_type, &self.protocol_type)
             || !agrees(&sync.protocol, &self.protocol)
         {
-            return Err(Denial::Incompatible);
+            return Err(GroupError::Incompatible);
         }
-        if self.state == State::Joining {
-            return Err(Denial::Rebalancing);
+        if self.state == GroupState::Joining {
+            return Err(GroupError::Rebalancing);
         }
-        if self.state == State::Assigning && sync.by.member == self.leader {
-            self.assign(sync.shares, turn)?;
+        if self.state == GroupState::Assigning && sync.identity.member == self.leader {
+            self.assign(sync.assignments, turn)?;
         }
-        self.members.get_mut(&sync.by.member).expect("it was heard").park(caller, turn);
-        if self.state == State::Stable {
+        self.members.get_mut(&sync.identity.member).expect("it was heard").park(caller, turn);
+        if self.state == GroupState::Stable {
             for member in self.members.values_mut().filter(|member| member.parked.is_some()) {
                 let (protocol_type, protocol) = (self.protocol_type.clone(), self.protocol.clone());
-                let synced =
-                    Synced { protocol_type, protocol, assignment: member.assignment.clone() };
-                member.answer(Ok(Answer::Synced(synced)), turn);
+                let synced = SyncGroupResult {
+                    protocol_type,
+                    protocol,
+                    assignment: member.assignment.clone(),
+                };
+                member.answer(Ok(GroupResponse::Synced(synced)), turn);
             }
         }
         Ok(())
     }
 
-    pub fn beat(&mut self, by: &Credentials, turn: &mut Turn) -> Result<(), Denial> {
+    pub fn beat(&mut self, by: &MemberIdentity, turn: &mut Turn) -> Result<(), GroupError> {
         self.hear(by, turn)?;
-        if self.state == State::Joining { Err(Denial::Rebalancing) } else { Ok(()) }
+        if self.state == GroupState::Joining { Err(GroupError::Rebalancing) } else { Ok(()) }
     }
 
     /// A member may save while others join, to say how far it got before it gives partitions up.
-    pub fn may_save(&mut self, by: &Credentials, turn: &mut Turn) -> Result<(), Denial> {
+    pub fn may_save(&mut self, by: &MemberIdentity, turn: &mut Turn) -> Result<(), GroupError> {
         self.hear(by, turn)?;
-        if self.state == State::Assigning { Err(Denial::Rebalancing) } else { Ok(()) }
+        if self.state == GroupState::Assigning { Err(GroupError::Rebalancing) } else { Ok(()) }
     }
 
     pub fn leave(
@@ -111,7 +122,7 @@ impl Classic {
         member: &Name,
         instance: Option<&Name>,
         turn: &mut Turn,
-    ) -> Result<(), Denial> {
+    ) -> Result<(), GroupError> {
         if self.invited.remove(member).is_some() {
             return Ok(());
         }
@@ -137,8 +148,8 @@ impl Classic {
         let (is_late, state) = (self.is_late(), self.state);
         self.expel(turn, |_, member| {
             let is_awaited = member.parked.is_none()
-                && (state == State::Assigning
-                    || (state == State::Joining && member.instance.is_none()));
+                && (state == GroupState::Assigning
+                    || (state == GroupState::Joining && member.instance.is_none()));
             member.silence > member.session_timeout || (is_late && is_awaited)
         });
         self.end_joining(turn);
@@ -151,54 +162,58 @@ impl Classic {
         })
     }
 
-    pub fn profiles(&self, streams: &Streams) -> Vec<Profile> {
-        let profile = |(name, member): (&Name, &Member)| Profile {
+    pub fn profiles(&self, streams: &Streams) -> Vec<MemberDescription> {
+        let profile = |(name, member): (&Name, &Member)| MemberDescription {
             member: name.clone(),
             instance: member.instance.clone(),
-            origin: member.origin.clone(),
-            lanes: member.lanes.iter().filter_map(|&lane| streams.name(lane)).collect(),
+            client: member.origin.clone(),
+            partitions: member.lanes.iter().filter_map(|&lane| streams.name(lane)).collect(),
             metadata: member.metadata(&self.protocol).cloned().unwrap_or_default(),
             assignment: member.assignment.clone(),
         };
         self.members.iter().map(profile).collect()
     }
 
-    fn assign(&mut self, shares: Vec<Allotment>, turn: &mut Turn) -> Result<(), Denial> {
+    fn assign(&mut self, shares: Vec<MemberAssignment>, turn: &mut Turn) -> Result<(), GroupError> {
         let bytes = shares.iter().map(|share| share.assignment.len()).sum();
         at_most("the size in bytes of a group's assignments", bytes, limits::OPAQUE_BYTES)?;
-        let lanes = shares.iter().map(|share| share.lanes.len()).sum();
+        let lanes = shares.iter().map(|share| share.partitions.len()).sum();
         at_most("a group's number of assigned partitions", lanes, limits::LANES)?;
         for member in self.members.values_mut() {
             (member.assignment, member.lanes) = Default::default();
         }
-        for Allotment { member, assignment, lanes } in shares {
+        for MemberAssignment { member, assignment, partitions: lanes } in shares {
             let Some(member) = self.members.get_mut(&member) else { continue };
             // A leader may assign what does not exist, and its followers will find that out.
             member.lanes = lanes.iter().filter_map(|lane| turn.follow_lane(lane).ok()).collect();
             member.assignment = assignment;
         }
         self.assigned_in = turn.estate.generation;
-        self.enter(State::Stable, turn);
+        self.enter(GroupState::Stable, turn);
         Ok(())
     }
 
     /// Checks that this is a member of this generation, and notes that it lives.
-    fn hear(&mut self, by: &Credentials, turn: &Turn) -> Result<(), Denial> {
+    fn hear(&mut self, by: &MemberIdentity, turn: &Turn) -> Result<(), GroupError> {
         let member = self.identify(&by.member, by.instance.as_ref())?;
         if by.generation != turn.estate.generation {
-            return Err(Denial::StaleGeneration);
+            return Err(GroupError::StaleGeneration);
         }
         member.silence = Duration::ZERO;
         Ok(())
     }
 
-    fn identify(&mut self, member: &Name, instance: Option<&Name>) -> Result<&mut Member, Denial> {
+    fn identify(
+        &mut self,
+        member: &Name,
+        instance: Option<&Name>,
+    ) -> Result<&mut Member, GroupError> {
         if let Some(instance) = instance
-            && self.with_instance(instance).ok_or(Denial::UnknownMember)? != *member
+            && self.with_instance(instance).ok_or(GroupError::UnknownMember)? != *member
         {
-            return Err(Denial::InstanceReplaced);
+            return Err(GroupError::InstanceReplaced);
         }
-        self.members.get_mut(member).ok_or(Denial::UnknownMember)
+        self.members.get_mut(member).ok_or(GroupError::UnknownMember)
     }
 
     fn with_instance(&self, instance: &Name) -> Option<Name> {
@@ -210,7 +225,7 @@ impl Classic {
         let before = self.members.len();
         self.members.retain(|name, member| {
             let stays = !is_out(name, member);
-            turn.reply(member.parked.take_if(|_| !stays), Err(Denial::UnknownMember));
+            turn.reply(member.parked.take_if(|_| !stays), Err(GroupError::UnknownMember));
             stays
         });
         if self.members.len() < before {
@@ -219,7 +234,7 @@ impl Classic {
         }
     }
 
-    fn enter(&mut self, state: State, turn: &mut Turn) {
+    fn enter(&mut self, state: GroupState, turn: &mut Turn) {
         (self.state, self.waited) = (state, Duration::ZERO);
         turn.change();
     }

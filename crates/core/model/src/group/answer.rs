@@ -6,31 +6,31 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use super::{Lane, Origin};
-use crate::{Generation, Invalid, Name, Refusal, Saved, StreamPartition};
+use super::{StreamPartitionRef, ClientInfo};
+use crate::{Generation, Invalid, Name, NotAttempted, CommittedOffset, StreamPartition};
 
-pub type Reply = Result<Answer, Denial>;
+pub type GroupResult = Result<GroupResponse, GroupError>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Answer {
+pub enum GroupResponse {
     Done,
     /// To a heartbeat.
     Assigned(Assignment),
-    Joined(Joined),
-    Synced(Synced),
+    Joined(JoinGroupResult),
+    Synced(SyncGroupResult),
     /// A lane that has none is left out.
-    Positions(Vec<(Lane, Saved)>),
-    Described(Description),
-    Listed(Vec<Summary>),
+    Offsets(Vec<(StreamPartitionRef, CommittedOffset)>),
+    Described(GroupDescription),
+    Listed(Vec<GroupSummary>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Error)]
-pub enum Denial {
-    /// [`Refusal::NotLeader`] comes from a node that does not coordinate the group.
+pub enum GroupError {
+    /// [`NotAttempted::NotLeader`] comes from a node that does not coordinate the group.
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    NotAttempted(#[from] NotAttempted),
     #[error("the group's coordinator could not find out in time whether the change was saved")]
-    InDoubt,
+    UnknownOutcome,
     #[error("a group's name has 1 to 249 bytes")]
     InvalidName,
     #[error("there is no such group")]
@@ -38,7 +38,7 @@ pub enum Denial {
     #[error("the group has no such member")]
     UnknownMember,
     #[error("join again, as `{0}`")]
-    IdRequired(Name),
+    MemberIdRequired(Name),
     #[error("the group has moved on to another generation")]
     StaleGeneration,
     #[error("the group is rebalancing")]
@@ -50,7 +50,7 @@ pub enum Denial {
     #[error("a session's timeout is between half a second and half an hour")]
     InvalidTimeout,
     #[error("the group has members")]
-    Active,
+    NotEmpty,
 }
 
 /// What a native member is to hold.
@@ -63,7 +63,7 @@ pub struct Assignment {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Joined {
+pub struct JoinGroupResult {
     pub member: Name,
     pub generation: Generation,
     pub protocol_type: Name,
@@ -72,34 +72,34 @@ pub struct Joined {
     /// For a static leader that has come back to a group that needs no rebalance.
     pub skip_assignment: bool,
     /// For the leader.
-    pub members: Vec<Subscriber>,
+    pub members: Vec<JoinedMember>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Subscriber {
+pub struct JoinedMember {
     pub member: Name,
     pub instance: Option<Name>,
     pub metadata: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Synced {
+pub struct SyncGroupResult {
     pub protocol_type: Name,
     pub protocol: Name,
     pub assignment: Bytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Summary {
+pub struct GroupSummary {
     pub group: Name,
-    pub state: State,
+    pub state: GroupState,
     /// That of its latest members, which for native ones is [`Self::NATIVE`].
     pub protocol_type: Name,
     pub members: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum State {
+pub enum GroupState {
     #[default]
     Empty,
     /// Kafka members are being waited for.
@@ -110,41 +110,41 @@ pub enum State {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Description {
-    pub summary: Summary,
+pub struct GroupDescription {
+    pub summary: GroupSummary,
     pub generation: Generation,
     /// How partitions are assigned.
     pub protocol: Name,
-    pub members: Vec<Profile>,
+    pub members: Vec<MemberDescription>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Profile {
+pub struct MemberDescription {
     pub member: Name,
     pub instance: Option<Name>,
-    pub origin: Origin,
-    pub lanes: Vec<Lane>,
+    pub client: ClientInfo,
+    pub partitions: Vec<StreamPartitionRef>,
     /// A Kafka member's, as is the next.
     pub metadata: Bytes,
     pub assignment: Bytes,
 }
 
-impl Summary {
+impl GroupSummary {
     pub const NATIVE: Name = Name::new_static("kore");
 }
 
-impl Denial {
+impl GroupError {
     /// Whether the very same request could succeed in a moment, or at another node.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::Refused(refusal) => refusal.is_retryable(),
-            other => *other == Self::InDoubt,
+            Self::NotAttempted(refusal) => refusal.is_retryable(),
+            other => *other == Self::UnknownOutcome,
         }
     }
 }
 
-impl From<Invalid> for Denial {
+impl From<Invalid> for GroupError {
     fn from(invalid: Invalid) -> Self {
-        Self::Refused(invalid.into())
+        Self::NotAttempted(invalid.into())
     }
 }

@@ -6,9 +6,10 @@ mod answer;
 mod request;
 
 pub use answer::{
-    Answer, Assignment, Denial, Description, Joined, Profile, Reply, State, Subscriber, Summary,
-    Synced,
+    GroupResponse, Assignment, GroupError, GroupDescription, JoinGroupResult, MemberDescription,
+    GroupResult, GroupState, JoinedMember, GroupSummary, SyncGroupResult,
 };
 pub use request::{
-    Allotment, Credentials, Heartbeat, Join, Lane, Origin, Protocol, Request, Subscription, Sync,
+    MemberAssignment, MemberIdentity, GroupHeartbeat, JoinGroup, StreamPartitionRef, ClientInfo,
+    GroupProtocol, GroupRequest, GroupSubscription, SyncGroup,
 };

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use kore_commit::{TxnAction, TxnContext, TxnLeader, Message, BatchPlan};
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, NodeId, PartitionId, Refusal, Response};
+use kore_model::{Instant, NodeId, PartitionId, NotAttempted, Response};
 use kore_partition::{Collection, PartitionCommand, IdLifetime, ApplyOutput, Partition, TimeBounds};
 
 use super::entry::PendingEntries;
@@ -23,7 +23,7 @@ use crate::{Caller, Effect};
 const EXPIRY_PERIOD: Duration = Duration::from_millis(100);
 /// How often the control group is told of a drop, for as long as it keeps the name reserved.
 const DROP_REPORT_PERIOD: Duration = Duration::from_millis(500);
-pub(super) const BUSY: Refusal = Refusal::Busy { retry_after: Duration::from_millis(20) };
+pub(super) const BUSY: NotAttempted = NotAttempted::Busy { retry_after: Duration::from_millis(20) };
 
 pub(super) struct LeaderState {
     pub term: u64,
@@ -84,7 +84,7 @@ impl LeaderState {
                     );
                 } else {
                     let home = Some(plan.home());
-                    cx.refuse(caller, Refusal::NotLeader { partition: home, leader: None });
+                    cx.refuse(caller, NotAttempted::NotLeader { partition: home, leader: None });
                 }
             }
             JobBody::Batch(plan) => match cx.lack_of_room(&plan) {
@@ -161,7 +161,7 @@ impl LeaderState {
     pub fn tick(&mut self, partition: &Partition, cx: &mut Context) -> bool {
         let now = cx.now.instant;
         self.leader.tick(&mut TxnContext { now, partition, actions: &mut self.actions });
-        self.reads.refuse(now, &Refusal::Unavailable { partition: Some(partition.id()) }, cx);
+        self.reads.refuse(now, &NotAttempted::Unavailable { partition: Some(partition.id()) }, cx);
         if self.hot_detector.is_due(now, cx.state.config.hot_batches_per_second) {
             cx.effects.push(Effect::Hot(partition.id()));
         }
@@ -220,7 +220,7 @@ impl LeaderState {
         for action in self.actions {
             run_action(action, id, &mut self.entries, routes, cx);
         }
-        let refusal = Refusal::NotLeader { partition: Some(id), leader };
+        let refusal = NotAttempted::NotLeader { partition: Some(id), leader };
         self.reads.refuse(Instant(u64::MAX), &refusal, cx);
     }
 
@@ -265,7 +265,7 @@ fn run_action(
             let is_led = routes.is_led(late, cx.now.instant);
             cx.refuse(
                 caller,
-                if is_led { BUSY } else { Refusal::Unavailable { partition: Some(late) } },
+                if is_led { BUSY } else { NotAttempted::Unavailable { partition: Some(late) } },
             );
         }
         TxnAction::Reply { caller: Requester::Batch(caller), response } => {
@@ -273,10 +273,10 @@ fn run_action(
         }
         TxnAction::Reply { caller: Requester::Get(caller), response } => {
             let response = match response {
-                Response::Verdict(Ok(mut receipt)) => Response::Row(receipt.reads.remove(0)),
-                Response::Refused(refusal) => Response::Refused(refusal),
+                Response::Final(Ok(mut receipt)) => Response::Row(receipt.reads.remove(0)),
+                Response::NotAttempted(refusal) => Response::NotAttempted(refusal),
                 // A get changes nothing, so it is never in doubt.
-                _ => Response::Refused(Refusal::Unavailable { partition: Some(from) }),
+                _ => Response::NotAttempted(NotAttempted::Unavailable { partition: Some(from) }),
             };
             cx.reply(caller, response);
         }

@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use kore_control::GroupId;
-use kore_model::{NodeId, PartitionId, Refusal, Response};
+use kore_model::{NodeId, PartitionId, NotAttempted, Response};
 use kore_partition::{CheckpointLoader, Partition, rare};
 use rand::Rng;
 
@@ -157,7 +157,9 @@ impl Shard {
                     let report = report.filter(|_| !cx.state.slow_nodes.contains(&cx.id()));
                     return match report {
                         Some(report) => cx.reply(caller, Response::Term(report.into())),
-                        None => cx.refuse(caller, Refusal::Unavailable { partition: Some(id) }),
+                        None => {
+                            cx.refuse(caller, NotAttempted::Unavailable { partition: Some(id) })
+                        }
                     };
                 }
                 let request = QueuedRequest { caller, work: job.work, deadline };
@@ -258,7 +260,7 @@ impl Shard {
         }
         let Some(replica) = self.replicas.mark_ready(id) else {
             let leader = self.routes.choose(id, false, cx).filter(|leader| *leader != cx.id());
-            return cx.refuse(caller, Refusal::NotLeader { partition: Some(id), leader });
+            return cx.refuse(caller, NotAttempted::NotLeader { partition: Some(id), leader });
         };
         replica.admit(LeaderInput::Job { caller, work, deadline }, cx);
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use kore_model::{Instant, NodeId, PartitionId, Refusal};
+use kore_model::{Instant, NodeId, PartitionId, NotAttempted};
 use kore_partition::Partition;
 
 use super::RecoveredPartition;
@@ -121,7 +121,7 @@ impl PartitionReplica {
                 if !self.raft.is_leader() && !self.raft.is_candidate() =>
             {
                 let leader = leader.or(self.raft.heir());
-                cx.refuse(caller, Refusal::NotLeader { partition: Some(id), leader });
+                cx.refuse(caller, NotAttempted::NotLeader { partition: Some(id), leader });
             }
             (LeaderInput::Txn(txn), _, Some(leader)) => {
                 if !txn.relayed {

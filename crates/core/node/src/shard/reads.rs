@@ -11,7 +11,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use kore_commit::BatchPlan;
-use kore_model::{Instant, Invalid, Refusal, Response};
+use kore_model::{Instant, Invalid, NotAttempted, Response};
 use kore_partition::{LocalRead, Partition, ApplyPosition, rare};
 
 use super::leader_state::BUSY;
@@ -136,7 +136,7 @@ impl ReadQueue {
     }
 
     /// Refuses the reads whose deadlines are at or before `time`.
-    pub fn refuse(&mut self, time: Instant, refusal: &Refusal, cx: &mut Context) {
+    pub fn refuse(&mut self, time: Instant, refusal: &NotAttempted, cx: &mut Context) {
         let mut keep = |read: &PendingRead| {
             if read.deadline <= time {
                 cx.refuse(read.caller, refusal.clone());

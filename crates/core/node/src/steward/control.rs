@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use kore_control::{MetadataChange, ClusterMap, GroupId, MetadataProposal};
-use kore_model::{Collection, Doubt, Instant, Name, PartitionId, Refusal, Response};
+use kore_model::{Collection, UnknownOutcome, Instant, Name, PartitionId, NotAttempted, Response};
 use kore_partition::epoch;
 use rand::Rng;
 
@@ -15,7 +15,7 @@ use crate::{Caller, Corrupt, Effect};
 
 /// Room for a whole fleet to join at once.
 const WAITING_MAX: usize = 4096;
-const BUSY: Refusal = Refusal::Busy { retry_after: Duration::from_millis(100) };
+const BUSY: NotAttempted = NotAttempted::Busy { retry_after: Duration::from_millis(100) };
 
 pub(super) struct Control {
     /// What the log has come to so far. The node may have had a newer one from a neighbour.
@@ -109,7 +109,7 @@ impl Control {
             Some(replica) if replica.is_leader() => cx.refuse(caller, BUSY),
             other => {
                 let leader = other.as_ref().and_then(Replica::leader);
-                cx.refuse(caller, Refusal::NotLeader { partition: None, leader });
+                cx.refuse(caller, NotAttempted::NotLeader { partition: None, leader });
             }
         }
     }
@@ -161,7 +161,7 @@ impl Control {
                         answer(
                             &mut self.waiting,
                             is_refused,
-                            &Response::Refused(refusal),
+                            &Response::NotAttempted(refusal),
                             &mut replies,
                         );
                     }
@@ -174,11 +174,16 @@ impl Control {
         let is_done = |it: &Waiting| it.is_applied && !it.dropped.as_ref().is_some_and(lingers);
         answer(&mut self.waiting, is_done, &done, &mut replies);
         let (now, leads) = (cx.now.instant, self.replica.as_ref().is_some_and(Replica::is_leader));
-        answer(&mut self.waiting, |_| !leads, &Response::Unknown(Doubt::Interrupted), &mut replies);
+        answer(
+            &mut self.waiting,
+            |_| !leads,
+            &Response::Unknown(UnknownOutcome::Interrupted),
+            &mut replies,
+        );
         answer(
             &mut self.waiting,
             |it| it.deadline <= now,
-            &Response::Unknown(Doubt::TimedOut),
+            &Response::Unknown(UnknownOutcome::TimedOut),
             &mut replies,
         );
         replies
@@ -197,7 +202,7 @@ impl Control {
 
     /// A lost part of the log may have made later versions of the map, which some node still has.
     /// So the first change in a new epoch takes its term for its version, which is above them all.
-    fn amend(&mut self, proposal: MetadataProposal, term: u64) -> Result<(), Refusal> {
+    fn amend(&mut self, proposal: MetadataProposal, term: u64) -> Result<(), NotAttempted> {
         let is_restore = matches!(proposal.change, MetadataChange::Restore(_));
         if is_restore || epoch(term) <= epoch(self.map.version) {
             return self.map.apply(proposal);
@@ -260,4 +265,4 @@ fn propose(replica: &mut Replica, proposal: &MetadataProposal, cx: &mut Context)
 }
 
 /// A proposal's token, and what came of it.
-type Applied = (u64, Result<(), Refusal>);
+type Applied = (u64, Result<(), NotAttempted>);

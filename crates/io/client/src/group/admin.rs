@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use kore_model::group::{Answer, Description, Lane, Summary};
-use kore_model::{Doubt, Name, Offset, PartitionId, Refusal, Saved, StreamPartition};
-use kore_wire::{Fetch, GroupList, GroupRequest, Position, Start};
+use kore_model::group::{GroupResponse, GroupDescription, StreamPartitionRef, GroupSummary};
+use kore_model::{
+    UnknownOutcome, Name, Offset, PartitionId, NotAttempted, CommittedOffset, StreamPartition,
+};
+use kore_wire::{Fetch, GroupList, NativeGroupRequest, Position, Start};
 
 use crate::{Client, Error};
 
@@ -14,9 +16,9 @@ const LOOKUPS_IN_FLIGHT: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct GroupStatus {
-    pub description: Description,
+    pub description: GroupDescription,
     /// Those that have a position or a holder.
-    pub lanes: BTreeMap<Lane, LaneStatus>,
+    pub lanes: BTreeMap<StreamPartitionRef, LaneStatus>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -41,28 +43,29 @@ impl GroupStatus {
 }
 
 impl Client {
-    pub async fn groups(&self) -> Result<Vec<Summary>, Error> {
+    pub async fn groups(&self) -> Result<Vec<GroupSummary>, Error> {
         let GroupList { groups, partitions } = self.list_groups().await;
         let mut all = (0..self.map().catalog.partitions).map(PartitionId);
         match all.find(|partition| partitions.binary_search(partition).is_err()) {
             None => Ok(groups),
-            partition => Err(Refusal::Unavailable { partition }.into()),
+            partition => Err(NotAttempted::Unavailable { partition }.into()),
         }
     }
 
     /// Its members, its positions and its lag.
     pub async fn describe_group(&self, group: impl Into<Name>) -> Result<GroupStatus, Error> {
         let group = group.into();
-        let Answer::Described(description) = self.ask_group(&group, GroupRequest::Describe).await?
+        let GroupResponse::Described(description) =
+            self.ask_group(&group, NativeGroupRequest::Describe).await?
         else {
-            return Err(Doubt::Interrupted.into());
+            return Err(UnknownOutcome::Interrupted.into());
         };
-        let mut lanes = BTreeMap::<Lane, LaneStatus>::new();
+        let mut lanes = BTreeMap::<StreamPartitionRef, LaneStatus>::new();
         for (lane, position) in self.positions(group).await? {
             lanes.entry(lane).or_default().position = Some(position);
         }
         for profile in &description.members {
-            for lane in &profile.lanes {
+            for lane in &profile.partitions {
                 lanes.entry(lane.clone()).or_default().member = Some(profile.member.clone());
             }
         }
@@ -77,7 +80,10 @@ impl Client {
     }
 
     /// Linearizable. A group that does not exist has none.
-    pub async fn positions(&self, group: impl Into<Name>) -> Result<BTreeMap<Lane, Offset>, Error> {
+    pub async fn positions(
+        &self,
+        group: impl Into<Name>,
+    ) -> Result<BTreeMap<StreamPartitionRef, Offset>, Error> {
         self.positions_of(&group.into(), Vec::new()).await
     }
 
@@ -104,15 +110,16 @@ impl Client {
         stream: Name,
         offsets: &BTreeMap<StreamPartition, Offset>,
     ) -> Result<(), Error> {
-        let position =
-            |(&partition, &offset)| (Lane { stream: stream.clone(), partition }, Saved::at(offset));
-        let reset = GroupRequest::Reset(offsets.iter().map(position).collect());
+        let position = |(&partition, &offset)| {
+            (StreamPartitionRef { stream: stream.clone(), partition }, CommittedOffset::at(offset))
+        };
+        let reset = NativeGroupRequest::ResetOffsets(offsets.iter().map(position).collect());
         Ok(self.ask_group(&group.into(), reset).await.map(drop)?)
     }
 
     /// With its positions. It is denied while the group has members.
     pub async fn delete_group(&self, group: impl Into<Name>) -> Result<(), Error> {
-        Ok(self.ask_group(&group.into(), GroupRequest::Delete).await.map(drop)?)
+        Ok(self.ask_group(&group.into(), NativeGroupRequest::Delete).await.map(drop)?)
     }
 
     /// The offsets that these starts come to now. One past the end counts as the end.
@@ -139,13 +146,13 @@ impl Client {
     pub(super) async fn positions_of(
         &self,
         group: &Name,
-        lanes: Vec<Lane>,
-    ) -> Result<BTreeMap<Lane, Offset>, Error> {
-        match self.ask_group(group, GroupRequest::Positions(lanes)).await? {
-            Answer::Positions(saved) => {
+        lanes: Vec<StreamPartitionRef>,
+    ) -> Result<BTreeMap<StreamPartitionRef, Offset>, Error> {
+        match self.ask_group(group, NativeGroupRequest::FetchOffsets(lanes)).await? {
+            GroupResponse::Offsets(saved) => {
                 Ok(saved.into_iter().map(|(at, it)| (at, it.offset)).collect())
             }
-            _ => Err(Doubt::Interrupted.into()),
+            _ => Err(UnknownOutcome::Interrupted.into()),
         }
     }
 }

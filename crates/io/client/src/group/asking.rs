@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kore_control::GroupId;
-use kore_model::group::{Answer, Denial, Heartbeat, Reply};
-use kore_model::{Name, NodeId, PartitionId, Refusal};
-use kore_wire::{GroupCall, GroupList, GroupRequest, Options};
+use kore_model::group::{GroupResponse, GroupError, GroupHeartbeat, GroupResult};
+use kore_model::{Name, NodeId, PartitionId, NotAttempted};
+use kore_wire::{GroupCall, GroupList, NativeGroupRequest, Options};
 use tokio::time::{sleep, timeout};
 
 use crate::Client;
@@ -19,21 +19,23 @@ pub(super) const PAUSE: Duration = Duration::from_millis(50);
 
 impl Client {
     /// What the other calls on groups are made of. A heartbeat may be held on top of the timeout.
-    pub async fn ask_group(&self, group: &Name, request: GroupRequest) -> Reply {
+    pub async fn ask_group(&self, group: &Name, request: NativeGroupRequest) -> GroupResult {
         let hold = match &request {
-            GroupRequest::Heartbeat(beat) => Heartbeat::hold(beat.session_timeout),
+            NativeGroupRequest::Heartbeat(beat) => GroupHeartbeat::max_wait(beat.session_timeout),
             _ => Duration::ZERO,
         };
-        let is_change = matches!(request, GroupRequest::Reset(_) | GroupRequest::Delete);
+        let is_change =
+            matches!(request, NativeGroupRequest::ResetOffsets(_) | NativeGroupRequest::Delete);
         let options =
             Options { timeout: self.timeout, direct: true, coordinator: None, unconfirmed: false };
         let (call, mut is_in_doubt) = (GroupCall { group: group.clone(), options, request }, false);
         let partition = self.map().catalog.partition_of_group(group);
         let asking = self.keep_asking(partition, &call, hold, &mut is_in_doubt);
         let reply = timeout(self.timeout.saturating_add(hold), asking).await;
-        match reply.unwrap_or(Err(Refusal::Unavailable { partition: Some(partition) }.into())) {
-            Err(Denial::UnknownGroup) if is_change && is_in_doubt => Ok(Answer::Done),
-            Err(_) if is_change && is_in_doubt => Err(Denial::InDoubt),
+        match reply.unwrap_or(Err(NotAttempted::Unavailable { partition: Some(partition) }.into()))
+        {
+            Err(GroupError::UnknownGroup) if is_change && is_in_doubt => Ok(GroupResponse::Done),
+            Err(_) if is_change && is_in_doubt => Err(GroupError::UnknownOutcome),
             reply => reply,
         }
     }
@@ -84,7 +86,7 @@ impl Client {
         call: &GroupCall,
         hold: Duration,
         is_in_doubt: &mut bool,
-    ) -> Reply {
+    ) -> GroupResult {
         let (group, mut patience) = (GroupId::from(partition), self.patience());
         loop {
             self.driver.with(|dispatcher| dispatcher.check_login())?;
@@ -96,11 +98,14 @@ impl Client {
                     connection.group(call.clone()).await.ok()
                 };
                 let reply = timeout(hold + patience, asked).await;
-                if matches!(&reply, Ok(Some(reply)) if *reply != Err(Denial::InDoubt)) {
+                if matches!(&reply, Ok(Some(reply)) if *reply != Err(GroupError::UnknownOutcome)) {
                     *is_in_doubt = was_in_doubt;
                 }
                 match reply {
-                    Ok(Some(Err(Denial::Refused(Refusal::NotLeader { leader, .. })))) => {
+                    Ok(Some(Err(GroupError::NotAttempted(NotAttempted::NotLeader {
+                        leader,
+                        ..
+                    })))) => {
                         self.driver.with(|dispatcher| dispatcher.redirect(node, group, leader));
                     }
                     Ok(Some(Err(denial))) if denial.is_retryable() => {}

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use futures::future::{BoxFuture, pending};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
-use kore_model::group::{Assignment, Denial, Lane};
+use kore_model::group::{Assignment, GroupError, StreamPartitionRef};
 use kore_model::{
-    Advance, Batch, Generation, Name, Offset, Outcome, Progress, Receipt, StreamPartition,
+    PartitionCommit, Batch, Generation, Name, Offset, Outcome, OffsetCommit, Receipt,
+    StreamPartition,
 };
-use kore_wire::{GroupRequest, Page, Position, Start};
+use kore_wire::{NativeGroupRequest, Page, Position, Start};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -56,7 +57,7 @@ pub struct Consumer {
     pages: BoxStream<'static, Result<Page, Error>>,
     /// What has been taken from `pages`, and not delivered.
     leftover: Option<Result<Page, Error>>,
-    news: watch::Receiver<Result<Standing, Denial>>,
+    news: watch::Receiver<Result<Standing, GroupError>>,
     applied: watch::Sender<Standing>,
     saver: Arc<Saver>,
     heartbeats: Child,
@@ -125,7 +126,7 @@ impl Consumer {
     /// whatever did not take effect comes again, here or at another member, and nothing else does.
     /// Until that poll, the same batch or another can be tried.
     pub async fn commit(&mut self, mut batch: Batch) -> Outcome {
-        batch.progress.extend(self.progress());
+        batch.offset_commits.extend(self.progress());
         if batch.parts() == 0 {
             return Outcome::Committed(Receipt::default());
         }
@@ -156,8 +157,13 @@ impl Consumer {
         let saved = self.saver.flush().await;
         drop(self.heartbeats);
         let member = self.news.borrow().clone().map_or(self.member, |latest| latest.member);
-        match self.terms.client.ask_group(&self.terms.group, GroupRequest::Leave(member)).await {
-            Ok(_) | Err(Denial::UnknownMember) => saved,
+        match self
+            .terms
+            .client
+            .ask_group(&self.terms.group, NativeGroupRequest::Leave(member))
+            .await
+        {
+            Ok(_) | Err(GroupError::UnknownMember) => saved,
             Err(denial) => Err(denial.into()),
         }
     }
@@ -173,7 +179,7 @@ impl Consumer {
     }
 
     /// What [`Self::commit`] would add to a batch now.
-    pub fn progress(&self) -> Option<Progress> {
+    pub fn progress(&self) -> Option<OffsetCommit> {
         let advances: Vec<_> = self.holdings.unsaved().collect();
         (!advances.is_empty()).then(|| self.terms.progress(&self.member, advances))
     }
@@ -266,7 +272,7 @@ impl Consumer {
             }
             loop {
                 match terms.find_places(&member, &unplaced).await {
-                    Err(error) if error.is_retryable() || matches!(error, Error::Rejected(_)) => {
+                    Err(error) if error.is_retryable() || matches!(error, Error::Aborted(_)) => {
                         sleep(PAUSE).await
                     }
                     found => return found,
@@ -285,7 +291,7 @@ impl Joining {
         partitions: &BTreeMap<StreamPartition, Generation>,
     ) -> Result<Places, Error> {
         let stream = &self.subscription.stream;
-        let lane = |&partition: &_| Lane { stream: stream.clone(), partition };
+        let lane = |&partition: &_| StreamPartitionRef { stream: stream.clone(), partition };
         let saved =
             self.client.positions_of(&self.group, partitions.keys().map(lane).collect()).await?;
         let mut places: Places =
@@ -296,18 +302,20 @@ impl Joining {
         let fresh = places.iter().filter(|(_, saved)| saved.is_none());
         let starts =
             fresh.map(|(&partition, _)| Position { partition, start: self.start }).collect();
-        let advance = |(partition, to)| Advance {
+        let advance = |(partition, offset)| PartitionCommit {
             partition,
             generation: partitions[&partition],
-            from: Some(Offset(0)),
-            to,
+            expected: Some(Offset(0)),
+            offset,
         };
         let advances: Vec<_> =
             self.client.resolve(stream, starts).await?.into_iter().map(advance).collect();
         for some in advances.chunks(kore_model::limits::BATCH_PARTS) {
-            self.client.receipt(Batch::new().save(self.progress(member, some.to_vec()))).await?;
+            self.client
+                .receipt(Batch::new().commit_offsets(self.progress(member, some.to_vec())))
+                .await?;
         }
-        places.extend(advances.iter().map(|it| (it.partition, Some(it.to))));
+        places.extend(advances.iter().map(|it| (it.partition, Some(it.offset))));
         Ok(places)
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use kore_model::group::{Subscription};
-use kore_model::{Advance, Name, Progress, StreamPartition};
+use kore_model::group::{GroupSubscription};
+use kore_model::{PartitionCommit, Name, OffsetCommit, StreamPartition};
 use kore_wire::Start;
 
 use super::Consumer;
@@ -14,7 +14,7 @@ use crate::{Client, Error};
 pub struct Joining {
     pub(super) client: Client,
     pub(super) group: Name,
-    pub(super) subscription: Subscription,
+    pub(super) subscription: GroupSubscription,
     pub(super) name: Name,
     pub(super) start: Start,
     pub(super) session_timeout: Duration,
@@ -30,7 +30,7 @@ impl Client {
         Joining {
             client: self.clone(),
             group: group.into(),
-            subscription: Subscription { stream: stream.into(), partitions: Vec::new() },
+            subscription: GroupSubscription { stream: stream.into(), partitions: Vec::new() },
             name: "kore-client".into(),
             start: Start::OLDEST,
             session_timeout: Duration::from_secs(10),
@@ -85,8 +85,8 @@ impl Joining {
         Consumer::join(self).await
     }
 
-    pub(super) fn progress(&self, member: &Name, advances: Vec<Advance>) -> Progress {
+    pub(super) fn progress(&self, member: &Name, partitions: Vec<PartitionCommit>) -> OffsetCommit {
         let (group, stream) = (self.group.clone(), self.subscription.stream.clone());
-        Progress { group, member: member.clone(), stream, advances }
+        OffsetCommit { group, member: member.clone(), stream, partitions }
     }
 }

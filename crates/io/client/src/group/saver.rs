@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_model::{Advance, Batch, Name, Rejection, StreamPartition, limits};
+use kore_model::{PartitionCommit, Batch, Name, AbortReason, StreamPartition, limits};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -25,7 +25,7 @@ pub struct Saver {
 #[derive(Clone, Default)]
 struct Due {
     member: Name,
-    advances: BTreeMap<StreamPartition, Advance>,
+    advances: BTreeMap<StreamPartition, PartitionCommit>,
 }
 
 impl Saver {
@@ -33,23 +33,24 @@ impl Saver {
         Self { terms, due: Mutex::default(), turn: Default::default() }
     }
 
-    pub fn note(&self, member: &Name, advances: Vec<Advance>) {
+    pub fn note(&self, member: &Name, advances: Vec<PartitionCommit>) {
         let mut due = self.due.lock();
         if due.member != *member {
             *due = Due { member: member.clone(), advances: BTreeMap::new() };
         }
-        due.advances
-            .extend(advances.into_iter().map(|it| (it.partition, Advance { from: None, ..it })));
+        due.advances.extend(
+            advances.into_iter().map(|it| (it.partition, PartitionCommit { expected: None, ..it })),
+        );
     }
 
     pub async fn flush(&self) -> Result<(), Error> {
         let _turn = self.turn.lock().await;
         let Due { member, advances } = self.due.lock().clone();
         for some in Vec::from_iter(advances.into_values()).chunks(limits::BATCH_PARTS) {
-            let batch = Batch::new().save(self.terms.progress(&member, some.to_vec()));
+            let batch = Batch::new().commit_offsets(self.terms.progress(&member, some.to_vec()));
             let outcome = self.terms.client.receipt(batch).await;
             // Only a member that has been replaced is fenced here, and it holds nothing.
-            if matches!(outcome, Ok(_) | Err(Error::Rejected(Rejection::Fenced { .. }))) {
+            if matches!(outcome, Ok(_) | Err(Error::Aborted(AbortReason::Fenced { .. }))) {
                 let due = &mut self.due.lock().advances;
                 for advance in some {
                     if due.get(&advance.partition) == Some(advance) {

@@ -5,9 +5,9 @@
 
 use std::sync::Arc;
 
-use kore_model::group::{Answer, Assignment, Denial, Heartbeat, Origin};
+use kore_model::group::{GroupResponse, Assignment, GroupError, GroupHeartbeat, ClientInfo};
 use kore_model::{Generation, Name};
-use kore_wire::GroupRequest;
+use kore_wire::NativeGroupRequest;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -34,7 +34,7 @@ impl Standing {
 }
 
 impl Session {
-    pub async fn begin(terms: Arc<Joining>) -> Result<Self, Denial> {
+    pub async fn begin(terms: Arc<Joining>) -> Result<Self, GroupError> {
         let mut session = Self { terms, standing: Standing::newcomer() };
         session.standing.assignment = session.beat(Generation(0)).await?;
         Ok(session)
@@ -45,7 +45,7 @@ impl Session {
     pub async fn run(
         mut self,
         mut obeyed: watch::Receiver<Standing>,
-        news: watch::Sender<Result<Standing, Denial>>,
+        news: watch::Sender<Result<Standing, GroupError>>,
     ) {
         loop {
             let Standing { member, assignment } = obeyed.borrow_and_update().clone();
@@ -60,7 +60,7 @@ impl Session {
                 Ok(assignment) if assignment.generation > self.heard() => {
                     self.standing.assignment = assignment;
                 }
-                Err(Denial::UnknownMember) => self.standing = Standing::newcomer(),
+                Err(GroupError::UnknownMember) => self.standing = Standing::newcomer(),
                 Err(denial) if !denial.is_retryable() => {
                     return drop(news.send_replace(Err(denial)));
                 }
@@ -78,20 +78,20 @@ impl Session {
         self.standing.assignment.generation
     }
 
-    async fn beat(&self, obeyed: Generation) -> Result<Assignment, Denial> {
+    async fn beat(&self, acked_generation: Generation) -> Result<Assignment, GroupError> {
         let Joining { client, group, .. } = &*self.terms;
-        let beat = Heartbeat {
+        let beat = GroupHeartbeat {
             member: self.standing.member.clone(),
-            origin: Origin { client: self.terms.name.clone(), host: Name::default() },
+            client: ClientInfo { id: self.terms.name.clone(), host: Name::default() },
             subscription: self.terms.subscription.clone(),
             session_timeout: self.terms.session_timeout,
             release_timeout: self.terms.release_timeout,
-            heard: self.heard(),
-            obeyed,
+            known_generation: self.heard(),
+            acked_generation,
         };
-        match client.ask_group(group, GroupRequest::Heartbeat(beat)).await? {
-            Answer::Assigned(assignment) => Ok(assignment),
-            _ => Err(Denial::InDoubt),
+        match client.ask_group(group, NativeGroupRequest::Heartbeat(beat)).await? {
+            GroupResponse::Assigned(assignment) => Ok(assignment),
+            _ => Err(GroupError::UnknownOutcome),
         }
     }
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{
-    Batch, Doubt, Instant, Invalid, MintedId, NodeId, Refusal, Request, RequestId, Response,
-    Timestamp, limits,
+    Batch, UnknownOutcome, Instant, Invalid, GeneratedId, NodeId, NotAttempted, Request, RequestId,
+    Response, Timestamp, limits,
 };
 use kore_wire::{Amend, Call, Description, Leadership};
 use rand::rngs::SmallRng;
@@ -38,7 +38,7 @@ const REVIEW_GAP: Duration = Duration::from_millis(2);
 /// A quarter of a second of a whole cluster's load. Further calls are refused as busy.
 const CALLS_MAX: usize = 1 << 16;
 
-const INTERRUPTED: Response = Response::Unknown(Doubt::Interrupted);
+const INTERRUPTED: Response = Response::Unknown(UnknownOutcome::Interrupted);
 
 #[derive(Debug)]
 pub struct Dispatcher<W> {
@@ -96,7 +96,7 @@ impl<W> Dispatcher<W> {
                 if refusal.is_none() {
                     self.budget.earn();
                 }
-                self.proceed(now, call, refusal.map(Response::Refused), effects);
+                self.proceed(now, call, refusal.map(Response::NotAttempted), effects);
             }
             Input::Answered { node, number, response } => {
                 self.answered(now, node, number, response, effects);
@@ -112,8 +112,8 @@ impl<W> Dispatcher<W> {
                 self.lose(now, node, INTERRUPTED, effects);
             }
             Input::Unreachable(node) => {
-                let unsent = Refusal::NotLeader { partition: None, leader: None };
-                self.lose(now, node, Response::Refused(unsent), effects);
+                let unsent = NotAttempted::NotLeader { partition: None, leader: None };
+                self.lose(now, node, Response::NotAttempted(unsent), effects);
             }
             Input::LoginRefused { node, why } => self.login_refused(now, node, why, effects),
             Input::Alarm => self.ring(now, effects),
@@ -141,7 +141,11 @@ impl<W> Dispatcher<W> {
     /// so one is made even if the home is not known yet.
     pub fn mint_id(&mut self, now: Instant, batch: &Batch, wall: Timestamp) -> RequestId {
         let home = self.map().catalog.home(batch).unwrap_or_default();
-        RequestId::Minted(MintedId::new(self.id_clock.date(now, wall), home, self.rng.random()))
+        RequestId::Generated(GeneratedId::new(
+            self.id_clock.date(now, wall),
+            home,
+            self.rng.random(),
+        ))
     }
 
     /// The group's leader. If none is known, a search begins.
@@ -187,7 +191,7 @@ impl<W> Dispatcher<W> {
 
     /// Fails if the token is taken to be wrong or revoked. One node's word is not enough for that,
     /// as it may be cut off and not know of a new token.
-    pub fn check_login(&mut self) -> Result<(), Refusal> {
+    pub fn check_login(&mut self) -> Result<(), NotAttempted> {
         if self.refused_by.len() < self.map().ring.len().clamp(1, 2) {
             return Ok(());
         }
@@ -203,9 +207,14 @@ impl<W> Dispatcher<W> {
     }
 
     /// Checks limits here, because an oversized message would break a connection that others share.
-    fn admit(&mut self, now: Instant, task: &mut Task, wall: Timestamp) -> Result<(), Refusal> {
+    fn admit(
+        &mut self,
+        now: Instant,
+        task: &mut Task,
+        wall: Timestamp,
+    ) -> Result<(), NotAttempted> {
         if self.calls.len() >= CALLS_MAX {
-            return Err(Refusal::Busy { retry_after: SILENCE });
+            return Err(NotAttempted::Busy { retry_after: SILENCE });
         }
         if let Task::Request(request) = task {
             check(request)?;
@@ -218,12 +227,12 @@ impl<W> Dispatcher<W> {
         Ok(())
     }
 
-    fn shed(&mut self, now: Instant, errand: &Errand) -> Option<Refusal> {
+    fn shed(&mut self, now: Instant, errand: &Errand) -> Option<NotAttempted> {
         self.shedding.is_on(now).then_some(())?;
         let group = errand.group(&self.map().catalog).ok()?;
         let (kind, _) = errand.kind(self.router.leader(group)?, group)?;
         let is_shed = self.shedding.sheds(kind, &mut self.rng);
-        is_shed.then_some(Refusal::Busy { retry_after: SILENCE })
+        is_shed.then_some(NotAttempted::Busy { retry_after: SILENCE })
     }
 
     fn answered(
@@ -237,8 +246,8 @@ impl<W> Dispatcher<W> {
         if self.router.hear(now, node) {
             self.review_by(now);
         }
-        if let Response::Unknown(Doubt::TooOld)
-        | Response::Refused(Refusal::Invalid(Invalid::IdFromFuture)) = response
+        if let Response::Unknown(UnknownOutcome::TooOld)
+        | Response::NotAttempted(NotAttempted::Invalid(Invalid::IdFromFuture)) = response
         {
             // Cluster time may not be what we think.
             self.surveys.want([node]);
@@ -255,7 +264,9 @@ impl<W> Dispatcher<W> {
         };
         if let Some(call) = call.as_mut().filter(|call| call.errand.is_sent_home(&response)) {
             call.errand.must_go_home = true;
-        } else if let Response::Refused(Refusal::NotLeader { partition, leader }) = response {
+        } else if let Response::NotAttempted(NotAttempted::NotLeader { partition, leader }) =
+            response
+        {
             self.redirect(node, partition.map_or(GroupId::Control, Into::into), leader);
         }
         if let Some(call) = call {
@@ -330,13 +341,13 @@ impl<W> Dispatcher<W> {
         &mut self,
         now: Instant,
         node: NodeId,
-        why: Refusal,
+        why: NotAttempted,
         effects: &mut Vec<Effect<W>>,
     ) {
         if why == Invalid::Unauthenticated.into() {
             self.refused_by.insert(node);
         }
-        self.lose(now, node, Response::Refused(why), effects);
+        self.lose(now, node, Response::NotAttempted(why), effects);
         if let Err(why) = self.check_login() {
             // These wait for a leader or a map that no node will name.
             for call in self.take_calls(|stage| !matches!(stage, Stage::Sent { .. })) {
@@ -454,7 +465,7 @@ impl<W> Dispatcher<W> {
             && let Some((kind, partition)) = call.errand.kind(node, home().unwrap_or(group))
         {
             match response {
-                Some(Response::Refused(Refusal::Busy { .. })) => {
+                Some(Response::NotAttempted(NotAttempted::Busy { .. })) => {
                     self.shedding.refused(now, kind, partition);
                 }
                 Some(_) => self.shedding.served(kind),

@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use kore_control::{MetadataChange, ClusterMap, GroupId, MetadataProposal};
 use kore_model::{
-    Batch, Catalog, Doubt, Instant, Invalid, NodeId, PartitionId, Refusal, Request, Response,
+    Batch, Catalog, UnknownOutcome, Instant, Invalid, NodeId, PartitionId, NotAttempted, Request,
+    Response,
 };
 use kore_wire::Options;
 use rand::Rng;
@@ -43,8 +44,8 @@ pub struct Errand {
     staggered: Option<Instant>,
     /// A retry after this would likely be cut short, and so turn a refusal into a doubt.
     last_retry: Instant,
-    doubt: Option<Doubt>,
-    refusal: Option<Refusal>,
+    doubt: Option<UnknownOutcome>,
+    refusal: Option<NotAttempted>,
     latest: Latest,
 }
 
@@ -129,7 +130,7 @@ impl Errand {
 
     /// Whether this is a remote coordinator's word that the batch must go to its home.
     pub fn is_sent_home(&self, response: &Response) -> bool {
-        let Response::Refused(Refusal::NotLeader { partition, .. }) = *response else {
+        let Response::NotAttempted(NotAttempted::NotLeader { partition, .. }) = *response else {
             return false;
         };
         self.coordinator.is_some() && partition != self.coordinator
@@ -189,11 +190,15 @@ impl Errand {
                 (self.latest, self.stage) = (Latest::Version(map_version), Stage::Refreshing(now));
                 return None;
             }
-            Response::Refused(Refusal::NotLeader { .. })
-            | Response::Unknown(Doubt::Interrupted) => (true, Duration::ZERO),
-            Response::Refused(Refusal::Invalid(invalid)) => return self.invalid(now, invalid),
-            Response::Refused(Refusal::Busy { retry_after }) => (false, *retry_after),
-            Response::Refused(_) | Response::Unknown(Doubt::TimedOut) => (false, Duration::ZERO),
+            Response::NotAttempted(NotAttempted::NotLeader { .. })
+            | Response::Unknown(UnknownOutcome::Interrupted) => (true, Duration::ZERO),
+            Response::NotAttempted(NotAttempted::Invalid(invalid)) => {
+                return self.invalid(now, invalid);
+            }
+            Response::NotAttempted(NotAttempted::Busy { retry_after }) => (false, *retry_after),
+            Response::NotAttempted(_) | Response::Unknown(UnknownOutcome::TimedOut) => {
+                (false, Duration::ZERO)
+            }
             // No node sends these unasked, and a caller must never take one for a row.
             Response::Unconfirmed(_) | Response::Term(_) => (false, Duration::ZERO),
             _ => return Some(response),
@@ -201,7 +206,7 @@ impl Errand {
         match response {
             _ if self.is_asking() => {}
             Response::Unknown(doubt) => self.doubt = Some(doubt),
-            Response::Refused(refusal) => self.refusal = Some(refusal),
+            Response::NotAttempted(refusal) => self.refusal = Some(refusal),
             _ => {}
         }
         self.is_displaced |= is_free;
@@ -237,8 +242,8 @@ impl Errand {
         }
         let catalog = &map.catalog;
         let missing = match &self.refusal {
-            Some(Refusal::Invalid(Invalid::UnknownTable(name))) => catalog.table(name).err(),
-            Some(Refusal::Invalid(Invalid::UnknownStream(name))) => catalog.stream(name).err(),
+            Some(NotAttempted::Invalid(Invalid::UnknownTable(name))) => catalog.table(name).err(),
+            Some(NotAttempted::Invalid(Invalid::UnknownStream(name))) => catalog.stream(name).err(),
             _ => None,
         };
         let missing = missing.or_else(|| self.group(catalog).err());
@@ -264,7 +269,7 @@ impl Errand {
     pub fn expire(&self, catalog: &Catalog) -> Response {
         match self.stage {
             _ if self.is_asking() => self.failure(None),
-            Stage::Sent { .. } => Response::Unknown(Doubt::TimedOut),
+            Stage::Sent { .. } => Response::Unknown(UnknownOutcome::TimedOut),
             Stage::Ready(_) => self.failure(self.group(catalog).ok()),
             Stage::Refreshing(_) => self.failure(None),
         }
@@ -279,14 +284,14 @@ impl Errand {
 
     fn failure(&self, group: Option<GroupId>) -> Response {
         self.refuse(match &self.refusal {
-            None | Some(Refusal::NotLeader { .. } | Refusal::Invalid(_)) => {
-                Refusal::Unavailable { partition: group.and_then(GroupId::partition) }
+            None | Some(NotAttempted::NotLeader { .. } | NotAttempted::Invalid(_)) => {
+                NotAttempted::Unavailable { partition: group.and_then(GroupId::partition) }
             }
             Some(refusal) => refusal.clone(),
         })
     }
 
-    pub fn refuse(&self, refusal: Refusal) -> Response {
-        self.doubt.map_or(Response::Refused(refusal), Response::Unknown)
+    pub fn refuse(&self, refusal: NotAttempted) -> Response {
+        self.doubt.map_or(Response::NotAttempted(refusal), Response::Unknown)
     }
 }

@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 use kore_model::group::{Assignment};
-use kore_model::{Advance, Generation, Offset, StreamPartition};
+use kore_model::{PartitionCommit, Generation, Offset, StreamPartition};
 use kore_wire::{Position, Start};
 
 #[derive(Debug, Default)]
 pub struct Holdings {
     held: BTreeMap<StreamPartition, Holding>,
-    unsaved: BTreeMap<StreamPartition, Advance>,
+    unsaved: BTreeMap<StreamPartition, PartitionCommit>,
     /// A batch was sent for the unsaved events, and is not known to have committed.
     is_staked: bool,
 }
@@ -63,16 +63,21 @@ impl Holdings {
     }
 
     /// The partition's events up to `to` have been handed to the application.
-    pub fn deliver(&mut self, partition: StreamPartition, to: Offset) {
+    pub fn deliver(&mut self, partition: StreamPartition, offset: Offset) {
         let Holding { generation, cursor } = self.held.get_mut(&partition).expect("it is held");
         let cursor = cursor.as_mut().expect("it has been placed");
-        cursor.next = Start::Offset(to);
-        let advance = Advance { partition, generation: *generation, from: Some(cursor.saved), to };
+        cursor.next = Start::Offset(offset);
+        let advance = PartitionCommit {
+            partition,
+            generation: *generation,
+            expected: Some(cursor.saved),
+            offset,
+        };
         let unsaved = self.unsaved.entry(partition).or_insert(advance);
-        unsaved.to = unsaved.to.max(to);
+        unsaved.offset = unsaved.offset.max(offset);
     }
 
-    pub fn unsaved(&self) -> impl Iterator<Item = Advance> {
+    pub fn unsaved(&self) -> impl Iterator<Item = PartitionCommit> {
         self.unsaved.values().copied()
     }
 
@@ -82,12 +87,12 @@ impl Holdings {
     }
 
     /// Takes what is unsaved to have been saved. Returns as much of it as is still this member's.
-    pub fn settle(&mut self) -> Vec<Advance> {
+    pub fn settle(&mut self) -> Vec<PartitionCommit> {
         self.is_staked = false;
-        let settle = |advance: Advance| {
+        let settle = |advance: PartitionCommit| {
             let holding = self.held.get_mut(&advance.partition)?;
             holding.cursor.as_mut().filter(|_| holding.generation == advance.generation)?.saved =
-                advance.to;
+                advance.offset;
             Some(advance)
         };
         take(&mut self.unsaved).into_values().filter_map(settle).collect()

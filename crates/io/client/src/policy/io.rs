@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::MetadataProposal;
-use kore_model::{NodeId, PartitionId, Refusal, Request, Response, Timestamp};
+use kore_model::{NodeId, PartitionId, NotAttempted, Request, Response, Timestamp};
 use kore_wire::{Amend, Call, Description, Leadership};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,7 +45,7 @@ pub enum Input<W> {
     /// The connection was never made, so nothing sent on it arrived.
     Unreachable(NodeId),
     /// The node did not let this client log in, so nothing sent on the connection arrived.
-    LoginRefused { node: NodeId, why: Refusal },
+    LoginRefused { node: NodeId, why: NotAttempted },
     /// The time that [`super::Dispatcher::alarm`] gave has come. An early one does no harm.
     Alarm,
 }

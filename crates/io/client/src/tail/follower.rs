@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryFutureExt, stream};
 use kore_control::GroupId;
-use kore_model::{Invalid, Name, NodeId, Refusal, Stream};
+use kore_model::{Invalid, Name, NodeId, NotAttempted, StreamInfo};
 use kore_wire::{KEEP_ALIVE, Page, Position, Push, Role, Stop, Subscription};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -42,7 +42,7 @@ type Reader = mpsc::Sender<Result<Vec<Page>, Error>>;
 pub struct Follower {
     client: Client,
     name: Name,
-    stream: Stream,
+    stream: StreamInfo,
     subscriptions: Subscriptions,
     listeners: BTreeMap<SubscriptionId, Child>,
     /// When to look for leaders, if some partition lacks a subscription.
@@ -51,7 +51,7 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(client: Client, name: Name, stream: Stream, from: Vec<Position>) -> Self {
+    pub fn new(client: Client, name: Name, stream: StreamInfo, from: Vec<Position>) -> Self {
         let (subscriptions, next_assign) = (Subscriptions::new(from), Some(Instant::now()));
         let (listeners, choice) = Default::default();
         Self { client, name, stream, subscriptions, listeners, next_assign, choice }
@@ -79,7 +79,7 @@ impl Follower {
         let map = self.client.map();
         let openings = self.client.driver.with(|dispatcher| {
             self.subscriptions.assign(|partition| {
-                dispatcher.locate(map.catalog.locate(&self.stream, partition).ok()?.into())
+                dispatcher.locate(map.catalog.raft_partition(&self.stream, partition).ok()?.into())
             })
         });
         for Opening { id, node, role, from } in openings {
@@ -152,10 +152,11 @@ impl Follower {
     ) -> Result<(), Error> {
         let mut is_disowned = false;
         for Stop { partition, why, follower } in stops {
-            let group =
-                GroupId::Partition(self.client.map().catalog.locate(&self.stream, partition)?);
+            let group = GroupId::Partition(
+                self.client.map().catalog.raft_partition(&self.stream, partition)?,
+            );
             match why {
-                Refusal::Busy { .. } => {
+                NotAttempted::Busy { .. } => {
                     let followers = self.client.driver.with(|it| it.followers(group));
                     let now = self.client.driver.now();
                     if let Some(follower) = self.choice.choose(now, follower, &followers) {
@@ -163,11 +164,11 @@ impl Follower {
                         self.next_assign = Some(Instant::now());
                     }
                 }
-                Refusal::NotLeader { leader, .. } => {
+                NotAttempted::NotLeader { leader, .. } => {
                     self.client.driver.with(|dispatcher| dispatcher.redirect(node, group, leader));
                 }
-                Refusal::Invalid(Invalid::UnknownStream(_)) => is_disowned = true,
-                Refusal::Invalid(invalid) => return Err(invalid.into()),
+                NotAttempted::Invalid(Invalid::UnknownStream(_)) => is_disowned = true,
+                NotAttempted::Invalid(invalid) => return Err(invalid.into()),
                 _retryable => {}
             }
             self.subscriptions.stop(id, partition);

@@ -72,7 +72,7 @@ impl Client {
         let name = stream.into();
         let (stream, map) = (self.stream(&name).await?, self.map());
         for position in &from {
-            map.catalog.locate(&stream, position.partition)?;
+            map.catalog.raft_partition(&stream, position.partition)?;
         }
         let pinned: Vec<_> = from.into_iter().map(|from| self.pin_end(&name, from)).collect();
         let from = try_join_all(pinned).await?;

@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use hyper_util::rt::TokioIo;
 use kore_control::User;
-use kore_model::group::{Reply};
-use kore_model::{Invalid, Name, Refusal, Response};
+use kore_model::group::{GroupResult};
+use kore_model::{Invalid, Name, NotAttempted, Response};
 use kore_tls::MaybeTlsStream;
 use kore_wire::pb::kore_client::KoreClient;
 use kore_wire::{
@@ -87,10 +87,10 @@ impl Connection {
         Ok(Self { address: address.into(), grpc: target.grpc(channel) })
     }
 
-    pub async fn fetch(mut self, fetch: Fetch) -> Result<Result<Page, Refusal>, Error> {
+    pub async fn fetch(mut self, fetch: Fetch) -> Result<Result<Page, NotAttempted>, Error> {
         let response = self.grpc.fetch(pb::FetchRequest::from(fetch)).await;
         match self.received(response) {
-            Err(Error::Refused(refusal)) => Ok(Err(refusal)),
+            Err(Error::NotAttempted(refusal)) => Ok(Err(refusal)),
             page => self.translate(Ok(page?)),
         }
     }
@@ -98,15 +98,15 @@ impl Connection {
     pub async fn amend(mut self, amend: Amend) -> Result<Response, Error> {
         let answer = self.grpc.amend(pb::AmendRequest::from(amend)).await;
         match self.received(answer) {
-            Err(Error::Refused(refusal)) => Ok(Response::Refused(refusal)),
+            Err(Error::NotAttempted(refusal)) => Ok(Response::NotAttempted(refusal)),
             answer => self.translate(Ok(answer?)).map(|answer: Answer| answer.response),
         }
     }
 
-    pub async fn group(mut self, call: GroupCall) -> Result<Reply, Error> {
+    pub async fn group(mut self, call: GroupCall) -> Result<GroupResult, Error> {
         let answer = self.grpc.group(pb::GroupRequest::from(call)).await;
         match self.received(answer) {
-            Err(Error::Refused(refusal)) => Ok(Err(refusal.into())),
+            Err(Error::NotAttempted(refusal)) => Ok(Err(refusal.into())),
             answer => self.translate(Ok(answer?)),
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::future::{BoxFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use kore_model::{Instant, PartitionId, Refusal, Request, Response};
+use kore_model::{Instant, PartitionId, NotAttempted, Request, Response};
 use kore_wire::framed::MAGIC;
 use kore_wire::{Amend, Call, Description, Leadership};
 use tokio::sync::mpsc;
@@ -36,7 +36,7 @@ pub enum Report {
     /// Nothing was sent.
     Unreachable,
     /// Nothing was sent either.
-    LoginRefused(Refusal),
+    LoginRefused(NotAttempted),
 }
 
 #[derive(Debug)]
@@ -109,7 +109,7 @@ impl Link {
 }
 
 fn busy(number: u64) -> Report {
-    let response = Response::Refused(Refusal::Busy { retry_after: Duration::ZERO });
+    let response = Response::NotAttempted(NotAttempted::Busy { retry_after: Duration::ZERO });
     Report::Answered { number, response }
 }
 

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, Token};
-use kore_model::{NodeId, Refusal};
+use kore_model::{NodeId, NotAttempted};
 use kore_tls::{Connector, MaybeTlsStream};
 use kore_wire::{Destination, login};
 use tokio::io::AsyncWriteExt;
@@ -76,7 +76,10 @@ async fn connect(target: &Target, opening: &[u8]) -> io::Result<MaybeTlsStream> 
 }
 
 /// For the framed protocols, which log in once. gRPC has the token with each request.
-async fn log_in(target: &Target, opening: &[u8]) -> io::Result<Result<MaybeTlsStream, Refusal>> {
+async fn log_in(
+    target: &Target,
+    opening: &[u8],
+) -> io::Result<Result<MaybeTlsStream, NotAttempted>> {
     if !target.credentials.connector.is_tls() {
         return connect(target, opening).await.map(Ok);
     }

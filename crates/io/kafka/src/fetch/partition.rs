@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
 use kore_control::ClusterMap;
-use kore_model::{Invalid, NodeId, Offset, Refusal, StreamId, StreamPartition};
+use kore_model::{Invalid, NodeId, Offset, NotAttempted, StreamId, StreamPartition};
 use kore_wire::{Page, Start};
 
 use super::response::{Portion, Title};
@@ -188,7 +188,7 @@ impl Slot {
         let page = host.read(&self.place, Start::Offset(from), room).await;
         self.review(host);
         page.map_err(|refusal| match refusal {
-            Refusal::Invalid(Invalid::OffsetDropped { .. }) => Code::OffsetOutOfRange,
+            NotAttempted::Invalid(Invalid::OffsetDropped { .. }) => Code::OffsetOutOfRange,
             _ => Code::NotLeaderOrFollower,
         })
     }

@@ -7,7 +7,10 @@ use kafka_protocol::messages::describe_groups_response::{DescribedGroup, Describ
 use kafka_protocol::messages::list_groups_response::ListedGroup;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::StrBytes;
-use kore_model::group::{Answer, Denial, Description, Profile, Request, State, Summary};
+use kore_model::group::{
+    GroupResponse, GroupError, GroupDescription, MemberDescription, GroupRequest, GroupState,
+    GroupSummary,
+};
 
 use super::assignment::{self, CONSUMER};
 use super::{code_of, name};
@@ -25,7 +28,7 @@ impl<H: BrokerBackend> Broker<H> {
         let passes = |filter: &[StrBytes], word: &str| {
             filter.is_empty() || filter.iter().any(|it| it.eq_ignore_ascii_case(word))
         };
-        let is_wanted = |it: &Summary| {
+        let is_wanted = |it: &GroupSummary| {
             passes(&request.states_filter, state(it.state))
                 && passes(&request.types_filter, CLASSIC)
         };
@@ -51,9 +54,9 @@ impl<H: BrokerBackend> Broker<H> {
         let mut answer = DescribeGroupsResponse::default();
         for id in request.groups.into_iter().unique() {
             let dead = DescribedGroup::default().with_group_state(text("Dead"));
-            let group = match self.host.call_coordinator(name(&id), Request::Describe).await {
-                Ok(Answer::Described(description)) => describe(description),
-                Err(Denial::UnknownGroup) if head.version < UNKNOWN_GROUPS => dead,
+            let group = match self.host.call_coordinator(name(&id), GroupRequest::Describe).await {
+                Ok(GroupResponse::Described(description)) => describe(description),
+                Err(GroupError::UnknownGroup) if head.version < UNKNOWN_GROUPS => dead,
                 reply => dead.with_error_code(code_of(&reply)),
             };
             answer.groups.push(group.with_group_id(id));
@@ -64,7 +67,7 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn delete_groups(&self, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
         let mut answer = DeleteGroupsResponse::default();
         for id in request.groups_names {
-            let code = code_of(&self.host.call_coordinator(name(&id), Request::Delete).await);
+            let code = code_of(&self.host.call_coordinator(name(&id), GroupRequest::Delete).await);
             answer
                 .results
                 .push(DeletableGroupResult::default().with_group_id(id).with_error_code(code));
@@ -73,20 +76,22 @@ impl<H: BrokerBackend> Broker<H> {
     }
 }
 
-fn describe(Description { summary, protocol, members, .. }: Description) -> DescribedGroup {
-    let is_native = summary.protocol_type == Summary::NATIVE;
-    let member = |it: Profile| {
+fn describe(
+    GroupDescription { summary, protocol, members, .. }: GroupDescription,
+) -> DescribedGroup {
+    let is_native = summary.protocol_type == GroupSummary::NATIVE;
+    let member = |it: MemberDescription| {
         DescribedGroupMember::default()
             .with_member_assignment(if is_native {
-                assignment::of(&it.lanes)
+                assignment::of(&it.partitions)
             } else {
                 it.assignment
             })
             .with_member_metadata(it.metadata)
             .with_member_id(text(it.member))
             .with_group_instance_id(it.instance.map(text))
-            .with_client_id(text(it.origin.client))
-            .with_client_host(text(it.origin.host))
+            .with_client_id(text(it.client.id))
+            .with_client_host(text(it.client.host))
     };
     DescribedGroup::default()
         .with_group_state(text(state(summary.state)))
@@ -95,15 +100,15 @@ fn describe(Description { summary, protocol, members, .. }: Description) -> Desc
         .with_members(members.into_iter().map(member).collect())
 }
 
-fn protocol_type(Summary { protocol_type, .. }: &Summary) -> StrBytes {
-    text(if *protocol_type == Summary::NATIVE { CONSUMER } else { protocol_type })
+fn protocol_type(GroupSummary { protocol_type, .. }: &GroupSummary) -> StrBytes {
+    text(if *protocol_type == GroupSummary::NATIVE { CONSUMER } else { protocol_type })
 }
 
-fn state(state: State) -> &'static str {
+fn state(state: GroupState) -> &'static str {
     match state {
-        State::Empty => "Empty",
-        State::Joining => "PreparingRebalance",
-        State::Assigning => "CompletingRebalance",
-        State::Stable => "Stable",
+        GroupState::Empty => "Empty",
+        GroupState::Joining => "PreparingRebalance",
+        GroupState::Assigning => "CompletingRebalance",
+        GroupState::Stable => "Stable",
     }
 }

@@ -4,7 +4,7 @@ use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::messages::ConsumerProtocolAssignment;
 use kafka_protocol::messages::consumer_protocol_assignment::TopicPartition;
 use kafka_protocol::protocol::Encodable;
-use kore_model::group::{Lane};
+use kore_model::group::{StreamPartitionRef};
 
 use crate::topic_partition::text;
 use crate::request::decode_part;
@@ -14,7 +14,7 @@ pub const CONSUMER: &str = "consumer";
 const VERSION: i16 = 0;
 
 /// None, if the bytes are not a consumer's.
-pub fn lanes(mut assignment: Bytes) -> impl Iterator<Item = Lane> {
+pub fn lanes(mut assignment: Bytes) -> impl Iterator<Item = StreamPartitionRef> {
     let decoded = assignment
         .try_get_i16()
         .ok()
@@ -24,7 +24,7 @@ pub fn lanes(mut assignment: Bytes) -> impl Iterator<Item = Lane> {
 }
 
 /// Shows what a native member holds to Kafka's tools.
-pub fn of(lanes: &[Lane]) -> Bytes {
+pub fn of(lanes: &[StreamPartitionRef]) -> Bytes {
     let topics = lanes.chunk_by(|a, b| a.stream == b.stream).map(|lanes| {
         let partitions = lanes.iter().map(|lane| lane.partition.0 as i32).collect();
         TopicPartition::default().with_topic(text(&lanes[0].stream)).with_partitions(partitions)

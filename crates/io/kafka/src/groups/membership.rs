@@ -7,7 +7,10 @@ use kafka_protocol::messages::join_group_response::JoinGroupResponseMember;
 use kafka_protocol::messages::leave_group_response::MemberResponse;
 use kafka_protocol::messages::*;
 use kafka_protocol::protocol::StrBytes;
-use kore_model::group::{Allotment, Answer, Denial, Join, Origin, Protocol, Request, Subscriber, Sync};
+use kore_model::group::{
+    MemberAssignment, GroupResponse, GroupError, JoinGroup, ClientInfo, GroupProtocol,
+    GroupRequest, JoinedMember, SyncGroup,
+};
 
 use super::{assignment, code_of, credentials, name};
 use crate::topic_partition::text;
@@ -30,27 +33,28 @@ impl<H: BrokerBackend> Broker<H> {
     ) -> JoinGroupResponse {
         let protocols = request.protocols.into_iter();
         let rebalance_ms = Some(request.rebalance_timeout_ms).filter(|&ms| ms >= 0);
-        let join = Join {
+        let join = JoinGroup {
             member: name(&request.member_id),
             instance: request.group_instance_id.as_deref().map(name),
-            origin: Origin { client: name(&head.client), host: caller.to_string().into() },
+            client: ClientInfo { id: name(&head.client), host: caller.to_string().into() },
             session_timeout: millis(request.session_timeout_ms),
             rebalance_timeout: millis(rebalance_ms.unwrap_or(request.session_timeout_ms)),
             protocol_type: name(&request.protocol_type),
             protocols: protocols
-                .map(|it| Protocol { name: name(&it.name), metadata: kept(&it.metadata) })
+                .map(|it| GroupProtocol { name: name(&it.name), metadata: kept(&it.metadata) })
                 .collect(),
             needs_id: head.version >= IDS_FIRST,
             can_skip_assignment: head.version >= SKIPPED_ASSIGNMENT,
         };
-        let reply = self.host.call_coordinator(name(&request.group_id), Request::Join(join)).await;
+        let reply =
+            self.host.call_coordinator(name(&request.group_id), GroupRequest::Join(join)).await;
         let answer = JoinGroupResponse::default().with_error_code(code_of(&reply));
-        let member = |Subscriber { member, instance, metadata }| {
+        let member = |JoinedMember { member, instance, metadata }| {
             let it = JoinGroupResponseMember::default().with_member_id(text(member));
             it.with_group_instance_id(instance.map(text)).with_metadata(metadata)
         };
         match reply {
-            Ok(Answer::Joined(joined)) => answer
+            Ok(GroupResponse::Joined(joined)) => answer
                 .with_member_id(text(joined.member))
                 .with_generation_id(joined.generation.0 as i32)
                 .with_protocol_type(Some(text(joined.protocol_type)))
@@ -58,7 +62,7 @@ impl<H: BrokerBackend> Broker<H> {
                 .with_leader(text(joined.leader))
                 .with_skip_assignment(joined.skip_assignment)
                 .with_members(joined.members.into_iter().map(member).collect()),
-            Err(Denial::IdRequired(member)) => answer.with_member_id(text(member)),
+            Err(GroupError::MemberIdRequired(member)) => answer.with_member_id(text(member)),
             _ => answer.with_member_id(request.member_id),
         }
     }
@@ -68,18 +72,23 @@ impl<H: BrokerBackend> Broker<H> {
         let shares = request.assignments.into_iter().map(|it| {
             let lanes: Vec<_> = assignment::lanes(it.assignment.clone()).take(room).collect();
             room -= lanes.len();
-            Allotment { member: name(&it.member_id), assignment: kept(&it.assignment), lanes }
+            MemberAssignment {
+                member: name(&it.member_id),
+                assignment: kept(&it.assignment),
+                partitions: lanes,
+            }
         });
         let instance = request.group_instance_id.as_deref();
-        let sync = Sync {
-            by: credentials(&request.member_id, instance, request.generation_id),
+        let sync = SyncGroup {
+            identity: credentials(&request.member_id, instance, request.generation_id),
             protocol_type: request.protocol_type.as_deref().map(name),
             protocol: request.protocol_name.as_deref().map(name),
-            shares: shares.collect(),
+            assignments: shares.collect(),
         };
-        let reply = self.host.call_coordinator(name(&request.group_id), Request::Sync(sync)).await;
+        let reply =
+            self.host.call_coordinator(name(&request.group_id), GroupRequest::Sync(sync)).await;
         let answer = SyncGroupResponse::default().with_error_code(code_of(&reply));
-        let Ok(Answer::Synced(synced)) = reply else { return answer };
+        let Ok(GroupResponse::Synced(synced)) = reply else { return answer };
         answer
             .with_protocol_type(Some(text(synced.protocol_type)))
             .with_protocol_name(Some(text(synced.protocol)))
@@ -89,7 +98,10 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn heartbeat(&self, request: HeartbeatRequest) -> HeartbeatResponse {
         let instance = request.group_instance_id.as_deref();
         let by = credentials(&request.member_id, instance, request.generation_id);
-        let reply = self.host.call_coordinator(name(&request.group_id), Request::Beat(by)).await;
+        let reply = self
+            .host
+            .call_coordinator(name(&request.group_id), GroupRequest::ClassicHeartbeat(by))
+            .await;
         HeartbeatResponse::default().with_error_code(code_of(&reply))
     }
 
@@ -99,8 +111,10 @@ impl<H: BrokerBackend> Broker<H> {
         request: LeaveGroupRequest,
     ) -> LeaveGroupResponse {
         let leave = |member: &str, instance: &Option<StrBytes>| {
-            let leave =
-                Request::Leave { member: name(member), instance: instance.as_deref().map(name) };
+            let leave = GroupRequest::Leave {
+                member: name(member),
+                instance: instance.as_deref().map(name),
+            };
             self.host.call_coordinator(name(&request.group_id), leave)
         };
         let mut answer = LeaveGroupResponse::default();
@@ -109,7 +123,12 @@ impl<H: BrokerBackend> Broker<H> {
         }
         for it in request.members {
             let reply = leave(&it.member_id, &it.group_instance_id).await;
-            if matches!(reply, Err(Denial::Refused(_) | Denial::InDoubt | Denial::InvalidName)) {
+            if matches!(
+                reply,
+                Err(GroupError::NotAttempted(_)
+                    | GroupError::UnknownOutcome
+                    | GroupError::InvalidName)
+            ) {
                 return LeaveGroupResponse::default().with_error_code(code_of(&reply));
             }
             let member = MemberResponse::default().with_member_id(it.member_id);

@@ -9,8 +9,8 @@ use kafka_protocol::ResponseError as Code;
 use kafka_protocol::messages::find_coordinator_response::Coordinator;
 use kafka_protocol::messages::{BrokerId, FindCoordinatorRequest, FindCoordinatorResponse};
 use kafka_protocol::protocol::StrBytes;
-use kore_model::group::{Credentials, Denial, Lane};
-use kore_model::{Generation, Invalid, Name, Refusal, StreamPartition, limits};
+use kore_model::group::{MemberIdentity, GroupError, StreamPartitionRef};
+use kore_model::{Generation, Invalid, Name, NotAttempted, StreamPartition, limits};
 
 use crate::error::Failure;
 use crate::request::Head;
@@ -65,26 +65,27 @@ fn name(text: &str) -> Name {
 }
 
 /// None, if no stream could have that name.
-fn lanes(topic: &str, partitions: Vec<i32>) -> impl Iterator<Item = Lane> + use<> {
+fn lanes(topic: &str, partitions: Vec<i32>) -> impl Iterator<Item = StreamPartitionRef> + use<> {
     let stream = limits::check_name_size(topic).ok().map(|_| name(topic));
-    let lane =
-        move |it| Some(Lane { stream: stream.clone()?, partition: StreamPartition(it as u32) });
+    let lane = move |it| {
+        Some(StreamPartitionRef { stream: stream.clone()?, partition: StreamPartition(it as u32) })
+    };
     partitions.into_iter().map_while(lane)
 }
 
-fn credentials(member: &str, instance: Option<&str>, generation: i32) -> Credentials {
+fn credentials(member: &str, instance: Option<&str>, generation: i32) -> MemberIdentity {
     let generation = Generation(generation as u32);
-    Credentials { member: name(member), instance: instance.map(name), generation }
+    MemberIdentity { member: name(member), instance: instance.map(name), generation }
 }
 
-fn code_of<T>(reply: &Result<T, Denial>) -> i16 {
+fn code_of<T>(reply: &Result<T, GroupError>) -> i16 {
     reply.as_ref().err().map_or(0, |denial| code(denial).code())
 }
 
-fn code(denial: &Denial) -> Code {
+fn code(denial: &GroupError) -> Code {
     match denial {
-        Denial::Refused(Refusal::NotLeader { .. }) => Code::NotCoordinator,
-        Denial::Refused(Refusal::Invalid(invalid)) => match invalid {
+        GroupError::NotAttempted(NotAttempted::NotLeader { .. }) => Code::NotCoordinator,
+        GroupError::NotAttempted(NotAttempted::Invalid(invalid)) => match invalid {
             Invalid::UnknownStream(_) | Invalid::UnknownPartition { .. } => {
                 Code::UnknownTopicOrPartition
             }
@@ -97,18 +98,18 @@ fn code(denial: &Denial) -> Code {
             }
             _ => Code::InvalidRequest,
         },
-        Denial::Refused(Refusal::Busy { .. }) => Code::CoordinatorLoadInProgress,
+        GroupError::NotAttempted(NotAttempted::Busy { .. }) => Code::CoordinatorLoadInProgress,
         // On this a client looks for the coordinator again, which this node may be no longer.
-        Denial::Refused(_) | Denial::InDoubt => Code::CoordinatorNotAvailable,
-        Denial::InvalidName => Code::InvalidGroupId,
-        Denial::UnknownGroup => Code::GroupIdNotFound,
-        Denial::UnknownMember => Code::UnknownMemberId,
-        Denial::IdRequired(_) => Code::MemberIdRequired,
-        Denial::StaleGeneration => Code::IllegalGeneration,
-        Denial::Rebalancing => Code::RebalanceInProgress,
-        Denial::InstanceReplaced => Code::FencedInstanceId,
-        Denial::Incompatible => Code::InconsistentGroupProtocol,
-        Denial::InvalidTimeout => Code::InvalidSessionTimeout,
-        Denial::Active => Code::NonEmptyGroup,
+        GroupError::NotAttempted(_) | GroupError::UnknownOutcome => Code::CoordinatorNotAvailable,
+        GroupError::InvalidName => Code::InvalidGroupId,
+        GroupError::UnknownGroup => Code::GroupIdNotFound,
+        GroupError::UnknownMember => Code::UnknownMemberId,
+        GroupError::MemberIdRequired(_) => Code::MemberIdRequired,
+        GroupError::StaleGeneration => Code::IllegalGeneration,
+        GroupError::Rebalancing => Code::RebalanceInProgress,
+        GroupError::InstanceReplaced => Code::FencedInstanceId,
+        GroupError::Incompatible => Code::InconsistentGroupProtocol,
+        GroupError::InvalidTimeout => Code::InvalidSessionTimeout,
+        GroupError::NotEmpty => Code::NonEmptyGroup,
     }
 }

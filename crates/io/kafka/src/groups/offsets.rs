@@ -11,8 +11,8 @@ use kafka_protocol::messages::offset_fetch_response::*;
 use kafka_protocol::messages::{OffsetCommitRequest, OffsetDeleteRequest, OffsetFetchRequest};
 use kore_control::ClusterMap;
 use kore_groups::{NOTE_BYTES};
-use kore_model::group::{Answer, Denial, Lane, Request};
-use kore_model::{Offset, Saved};
+use kore_model::group::{GroupResponse, GroupError, StreamPartitionRef, GroupRequest};
+use kore_model::{Offset, CommittedOffset};
 
 use super::{code, code_of, credentials, lanes, name};
 use crate::topic_partition::text;
@@ -34,10 +34,13 @@ impl<H: BrokerBackend> Broker<H> {
         let by = (generation >= 0 || !by.member.is_empty()).then_some(by);
         let error = match self
             .host
-            .call_coordinator(name(&request.group_id), Request::Save { by, positions })
+            .call_coordinator(
+                name(&request.group_id),
+                GroupRequest::CommitOffsets { identity: by, offsets: positions },
+            )
             .await
         {
-            Err(Denial::Active) => Code::UnknownMemberId.code(),
+            Err(GroupError::NotEmpty) => Code::UnknownMemberId.code(),
             reply => code_of(&reply),
         };
         let topics = request.topics.into_iter().map(|topic| {
@@ -64,21 +67,21 @@ impl<H: BrokerBackend> Broker<H> {
         });
         let reply = self
             .host
-            .call_coordinator(name(&request.group_id), Request::Positions(asked.clone()))
+            .call_coordinator(name(&request.group_id), GroupRequest::FetchOffsets(asked.clone()))
             .await;
         let error = code_of(&reply);
         let mut positions = BTreeMap::new();
         if error == 0 || head.version < WHOLE_ERRORS {
             positions.extend(asked.into_iter().flatten().map(|lane| (lane, None)));
         }
-        if let Ok(Answer::Positions(found)) = reply {
+        if let Ok(GroupResponse::Offsets(found)) = reply {
             positions.extend(found.into_iter().map(|(lane, saved)| (lane, Some(saved))));
         }
-        let partition = |(lane, saved): (Lane, Option<Saved>)| {
+        let partition = |(lane, saved): (StreamPartitionRef, Option<CommittedOffset>)| {
             OffsetFetchResponsePartition::default()
                 .with_partition_index(lane.partition.0 as i32)
                 .with_committed_offset(saved.as_ref().map_or(-1, |it| it.offset.0 as i64))
-                .with_metadata(Some(text(saved.unwrap_or_default().note)))
+                .with_metadata(Some(text(saved.unwrap_or_default().metadata)))
                 .with_error_code(error)
         };
         let by_stream = positions.into_iter().chunk_by(|(lane, _)| lane.stream.clone());
@@ -98,10 +101,10 @@ impl<H: BrokerBackend> Broker<H> {
                 .map(|it| (it, TopicPartition::find(&map, &topic.name, it)))
                 .collect_vec();
             let known = places.iter().filter(|(_, place)| place.is_ok()).map(|(it, _)| *it);
-            let unsave = Request::Unsave(lanes(&topic.name, known.collect()).collect());
+            let unsave = GroupRequest::DeleteOffsets(lanes(&topic.name, known.collect()).collect());
             let error = match self.host.call_coordinator(name(&request.group_id), unsave).await {
                 Ok(_) => 0,
-                Err(Denial::Active) => Code::GroupSubscribedToTopic.code(),
+                Err(GroupError::NotEmpty) => Code::GroupSubscribedToTopic.code(),
                 Err(denial) => {
                     return OffsetDeleteResponse::default().with_error_code(code(&denial).code());
                 }
@@ -122,14 +125,17 @@ fn position(
     map: &ClusterMap,
     topic: &str,
     asked: &OffsetCommitRequestPartition,
-) -> Result<(Lane, Saved), Code> {
+) -> Result<(StreamPartitionRef, CommittedOffset), Code> {
     let TopicPartition { name: stream, partition, .. } =
         TopicPartition::find(map, topic, asked.partition_index)?;
-    // Kafka keeps a negative offset like any other. See `Saved::position`.
+    // Kafka keeps a negative offset like any other. See `CommittedOffset::position`.
     let offset = asked.committed_offset as u64;
     let note = asked.committed_metadata.as_deref().unwrap_or_default();
     if note.len() > NOTE_BYTES {
         return Err(Code::OffsetMetadataTooLarge);
     }
-    Ok((Lane { stream, partition }, Saved { offset: Offset(offset), note: note.into() }))
+    Ok((
+        StreamPartitionRef { stream, partition },
+        CommittedOffset { offset: Offset(offset), metadata: note.into() },
+    ))
 }

@@ -42,7 +42,7 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(5);
 const HEAVY_BYTES: usize = 1 << 20;
 /// The offset of a duplicate whose own is no longer known. librdkafka counts on from it for each
 /// record, so from Kafka's usual -1 it would report the second as being at offset 0.
-const FORGOTTEN: i64 = -(kore_model::limits::RUN_EVENTS as i64);
+const FORGOTTEN: i64 = -(kore_model::limits::SINGLE_PARTITION_EVENTS as i64);
 
 /// A connection's.
 #[derive(Default)]
@@ -187,9 +187,7 @@ impl<H: BrokerBackend> Broker<H> {
 
 fn first_offset(response: Response) -> Result<Offset, Failure> {
     match response {
-        Response::Verdict(Ok(receipt)) if !receipt.events.is_empty() => {
-            Ok(receipt.events[0].offset)
-        }
+        Response::Final(Ok(receipt)) if !receipt.events.is_empty() => Ok(receipt.events[0].offset),
         other => Err(Failure::instead(other)),
     }
 }

@@ -58,7 +58,11 @@ impl ProducedBatch {
         } else if producer >= 0 && (epoch < 0 || first < 0) {
             return Err(invalid("it has a producer, but no epoch or sequence"));
         }
-        limits::at_most("a record batch's number of records", count as usize, limits::RUN_EVENTS)?;
+        limits::at_most(
+            "a record batch's number of records",
+            count as usize,
+            limits::SINGLE_PARTITION_EVENTS,
+        )?;
         Ok(Self {
             stamp: (producer >= 0).then_some(Stamp { producer, epoch, first: first as u32, count }),
             count,

@@ -28,7 +28,7 @@ use crate::{Broker, BrokerBackend};
 /// In whole seconds of the clock, so the pause is between one and two.
 const PAUSE_SECONDS: u64 = 2;
 /// Far more records than a client has in flight, and far fewer than it takes to wrap around.
-const IN_FLIGHT_MAX: u32 = 64 * limits::RUN_EVENTS as u32;
+const IN_FLIGHT_MAX: u32 = 64 * limits::SINGLE_PARTITION_EVENTS as u32;
 
 /// Where a forgotten producer has asked to go on, or has gone on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,7 +100,7 @@ impl<H: BrokerBackend> Broker<H> {
             batch = batch.put_with_ttl(producer.clone(), state.encode(), PRODUCER_LIFETIME);
         }
         match self.host.call(Request::Batch(batch), timeout).await {
-            Response::Verdict(Ok(_)) if point.is_taken => Ok(state),
+            Response::Final(Ok(_)) if point.is_taken => Ok(state),
             _ => Err(EARLY.into()),
         }
     }

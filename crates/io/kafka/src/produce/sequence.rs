@@ -14,8 +14,8 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, BufMut, Bytes};
 use kafka_protocol::ResponseError as Code;
 use kore_model::{
-    Batch, Catalog, Event, Expect, Invalid, Key, Offset, PRODUCERS, Refusal, Rejection, Request,
-    RequestId, Response, StreamId,
+    Batch, Catalog, Event, Expect, Invalid, Key, Offset, PRODUCERS, NotAttempted, AbortReason,
+    Request, RequestId, Response, StreamId,
 };
 use xxhash_rust::xxh3::Xxh3Default;
 
@@ -223,21 +223,23 @@ impl<H: BrokerBackend> Broker<H> {
             .expect(key.clone(), expect)
             .put_with_ttl(key.clone(), after.encode(), PRODUCER_LIFETIME);
         let first = match self.host.call(Request::Batch(batch), timeout).await {
-            Response::Verdict(Err(Rejection::ConditionFailed { .. }))
-            | Response::Refused(Refusal::Invalid(Invalid::IdReused))
+            Response::Final(Err(AbortReason::ConditionFailed { .. }))
+            | Response::NotAttempted(NotAttempted::Invalid(Invalid::IdReused))
                 if turn != Turn::Past =>
             {
                 // The row was not as we thought. The producer's retry will have it read.
                 return Err(Code::NotLeaderOrFollower.into());
             }
-            Response::Verdict(Err(Rejection::ConditionFailed { .. }))
-            | Response::Refused(Refusal::Invalid(Invalid::IdReused))
+            Response::Final(Err(AbortReason::ConditionFailed { .. }))
+            | Response::NotAttempted(NotAttempted::Invalid(Invalid::IdReused))
                 if state == Some(after) =>
             {
                 None
             }
-            Response::Refused(Refusal::Invalid(Invalid::IdReused)) => return Err(not_a_retry()),
-            Response::Verdict(Err(Rejection::ConditionFailed { .. })) => {
+            Response::NotAttempted(NotAttempted::Invalid(Invalid::IdReused)) => {
+                return Err(not_a_retry());
+            }
+            Response::Final(Err(AbortReason::ConditionFailed { .. })) => {
                 let is_last = state.is_some_and(|it| it.progress == after.progress);
                 if is_last || Box::pin(self.was_skipped(&key, stamp, timeout)).await? {
                     return Err(not_a_retry());

@@ -5,10 +5,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use kore_control::{ClusterMap, Permission, Right};
-use kore_model::group::{Denial, Reply};
-use kore_model::{Batch, MintedId, Refusal, Request, RequestId, Response};
+use kore_model::group::{GroupError, GroupResult};
+use kore_model::{Batch, GeneratedId, NotAttempted, Request, RequestId, Response};
 use kore_node::Job;
-use kore_wire::{Amend, Answer, Call, GroupCall, GroupList, GroupRequest, Options};
+use kore_wire::{Amend, Answer, Call, GroupCall, GroupList, NativeGroupRequest, Options};
 
 use super::{Api, Room};
 use crate::metrics::{self, hot_keys};
@@ -27,7 +27,7 @@ impl Api {
             self.respond(principal, &mut request, options, &mut minted, room.charge).await
         };
         let response =
-            response.await.inspect_err(metrics::refused).unwrap_or_else(Response::Refused);
+            response.await.inspect_err(metrics::refused).unwrap_or_else(Response::NotAttempted);
         Answer { number, minted, response }
     }
 
@@ -39,7 +39,7 @@ impl Api {
         Options { timeout, direct, .. }: Options,
         minted: &mut Option<RequestId>,
         charge: Charge,
-    ) -> Result<Response, Refusal> {
+    ) -> Result<Response, NotAttempted> {
         let deadline = clock::instant() + timeout;
         let patience = || (deadline - clock::instant()) / 2;
         if let Request::Batch(batch @ Batch { id: None, .. }) = request
@@ -47,14 +47,17 @@ impl Api {
             && !batch.is_read_only()
         {
             let home = self.look_up(patience(), direct, |map| map.catalog.home(batch)).await?;
-            *minted =
-                Some(RequestId::Minted(MintedId::new(self.node.view.now(), home, rand::random())));
+            *minted = Some(RequestId::Generated(GeneratedId::new(
+                self.node.view.now(),
+                home,
+                rand::random(),
+            )));
             batch.id.clone_from(minted);
         }
         owner.make_id_private(request);
         let job = self.look_up(patience(), direct, |map| Job::new(map, request)).await?;
         Ok(match self.node.run(job, charge, deadline).await {
-            Response::Refused(Refusal::NotLeader { .. }) if !direct => {
+            Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
                 self.forwarder().call(request.clone(), deadline - clock::instant()).await
             }
             response => {
@@ -69,14 +72,14 @@ impl Api {
         principal: &Principal,
         call: GroupCall,
         from: Option<SocketAddr>,
-    ) -> Reply {
+    ) -> GroupResult {
         self.node.charge(principal, 0)?;
         let group = call.group.clone();
-        if matches!(call.request, GroupRequest::Delete) {
+        if matches!(call.request, NativeGroupRequest::Delete) {
             return self.delete_group(principal, &group, self.ask_coordinator(call, from)).await;
         }
         let request = call.request.clone().into();
-        self.node.authorize_group(principal, &group, &request).map_err(Refusal::from)?;
+        self.node.authorize_group(principal, &group, &request).map_err(NotAttempted::from)?;
         self.ask_coordinator(call, from).await
     }
 
@@ -85,27 +88,28 @@ impl Api {
         &self,
         principal: &Principal,
         group: &str,
-        deletion: impl Future<Output = Reply>,
-    ) -> Reply {
+        deletion: impl Future<Output = GroupResult>,
+    ) -> GroupResult {
         let (needed, action) =
             (Permission::group(Right::Admin, group), format!("delete group {group:.256}"));
-        let outcome =
-            |reply: &Reply| reply.as_ref().map_or_else(Denial::to_string, |_| "done".into());
+        let outcome = |reply: &GroupResult| {
+            reply.as_ref().map_or_else(GroupError::to_string, |_| "done".into())
+        };
         let reply = self.node.audited(principal, needed, action, deletion, outcome).await;
-        reply.map_err(Refusal::from)?
+        reply.map_err(NotAttempted::from)?
     }
 
-    async fn ask_coordinator(&self, mut call: GroupCall, from: Option<SocketAddr>) -> Reply {
+    async fn ask_coordinator(&self, mut call: GroupCall, from: Option<SocketAddr>) -> GroupResult {
         let Options { timeout, direct, .. } = call.options;
         let mut streams = BTreeSet::new();
         match &mut call.request {
-            GroupRequest::Heartbeat(beat) => {
-                if let Some(from) = from.filter(|_| beat.origin.host.is_empty()) {
-                    beat.origin.host = from.ip().to_string().into();
+            NativeGroupRequest::Heartbeat(beat) => {
+                if let Some(from) = from.filter(|_| beat.client.host.is_empty()) {
+                    beat.client.host = from.ip().to_string().into();
                 }
                 streams.insert(&beat.subscription.stream);
             }
-            GroupRequest::Reset(positions) => {
+            NativeGroupRequest::ResetOffsets(positions) => {
                 streams.extend(positions.iter().map(|it| &it.0.stream))
             }
             _ => {}
@@ -116,7 +120,7 @@ impl Api {
         };
         self.look_up(timeout / 2, false, find).await?;
         match self.groups.ask(call.group.clone(), call.request.clone().into()).await {
-            Err(Denial::Refused(Refusal::NotLeader { .. })) if !direct => {
+            Err(GroupError::NotAttempted(NotAttempted::NotLeader { .. })) if !direct => {
                 self.forwarder().with_timeout(timeout).ask_group(&call.group, call.request).await
             }
             reply => reply,
@@ -149,7 +153,7 @@ impl Api {
         let change = amend.proposal.change.clone();
         let outcome = |response: &Response| match response {
             Response::Changed { .. } => "done".into(),
-            Response::Refused(why) => format!("refused: {why}"),
+            Response::NotAttempted(why) => format!("refused: {why}"),
             _ => "unknown".into(),
         };
         let response = async {
@@ -161,7 +165,7 @@ impl Api {
             };
             Ok(self.node.audited(principal, needed, describe(&change), proposal, outcome).await?)
         };
-        response.await.unwrap_or_else(Response::Refused)
+        response.await.unwrap_or_else(Response::NotAttempted)
     }
 
     async fn propose(&self, amend: Amend, charge: Charge) -> Response {
@@ -172,7 +176,7 @@ impl Api {
         }
         let job = Job::alter_cluster(proposal.clone());
         let response = match self.node.run(job, charge, deadline).await {
-            Response::Refused(Refusal::NotLeader { .. }) if !direct => {
+            Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
                 self.forwarder().amend(proposal, deadline - clock::instant()).await
             }
             response => response,

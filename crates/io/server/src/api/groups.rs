@@ -8,8 +8,8 @@ use std::sync::{Arc, Weak};
 use futures::future::join_all;
 use kore_budget::ClientMemory;
 use kore_groups::{CHORE_TIMEOUT, Caller, Chore, Coordinator, Effect, Input, Outlook, TICK};
-use kore_model::group::{Answer, Reply, Request, Summary};
-use kore_model::{Batch, Name, PartitionId, Refusal, Resource};
+use kore_model::group::{GroupResponse, GroupResult, GroupRequest, GroupSummary};
+use kore_model::{Batch, Name, PartitionId, NotAttempted, Resource};
 use kore_node::Job;
 use parking_lot::Mutex;
 use slab::Slab;
@@ -38,7 +38,7 @@ pub struct Groups {
 
 struct State {
     coordinator: Coordinator,
-    callers: Slab<oneshot::Sender<Reply>>,
+    callers: Slab<oneshot::Sender<GroupResult>>,
     is_ticking: bool,
 }
 
@@ -52,32 +52,32 @@ impl Groups {
         Arc::new_cyclic(|myself| Self { node, runtime, state, myself: myself.clone() })
     }
 
-    pub async fn ask(&self, group: Name, request: Request) -> Reply {
-        if let Request::Save { positions, .. } = &request
-            && positions.iter().any(|(_, saved)| saved.note.len() > SHORT_NOTE_BYTES)
+    pub async fn ask(&self, group: Name, request: GroupRequest) -> GroupResult {
+        if let GroupRequest::CommitOffsets { offsets, .. } = &request
+            && offsets.iter().any(|(_, saved)| saved.metadata.len() > SHORT_NOTE_BYTES)
             && self.node.gauges.read().memory.is_near
         {
             return Err(
-                Refusal::NearLimit { node: self.node.id, resource: Resource::Memory }.into()
+                NotAttempted::NearLimit { node: self.node.id, resource: Resource::Memory }.into()
             );
         }
         self.call(|caller| Input::Ask { caller, group, request }).await
     }
 
     /// The groups of each partition that this node leads, and can answer for now.
-    pub async fn list_by_partition(&self) -> Vec<(PartitionId, Vec<Summary>)> {
+    pub async fn list_by_partition(&self) -> Vec<(PartitionId, Vec<GroupSummary>)> {
         let partitions = (0..self.node.view.map().settings.partitions).map(PartitionId);
         let led = partitions.filter(|&partition| self.node.term_led(partition).is_ok());
         let list = |partition| async move {
             match self.call(|caller| Input::List { caller, partition }).await {
-                Ok(Answer::Listed(groups)) => Some((partition, groups)),
+                Ok(GroupResponse::Listed(groups)) => Some((partition, groups)),
                 _ => None,
             }
         };
         join_all(led.map(list).collect::<Vec<_>>()).await.into_iter().flatten().collect()
     }
 
-    async fn call(&self, input: impl FnOnce(Caller) -> Input) -> Reply {
+    async fn call(&self, input: impl FnOnce(Caller) -> Input) -> GroupResult {
         let (sender, reply) = oneshot::channel();
         {
             let mut state = self.state.lock();

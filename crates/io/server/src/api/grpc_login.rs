@@ -14,7 +14,7 @@ use std::task::{Context, Poll};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use kore_control::{Permission, Right};
-use kore_model::{Invalid, Refusal};
+use kore_model::{Invalid, NotAttempted};
 use kore_tls::MaybeTlsStream;
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
@@ -104,7 +104,7 @@ impl GrpcSocket {
 }
 
 impl GrpcCaller {
-    async fn log_in(&self, node: &Node, headers: &HeaderMap) -> Result<Principal, Refusal> {
+    async fn log_in(&self, node: &Node, headers: &HeaderMap) -> Result<Principal, NotAttempted> {
         if self.is_node {
             return Ok(Principal::node(self.from, Protocol::Grpc));
         }

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{MetadataChange, ClusterMap, Permission, MetadataProposal, Right};
-use kore_model::group::{Reply, Summary};
+use kore_model::group::{GroupResult, GroupSummary};
 use kore_kafka::{BrokerBackend, TopicPartition};
 use kore_model::{
-    Invalid, Name, NodeId, Offset, PartitionId, Refusal, Request, Response, StreamId, Timestamp,
+    Invalid, Name, NodeId, Offset, PartitionId, NotAttempted, Request, Response, StreamId,
+    Timestamp,
 };
 use kore_wire::{Amend, Leadership, Options, Page, Start};
 use tokio::time::{sleep, timeout};
@@ -46,7 +47,9 @@ impl BrokerBackend for KafkaHost {
     }
 
     async fn throttle(&self, request_bytes: usize) {
-        while let Err(Refusal::Busy { retry_after }) = self.0.node.charge(&self.1, request_bytes) {
+        while let Err(NotAttempted::Busy { retry_after }) =
+            self.0.node.charge(&self.1, request_bytes)
+        {
             sleep(retry_after).await;
         }
     }
@@ -90,7 +93,7 @@ impl BrokerBackend for KafkaHost {
             Permission::check_request(&request, check)
         });
         if let Err(why) = allowed {
-            return Response::Refused(why.into());
+            return Response::NotAttempted(why.into());
         }
         let size = match &request {
             Request::Batch(batch) => batch.events.iter().map(|it| it.event.size()).sum(),
@@ -101,7 +104,7 @@ impl BrokerBackend for KafkaHost {
             .0
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, Charge::of(size))
             .await;
-        response.unwrap_or_else(Response::Refused)
+        response.unwrap_or_else(Response::NotAttempted)
     }
 
     async fn alter_cluster(&self, change: MetadataChange, timeout: Duration) -> Response {
@@ -112,22 +115,26 @@ impl BrokerBackend for KafkaHost {
         self.0.amend(&self.1, Amend { proposal, options }, Charge::of(0)).await
     }
 
-    async fn call_coordinator(&self, group: Name, request: kore_model::group::Request) -> Reply {
+    async fn call_coordinator(
+        &self,
+        group: Name,
+        request: kore_model::group::GroupRequest,
+    ) -> GroupResult {
         let Self(api, principal) = self;
-        if request == kore_model::group::Request::Delete {
+        if request == kore_model::group::GroupRequest::Delete {
             return api
                 .delete_group(principal, &group, api.groups.ask(group.clone(), request))
                 .await;
         }
-        api.node.authorize_group(principal, &group, &request).map_err(Refusal::from)?;
+        api.node.authorize_group(principal, &group, &request).map_err(NotAttempted::from)?;
         api.groups.ask(group, request).await
     }
 
-    async fn groups(&self) -> Option<Vec<Summary>> {
+    async fn groups(&self) -> Option<Vec<GroupSummary>> {
         let listed: BTreeMap<_, _> = self.0.groups.list_by_partition().await.into_iter().collect();
         let partitions = (0..self.map().settings.partitions).map(PartitionId);
         let mut led = partitions.filter(|&partition| self.0.node.term_led(partition).is_ok());
-        let is_shown = |it: &Summary| self.allows(Permission::group(Right::Read, &it.group));
+        let is_shown = |it: &GroupSummary| self.allows(Permission::group(Right::Read, &it.group));
         let is_whole = led.all(|it| listed.contains_key(&it));
         is_whole.then(|| listed.into_values().flatten().filter(is_shown).collect())
     }
@@ -136,12 +143,12 @@ impl BrokerBackend for KafkaHost {
         self.0.node.events.retained_offsets(place.stream, place.raft_partition)
     }
 
-    async fn earliest(&self, place: &TopicPartition) -> Result<Offset, Refusal> {
+    async fn earliest(&self, place: &TopicPartition) -> Result<Offset, NotAttempted> {
         while let Some(hole) = self.0.node.events.leading_hole(place.stream, place.raft_partition) {
             match self.read(place, Start::Offset(hole.offsets.start), 0).await {
                 Ok(_) => break,
                 // The read has moved the start on.
-                Err(Refusal::Invalid(Invalid::OffsetDropped { first, .. }))
+                Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. }))
                     if first > hole.offsets.start => {}
                 Err(refusal) => return Err(refusal),
             }
@@ -165,14 +172,14 @@ impl BrokerBackend for KafkaHost {
         place: &TopicPartition,
         from: Start,
         max_bytes: usize,
-    ) -> Result<Page, Refusal> {
+    ) -> Result<Page, NotAttempted> {
         let mut cursor = cursor(place, from);
         if let Some(page) = cursor.next_page(&self.0.node, max_bytes).await? {
             return Ok(page);
         }
         let (page, events) = (self.0.borrow(&cursor, max_bytes).await, &self.0.node.events);
         // Clients go by the start that every response gives, so it must follow at once.
-        if let Err(Refusal::Invalid(Invalid::OffsetDropped { first, .. })) = page
+        if let Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. })) = page
             && let Some(mut hole) = events.leading_hole(place.stream, place.raft_partition)
         {
             events.skip_dropped(&mut hole, first);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
-use kore_model::group::{Answer, Lane, Request as GroupRequest, Summary};
+use kore_model::group::{GroupResponse, StreamPartitionRef, GroupRequest, GroupSummary};
 use kore_model::{Name, Offset, Request, Response};
 use kore_wire::Options;
 use tokio::sync::Mutex;
@@ -58,13 +58,13 @@ impl Api {
         let committed: Vec<_> = gather(committed).await;
 
         // After the offsets, so that no end is older than an offset that it is compared with.
-        let lanes: BTreeSet<Lane> =
+        let lanes: BTreeSet<StreamPartitionRef> =
             committed.iter().flat_map(|(_, offsets)| offsets.keys().cloned()).collect();
         let reads = lanes.len();
         let ends: BTreeMap<_, _> = gather(stream::iter(lanes).map(|it| self.end_of(it))).await;
 
         let mut lags = Vec::<GroupLag>::new();
-        for (Summary { group, members, .. }, offsets) in committed {
+        for (GroupSummary { group, members, .. }, offsets) in committed {
             for (lane, offset) in offsets {
                 if lags.last().is_none_or(|it| it.group != group || it.stream != lane.stream) {
                     let (group, stream) = (group.clone(), lane.stream.clone());
@@ -87,21 +87,24 @@ impl Api {
     }
 
     /// A partition that a member holds, and for which nothing is committed, counts from offset 0.
-    async fn committed_offsets(&self, group: Summary) -> Option<(Summary, BTreeMap<Lane, Offset>)> {
+    async fn committed_offsets(
+        &self,
+        group: GroupSummary,
+    ) -> Option<(GroupSummary, BTreeMap<StreamPartitionRef, Offset>)> {
         let ask = |request| self.groups.ask(group.group.clone(), request);
-        let Ok(Answer::Described(description)) = ask(GroupRequest::Describe).await else {
+        let Ok(GroupResponse::Described(description)) = ask(GroupRequest::Describe).await else {
             return None;
         };
-        let Ok(Answer::Positions(saved)) = ask(GroupRequest::Positions(None)).await else {
+        let Ok(GroupResponse::Offsets(saved)) = ask(GroupRequest::FetchOffsets(None)).await else {
             return None;
         };
-        let held = description.members.into_iter().flat_map(|member| member.lanes);
+        let held = description.members.into_iter().flat_map(|member| member.partitions);
         let mut offsets: BTreeMap<_, _> = held.map(|lane| (lane, Offset(0))).collect();
         offsets.extend(saved.into_iter().map(|(lane, saved)| (lane, saved.offset)));
         Some((group, offsets))
     }
 
-    async fn end_of(&self, lane: Lane) -> Option<(Lane, Offset)> {
+    async fn end_of(&self, lane: StreamPartitionRef) -> Option<(StreamPartitionRef, Offset)> {
         let mut request =
             Request::EndOffset { stream: lane.stream.clone(), partition: lane.partition };
         let options =

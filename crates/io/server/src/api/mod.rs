@@ -23,7 +23,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use kore_budget::ClientMemory;
 use kore_client::Client;
-use kore_model::Refusal;
+use kore_model::NotAttempted;
 use kore_wire::MESSAGE_BYTES_MAX;
 use kore_wire::pb::kore_server::KoreServer;
 use parking_lot::Mutex;
@@ -162,7 +162,7 @@ impl Api {
             .add_service(Authenticated::new(node, reflection().build_v1alpha().expect(VALID)))
     }
 
-    fn make_room(&self, charge: Charge) -> Result<Room, Refusal> {
+    fn make_room(&self, charge: Charge) -> Result<Room, NotAttempted> {
         let permit = self.room.clone().try_acquire_many_owned(charge.0 as u32).map_err(|_| BUSY)?;
         Ok(Room { charge, _permit: permit })
     }

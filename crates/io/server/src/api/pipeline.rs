@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use kore_model::{Doubt, Instant, Refusal, Request, Response};
+use kore_model::{UnknownOutcome, Instant, NotAttempted, Request, Response};
 use kore_node::Job;
 use kore_wire::{Answer, Call, DEFAULT_TIMEOUT, Inquiry};
 
@@ -75,7 +75,7 @@ impl Api {
             }
             Err(refusal) => {
                 metrics::refused(&refusal);
-                outlet.deliver(Due::of(number, Response::Refused(refusal)));
+                outlet.deliver(Due::of(number, Response::NotAttempted(refusal)));
             }
         }
         None
@@ -87,9 +87,9 @@ impl Api {
         if bytes > UNCOUNTED_BYTES {
             match self.copies.clone().try_acquire_many_owned(bytes as u32) {
                 Ok(permit) => return Due::Copied(Box::new((answer, permit))),
-                Err(_) if is_read => answer.response = Response::Refused(BUSY),
+                Err(_) if is_read => answer.response = Response::NotAttempted(BUSY),
                 // It has run, and a retry gets its answer.
-                Err(_) => answer.response = Response::Unknown(Doubt::Interrupted),
+                Err(_) => answer.response = Response::Unknown(UnknownOutcome::Interrupted),
             }
         }
         Due::Answer(answer)
@@ -101,7 +101,7 @@ impl Api {
         mut call: Call,
         charge: Charge,
         now: Instant,
-    ) -> Result<Route, Refusal> {
+    ) -> Result<Route, NotAttempted> {
         if call.options.direct {
             self.node.authorize_request(principal, &call.request)?;
             self.node.charge(principal, charge.request_bytes())?;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use kore_control::{Permission, Right};
-use kore_model::{Invalid, Refusal, Response};
+use kore_model::{Invalid, NotAttempted, Response};
 use kore_node::{Input, WorkerId};
 use kore_wire::login::status;
 use kore_wire::pb::kore_server::Kore;
@@ -27,9 +27,9 @@ type Reply<T> = Result<tonic::Response<T>, Status>;
 pub struct Service(pub(super) Arc<Api>);
 
 impl Service {
-    fn admit<M: Message, T>(&self, message: M) -> Result<(T, Room), Refusal>
+    fn admit<M: Message, T>(&self, message: M) -> Result<(T, Room), NotAttempted>
     where
-        T: TryFrom<M, Error: Into<Refusal>>,
+        T: TryFrom<M, Error: Into<NotAttempted>>,
     {
         let room = self.0.make_room(Charge::of(message.encoded_len()));
         let admitted = room.and_then(|room| Ok((T::try_from(message).map_err(Into::into)?, room)));
@@ -65,7 +65,7 @@ impl Service {
             Ok((call, room)) => {
                 reply(self.0.node.network_delay.around(self.0.call(&principal, call, room)).await)
             }
-            Err(refusal) => answer(Response::Refused(refusal)),
+            Err(refusal) => answer(Response::NotAttempted(refusal)),
         }
     }
 }
@@ -137,7 +137,7 @@ impl Kore for Service {
         let principal = self.principal(&request)?;
         answer(match self.admit::<_, Amend>(request.into_inner()) {
             Ok((amend, room)) => self.0.amend(&principal, amend, room.charge).await,
-            Err(refusal) => Response::Refused(refusal),
+            Err(refusal) => Response::NotAttempted(refusal),
         })
     }
 

@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use kore_model::{Invalid, Refusal};
+use kore_model::{Invalid, NotAttempted};
 use kore_storage::Hole;
 use kore_wire::{Page, Start};
 use tokio::task::spawn_blocking;
@@ -58,7 +58,7 @@ impl Api {
                     hole = self.off_thread(write).await;
                     sleep_until(began + pause).await;
                 }
-                Err(Refusal::Invalid(Invalid::OffsetDropped { first, .. })) => {
+                Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. })) => {
                     self.node.events.skip_dropped(&mut hole, first);
                 }
                 Err(_) => {}

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use kore_control::ClusterMap;
-use kore_model::{Invalid, Name, NodeId, PartitionId, Refusal, StreamId};
+use kore_model::{Invalid, Name, NodeId, PartitionId, NotAttempted, StreamId};
 use kore_wire::{KEEP_ALIVE, Page, Push, Role, Start, Stop};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
@@ -49,7 +49,7 @@ struct Followed {
     is_lacking: bool,
 }
 
-type Loan = (usize, Result<Page, Refusal>);
+type Loan = (usize, Result<Page, NotAttempted>);
 
 impl Feed {
     pub fn new(
@@ -126,7 +126,7 @@ impl Feed {
             let why = match dropped.clone() {
                 Some(invalid) => invalid.into(),
                 None if has_left || (self.role == Role::Leader && leader != Some(node.id)) => {
-                    Refusal::NotLeader { partition: Some(cursor.carrier), leader }
+                    NotAttempted::NotLeader { partition: Some(cursor.carrier), leader }
                 }
                 None => continue,
             };
@@ -155,7 +155,8 @@ impl Feed {
                         || leader() == Some(node.id)
                         || (gait.has_begun() && node.view.is_slow(node.id)) =>
                 {
-                    let why = Refusal::NotLeader { partition: Some(carrier), leader: leader() };
+                    let why =
+                        NotAttempted::NotLeader { partition: Some(carrier), leader: leader() };
                     Stop::new(partition, why)
                 }
                 _ => continue,
@@ -202,7 +203,7 @@ impl Feed {
         }
     }
 
-    fn deliver(&mut self, nth: usize, page: Result<Page, Refusal>, push: &mut Push) {
+    fn deliver(&mut self, nth: usize, page: Result<Page, NotAttempted>, push: &mut Push) {
         let Some(followed) = &mut self.followed[nth] else { return };
         match page {
             Ok(page) => {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kore_control::{Permission, Right};
-use kore_model::{PartitionId, Refusal};
+use kore_model::{PartitionId, NotAttempted};
 use kore_wire::{Fetch, Page};
 use tokio::time::{Instant, timeout_at};
 
@@ -14,7 +14,7 @@ use crate::peer::forwarder::LOOK_UP_PATIENCE;
 use crate::security::Principal;
 
 impl Api {
-    pub async fn fetch(&self, principal: &Principal, fetch: Fetch) -> Result<Page, Refusal> {
+    pub async fn fetch(&self, principal: &Principal, fetch: Fetch) -> Result<Page, NotAttempted> {
         let stream = fetch.stream.clone();
         let needed = Permission::stream(Right::Read, &stream);
         self.node.authorize(principal, needed)?;
@@ -26,7 +26,7 @@ impl Api {
         Ok(page)
     }
 
-    async fn wait_for_page(&self, fetch: Fetch) -> Result<Page, Refusal> {
+    async fn wait_for_page(&self, fetch: Fetch) -> Result<Page, NotAttempted> {
         let node = &self.node;
         let find = |map: &Arc<_>| {
             find_stream(map, &fetch.stream, fetch.stream_id)?;
@@ -36,12 +36,12 @@ impl Api {
         let partition = Some(cursor.carrier);
         if !node.has_replica(&node.view.map(), cursor.carrier.into()) {
             if fetch.direct {
-                return Err(Refusal::NotLeader { partition, leader: None });
+                return Err(NotAttempted::NotLeader { partition, leader: None });
             }
             return self.forwarder().fetch(fetch).await.map_err(|error| refusal(error, partition));
         }
         if node.events.epoch(cursor.carrier) < fetch.epoch {
-            return Err(Refusal::Unavailable { partition });
+            return Err(NotAttempted::Unavailable { partition });
         }
         let give_up = Instant::now() + fetch.wait;
         let bell = node.bells.hang(cursor.stream, vec![cursor.carrier]);
@@ -49,7 +49,7 @@ impl Api {
             bell.take_mark(0);
             let page = match cursor.next_page(node, fetch.max_bytes as usize).await? {
                 Some(page) => page,
-                None if fetch.direct => return Err(Refusal::Unavailable { partition }),
+                None if fetch.direct => return Err(NotAttempted::Unavailable { partition }),
                 None => return self.borrow(&cursor, fetch.max_bytes as usize).await,
             };
             if !page.is_empty()
@@ -63,9 +63,9 @@ impl Api {
 }
 
 /// A read changes nothing, so whatever became of it counts as a refusal.
-pub fn refusal(error: kore_client::Error, partition: Option<PartitionId>) -> Refusal {
+pub fn refusal(error: kore_client::Error, partition: Option<PartitionId>) -> NotAttempted {
     match error {
-        kore_client::Error::Refused(refusal) => refusal,
-        _ => Refusal::Unavailable { partition },
+        kore_client::Error::NotAttempted(refusal) => refusal,
+        _ => NotAttempted::Unavailable { partition },
     }
 }

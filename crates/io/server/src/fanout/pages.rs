@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kore_control::ClusterMap;
-use kore_model::{Invalid, Name, Offset, PartitionId, Refusal, StreamId, StreamPartition};
+use kore_model::{Invalid, Name, Offset, PartitionId, NotAttempted, StreamId, StreamPartition};
 use kore_storage::{ReadMiss, Error, FetchedEvents, Hole, EventLookup};
 use kore_wire::{Page, Position, Start};
 use tracing::warn;
@@ -29,7 +29,7 @@ pub struct Cursor {
 impl Cursor {
     pub fn new(map: &ClusterMap, name: &Name, from: Position) -> Result<Self, Invalid> {
         let (stream, Position { partition, start }) = (map.catalog.stream(name)?, from);
-        let carrier = map.catalog.locate(stream, partition)?;
+        let carrier = map.catalog.raft_partition(stream, partition)?;
         Ok(Self { name: name.clone(), stream: stream.id, partition, carrier, at: start })
     }
 
@@ -56,7 +56,7 @@ impl Cursor {
         &mut self,
         node: &Arc<Node>,
         max_bytes: usize,
-    ) -> Result<Option<Page>, Refusal> {
+    ) -> Result<Option<Page>, NotAttempted> {
         let Self { stream, partition, carrier, at, .. } = *self;
         loop {
             let first = match at {

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kore_model::{Invalid, NodeId, Refusal};
+use kore_model::{Invalid, NodeId, NotAttempted};
 use kore_wire::{Fetch, Page, Start};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -23,7 +23,7 @@ pub struct Silences(Mutex<BTreeMap<NodeId, Instant>>);
 
 impl Api {
     /// The page at the cursor, from the first replica that has it or knows it to be dropped.
-    pub async fn borrow(&self, cursor: &Cursor, max_bytes: usize) -> Result<Page, Refusal> {
+    pub async fn borrow(&self, cursor: &Cursor, max_bytes: usize) -> Result<Page, NotAttempted> {
         let fetch = Fetch {
             stream_id: Some(cursor.stream),
             max_bytes: max_bytes as u32,
@@ -39,14 +39,14 @@ impl Api {
         for peer in self.lenders(cursor) {
             match timeout(PATIENCE, client.fetch_from(peer, fetch.clone())).await {
                 Ok(Some(Ok(page))) if is_answer(&page) => return Ok(page),
-                Ok(Some(Err(why @ Refusal::Invalid(Invalid::OffsetDropped { .. })))) => {
+                Ok(Some(Err(why @ NotAttempted::Invalid(Invalid::OffsetDropped { .. })))) => {
                     return Err(why);
                 }
                 Ok(Some(_lacks_it_too)) => {}
                 Ok(None) | Err(_) => _ = self.silences.0.lock().insert(peer, Instant::now()),
             }
         }
-        Err(Refusal::Unavailable { partition: Some(cursor.carrier) })
+        Err(NotAttempted::Unavailable { partition: Some(cursor.carrier) })
     }
 
     /// Followers come before the leader, which has other work.

@@ -7,7 +7,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 use kore_client::Client;
 use kore_control::{Permission, Right};
-use kore_model::{Name, Refusal};
+use kore_model::{Name, NotAttempted};
 use kore_wire::{KEEP_ALIVE, Page, Position, Push, Role, Stop, Subscription};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
@@ -117,7 +117,7 @@ fn relay(client: Client, name: Name, from: Vec<Position>) -> Pushes {
     pages.try_flatten_stream().map(push).boxed()
 }
 
-fn stop_all(from: &[Position], why: Refusal) -> Push {
+fn stop_all(from: &[Position], why: NotAttempted) -> Push {
     let stop = |position: &Position| Stop::new(position.partition, why.clone());
     Push { pages: Vec::new(), stops: from.iter().map(stop).collect() }
 }

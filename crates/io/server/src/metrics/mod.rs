@@ -12,7 +12,7 @@ mod threads;
 
 use std::time::Duration;
 
-use kore_model::{Instant, Refusal, Resource, Response};
+use kore_model::{Instant, NotAttempted, Resource, Response};
 use kore_node::JobKind;
 
 pub use self::counter::{BUCKET_BOUNDS_MICROS, Counter, Distribution, Histogram};
@@ -67,28 +67,28 @@ impl Traffic {
 }
 
 /// The reason's name in metrics and in the HTTP API.
-pub fn reason(refusal: &Refusal) -> &'static str {
+pub fn reason(refusal: &NotAttempted) -> &'static str {
     REASONS[reason_index(refusal)]
 }
 
-fn reason_index(refusal: &Refusal) -> usize {
+fn reason_index(refusal: &NotAttempted) -> usize {
     match refusal {
-        Refusal::NotLeader { .. } => 0,
-        Refusal::Busy { .. } => 1,
-        Refusal::Contended => 2,
-        Refusal::Unavailable { .. } => 3,
-        Refusal::DiskFull => 4,
-        Refusal::NearLimit { resource: Resource::Memory, .. } => 5,
-        Refusal::NearLimit { resource: Resource::Disk, .. } => 6,
-        Refusal::Invalid(_) => 7,
+        NotAttempted::NotLeader { .. } => 0,
+        NotAttempted::Busy { .. } => 1,
+        NotAttempted::Contended => 2,
+        NotAttempted::Unavailable { .. } => 3,
+        NotAttempted::DiskFull => 4,
+        NotAttempted::NearLimit { resource: Resource::Memory, .. } => 5,
+        NotAttempted::NearLimit { resource: Resource::Disk, .. } => 6,
+        NotAttempted::Invalid(_) => 7,
     }
 }
 
 /// A worker has answered a request that was queued for it `took` ago.
 pub fn answered(kind: JobKind, response: &Response, took: Duration) {
     let outcome = match response {
-        Response::Verdict(Err(_)) => Outcome::Rejected,
-        Response::Refused(_) => Outcome::Refused,
+        Response::Final(Err(_)) => Outcome::Rejected,
+        Response::NotAttempted(_) => Outcome::Refused,
         Response::Unknown(_) => Outcome::Unknown,
         _ => Outcome::Ok,
     };
@@ -96,14 +96,14 @@ pub fn answered(kind: JobKind, response: &Response, took: Duration) {
         it.requests[kind as usize][outcome as usize].add(1);
         match response {
             // Refusals are mostly instant, and would make an overloaded node look fast.
-            Response::Refused(refusal) => it.refusals[reason_index(refusal)].add(1),
+            Response::NotAttempted(refusal) => it.refusals[reason_index(refusal)].add(1),
             _ => it.latency[kind as usize].record(took),
         }
     });
 }
 
 /// A request was refused before it reached a worker.
-pub fn refused(refusal: &Refusal) {
+pub fn refused(refusal: &NotAttempted) {
     local(|it| it.refusals[reason_index(refusal)].add(1));
 }
 

@@ -56,7 +56,7 @@ impl Fence {
         self.saved.load().compare(peer, epoch)
     }
 
-    /// See [`Epochs::name_processes`].
+    /// See [`Epochs::set_incarnations`].
     pub fn name_processes(&self, response: &mut Response) {
         if response.term_report_mut().is_some() {
             self.saved.load().name_processes(self.epoch, response);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{MetadataChange, ClusterMap, MetadataProposal};
-use kore_model::{Invalid, Refusal, Response};
+use kore_model::{Invalid, NotAttempted, Response};
 use tokio::time::{Instant, timeout_at};
 
 use crate::api::Api;
@@ -26,7 +26,7 @@ impl Api {
         patience: Duration,
         direct: bool,
         find: impl Fn(&Arc<ClusterMap>) -> Result<T, Invalid>,
-    ) -> Result<T, Refusal> {
+    ) -> Result<T, NotAttempted> {
         let (began, view) = (Instant::now(), &self.node.view);
         let (mut map, mut is_latest) = (view.map(), false);
         loop {
@@ -40,7 +40,7 @@ impl Api {
                     timeout_at(give_up, view.map_after(map.version)).await.map_err(|_| unknown)?;
             } else {
                 let latest = timeout_at(began + patience, self.latest_map(patience)).await;
-                map = latest.ok().flatten().ok_or(Refusal::Unavailable { partition: None })?;
+                map = latest.ok().flatten().ok_or(NotAttempted::Unavailable { partition: None })?;
                 is_latest = true;
             }
         }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{ClusterMap, Permission, ROOT, Right, Token, TokenHash, User};
-use kore_model::group::{Request as GroupRequest};
-use kore_model::{Invalid, Name, Refusal, Request};
+use kore_model::group::{GroupRequest};
+use kore_model::{Invalid, Name, NotAttempted, Request};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::audit::Entry;
@@ -69,7 +69,7 @@ impl Node {
         token: Option<&str>,
         from: SocketAddr,
         protocol: Protocol,
-    ) -> Result<Principal, Refusal> {
+    ) -> Result<Principal, NotAttempted> {
         let Some(secured) = &self.security.secured else { return Ok(Principal::UNCHECKED) };
         let token = Token::from(token.unwrap_or_default());
         let (user, hash) = (token.user(), token.hash());
@@ -92,9 +92,9 @@ impl Node {
         secured: &Secured,
         name: &str,
         token: TokenHash,
-    ) -> Result<Option<Identity>, Refusal> {
+    ) -> Result<Option<Identity>, NotAttempted> {
         let started = timeout(START_PATIENCE, secured.has_current_users.wait()).await;
-        started.map_err(|_| Refusal::Unavailable { partition: None })?;
+        started.map_err(|_| NotAttempted::Unavailable { partition: None })?;
         let (mut map, give_up) = (self.view.map(), Instant::now() + NEW_TOKEN_PATIENCE);
         while !map.users.get(name).is_some_and(|user| user.has_token(&token)) {
             match timeout_at(give_up, self.view.map_after(map.version)).await {
@@ -108,7 +108,7 @@ impl Node {
 
     /// Counts a connection against the user's quota, for as long as a clone of `principal` lives.
     /// One login is counted only once.
-    pub fn count_connection(&self, principal: &Principal) -> Result<(), Refusal> {
+    pub fn count_connection(&self, principal: &Principal) -> Result<(), NotAttempted> {
         let uncounted = self.checked(principal).filter(|(_, it)| it.connection.get().is_none());
         let Some((secured, login)) = uncounted else { return Ok(()) };
         let map = self.view.glance();
@@ -144,12 +144,14 @@ impl Node {
         use GroupRequest::*;
         let (right, streams): (_, Vec<&Name>) = match request {
             Heartbeat(beat) => (Right::Write, vec![&beat.subscription.stream]),
-            Join(_) | Sync(_) | Beat(_) | Leave { .. } => (Right::Write, Vec::new()),
-            Save { positions, .. } => {
-                (Right::Write, positions.iter().map(|(it, _)| &it.stream).collect())
+            Join(_) | Sync(_) | ClassicHeartbeat(_) | Leave { .. } => (Right::Write, Vec::new()),
+            CommitOffsets { offsets, .. } => {
+                (Right::Write, offsets.iter().map(|(it, _)| &it.stream).collect())
             }
-            Unsave(partitions) => (Right::Write, partitions.iter().map(|it| &it.stream).collect()),
-            Positions(_) | Describe => (Right::Read, Vec::new()),
+            DeleteOffsets(partitions) => {
+                (Right::Write, partitions.iter().map(|it| &it.stream).collect())
+            }
+            FetchOffsets(_) | Describe => (Right::Read, Vec::new()),
             Delete => (Right::Admin, Vec::new()),
         };
         self.authorize_each(principal, |check| {
@@ -187,7 +189,7 @@ impl Node {
     }
 
     /// Counts one request of so many bytes against the user's quotas, unless they are used up.
-    pub fn charge(&self, principal: &Principal, bytes: usize) -> Result<(), Refusal> {
+    pub fn charge(&self, principal: &Principal, bytes: usize) -> Result<(), NotAttempted> {
         let wait = self.with_quotas(principal, |user, usage| {
             usage.admit(&user.quotas, bytes, clock::instant).err()
         });
@@ -195,7 +197,7 @@ impl Node {
             return Ok(());
         };
         secured.refuse(login, "the user is over its quota of requests or bytes");
-        Err(Refusal::Busy { retry_after })
+        Err(NotAttempted::Busy { retry_after })
     }
 
     /// Counts events that have been read. Returns how long to wait before reading more.

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use kore_control::Quotas;
-use kore_model::{Instant, Refusal};
+use kore_model::{Instant, NotAttempted};
 
 /// A user who has been idle may take this much of its rate at once.
 const BURST: Duration = Duration::from_secs(1);
@@ -30,10 +30,10 @@ pub struct ConnectionSlot(Arc<AtomicU64>);
 pub struct Rate(AtomicU64);
 
 impl Usage {
-    pub fn connect(&self, quotas: &Quotas) -> Result<ConnectionSlot, Refusal> {
+    pub fn connect(&self, quotas: &Quotas) -> Result<ConnectionSlot, NotAttempted> {
         let most = quotas.connections.map_or(u64::MAX, NonZero::get);
         let taken = self.connections.fetch_update(Relaxed, Relaxed, |n| (n < most).then(|| n + 1));
-        taken.map_err(|_| Refusal::Busy { retry_after: RECONNECT_AFTER })?;
+        taken.map_err(|_| NotAttempted::Busy { retry_after: RECONNECT_AFTER })?;
         Ok(ConnectionSlot(self.connections.clone()))
     }
 

@@ -7,7 +7,7 @@
 //! This must never change: a retry has to meet its first attempt.
 
 use bytes::Bytes;
-use kore_model::{Batch, MintedId, Request, RequestId, limits};
+use kore_model::{Batch, GeneratedId, Request, RequestId, limits};
 
 use super::Principal;
 
@@ -30,10 +30,14 @@ fn private(user: &str, id: &RequestId) -> Option<RequestId> {
     match id {
         // Its time and its partition stay. To meet a given ID of another user takes 2^64 tries,
         // within the minute for which that is remembered.
-        RequestId::Minted(minted) => {
+        RequestId::Generated(minted) => {
             let hash = hasher.update(&id.digest().to_be_bytes()).finalize();
             let random = u64::from_be_bytes(*hash.as_bytes().first_chunk().expect("it has 32"));
-            Some(RequestId::Minted(MintedId::new(minted.created(), minted.partition(), random)))
+            Some(RequestId::Generated(GeneratedId::new(
+                minted.created(),
+                minted.partition(),
+                random,
+            )))
         }
         RequestId::Chosen { name, routing_key, keep } => {
             let size = name.len() + routing_key.as_ref().map_or(0, Bytes::len);
@@ -62,7 +66,7 @@ mod tests {
     #[test]
     fn an_id_differs_by_user_and_keeps_its_partition() {
         let chosen = |name: &'static [u8]| RequestId::chosen(name.into(), Duration::from_secs(1));
-        let minted = RequestId::Minted(MintedId::new(Timestamp(9), PartitionId(7), 1));
+        let minted = RequestId::Generated(GeneratedId::new(Timestamp(9), PartitionId(7), 1));
         let (name, routing_key) = ("pay/7".into(), Some("m9".into()));
         let routed = RequestId::Chosen { name, routing_key, keep: Duration::from_secs(1) };
         let catalog = Catalog::new(512);

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use kore_model::{Instant, NodeId, Refusal, Response};
+use kore_model::{Instant, NodeId, NotAttempted, Response};
 use kore_node::{Caller, Input, Job, WorkerStatus, WorkerId};
 use mio::unix::SourceFd;
 use mio::{Events, Poll, Registry};
@@ -29,7 +29,7 @@ const JOB_BYTES_MAX: usize = 4 << 20;
 const PEER_BYTES_MAX: usize = 8 << 20;
 /// A buffer that has grown beyond this for one burst is given back.
 const BUFFER_BYTES_KEPT: usize = 256 << 10;
-pub const BUSY: Refusal = Refusal::Busy { retry_after: Duration::from_millis(20) };
+pub const BUSY: NotAttempted = NotAttempted::Busy { retry_after: Duration::from_millis(20) };
 
 /// What a request counts for against a bound: its size, and what it takes to keep track of it.
 #[derive(Clone, Copy)]
@@ -172,7 +172,7 @@ impl Inbox {
         });
         for offer in offers {
             metrics::refused(&BUSY);
-            offer.reply_to.deliver(Response::Refused(BUSY));
+            offer.reply_to.deliver(Response::NotAttempted(BUSY));
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 
 use kore_control::{ClusterMap, GroupId};
-use kore_model::{Instant, NodeId, PartitionId, Refusal, Response};
+use kore_model::{Instant, NodeId, PartitionId, NotAttempted, Response};
 use kore_node::{NodeConfig, Job, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
 use tokio::sync::{oneshot, watch};
@@ -122,12 +122,12 @@ impl Node {
     }
 
     /// The term in which this node believes that it leads the partition.
-    pub fn term_led(&self, partition: PartitionId) -> Result<u64, Refusal> {
+    pub fn term_led(&self, partition: PartitionId) -> Result<u64, NotAttempted> {
         match self.view.leadership(partition.into()) {
             Some(known) if known.leader == Some(self.id) => Ok(known.term),
             other => {
                 let leader = other.and_then(|known| known.leader);
-                Err(Refusal::NotLeader { partition: Some(partition), leader })
+                Err(NotAttempted::NotLeader { partition: Some(partition), leader })
             }
         }
     }

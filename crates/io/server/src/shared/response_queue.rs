@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use kore_budget::{MemoryClaim, BudgetExceeded, PROGRESS_BYTES};
-use kore_model::{Found, Rejection, Response};
+use kore_model::{FoundState, AbortReason, Response};
 
 use super::inbox::BUSY;
 use super::responses::Due;
@@ -37,7 +37,7 @@ impl AnswerQueue {
             copied = copied_bytes(&answer.response);
             let is_row = matches!(answer.response, Response::Row(_) | Response::Unconfirmed(_));
             if is_row && copied > PROGRESS_BYTES && self.bytes > COPIES_BYTES_MAX {
-                (answer.response, copied) = (Response::Refused(BUSY), 0);
+                (answer.response, copied) = (Response::NotAttempted(BUSY), 0);
             }
         }
         // Twice, since the queue grows by doubling.
@@ -74,15 +74,15 @@ pub fn copied_bytes(response: &Response) -> usize {
             size_of_val(&**read) + TERM_REPORT_BYTES + copy.map_or(0, |row| row.value.len())
         }
         Response::Term(_) => TERM_REPORT_BYTES,
-        Response::Verdict(Ok(receipt)) => {
+        Response::Final(Ok(receipt)) => {
             let values: usize = receipt.reads.iter().flatten().map(|row| row.value.len()).sum();
             values
                 + size_of_val(&*receipt.reads)
                 + size_of_val(&*receipt.writes)
                 + size_of_val(&*receipt.events)
         }
-        Response::Verdict(Err(Rejection::ConditionFailed {
-            found: Found::Present { value: Some(value), .. },
+        Response::Final(Err(AbortReason::ConditionFailed {
+            found: FoundState::Present { value: Some(value), .. },
             ..
         })) => value.len(),
         _ => 0,

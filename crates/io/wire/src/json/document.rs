@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use kore_model::{
-    Add, Append, Batch, Change, Condition, Event, Expect, Header, Key, Name, Offset, PartitionId,
+    Add, Append, Batch, Mutation, Condition, Event, Expect, Header, Key, Name, Offset, PartitionId,
     StreamPartition, Version,
 };
 use serde::{Deserialize, Serialize};
@@ -122,7 +122,7 @@ fn with_part(mut batch: Batch, part: Part) -> Batch {
         }
         Part::Get { table, key, routing_key } => batch.read(table_key(table, key, routing_key)),
         Part::Put { table, key, routing_key, value, ttl } => batch
-            .write(table_key(table, key, routing_key), Change::Put { value: value.into(), ttl }),
+            .write(table_key(table, key, routing_key), Mutation::Put { value: value.into(), ttl }),
         Part::Delete { table, key, routing_key } => {
             batch.delete(table_key(table, key, routing_key))
         }

@@ -33,7 +33,7 @@ pub async fn pay(client: Client, rate: u32, is_over: watch::Receiver<bool>) -> P
     let mut count = |outcome| match outcome {
         Outcome::Committed(_) => paid.committed += 1,
         Outcome::Unknown(_) => paid.unknown += 1,
-        Outcome::Rejected(_) | Outcome::Refused(_) => {}
+        Outcome::Aborted(_) | Outcome::NotAttempted(_) => {}
     };
     let mut beats = interval(Duration::from_secs(1) / rate);
     while !is_over.has_changed().unwrap_or(true) {

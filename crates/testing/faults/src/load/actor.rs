@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{
-    Batch, Doubt, Event, Key, MintedId, Name, Offset, PartitionId, Receipt, Request, RequestId,
-    Response, Row, StreamPartition, Timestamp,
+    Batch, UnknownOutcome, Event, Key, GeneratedId, Name, Offset, PartitionId, Receipt, Request,
+    RequestId, Response, Row, StreamPartition, Timestamp,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -92,7 +92,7 @@ impl Actor {
         let home = self.clients.map.catalog.home(batch).ok().filter(|_| self.chance(90));
         let partition = home.unwrap_or_else(|| self.any_partition());
         let created = self.clients.recorder.now() / 1000 - age.as_millis() as u64;
-        RequestId::Minted(MintedId::new(Timestamp(created), partition, self.rng.random()))
+        RequestId::Generated(GeneratedId::new(Timestamp(created), partition, self.rng.random()))
     }
 
     pub fn any_id(&mut self, batch: &Batch) -> RequestId {
@@ -134,7 +134,7 @@ impl Actor {
     pub async fn insist(&mut self, batch: Batch) -> Option<Receipt> {
         for _ in 0..TRIES_MAX {
             match self.call(Request::Batch(batch.clone())).await {
-                Response::Unknown(Doubt::TimedOut | Doubt::Interrupted)
+                Response::Unknown(UnknownOutcome::TimedOut | UnknownOutcome::Interrupted)
                     if !*self.ending.borrow() => {}
                 response => return receipt(response),
             }
@@ -158,5 +158,5 @@ impl Actor {
 }
 
 pub fn receipt(response: Response) -> Option<Receipt> {
-    if let Response::Verdict(verdict) = response { verdict.ok() } else { None }
+    if let Response::Final(verdict) = response { verdict.ok() } else { None }
 }

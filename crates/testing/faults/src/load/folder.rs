@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use futures::FutureExt;
 use kore_check::record::{self, Advance, Grant, Record};
 use kore_client::{Consumer, Delivery};
-use kore_model::{Add, Batch, Key, Name, Outcome, Progress, Request, Response, StreamPartition};
+use kore_model::{Add, Batch, Key, Name, Outcome, OffsetCommit, Request, Response, StreamPartition};
 use tokio::time::{sleep, timeout};
 
 use super::groups::{Exit, SESSION};
@@ -31,7 +31,7 @@ struct Folder<'a> {
 
 /// What one poll gave, as the library would save it and as the history has it.
 struct Fold {
-    progress: Progress,
+    progress: OffsetCommit,
     advances: Vec<Advance>,
 }
 
@@ -84,7 +84,7 @@ impl Folder<'_> {
         let progress = consumer.progress().context("a poll gave events, and made no progress")?;
         let mut advances = Vec::new();
         for (partition, taken) in self.take(events) {
-            let saving = progress.advances.iter().find(|it| it.partition == partition);
+            let saving = progress.partitions.iter().find(|it| it.partition == partition);
             let generation =
                 u64::from(saving.context("events came, but no position")?.generation.0);
             let seat = transcribe::seat(self.group, &names.payments, partition);
@@ -110,7 +110,8 @@ impl Folder<'_> {
         let batch = Batch::new()
             .add(counter, Add::unbounded(events as i64))
             .append(names.notices.clone(), payload::event(&clients.label(), &clients.label()));
-        let id = clients.libraries[self.library].mint_id(&batch.clone().save(progress.clone()));
+        let id = clients.libraries[self.library]
+            .mint_id(&batch.clone().commit_offsets(progress.clone()));
         let batch = batch.with_id(id);
         let transcript = transcribe::batch(&batch, &clients.map.catalog);
         let transcript = record::Batch { advances: advances.clone(), ..transcript };
@@ -120,7 +121,7 @@ impl Folder<'_> {
     /// Behind the consumer's back.
     async fn send(&self, fold: Fold) {
         let ((batch, transcript), sent) = (self.batch(&fold), self.clients.recorder.now());
-        let request = Request::Batch(batch.save(fold.progress));
+        let request = Request::Batch(batch.commit_offsets(fold.progress));
         let response = self.clients.libraries[self.library].call(request, SESSION).await;
         self.clients.record("ghost", sent, transcript, transcribe::answer(&response));
     }
@@ -143,7 +144,7 @@ impl Folder<'_> {
     /// would be unfair if an earlier batch of its own might yet commit.
     async fn haunt(&self, mut fold: Fold, is_in_doubt: bool) {
         if !is_in_doubt {
-            fold.progress.advances.iter_mut().for_each(|advance| advance.from = None);
+            fold.progress.partitions.iter_mut().for_each(|advance| advance.expected = None);
         }
         sleep(SESSION.mul_f64(rand::random_range(0.0..2.0))).await;
         self.send(fold).await;
@@ -152,9 +153,9 @@ impl Folder<'_> {
 
 fn response(outcome: Outcome) -> Response {
     match outcome {
-        Outcome::Committed(receipt) => Response::Verdict(Ok(receipt)),
-        Outcome::Rejected(why) => Response::Verdict(Err(why)),
-        Outcome::Refused(why) => Response::Refused(why),
+        Outcome::Committed(receipt) => Response::Final(Ok(receipt)),
+        Outcome::Aborted(why) => Response::Final(Err(why)),
+        Outcome::NotAttempted(why) => Response::NotAttempted(why),
         Outcome::Unknown(why) => Response::Unknown(why),
     }
 }

@@ -145,7 +145,7 @@ async fn record_replicas(clients: &Clients) -> Result<()> {
     let statuses = patience::until("all replicas are at one entry", || level_statuses(clients));
     for (node, status) in clients.nodes.iter().zip(statuses.await?) {
         for partition in (0..stream.partitions).map(StreamPartition) {
-            let carrier = map.catalog.locate(stream, partition)?;
+            let carrier = map.catalog.raft_partition(stream, partition)?;
             let mut replicas = status.replicas.iter();
             let Some(replica) = replicas.find(|it| it.group == carrier.into()) else { continue };
             let events = patience::until("a replica is read", || read(node, partition)).await?;

@@ -6,11 +6,11 @@ use std::time::Duration;
 
 use kore_control::{MetadataChange, ClusterMap, Permission, MetadataProposal};
 use kore_groups::{Caller, Coordinator, Effect, Input, Outlook};
-use kore_model::group::{Denial, Reply, Summary};
+use kore_model::group::{GroupError, GroupResult, GroupSummary};
 use kore_kafka::{PartitionWatcher, BrokerBackend, TopicPartition};
 use kore_model::{
-    MintedId, Name, NodeId, Offset, PartitionId, Refusal, Request, RequestId, Response, StreamId,
-    Timestamp,
+    GeneratedId, Name, NodeId, Offset, PartitionId, NotAttempted, Request, RequestId, Response,
+    StreamId, Timestamp,
 };
 use kore_node::Job;
 use kore_wire::{Leadership, Page, Start};
@@ -89,11 +89,11 @@ impl BrokerBackend for RigHost {
     async fn call(&self, mut request: Request, _: Duration) -> Response {
         let mut rig = self.rig.lock();
         if let Request::Batch(batch) = &mut request {
-            let id = MintedId::new(rig.wall(), PartitionId(0), rig.responses.len() as u64);
-            batch.id.get_or_insert(RequestId::Minted(id));
+            let id = GeneratedId::new(rig.wall(), PartitionId(0), rig.responses.len() as u64);
+            batch.id.get_or_insert(RequestId::Generated(id));
         }
         Job::new(&rig.map, &request)
-            .map_or_else(|it| Response::Refused(it.into()), |it| rig.run(it))
+            .map_or_else(|it| Response::NotAttempted(it.into()), |it| rig.run(it))
     }
 
     async fn alter_cluster(&self, change: MetadataChange, _: Duration) -> Response {
@@ -102,7 +102,11 @@ impl BrokerBackend for RigHost {
         rig.run(Job::alter_cluster(MetadataProposal { token, change }))
     }
 
-    async fn call_coordinator(&self, group: Name, request: kore_model::group::Request) -> Reply {
+    async fn call_coordinator(
+        &self,
+        group: Name,
+        request: kore_model::group::GroupRequest,
+    ) -> GroupResult {
         let (map, (coordinator, caller)) = (self.map(), &mut *self.coordinator.lock());
         caller.0 += 1;
         let (mut inputs, mut reply) = (vec![Input::Ask { caller: *caller, group, request }], None);
@@ -121,10 +125,10 @@ impl BrokerBackend for RigHost {
                 }
             }
         }
-        reply.unwrap_or(Err(Denial::InDoubt))
+        reply.unwrap_or(Err(GroupError::UnknownOutcome))
     }
 
-    async fn groups(&self) -> Option<Vec<Summary>> {
+    async fn groups(&self) -> Option<Vec<GroupSummary>> {
         Some(Vec::new())
     }
 
@@ -135,7 +139,7 @@ impl BrokerBackend for RigHost {
         Offset(0)..last.map_or(Offset(0), |(end, _)| *end)
     }
 
-    async fn earliest(&self, _: &TopicPartition) -> Result<Offset, Refusal> {
+    async fn earliest(&self, _: &TopicPartition) -> Result<Offset, NotAttempted> {
         Ok(Offset(0))
     }
 
@@ -143,7 +147,12 @@ impl BrokerBackend for RigHost {
         from
     }
 
-    async fn read(&self, place: &TopicPartition, from: Start, _: usize) -> Result<Page, Refusal> {
+    async fn read(
+        &self,
+        place: &TopicPartition,
+        from: Start,
+        _: usize,
+    ) -> Result<Page, NotAttempted> {
         let first = if let Start::Offset(offset) = from { offset } else { Offset(0) };
         let (end, rig) = (self.retained_offsets(place).end, self.rig.lock());
         let mut all =

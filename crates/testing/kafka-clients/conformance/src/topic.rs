@@ -38,7 +38,7 @@ impl Topic {
             batch.events[partition as usize].partition = Some(StreamPartition(partition));
         }
         let outcomes = (self.kore.commit(batch.clone()).await, self.kore.commit(batch).await);
-        ensure!(matches!(outcomes, (Outcome::Committed(_), Outcome::Rejected(_))), "{outcomes:?}");
+        ensure!(matches!(outcomes, (Outcome::Committed(_), Outcome::Aborted(_))), "{outcomes:?}");
         Ok(())
     }
 

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 use std::mem::take;
 
 use kore_model::group::{
-    Allotment, Answer, Credentials, Denial, Join, Joined, Origin, Protocol, Request, Sync,
+    MemberAssignment, GroupResponse, MemberIdentity, GroupError, JoinGroup, JoinGroupResult,
+    ClientInfo, GroupProtocol, GroupRequest, SyncGroup,
 };
-use kore_model::{Generation, Name, Offset, Saved, StreamPartition};
+use kore_model::{Generation, Name, Offset, CommittedOffset, StreamPartition};
 
 use super::{Fate, SESSION_TIMEOUT, Thread, lane, partitions};
 use crate::World;
@@ -47,47 +48,53 @@ impl Classic {
     pub fn act(&mut self, fate: &mut Fate, world: &mut World) {
         let Some(reply) = self.thread.wake(world) else { return };
         let (stage, request) = match (take(&mut self.stage), reply) {
-            (Stage::Outside, _) => (Stage::Joining, Some(Request::Join(self.join(fate)))),
-            (Stage::Joining, Some(Ok(Answer::Joined(joined)))) => {
-                (Stage::Syncing, Some(Request::Sync(self.sync(joined, world))))
+            (Stage::Outside, _) => (Stage::Joining, Some(GroupRequest::Join(self.join(fate)))),
+            (Stage::Joining, Some(Ok(GroupResponse::Joined(joined)))) => {
+                (Stage::Syncing, Some(GroupRequest::Sync(self.sync(joined, world))))
             }
-            (Stage::Syncing, Some(Ok(Answer::Synced(synced)))) => {
+            (Stage::Syncing, Some(Ok(GroupResponse::Synced(synced)))) => {
                 let held: Vec<_> =
                     synced.assignment.iter().map(|&p| StreamPartition(p.into())).collect();
-                let request = Request::Positions(Some(held.iter().copied().map(lane).collect()));
+                let request =
+                    GroupRequest::FetchOffsets(Some(held.iter().copied().map(lane).collect()));
                 (Stage::Placing(held), Some(request))
             }
-            (Stage::Placing(held), Some(Ok(Answer::Positions(saved)))) => {
+            (Stage::Placing(held), Some(Ok(GroupResponse::Offsets(saved)))) => {
                 self.saved = held.into_iter().map(|partition| (partition, Offset(0))).collect();
                 self.saved.extend(saved.into_iter().map(|(lane, it)| (lane.partition, it.offset)));
                 (Stage::Consuming, None)
             }
             (Stage::Consuming, _) if fate.chance.percent(50) => {
-                (Stage::Beating, Some(Request::Beat(self.credentials())))
+                (Stage::Beating, Some(GroupRequest::ClassicHeartbeat(self.credentials())))
             }
             (Stage::Consuming, _) => {
                 let ends: BTreeMap<_, _> =
                     self.saved.keys().map(|&p| (p, world.end_of(p))).collect();
-                let positions = ends.iter().map(|(&p, &end)| (lane(p), Saved::at(end))).collect();
+                let positions =
+                    ends.iter().map(|(&p, &end)| (lane(p), CommittedOffset::at(end))).collect();
                 (
                     Stage::Saving(ends),
-                    Some(Request::Save { by: Some(self.credentials()), positions }),
+                    Some(GroupRequest::CommitOffsets {
+                        identity: Some(self.credentials()),
+                        offsets: positions,
+                    }),
                 )
             }
             (Stage::Saving(ends), Some(Ok(_))) => {
                 self.saved = ends;
                 (Stage::Consuming, None)
             }
-            (Stage::Beating, None | Some(Ok(_) | Err(Denial::Refused(_) | Denial::InDoubt))) => {
-                (Stage::Consuming, None)
-            }
-            (_, Some(Err(Denial::IdRequired(member)))) => {
+            (
+                Stage::Beating,
+                None | Some(Ok(_) | Err(GroupError::NotAttempted(_) | GroupError::UnknownOutcome)),
+            ) => (Stage::Consuming, None),
+            (_, Some(Err(GroupError::MemberIdRequired(member)))) => {
                 self.member = member;
                 (Stage::Outside, None)
             }
             // A save that is still on its way could undo the next, so the member does not go on.
             (Stage::Saving(_), None)
-            | (_, Some(Err(Denial::UnknownMember | Denial::InstanceReplaced))) => {
+            | (_, Some(Err(GroupError::UnknownMember | GroupError::InstanceReplaced))) => {
                 self.member = Name::default();
                 (Stage::Outside, None)
             }
@@ -107,8 +114,10 @@ impl Classic {
         let is_unlucky = fate.is_unlucky() && fate.chance.percent(30);
         if is_unlucky && fate.chance.percent(50) {
             if fate.chance.percent(50) {
-                let leave =
-                    Request::Leave { member: self.member.clone(), instance: self.instance.clone() };
+                let leave = GroupRequest::Leave {
+                    member: self.member.clone(),
+                    instance: self.instance.clone(),
+                };
                 self.thread.ask(GROUP, leave, fate, world);
             }
             *self = Self::new(self.instance.take());
@@ -117,26 +126,29 @@ impl Classic {
             .sleep(if is_unlucky { fate.pause() } else { fate.chance.millis(30..250) }, world);
     }
 
-    fn credentials(&self) -> Credentials {
+    fn credentials(&self) -> MemberIdentity {
         let (member, instance) = (self.member.clone(), self.instance.clone());
-        Credentials { member, instance, generation: self.generation }
+        MemberIdentity { member, instance, generation: self.generation }
     }
 
-    fn join(&self, fate: &mut Fate) -> Join {
-        Join {
+    fn join(&self, fate: &mut Fate) -> JoinGroup {
+        JoinGroup {
             member: self.member.clone(),
             instance: self.instance.clone(),
-            origin: Origin::default(),
+            client: ClientInfo::default(),
             session_timeout: SESSION_TIMEOUT,
             rebalance_timeout: 2 * SESSION_TIMEOUT,
             protocol_type: "consumer".into(),
-            protocols: vec![Protocol { name: "roundrobin".into(), metadata: Default::default() }],
+            protocols: vec![GroupProtocol {
+                name: "roundrobin".into(),
+                metadata: Default::default(),
+            }],
             needs_id: fate.chance.percent(80),
             can_skip_assignment: fate.chance.percent(50),
         }
     }
 
-    fn sync(&mut self, joined: Joined, world: &World) -> Sync {
+    fn sync(&mut self, joined: JoinGroupResult, world: &World) -> SyncGroup {
         (self.member, self.generation) = (joined.member, joined.generation);
         let sharers = joined.members.len();
         let share = |(rank, member): (usize, Name)| {
@@ -146,15 +158,15 @@ impl Classic {
                     .filter(move |p| (p.0 + joined.generation.0) as usize % sharers == rank)
             };
             let assignment = held().map(|partition| partition.0 as u8).collect();
-            Allotment { member, assignment, lanes: held().map(lane).collect() }
+            MemberAssignment { member, assignment, partitions: held().map(lane).collect() }
         };
-        let shares =
+        let assignments =
             joined.members.into_iter().map(|it| it.member).enumerate().map(share).collect();
-        Sync {
-            by: self.credentials(),
+        SyncGroup {
+            identity: self.credentials(),
             protocol_type: None,
             protocol: Some(joined.protocol),
-            shares,
+            assignments,
         }
     }
 }

@@ -9,7 +9,7 @@ mod native;
 use std::time::Duration;
 
 use kore_groups::{Caller};
-use kore_model::group::{Lane, Reply, Request};
+use kore_model::group::{StreamPartitionRef, GroupResult, GroupRequest};
 use kore_model::{Name, StreamPartition};
 
 use self::classic::Classic;
@@ -95,7 +95,7 @@ impl Fate {
 
 impl Thread {
     /// `None` while it waits. Then the reply, if it had asked and one came in time.
-    fn wake(&mut self, world: &World) -> Option<Option<Reply>> {
+    fn wake(&mut self, world: &World) -> Option<Option<GroupResult>> {
         let reply = world.news.iter().find_map(|news| match news {
             News::Replied(caller, reply) if Some(*caller) == self.awaits => Some(reply.clone()),
             _ => None,
@@ -112,11 +112,14 @@ impl Thread {
         world.set_timer(self.until);
     }
 
-    fn ask(&mut self, group: &str, request: Request, fate: &mut Fate, world: &mut World) {
+    fn ask(&mut self, group: &str, request: GroupRequest, fate: &mut Fate, world: &mut World) {
         let partition = world.cluster.map().catalog.partition_of_group(group);
         let host = fate.chance.pick_if_any(&world.cluster.leaders(partition.into()));
-        let patience =
-            if matches!(request, Request::Join(_) | Request::Sync(_)) { 3000 } else { 400 };
+        let patience = if matches!(request, GroupRequest::Join(_) | GroupRequest::Sync(_)) {
+            3000
+        } else {
+            400
+        };
         self.sleep(Duration::from_millis(if host.is_some() { patience } else { 100 }), world);
         self.awaits = host.map(|host| world.ask_group(host, group.into(), request));
     }
@@ -126,6 +129,6 @@ fn partitions(world: &World) -> impl Iterator<Item = StreamPartition> + use<> {
     (0..world.cluster.map().settings.partitions).map(StreamPartition)
 }
 
-fn lane(partition: StreamPartition) -> Lane {
-    Lane { stream: STREAM.into(), partition }
+fn lane(partition: StreamPartition) -> StreamPartitionRef {
+    StreamPartitionRef { stream: STREAM.into(), partition }
 }

@@ -5,9 +5,12 @@ use std::ops::Range;
 use std::time::Duration;
 
 use kore_client::policy::Holdings;
-use kore_model::group::{Answer, Assignment, Denial, Heartbeat, Origin, Reply, Request, Subscription};
+use kore_model::group::{
+    GroupResponse, Assignment, GroupError, GroupHeartbeat, ClientInfo, GroupResult, GroupRequest,
+    GroupSubscription,
+};
 use kore_model::{
-    Batch, Event, Generation, MintedId, Name, Offset, Progress, RequestId, Response,
+    Batch, Event, Generation, GeneratedId, Name, Offset, OffsetCommit, RequestId, Response,
     StreamPartition,
 };
 use kore_wire::{Position, Start};
@@ -65,14 +68,14 @@ impl Native {
                 _ => None,
             })
         {
-            if matches!(response, Response::Verdict(Ok(_))) {
+            if matches!(response, Response::Final(Ok(_))) {
                 self.holdings.settle();
             }
             self.work.sleep(fate.chance.millis(1..300), world);
         }
         let Some(reply) = self.work.wake(world) else { return };
         match (take(&mut self.stage), reply) {
-            (Stage::Placing(partitions), Some(Ok(Answer::Positions(saved)))) => {
+            (Stage::Placing(partitions), Some(Ok(GroupResponse::Offsets(saved)))) => {
                 for partition in partitions {
                     let saved = saved.iter().find(|(lane, _)| lane.partition == partition);
                     self.holdings.place(partition, saved.map(|(_, saved)| saved.offset));
@@ -85,26 +88,26 @@ impl Native {
         }
     }
 
-    fn beat(&mut self, reply: Option<Reply>, fate: &mut Fate, world: &mut World) {
+    fn beat(&mut self, reply: Option<GroupResult>, fate: &mut Fate, world: &mut World) {
         match reply {
-            Some(Ok(Answer::Assigned(it))) if it.generation >= self.heard.1.generation => {
+            Some(Ok(GroupResponse::Assigned(it))) if it.generation >= self.heard.1.generation => {
                 self.heard.1 = it
             }
-            Some(Err(Denial::UnknownMember)) => self.heard = newcomer(&mut fate.chance),
+            Some(Err(GroupError::UnknownMember)) => self.heard = newcomer(&mut fate.chance),
             Some(_) => return self.heart.sleep(fate.chance.millis(20..100), world),
             None => {}
         }
         let (member, assignment) = &self.heard;
-        let beat = Heartbeat {
+        let beat = GroupHeartbeat {
             member: member.clone(),
-            origin: Origin::default(),
-            subscription: Subscription { stream: STREAM.into(), partitions: Vec::new() },
+            client: ClientInfo::default(),
+            subscription: GroupSubscription { stream: STREAM.into(), partitions: Vec::new() },
             session_timeout: SESSION_TIMEOUT,
             release_timeout: 2 * SESSION_TIMEOUT,
-            heard: assignment.generation,
-            obeyed: if self.obeyed.0 == *member { self.obeyed.1 } else { Generation(0) },
+            known_generation: assignment.generation,
+            acked_generation: if self.obeyed.0 == *member { self.obeyed.1 } else { Generation(0) },
         };
-        self.heart.ask(GROUP, Request::Heartbeat(beat), fate, world);
+        self.heart.ask(GROUP, GroupRequest::Heartbeat(beat), fate, world);
     }
 
     fn poll(&mut self, fate: &mut Fate, world: &mut World) {
@@ -117,7 +120,8 @@ impl Native {
         self.obeyed = (member.clone(), assignment.generation);
         let unplaced: Vec<_> = self.holdings.unplaced().map(|(partition, _)| partition).collect();
         if !unplaced.is_empty() {
-            let request = Request::Positions(Some(unplaced.iter().copied().map(lane).collect()));
+            let request =
+                GroupRequest::FetchOffsets(Some(unplaced.iter().copied().map(lane).collect()));
             self.stage = Stage::Placing(unplaced);
             return self.work.ask(GROUP, request, fate, world);
         }
@@ -143,14 +147,17 @@ impl Native {
             return;
         }
         let (id, catalog) = (world.history.next_id(), &world.cluster.map().catalog);
-        let (member, advances) = (self.obeyed.0.clone(), self.holdings.unsaved().collect());
-        let progress = Progress { group: GROUP.into(), member, stream: STREAM.into(), advances };
+        let (member, partitions) = (self.obeyed.0.clone(), self.holdings.unsaved().collect());
+        let progress =
+            OffsetCommit { group: GROUP.into(), member, stream: STREAM.into(), partitions };
         let event = Event { value: Some(id.label(0)), ..Event::default() };
-        let mut batch = Batch::new().append(NARROW_STREAM, event).save(progress);
+        let mut batch = Batch::new().append(NARROW_STREAM, event).commit_offsets(progress);
         batch.home = fate.chance.percent(20).then(|| catalog.partition_of_group(GROUP));
         let home = catalog.home(&batch).expect("the stream is never dropped");
-        let minted = MintedId::new(wall_clock(world.now()), home, fate.chance.bits());
-        world.history.begin(kore_model::Request::Batch(batch.with_id(RequestId::Minted(minted))));
+        let minted = GeneratedId::new(wall_clock(world.now()), home, fate.chance.bits());
+        world
+            .history
+            .begin(kore_model::Request::Batch(batch.with_id(RequestId::Generated(minted))));
         for (partition, offsets) in self.in_hand.drain(..) {
             world.history.groups.consumed(id, partition, offsets);
         }
@@ -161,7 +168,7 @@ impl Native {
         self.work.sleep(timeout * 2, world);
         if fate.is_unlucky() {
             if fate.chance.percent(70) {
-                let leave = Request::Leave { member: self.heard.0.clone(), instance: None };
+                let leave = GroupRequest::Leave { member: self.heard.0.clone(), instance: None };
                 self.heart.ask(GROUP, leave, fate, world);
             }
             *self = Self::new(&mut fate.chance);

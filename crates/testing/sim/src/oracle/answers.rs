@@ -3,7 +3,9 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use kore_model::{Batch, Condition, Doubt, Invalid, Name, Refusal, Rejection, RequestId, Response};
+use kore_model::{
+    Batch, Condition, UnknownOutcome, Invalid, Name, NotAttempted, AbortReason, RequestId, Response,
+};
 
 use super::history::Operation;
 use super::{History, Judgement, OperationId, SKEW, require};
@@ -48,7 +50,7 @@ fn check_fate(
     if let Some((at, Err(rejection))) = &operation.verdict {
         require!(operation.committed_by().is_none(), "{id} was rejected, and was published");
         let doomed = names(batch).any(|name| history.is_doomed(name, *at));
-        require!(*rejection != Rejection::Dropped || doomed, "nothing of {id} was dropped");
+        require!(*rejection != AbortReason::Dropped || doomed, "nothing of {id} was dropped");
     }
     Ok(())
 }
@@ -61,7 +63,7 @@ fn check_age(
     request_id: &RequestId,
 ) -> Judgement {
     let closes = match request_id {
-        RequestId::Minted(minted) => Some(minted.created() + history.shape.settings.id_window),
+        RequestId::Generated(minted) => Some(minted.created() + history.shape.settings.id_window),
         RequestId::Chosen { .. } => None,
     };
     let may_be_closed = |at: Time| closes.is_some_and(|closes| wall_clock(at) + SKEW >= closes);
@@ -69,7 +71,7 @@ fn check_age(
         closes.is_some_and(|closes| wall_clock(at) > closes + LAG_MAX + history.slowest_clock)
     };
     for (at, answer) in operation.copies.iter().filter_map(|copy| copy.answer.as_ref()) {
-        let too_old = *answer == Response::Unknown(Doubt::TooOld);
+        let too_old = *answer == Response::Unknown(UnknownOutcome::TooOld);
         require!(!too_old || may_be_closed(*at), "{id} was called too old at {at:?}");
     }
     let born_too_old = operation.began().is_some_and(is_closed);
@@ -80,7 +82,7 @@ fn check_age(
 fn check_reuse(id: OperationId, operation: &Operation, sharing: &[&Operation]) -> Judgement {
     let decided = sharing.iter().filter(|operation| is_decided(operation)).count();
     require!(decided <= 1, "{id} and another batch were both run under one request ID");
-    let reused = Response::Refused(Refusal::Invalid(Invalid::IdReused));
+    let reused = Response::NotAttempted(NotAttempted::Invalid(Invalid::IdReused));
     let mut answers = operation.copies.iter().filter_map(|copy| copy.answer.as_ref());
     let blamed = answers.any(|(_, answer)| *answer == reused);
     require!(!blamed || sharing.len() > 1, "{id} was told that its ID was reused, and it was not");

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use kore_model::{
-    Batch, Condition, Found, Key, Name, Offset, Placed, Rejection, Request, Response, Row,
-    StreamPartition, Version, Written,
+    Batch, Condition, FoundState, Key, Name, Offset, EventOffset, AbortReason, Request, Response,
+    Row, StreamPartition, Version, WriteResult,
 };
 
 use super::history::{Lane, Operation};
@@ -27,7 +27,7 @@ pub fn check(history: &History) -> Judgement {
         let places = check_whole(history, id, operation, batch)?;
         let written = operation.receipt().map_or(&[][..], |receipt| &receipt.writes);
         for (write, written) in batch.writes.iter().zip(written) {
-            if let Written::Version(version) = *written {
+            if let WriteResult::Version(version) = *written {
                 for &(lane, offset) in &places {
                     by_key.entry((&write.key, lane)).or_default().push((version, offset));
                 }
@@ -57,7 +57,7 @@ fn check_whole(
         };
         let partition = history.catalog.streams[&append.stream].partition_of(append);
         let told = operation.receipt().map(|receipt| receipt.events.get(part));
-        let truthful = told.is_none_or(|told| told == Some(&Placed { partition, offset }));
+        let truthful = told.is_none_or(|told| told == Some(&EventOffset { partition, offset }));
         require!(truthful, "{id} was told {told:?}, but its event {part} is at {offset}");
         let in_order = places.iter().all(|&(other, earlier)| other != lane || earlier < offset);
         require!(in_order, "the events of {id} are out of order in {lane:?}");
@@ -114,11 +114,10 @@ fn ends_seen(operation: &Operation) -> Vec<End<'_>> {
             let Condition::NextOffset { stream, partition, offset } = condition else { continue };
             let offset = match verdict {
                 Ok(_) => *offset,
-                Err(Rejection::ConditionFailed { condition, found: Found::NextOffset(found) })
-                    if *condition as usize == index =>
-                {
-                    *found
-                }
+                Err(AbortReason::ConditionFailed {
+                    condition,
+                    found: FoundState::NextOffset(found),
+                }) if *condition as usize == index => *found,
                 Err(_) => continue,
             };
             ends.push(End { stream, partition: *partition, offset, from, to: *to });
@@ -153,7 +152,7 @@ fn first_sightings(history: &History) -> Vec<Time> {
     for (at, answer) in copies.filter_map(|copy| copy.answer.as_ref()) {
         let rows: &[Option<Row>] = match answer {
             Response::Row(row) => std::slice::from_ref(row),
-            Response::Verdict(Ok(receipt)) => &receipt.reads,
+            Response::Final(Ok(receipt)) => &receipt.reads,
             _ => &[],
         };
         for (by, _) in rows.iter().flatten().filter_map(|row| OperationId::of_label(&row.value)) {
@@ -167,5 +166,5 @@ fn first_sightings(history: &History) -> Vec<Time> {
 
 fn lane(history: &History, stream: &Name, partition: StreamPartition) -> Option<Lane> {
     let stream = history.catalog.streams.get(stream)?;
-    Some((stream.id, history.catalog.locate(stream, partition).ok()?))
+    Some((stream.id, history.catalog.raft_partition(stream, partition).ok()?))
 }

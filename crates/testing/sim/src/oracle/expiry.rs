@@ -34,7 +34,7 @@ fn rows_read(history: &History) -> impl Iterator<Item = (&Key, &Row)> {
     });
     let reads = answers.flat_map(|exchange| match exchange {
         (Request::Get(key), Response::Row(row)) => vec![(key, row)],
-        (Request::Batch(batch), Response::Verdict(Ok(receipt))) => {
+        (Request::Batch(batch), Response::Final(Ok(receipt))) => {
             batch.reads.iter().zip(&receipt.reads).collect()
         }
         _ => Vec::new(),

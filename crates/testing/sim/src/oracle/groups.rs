@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use kore_groups::{Caller};
-use kore_model::group::{Answer, Denial, Reply, Request};
-use kore_model::{Generation, Name, Offset, Rejection, StreamPartition};
+use kore_model::group::{GroupResponse, GroupError, GroupResult, GroupRequest};
+use kore_model::{Generation, Name, Offset, AbortReason, StreamPartition};
 
 use super::{History, Judgement, OperationId, require};
 use crate::Time;
@@ -23,9 +23,9 @@ pub struct GroupHistory {
 
 struct Exchange {
     group: Name,
-    request: Request,
+    request: GroupRequest,
     arrived: Time,
-    reply: Option<(Time, Reply)>,
+    reply: Option<(Time, GroupResult)>,
 }
 
 /// What happened to one group's position in one partition.
@@ -63,7 +63,7 @@ struct Read {
 type Stories<'a> = BTreeMap<(&'a Name, StreamPartition), Story<'a>>;
 
 impl GroupHistory {
-    pub fn begin(&mut self, group: Name, request: Request) -> Caller {
+    pub fn begin(&mut self, group: Name, request: GroupRequest) -> Caller {
         self.exchanges.push(Exchange { group, request, arrived: Time::MAX, reply: None });
         Caller(self.exchanges.len() as u64 - 1)
     }
@@ -72,11 +72,11 @@ impl GroupHistory {
         self.exchanges[caller.0 as usize].arrived = at;
     }
 
-    pub fn replied(&mut self, caller: Caller, at: Time, reply: Reply) {
+    pub fn replied(&mut self, caller: Caller, at: Time, reply: GroupResult) {
         self.exchanges[caller.0 as usize].reply = Some((at, reply));
     }
 
-    pub fn reply(&self, caller: Caller) -> Option<&Reply> {
+    pub fn reply(&self, caller: Caller) -> Option<&GroupResult> {
         self.exchanges[caller.0 as usize].reply.as_ref().map(|(_, reply)| reply)
     }
 
@@ -97,13 +97,15 @@ pub fn check(history: &History) -> Judgement {
 
 impl Exchange {
     fn tell<'a>(&'a self, stories: &mut Stories<'a>) {
-        let (told, reply) =
-            self.reply.as_ref().map_or((Time::MAX, &Err(Denial::InDoubt)), |it| (it.0, &it.1));
+        let (told, reply) = self
+            .reply
+            .as_ref()
+            .map_or((Time::MAX, &Err(GroupError::UnknownOutcome)), |it| (it.0, &it.1));
         let mut add = |partition, to: &dyn Fn(&mut Story<'a>)| {
             to(stories.entry((&self.group, partition)).or_default())
         };
         match (&self.request, reply) {
-            (Request::Heartbeat(beat), Ok(Answer::Assigned(assignment))) => {
+            (GroupRequest::Heartbeat(beat), Ok(GroupResponse::Assigned(assignment))) => {
                 for (&partition, &generation) in &assignment.partitions {
                     add(partition, &|it| {
                         it.grants.push(Grant { holder: &beat.member, generation, told })
@@ -111,25 +113,30 @@ impl Exchange {
                 }
             }
             // The members write a partition as one byte.
-            (Request::Sync(sync), Ok(Answer::Synced(synced))) => {
-                let (holder, generation) =
-                    (sync.by.instance.as_ref().unwrap_or(&sync.by.member), sync.by.generation);
+            (GroupRequest::Sync(sync), Ok(GroupResponse::Synced(synced))) => {
+                let (holder, generation) = (
+                    sync.identity.instance.as_ref().unwrap_or(&sync.identity.member),
+                    sync.identity.generation,
+                );
                 for &partition in &synced.assignment {
                     add(StreamPartition(partition.into()), &|it| {
                         it.grants.push(Grant { holder, generation, told })
                     });
                 }
             }
-            (Request::Save { by: Some(by), positions }, Ok(_) | Err(Denial::InDoubt)) => {
+            (
+                GroupRequest::CommitOffsets { identity: Some(by), offsets },
+                Ok(_) | Err(GroupError::UnknownOutcome),
+            ) => {
                 let (generation, began, acknowledged) =
                     (by.generation, self.arrived, reply.is_ok().then_some(told));
-                for (lane, saved) in positions {
+                for (lane, saved) in offsets {
                     add(lane.partition, &|it| {
                         it.moves.push(Move { generation, to: saved.offset, began, acknowledged })
                     });
                 }
             }
-            (Request::Positions(Some(lanes)), Ok(Answer::Positions(saved))) => {
+            (GroupRequest::FetchOffsets(Some(lanes)), Ok(GroupResponse::Offsets(saved))) => {
                 for lane in lanes {
                     let found =
                         saved.iter().find(|it| it.0 == *lane).map_or(Offset(0), |it| it.1.offset);
@@ -146,19 +153,27 @@ impl Exchange {
 /// Each has an event, so by now it is known whether it committed.
 fn tell_batches<'a>(history: &'a History, stories: &mut Stories<'a>) {
     for (id, operation) in history.each() {
-        let Some(progress) = operation.batch().and_then(|it| it.progress.first()) else { continue };
+        let Some(progress) = operation.batch().and_then(|it| it.offset_commits.first()) else {
+            continue;
+        };
         let (group, began) = (&progress.group, operation.began().unwrap_or_default());
         if let acknowledged @ Some(_) = operation.committed_by() {
-            for advance in &progress.advances {
-                let moved =
-                    Move { generation: advance.generation, to: advance.to, began, acknowledged };
+            for advance in &progress.partitions {
+                let moved = Move {
+                    generation: advance.generation,
+                    to: advance.offset,
+                    began,
+                    acknowledged,
+                };
                 stories.entry((group, advance.partition)).or_default().moves.push(moved);
             }
             for (_, partition, offsets) in history.groups.consumed.iter().filter(|it| it.0 == id) {
                 stories.entry((group, *partition)).or_default().consumed.push(offsets.clone());
             }
-        } else if let Some((at, Err(Rejection::Moved { position, found }))) = operation.verdict {
-            let story = stories.entry((group, progress.advances[position as usize].partition));
+        } else if let Some((at, Err(AbortReason::OffsetMoved { index: position, found }))) =
+            operation.verdict
+        {
+            let story = stories.entry((group, progress.partitions[position as usize].partition));
             story.or_default().reads.push(Read { found, during: began..at });
         }
     }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use derive_more::Display;
 use kore_model::{
-    Batch, Catalog, Event, Key, Name, Offset, PartitionId, Receipt, Request, Response, Stream,
-    StreamId, Timestamp, Verdict,
+    Batch, Catalog, Event, Key, Name, Offset, PartitionId, Receipt, Request, Response, StreamInfo,
+    StreamId, Timestamp, FinalOutcome,
 };
 
 use super::groups::GroupHistory;
@@ -44,7 +44,7 @@ pub(super) struct Operation {
     pub request: Request,
     pub copies: Vec<Arrival>,
     /// The first verdict that any copy got.
-    pub verdict: Option<(Time, Verdict)>,
+    pub verdict: Option<(Time, FinalOutcome)>,
     /// For each of its events, where and when it was first published.
     pub published: Vec<Option<(Offset, Time)>>,
     /// Calls that have not told their caller "refused".
@@ -96,7 +96,7 @@ impl Operation {
 
     /// The earliest that it can have taken effect, since a refused copy changes nothing.
     pub fn began(&self) -> Option<Time> {
-        let refused = |copy: &&Arrival| matches!(copy.answer, Some((_, Response::Refused(_))));
+        let refused = |copy: &&Arrival| matches!(copy.answer, Some((_, Response::NotAttempted(_))));
         // A rejection leaves no event, so it may be the work of any copy.
         let spent = if self.committed_by().is_some() { self.spent } else { 0 };
         self.copies[spent..].iter().find(|copy| !refused(copy)).map(|copy| copy.at)
@@ -169,7 +169,7 @@ impl History {
     pub fn answered(&mut self, CopyId(id, copy): CopyId, at: Time, answer: &Response) -> Judgement {
         let operation = &mut self.operations[id.0];
         operation.copies[copy].answer = Some((at, answer.clone()));
-        if let Response::Verdict(verdict) = answer
+        if let Response::Final(verdict) = answer
             && operation.is_once()
         {
             let (_, first) = operation.verdict.get_or_insert_with(|| (at, verdict.clone()));
@@ -264,7 +264,7 @@ impl History {
     }
 
     pub(super) fn lane_of(&self, append: &kore_model::Append) -> Option<Lane> {
-        let stream: &Stream = self.catalog.streams.get(&append.stream)?;
-        Some((stream.id, self.catalog.locate(stream, stream.partition_of(append)).ok()?))
+        let stream: &StreamInfo = self.catalog.streams.get(&append.stream)?;
+        Some((stream.id, self.catalog.raft_partition(stream, stream.partition_of(append)).ok()?))
     }
 }

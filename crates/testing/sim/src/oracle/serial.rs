@@ -10,7 +10,7 @@ use std::fmt::Write as _;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use bytes::Bytes;
-use kore_model::{Change, Version};
+use kore_model::{Mutation, Version};
 
 use super::transaction::{Seen, Touch, Transaction, allows};
 use super::versions::{Place, narrow, place};
@@ -227,11 +227,11 @@ impl<'a> Cell<'a> {
         let version = touch.version;
         Some(match touch.change {
             None => self,
-            Some(Change::Delete) => Self::default(),
-            Some(Change::Put { value, ttl }) => {
+            Some(Mutation::Delete) => Self::default(),
+            Some(Mutation::Put { value, ttl }) => {
                 Self { value: Some(Value::of(value)), version, mortal_from: ttl.map(|t| born + t) }
             }
-            Some(Change::Add(add)) => {
+            Some(Mutation::Add(add)) => {
                 let sum = self.counter()?.checked_add(add.delta)?;
                 let value = Some(Value::Counter(sum));
                 allows(*add, sum.into()).then_some(Self { value, version, ..self })?

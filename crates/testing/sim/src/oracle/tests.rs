@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use kore_model::{
-    Add, Batch, Catalog, Doubt, Event, Expect, Key, MintedId, Offset, PartitionId, Placed, Receipt,
-    Refusal, Request, RequestId, Response, Retention, Row, Stream, StreamId, StreamPartition,
-    Timestamp, Version, Written,
+    Add, Batch, Catalog, UnknownOutcome, Event, Expect, Key, GeneratedId, Offset, PartitionId,
+    EventOffset, Receipt, NotAttempted, Request, RequestId, Response, Retention, Row, StreamInfo,
+    StreamId, StreamPartition, Timestamp, Version, WriteResult,
 };
 
 use super::{History, Judgement, OperationId};
@@ -18,7 +18,8 @@ impl Story {
     fn new() -> Self {
         let mut history = History::new(&Shape::plain(3, 1));
         let retention = Retention::default();
-        let stream = Stream { id: StreamId(1), first: PartitionId(0), partitions: 1, retention };
+        let stream =
+            StreamInfo { id: StreamId(1), first: PartitionId(0), partitions: 1, retention };
         history.named(&Catalog { streams: [(STREAM.into(), stream)].into(), ..Catalog::new(1) });
         Self(history)
     }
@@ -67,10 +68,10 @@ fn row(value: &'static str, version: u64) -> Option<Row> {
 }
 
 fn wrote(versions: &[u64], offsets: &[u64]) -> Response {
-    let placed = |&offset| Placed { partition: StreamPartition(0), offset: Offset(offset) };
-    Response::Verdict(Ok(Receipt {
+    let placed = |&offset| EventOffset { partition: StreamPartition(0), offset: Offset(offset) };
+    Response::Final(Ok(Receipt {
         reads: Vec::new(),
-        writes: versions.iter().map(|&version| Written::Version(Version(version))).collect(),
+        writes: versions.iter().map(|&version| WriteResult::Version(Version(version))).collect(),
         events: offsets.iter().map(placed).collect(),
     }))
 }
@@ -113,9 +114,9 @@ fn a_sum_has_each_add_once_in_any_order() {
     for (sum, is_sound) in [("10", true), ("11", true), ("12", false)] {
         let mut story = Story::new();
         for delta in [1, 10] {
-            let added = Receipt { writes: vec![Written::Added], ..Receipt::default() };
+            let added = Receipt { writes: vec![WriteResult::Added], ..Receipt::default() };
             let batch = Batch::new().add(key("n"), Add::unbounded(delta));
-            story.batch(batch, 10, 50, Response::Verdict(Ok(added)));
+            story.batch(batch, 10, 50, Response::Final(Ok(added)));
         }
         story.get("n", 20, 30, row(sum, 7));
         assert_eq!(story.is_sound(), is_sound);
@@ -157,7 +158,7 @@ fn only_a_slow_clock_excuses_running_an_id_after_its_window() {
     for (sent, slow_ms, is_sound) in [(900, 0, true), (2100, 0, false), (2100, 500, true)] {
         let mut story = Story(History::new(&shape));
         story.0.slowest_clock = Duration::from_millis(slow_ms);
-        let id = RequestId::Minted(MintedId::new(wall_clock(Time::ZERO), PartitionId(0), 0));
+        let id = RequestId::Generated(GeneratedId::new(wall_clock(Time::ZERO), PartitionId(0), 0));
         let batch = Batch::new().put(key("a"), "late").with_id(id);
         story.call(Request::Batch(batch), sent, sent + 1, wrote(&[1], &[]));
         assert_eq!(story.is_sound(), is_sound);
@@ -182,9 +183,9 @@ fn a_committed_batch_has_its_event_once_and_the_end_covers_it() {
 
 #[test]
 fn an_unknown_batch_may_commit_and_a_refused_one_may_not() {
-    let (unknown, refused) = (Doubt::TimedOut, Refusal::Contended);
+    let (unknown, refused) = (UnknownOutcome::TimedOut, NotAttempted::Contended);
     for (answer, is_sound) in
-        [(Response::Unknown(unknown), true), (Response::Refused(refused), false)]
+        [(Response::Unknown(unknown), true), (Response::NotAttempted(refused), false)]
     {
         let mut story = Story::new();
         let batch = Batch::new().append(STREAM, event(story.0.next_id()));

@@ -3,8 +3,8 @@
 
 use bytes::Bytes;
 use kore_model::{
-    Add, Batch, Change, Condition, Expect, Found, Key, Receipt, Rejection, Request, Response, Row,
-    Version, Written,
+    Add, Batch, Mutation, Condition, Expect, FoundState, Key, Receipt, AbortReason, Request,
+    Response, Row, Version, WriteResult,
 };
 
 use super::{History, Judgement, OperationId, Violation, require};
@@ -25,7 +25,7 @@ pub struct Transaction<'a> {
 pub struct Touch<'a> {
     pub key: &'a Key,
     pub seen: Vec<Seen<'a>>,
-    pub change: Option<&'a Change>,
+    pub change: Option<&'a Mutation>,
     /// The version that the change made, if anybody was told.
     pub version: Option<Version>,
 }
@@ -60,14 +60,14 @@ pub fn all(history: &History) -> Judgement<Vec<Transaction<'_>>> {
             let mut read = span(copy.at, *to);
             match (&operation.request, answer) {
                 (Request::Get(key), Response::Row(row)) => read.saw_row(key, row.as_ref()),
-                (Request::Batch(batch), Response::Verdict(Ok(receipt))) => {
+                (Request::Batch(batch), Response::Final(Ok(receipt))) => {
                     read = read.committed(batch, Some(receipt))?;
                 }
-                (Request::Batch(batch), Response::Verdict(Err(rejection))) => {
+                (Request::Batch(batch), Response::Final(Err(rejection))) => {
                     read = read.rejected(batch, rejection)?;
                 }
                 (Request::EndOffset { .. }, Response::Offset(_))
-                | (_, Response::Refused(_) | Response::Unknown(_)) => continue,
+                | (_, Response::NotAttempted(_) | Response::Unknown(_)) => continue,
                 _ => return Err(Violation(format!("{id} cannot be answered {answer:?}"))),
             }
             all.push(read);
@@ -89,7 +89,7 @@ impl<'a> Transaction<'a> {
             }
         }
         for write in &batch.writes {
-            self.touch(&write.key).change = Some(&write.change);
+            self.touch(&write.key).change = Some(&write.mutation);
         }
         let Some(receipt) = receipt else { return Ok(self) };
         let misfit = Violation(format!("{} cannot have the receipt {receipt:?}", self.id));
@@ -101,10 +101,14 @@ impl<'a> Transaction<'a> {
         }
         for (write, written) in batch.writes.iter().zip(&receipt.writes) {
             let touch = self.touch(&write.key);
-            touch.version = match (&write.change, *written) {
-                (Change::Put { .. } | Change::Delete, Written::Version(version)) => Some(version),
-                (Change::Add(add), Written::Added) if !add.is_bounded() => None,
-                (Change::Add(add), Written::Counter { version, value }) if add.is_bounded() => {
+            touch.version = match (&write.mutation, *written) {
+                (Mutation::Put { .. } | Mutation::Delete, WriteResult::Version(version)) => {
+                    Some(version)
+                }
+                (Mutation::Add(add), WriteResult::Added) if !add.is_bounded() => None,
+                (Mutation::Add(add), WriteResult::Counter { version, value })
+                    if add.is_bounded() =>
+                {
                     touch.seen.push(Seen::Counter(value.wrapping_sub(add.delta)));
                     Some(version)
                 }
@@ -115,15 +119,15 @@ impl<'a> Transaction<'a> {
     }
 
     /// A rejection is a read of whatever it blames.
-    fn rejected(mut self, batch: &'a Batch, rejection: &'a Rejection) -> Judgement<Self> {
+    fn rejected(mut self, batch: &'a Batch, rejection: &'a AbortReason) -> Judgement<Self> {
         let add = |write: u32| match batch.writes.get(write as usize) {
-            Some(kore_model::Write { key, change: Change::Add(add) }) => Some((key, *add)),
+            Some(kore_model::Write { key, mutation: Mutation::Add(add) }) => Some((key, *add)),
             _ => None,
         };
         let blamed = match *rejection {
-            Rejection::ConditionFailed { condition, ref found } => {
+            AbortReason::ConditionFailed { condition, ref found } => {
                 match (batch.conditions.get(condition as usize), found) {
-                    (Some(Condition::NextOffset { offset, .. }), Found::NextOffset(found))
+                    (Some(Condition::NextOffset { offset, .. }), FoundState::NextOffset(found))
                         if offset != found =>
                     {
                         return Ok(self);
@@ -134,20 +138,24 @@ impl<'a> Transaction<'a> {
                     _ => None,
                 }
             }
-            Rejection::OutOfBounds { write, current } => add(write)
+            AbortReason::OutOfBounds { write, current } => add(write)
                 .filter(|(_, add)| !allows(*add, i128::from(current) + i128::from(add.delta)))
                 .map(|(key, _)| (key, vec![Seen::Counter(current)])),
-            Rejection::Overflow { write, current } => add(write)
+            AbortReason::Overflow { write, current } => add(write)
                 .filter(|(_, add)| current.checked_add(add.delta).is_none())
                 .map(|(key, _)| (key, vec![Seen::Counter(current)])),
-            Rejection::NotACounter { write } => {
+            AbortReason::NotACounter { write } => {
                 add(write).map(|(key, _)| (key, vec![Seen::NotACounter]))
             }
-            Rejection::Fenced { .. } | Rejection::Moved { .. } if !batch.progress.is_empty() => {
+            AbortReason::Fenced { .. } | AbortReason::OffsetMoved { .. }
+                if !batch.offset_commits.is_empty() =>
+            {
                 return Ok(self);
             }
-            Rejection::ReadsTooLarge | Rejection::Fenced { .. } | Rejection::Moved { .. } => None,
-            Rejection::Dropped => return Ok(self),
+            AbortReason::ReadsTooLarge
+            | AbortReason::Fenced { .. }
+            | AbortReason::OffsetMoved { .. } => None,
+            AbortReason::Dropped => return Ok(self),
         };
         require!(blamed.is_some(), "{} was rejected for no reason: {rejection}", self.id);
         if let Some((key, seen)) = blamed {
@@ -180,18 +188,18 @@ pub fn allows(add: Add, sum: i128) -> bool {
 }
 
 /// What a key must have held for `expect` to fail with `found`, if it can.
-fn failure<'a>(expect: &'a Expect, found: &'a Found) -> Option<Vec<Seen<'a>>> {
+fn failure<'a>(expect: &'a Expect, found: &'a FoundState) -> Option<Vec<Seen<'a>>> {
     match (expect, found) {
-        (Expect::Present | Expect::Version(_) | Expect::Value(_), Found::Absent) => {
+        (Expect::Present | Expect::Version(_) | Expect::Value(_), FoundState::Absent) => {
             Some(vec![Seen::Absent])
         }
-        (Expect::Absent, Found::Present { version, value: Some(value) }) => {
+        (Expect::Absent, FoundState::Present { version, value: Some(value) }) => {
             Some(vec![Seen::Version(*version), Seen::Value(value)])
         }
-        (Expect::Version(wanted), Found::Present { version, .. }) if wanted != version => {
+        (Expect::Version(wanted), FoundState::Present { version, .. }) if wanted != version => {
             Some(vec![Seen::Version(*version)])
         }
-        (Expect::Value(wanted), Found::Present { version, .. }) => {
+        (Expect::Value(wanted), FoundState::Present { version, .. }) => {
             Some(vec![Seen::Version(*version), Seen::OtherThan(wanted)])
         }
         _ => None,

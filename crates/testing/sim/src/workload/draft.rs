@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use kore_model::{
-    Append, Batch, Catalog, Change, Condition, Event, Expect, Header, Key, MintedId, Name,
+    Append, Batch, Catalog, Mutation, Condition, Event, Expect, Header, Key, GeneratedId, Name,
     PartitionId, RequestId, StreamPartition, Timestamp, Write,
 };
 
@@ -47,10 +47,10 @@ impl Draft<'_> {
         let soon = wall_clock(now + FOR_EVER / 2);
         let writes = &self.batch.writes;
         let is_unbounded =
-            |change: &Change| matches!(change, Change::Add(add) if !add.is_bounded());
+            |change: &Mutation| matches!(change, Mutation::Add(add) if !add.is_bounded());
         self.workload.recent_ids.contains(id)
-            || matches!(id, RequestId::Minted(id) if id.created() + self.workload.id_window < soon)
-            || (!writes.is_empty() && writes.iter().all(|write| is_unbounded(&write.change)))
+            || matches!(id, RequestId::Generated(id) if id.created() + self.workload.id_window < soon)
+            || (!writes.is_empty() && writes.iter().all(|write| is_unbounded(&write.mutation)))
             || writes.iter().any(|write| write.key.table != TABLE)
     }
 
@@ -68,7 +68,7 @@ impl Draft<'_> {
             28..40 => (wall_clock(now), anywhere),
             _ => (wall_clock(now), home),
         };
-        RequestId::Minted(MintedId::new(created, partition, chance.bits()))
+        RequestId::Generated(GeneratedId::new(created, partition, chance.bits()))
     }
 
     pub fn chance(&mut self) -> &mut Chance {
@@ -106,23 +106,23 @@ impl Draft<'_> {
         self.expect(key, by_value.or(by_version).unwrap_or(Expect::Absent));
     }
 
-    pub fn write(&mut self, key: Key, change: Change) {
+    pub fn write(&mut self, key: Key, change: Mutation) {
         if self.batch.writes.iter().all(|write| write.key != key) {
-            self.batch.writes.push(Write { key, change });
+            self.batch.writes.push(Write { key, mutation: change });
         }
     }
 
     pub fn put(&mut self, key: Key) {
-        self.write(key, Change::Put { value: self.id.label(self.batch.writes.len()), ttl: None });
+        self.write(key, Mutation::Put { value: self.id.label(self.batch.writes.len()), ttl: None });
     }
 
     pub fn put_for_a_while(&mut self, key: Key) {
         let ttl = Some(Duration::from_millis(self.chance().pick(&[1, 50, 300, 1500, 4000])));
-        self.write(key, Change::Put { value: self.id.label(self.batch.writes.len()), ttl });
+        self.write(key, Mutation::Put { value: self.id.label(self.batch.writes.len()), ttl });
     }
 
     pub fn put_or_delete(&mut self, key: Key) {
-        if self.chance().percent(20) { self.write(key, Change::Delete) } else { self.put(key) }
+        if self.chance().percent(20) { self.write(key, Mutation::Delete) } else { self.put(key) }
     }
 
     pub fn append(&mut self, stream: Name, partition: Option<StreamPartition>, key: Option<Bytes>) {

@@ -1,6 +1,6 @@
 //! The kinds of request.
 
-use kore_model::{Add, Change, Condition, Expect, Key, Name, Request};
+use kore_model::{Add, Mutation, Condition, Expect, Key, Name, Request};
 
 use super::draft::Draft;
 use super::{STREAM, TABLE};
@@ -89,9 +89,9 @@ impl Draft<'_> {
         let amount = self.chance().within(1..100);
         let (from, to) = (self.key("account"), self.key("account"));
         let floor = Some(-150);
-        self.write(from, Change::Add(Add { delta: -amount, floor, ceiling: None }));
+        self.write(from, Mutation::Add(Add { delta: -amount, floor, ceiling: None }));
         let ceiling = self.chance().pick(&[None, Some(300)]);
-        self.write(to, Change::Add(Add { delta: amount, floor: None, ceiling }));
+        self.write(to, Mutation::Add(Add { delta: amount, floor: None, ceiling }));
     }
 
     fn audit(&mut self) {
@@ -126,7 +126,7 @@ impl Draft<'_> {
     fn count(&mut self) {
         for _ in 0..self.chance().within(1..3) {
             let (key, delta) = (self.key("count"), self.chance().within(-999_999..=999_999));
-            self.write(key, Change::Add(Add::unbounded(delta)));
+            self.write(key, Mutation::Add(Add::unbounded(delta)));
         }
     }
 
@@ -134,10 +134,10 @@ impl Draft<'_> {
         let key = self.key_among("huge", 1);
         let delta = self.chance().within(-300..1000);
         let change = match self.chance().within(0..20) {
-            0..4 => Change::Put { value: (i64::MAX - 1000).to_string().into(), ttl: None },
-            4 => Change::Put { value: self.id.label(0), ttl: None },
-            5..7 => Change::Add(Add { delta, floor: Some(0), ceiling: None }),
-            _ => Change::Add(Add::unbounded(delta)),
+            0..4 => Mutation::Put { value: (i64::MAX - 1000).to_string().into(), ttl: None },
+            4 => Mutation::Put { value: self.id.label(0), ttl: None },
+            5..7 => Mutation::Add(Add { delta, floor: Some(0), ceiling: None }),
+            _ => Mutation::Add(Add::unbounded(delta)),
         };
         if self.chance().percent(70) {
             self.count();
@@ -148,7 +148,7 @@ impl Draft<'_> {
     /// Many homes add to one counter, so that several adds are pending on it at once.
     fn tally(&mut self) {
         let (key, delta) = (self.key_among("tally", 1), self.chance().within(1..=999_999));
-        self.write(key, Change::Add(Add::unbounded(delta)));
+        self.write(key, Mutation::Add(Add::unbounded(delta)));
         let (stream, partition) = self.lane();
         self.append(stream, Some(partition), None);
     }
@@ -157,8 +157,8 @@ impl Draft<'_> {
     fn quota(&mut self) {
         let (key, delta) = (self.key_among("quota", 1), -self.chance().within(1..100));
         let change = match self.chance().percent(30) {
-            true => Change::Put { value: "1000".into(), ttl: Some(self.chance().millis(1..200)) },
-            false => Change::Add(Add { delta, floor: Some(0), ceiling: None }),
+            true => Mutation::Put { value: "1000".into(), ttl: Some(self.chance().millis(1..200)) },
+            false => Mutation::Add(Add { delta, floor: Some(0), ceiling: None }),
         };
         self.write(key, change);
         let (stream, partition) = self.lane();

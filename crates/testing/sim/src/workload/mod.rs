@@ -9,8 +9,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::MetadataChange;
 use kore_model::{
-    Batch, Catalog, Change, Condition, Found, Key, Name, Offset, Rejection, Request, RequestId,
-    Response, Retention, Row, StreamPartition, Version, Written,
+    Batch, Catalog, Mutation, Condition, FoundState, Key, Name, Offset, AbortReason, Request,
+    RequestId, Response, Retention, Row, StreamPartition, Version, WriteResult,
 };
 
 use self::draft::Draft;
@@ -87,13 +87,13 @@ impl Workload {
     pub fn learn(&mut self, request: &Request, answer: &Response) {
         match (request, answer) {
             (Request::Get(key), Response::Row(row)) => self.learn_row(key, row.as_ref()),
-            (Request::Batch(batch), Response::Verdict(Ok(receipt))) => {
+            (Request::Batch(batch), Response::Final(Ok(receipt))) => {
                 for (key, row) in batch.reads.iter().zip(&receipt.reads) {
                     self.learn_row(key, row.as_ref());
                 }
                 for (write, written) in batch.writes.iter().zip(&receipt.writes) {
-                    match (&write.change, written) {
-                        (Change::Put { value, .. }, &Written::Version(version)) => {
+                    match (&write.mutation, written) {
+                        (Mutation::Put { value, .. }, &WriteResult::Version(version)) => {
                             let row = Row { value: value.clone(), version, expires: None };
                             self.learn_row(&write.key, Some(&row));
                         }
@@ -107,12 +107,12 @@ impl Workload {
             }
             (
                 Request::Batch(batch),
-                Response::Verdict(Err(Rejection::ConditionFailed { condition, found })),
+                Response::Final(Err(AbortReason::ConditionFailed { condition, found })),
             ) => match (&batch.conditions[*condition as usize], found) {
-                (Condition::Key { key, .. }, Found::Present { version, .. }) => {
+                (Condition::Key { key, .. }, FoundState::Present { version, .. }) => {
                     self.versions.insert(key.clone(), *version);
                 }
-                (Condition::NextOffset { stream, partition, .. }, Found::NextOffset(next)) => {
+                (Condition::NextOffset { stream, partition, .. }, FoundState::NextOffset(next)) => {
                     self.next_offsets.insert((stream.clone(), *partition), *next);
                 }
                 (Condition::Key { key, .. }, _) => self.learn_row(key, None),

@@ -268,7 +268,7 @@ impl World {
                 let call = self.clients.calls.remove(&waiter).expect("a call finishes once");
                 if let Some(operation) = call.operation {
                     debug!("client {client} finishes {operation}: {response:?}");
-                    if matches!(response, Response::Refused(_)) {
+                    if matches!(response, Response::NotAttempted(_)) {
                         self.history.refused(operation);
                     }
                 }

@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use kore_groups::{CHORE_TIMEOUT, Caller, Coordinator, Effect, Input, Outlook, TICK};
-use kore_model::group::{Reply, Request};
-use kore_model::{Name, PartitionId, Refusal};
+use kore_model::group::{GroupResult, GroupRequest};
+use kore_model::{Name, PartitionId, NotAttempted};
 use kore_node::{Incarnation, Job};
 use tracing::debug;
 
@@ -16,12 +16,12 @@ use crate::{HostId, Party};
 
 pub(super) enum GroupDue {
     AtCoordinator(HostId, Incarnation, Input),
-    AtMember(Caller, Reply),
+    AtMember(Caller, GroupResult),
 }
 
 impl World {
     /// Sends a request to one host, once, whether it coordinates the group or not.
-    pub fn ask_group(&mut self, host: HostId, group: Name, request: Request) -> Caller {
+    pub fn ask_group(&mut self, host: HostId, group: Name, request: GroupRequest) -> Caller {
         debug!("{host} is asked of {group}: {request:?}");
         let caller = self.history.groups.begin(group.clone(), request.clone());
         if let Some(delay) = self.transit(Party::Client(0), host.into()) {
@@ -60,7 +60,7 @@ impl World {
         }
         let process = self.cluster[host].process().expect("it is running");
         let term_led = |partition: PartitionId| {
-            let refusal = Refusal::NotLeader { partition: Some(partition), leader: None };
+            let refusal = NotAttempted::NotLeader { partition: Some(partition), leader: None };
             process.term_led(partition.into()).ok_or(refusal)
         };
         let coordinator = self.coordinators.entry(host);

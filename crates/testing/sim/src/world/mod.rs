@@ -13,8 +13,8 @@ use std::time::Duration;
 use kore_client::policy::Task;
 use kore_control::{MetadataChange, MetadataProposal};
 use kore_groups::{Chore, Coordinator};
-use kore_model::group::{Reply};
-use kore_model::{Offset, PartitionId, Refusal, Request, Response, StreamId, StreamPartition};
+use kore_model::group::{GroupResult};
+use kore_model::{Offset, PartitionId, NotAttempted, Request, Response, StreamId, StreamPartition};
 use kore_node::{Caller, Job};
 use tracing::debug;
 
@@ -66,7 +66,7 @@ pub(crate) enum News {
     Elected(HostId),
     Finished(CallId, Response),
     /// A coordinator's reply has reached its member.
-    Replied(kore_groups::Caller, Reply),
+    Replied(kore_groups::Caller, GroupResult),
 }
 
 impl OpenJob {
@@ -268,7 +268,9 @@ impl World {
                 let caller = self.cluster.submit(host, job, timeout);
                 self.jobs.insert(caller, OpenJob { copy, reply_to: path, ..OpenJob::at(host) });
             }
-            Err(invalid) => self.answer(path, Response::Refused(Refusal::Invalid(invalid))),
+            Err(invalid) => {
+                self.answer(path, Response::NotAttempted(NotAttempted::Invalid(invalid)))
+            }
         }
     }
 

@@ -77,7 +77,7 @@ impl World {
                 let caller = self.cluster.submit(host, job.unconfirmed(true), timeout);
                 self.jobs.insert(caller, OpenJob { copy, reply_to, reader, ..OpenJob::at(host) });
             }
-            Err(invalid) => self.answer(reply_to, Response::Refused(invalid.into())),
+            Err(invalid) => self.answer(reply_to, Response::NotAttempted(invalid.into())),
         }
     }
 
@@ -95,7 +95,7 @@ impl World {
                 let job = OpenJob { reply_to, reader: Some(reader), ..OpenJob::at(host) };
                 self.jobs.insert(caller, job);
             }
-            Err(invalid) => self.answer(reply_to, Response::Refused(invalid.into())),
+            Err(invalid) => self.answer(reply_to, Response::NotAttempted(invalid.into())),
         }
     }
 

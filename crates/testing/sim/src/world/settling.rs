@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use kore_control::{MetadataChange, GroupId, Placement, NodeState};
 use kore_model::{
-    Append, Batch, Doubt, Event, Invalid, Key, Name, NodeId, Offset, PartitionId, Refusal, Request,
-    RequestId, Response, StreamId, StreamPartition,
+    Append, Batch, UnknownOutcome, Event, Invalid, Key, Name, NodeId, Offset, PartitionId,
+    NotAttempted, Request, RequestId, Response, StreamId, StreamPartition,
 };
 use kore_node::ReplicaStatus;
 use tracing::info;
@@ -61,7 +61,8 @@ impl World {
             for partition in (0..stream.partitions).map(StreamPartition) {
                 let id = self.history.begin(Request::EndOffset { stream: name.clone(), partition });
                 let end = self.insist(id, |response| matches!(response, Response::Offset(_)))?;
-                let carrier = map.catalog.locate(stream, partition).expect("the stream has it");
+                let carrier =
+                    map.catalog.raft_partition(stream, partition).expect("the stream has it");
                 // The planner may have begun a move since the cluster was at rest, and a newcomer
                 // has nothing yet.
                 let [at_rest, now] =
@@ -187,7 +188,7 @@ impl World {
             event: Event { value: Some(id.label(partition as usize)), ..Event::default() },
         }));
         self.history.begin(Request::Batch(batch));
-        self.insist(id, |response| matches!(response, Response::Verdict(Ok(_)))).map(drop)
+        self.insist(id, |response| matches!(response, Response::Final(Ok(_)))).map(drop)
     }
 
     /// Every batch of unknown outcome gets its verdict, unless its ID is too old or is another's.
@@ -196,9 +197,9 @@ impl World {
             self.insist(id, |response| {
                 matches!(
                     response,
-                    Response::Verdict(_)
-                        | Response::Unknown(Doubt::TooOld)
-                        | Response::Refused(Refusal::Invalid(
+                    Response::Final(_)
+                        | Response::Unknown(UnknownOutcome::TooOld)
+                        | Response::NotAttempted(NotAttempted::Invalid(
                             Invalid::IdReused
                                 | Invalid::UnknownTable(_)
                                 | Invalid::UnknownStream(_)
@@ -220,8 +221,8 @@ impl World {
         let deadline = self.now() + EXPIRY_LAG_MAX;
         loop {
             let id = self.history.begin(Request::Batch(reads.clone()));
-            let response = self.insist(id, |response| matches!(response, Response::Verdict(_)))?;
-            let Response::Verdict(Ok(receipt)) = response else { return Ok(()) };
+            let response = self.insist(id, |response| matches!(response, Response::Final(_)))?;
+            let Response::Final(Ok(receipt)) = response else { return Ok(()) };
             let mut expiries = receipt.reads.iter().flatten().filter_map(|row| row.expires);
             let Some(overdue) = expiries.find(|&at| at + EXPIRY_LAG_MAX < wall_clock(self.now()))
             else {

@@ -23,7 +23,7 @@ pub async fn read(
     let mut reading = Reading::from(first);
     while let Some(page) = pages.try_next().await? {
         let (mut records, mut score, now) = (page.records(), score.lock(), clock.now());
-        while let Some(record) = records.glimpse().transpose()? {
+        while let Some(record) = records.next_ref().transpose()? {
             reading.note(record.offset, fingerprint(record.key, record.value));
             let intended = record.value.and_then(|mut value| value.try_get_u64().ok());
             score.record(intended.map(|intended| now - Instant(intended)));

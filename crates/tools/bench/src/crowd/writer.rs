@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use kore_client::{Client, Error};
-use kore_model::{Batch, Event, Instant, Outcome, Placed};
+use kore_model::{Batch, Event, Instant, Outcome, EventOffset};
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
@@ -67,11 +67,11 @@ async fn append(client: &Client, event: Event) -> Result<Appended, Error> {
     let commit = || async {
         match client.commit(batch.clone()).await {
             Outcome::Committed(receipt) => Ok(receipt.events[0]),
-            Outcome::Rejected(why) => Err(why.into()),
-            Outcome::Refused(why) => Err(why.into()),
+            Outcome::Aborted(why) => Err(why.into()),
+            Outcome::NotAttempted(why) => Err(why.into()),
             Outcome::Unknown(why) => Err(why.into()),
         }
     };
-    let Placed { offset, .. } = patiently(commit).await?;
+    let EventOffset { offset, .. } = patiently(commit).await?;
     Ok(Appended { offset, fingerprint })
 }

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
 use kore_model::{
-    Add, Append, Batch, Catalog, Change, Condition, Event, Expect, Instant, Key, Name, PartitionId,
-    Write,
+    Add, Append, Batch, Catalog, Mutation, Condition, Event, Expect, Instant, Key, Name,
+    PartitionId, Write,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, RngCore, SeedableRng};
@@ -165,7 +165,7 @@ impl Update {
     pub const STATUS: usize = 1;
 
     pub fn batch(&self, status: Expect) -> Batch {
-        let put = |key, value, ttl| Write { key, change: Change::Put { value, ttl } };
+        let put = |key, value, ttl| Write { key, mutation: Mutation::Put { value, ttl } };
         let event =
             Append { stream: Name::new_static(STREAM), partition: None, event: self.event() };
         let batch = Batch {
@@ -267,7 +267,7 @@ mod tests {
     fn sizes_are_the_jobs() {
         let Batch { writes, events, .. } = update(0).batch(Expect::Absent);
         let sizes = [Update::CLAIM, Update::STATUS].map(|part| match &writes[part] {
-            Write { key, change: Change::Put { value, .. } } => (key.bytes.len(), value.len()),
+            Write { key, mutation: Mutation::Put { value, .. } } => (key.bytes.len(), value.len()),
             other => panic!("{other:?}"),
         });
         assert_eq!(sizes, [(40, 60), (40, 200)]);

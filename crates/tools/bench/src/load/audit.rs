@@ -71,7 +71,9 @@ where
     let mut result = call().await;
     loop {
         match result {
-            Err(Error::Refused(refusal)) if !refusal.is_retryable() => return Err(refusal.into()),
+            Err(Error::NotAttempted(refusal)) if !refusal.is_retryable() => {
+                return Err(refusal.into());
+            }
             Err(_) if Instant::now() < deadline => result = retry(&call).await,
             result => return result,
         }

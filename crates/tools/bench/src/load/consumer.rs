@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_client::{Client, Consumer, Error, Glimpse, Joining, Page};
-use kore_model::{Invalid, Name, Offset, Refusal};
+use kore_client::{Client, Consumer, Error, RecordRef, Joining, Page};
+use kore_model::{Invalid, Name, Offset, NotAttempted};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -111,7 +111,7 @@ impl Examiner {
         let leaders = pauses.as_ref().map(|_| leaders.lock().clone()).filter(|it| !it.is_empty());
         let (mut records, mut tally, now) = (page.records(), self.tally.lock(), clock.now());
         self.deliveries.clear();
-        while let Some(record) = records.glimpse().transpose()? {
+        while let Some(record) = records.next_ref().transpose()? {
             if saboteur.drops_event(now) {
                 continue;
             }
@@ -145,7 +145,7 @@ pub fn joining(client: &Client, group: &Name) -> Joining {
 /// It has a label only if this run wrote it.
 pub fn examine(
     shared: &Shared,
-    Glimpse { offset, key, value, .. }: Glimpse,
+    RecordRef { offset, key, value, .. }: RecordRef,
 ) -> (Option<Label>, Delivery) {
     let label =
         value.and_then(Label::read).filter(|label| label.run.is_same_run(shared.payloads.run));
@@ -154,5 +154,5 @@ pub fn examine(
 
 /// By the stream's retention.
 pub fn is_overtaken(error: &Error) -> bool {
-    matches!(error, Error::Refused(Refusal::Invalid(Invalid::OffsetDropped { .. })))
+    matches!(error, Error::NotAttempted(NotAttempted::Invalid(Invalid::OffsetDropped { .. })))
 }

@@ -8,7 +8,10 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use kore_client::Client;
-use kore_model::{Batch, Doubt, Expect, Instant, Outcome, Refusal, Rejection, RequestId, Verdict};
+use kore_model::{
+    Batch, UnknownOutcome, Expect, Instant, Outcome, NotAttempted, AbortReason, RequestId,
+    FinalOutcome,
+};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -80,7 +83,7 @@ impl Errand {
     async fn follow_up(&mut self, order: Order, sent: &Sent, outcome: Outcome) {
         let receipt = match outcome {
             Outcome::Committed(receipt) => receipt,
-            Outcome::Refused(refusal) if refusal.is_retryable() => {
+            Outcome::NotAttempted(refusal) if refusal.is_retryable() => {
                 self.pass_on(order);
                 return self.check_claim_sometimes(sent, None).await;
             }
@@ -88,7 +91,7 @@ impl Errand {
                 Some(Ok(receipt)) => receipt,
                 // Nobody else writes this order, and it was read a moment ago.
                 Some(Err(rejection)) => {
-                    return self.wrong("committed", Outcome::Rejected(rejection));
+                    return self.wrong("committed", Outcome::Aborted(rejection));
                 }
                 None => return self.shared().verifier.unsettled(&sent.update),
             },
@@ -109,15 +112,15 @@ impl Errand {
     }
 
     /// Sends the same batch from any client, until there is a verdict.
-    async fn settle(&mut self, sent: &Sent, mut outcome: Outcome) -> Option<Verdict> {
+    async fn settle(&mut self, sent: &Sent, mut outcome: Outcome) -> Option<FinalOutcome> {
         loop {
             match outcome {
                 Outcome::Committed(receipt) => return Some(Ok(receipt)),
-                Outcome::Rejected(rejection) => return Some(Err(rejection)),
-                Outcome::Refused(Refusal::Invalid(_)) => self.wrong("valid", outcome),
-                Outcome::Unknown(Doubt::TooOld) => {}
+                Outcome::Aborted(rejection) => return Some(Err(rejection)),
+                Outcome::NotAttempted(NotAttempted::Invalid(_)) => self.wrong("valid", outcome),
+                Outcome::Unknown(UnknownOutcome::TooOld) => {}
                 _ if self.shared().clock.now() > sent.at + SETTLED_WITHIN => {}
-                Outcome::Refused(_) | Outcome::Unknown(_) => {
+                Outcome::NotAttempted(_) | Outcome::Unknown(_) => {
                     outcome = audit::retry(|| self.send(sent)).await;
                     continue;
                 }
@@ -126,7 +129,7 @@ impl Errand {
         }
     }
 
-    async fn resend(&mut self, sent: &Sent, first: Verdict) {
+    async fn resend(&mut self, sent: &Sent, first: FinalOutcome) {
         let outcome = self.send(sent).await;
         match self.settle(sent, outcome).await {
             Some(second) if second == first => {}
@@ -146,7 +149,7 @@ impl Errand {
         let loser = Sent { update, expect, id, at };
         let outcome = self.send(&loser).await;
         match self.settle(&loser, outcome).await {
-            Some(Err(Rejection::ConditionFailed { condition, .. }))
+            Some(Err(AbortReason::ConditionFailed { condition, .. }))
                 if condition as usize == Update::STATUS => {}
             Some(other) => self.wrong("rejected for its stale version", other.into()),
             None => self.shared().verifier.unchecked(),
@@ -227,7 +230,7 @@ async fn read_and_commit(
 
 async fn commit(shared: &Shared, client: &Client, batch: Batch) -> Outcome {
     let outcome = client.commit(batch).await;
-    if matches!(outcome, Outcome::Refused(_) | Outcome::Unknown(_)) {
+    if matches!(outcome, Outcome::NotAttempted(_) | Outcome::Unknown(_)) {
         shared.undecided.fetch_add(1, Ordering::Relaxed);
     }
     outcome

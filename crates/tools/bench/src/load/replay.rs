@@ -55,7 +55,7 @@ async fn read_to(
         for page in consumer.poll_pages().await? {
             let mut records = page.records();
             deliveries.clear();
-            while let Some(record) = records.glimpse().transpose()? {
+            while let Some(record) = records.next_ref().transpose()? {
                 deliveries.push(examine(shared, record).1);
             }
             let next = next.entry(page.partition).or_insert(page.first);

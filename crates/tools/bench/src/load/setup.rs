@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use kore_client::{Client, Error as ClientError};
-use kore_model::{Batch, Invalid, Key, Outcome, Refusal, Retention};
+use kore_model::{Batch, Invalid, Key, Outcome, NotAttempted, Retention};
 
 use super::audit::patiently;
 use super::plant::DECOY_STREAM;
@@ -59,7 +59,7 @@ pub async fn preload(
 
 fn create(result: Result<(), ClientError>) -> Result<(), Error> {
     match result {
-        Err(ClientError::Refused(Refusal::Invalid(Invalid::AlreadyExists(_)))) => Ok(()),
+        Err(ClientError::NotAttempted(NotAttempted::Invalid(Invalid::AlreadyExists(_)))) => Ok(()),
         other => other.map_err(Error::cannot("create the job's table and stream")),
     }
 }
@@ -78,8 +78,8 @@ async fn put(client: Client, keys: Vec<Key>) -> Result<u64, ClientError> {
         let put = |batch: Batch, key: &Key| batch.put(key.clone(), lasting_value(key, salt));
         match client.commit(keys.iter().fold(Batch::new(), put)).await {
             Outcome::Committed(_) => Ok(keys.len() as u64),
-            Outcome::Rejected(why) => Err(why.into()),
-            Outcome::Refused(why) => Err(why.into()),
+            Outcome::Aborted(why) => Err(why.into()),
+            Outcome::NotAttempted(why) => Err(why.into()),
             Outcome::Unknown(why) => Err(why.into()),
         }
     };

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use bytes::Bytes;
 use kore_client::Delivery;
-use kore_model::{Event, Key, Name, Placed, Receipt, Row, Version, Written};
+use kore_model::{Event, Key, Name, EventOffset, Receipt, Row, Version, WriteResult};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
@@ -104,7 +104,7 @@ impl Books {
         self.unmatched.fetch_add(hash(*placed, event), Relaxed);
         for (&(account, delta), written) in legs.iter().zip(&receipt.writes) {
             self.accounts[account].moved.fetch_add(delta, Relaxed);
-            if let Written::Version(version) | Written::Counter { version, .. } = written {
+            if let WriteResult::Version(version) | WriteResult::Counter { version, .. } = written {
                 self.accounts[account].newest.fetch_max(version.0, Relaxed);
             }
         }
@@ -130,7 +130,7 @@ impl Books {
     }
 
     pub fn delivered(&self, Delivery { partition, record }: &Delivery) {
-        let placed = Placed { partition: *partition, offset: record.offset };
+        let placed = EventOffset { partition: *partition, offset: record.offset };
         self.unmatched.fetch_sub(hash(placed, &record.event), Relaxed);
     }
 
@@ -159,7 +159,7 @@ impl Books {
     }
 }
 
-fn hash(Placed { partition, offset }: Placed, event: &Event) -> u64 {
+fn hash(EventOffset { partition, offset }: EventOffset, event: &Event) -> u64 {
     let place = u64::from(partition.0) << 48 ^ offset.0;
     xxh3_64_with_seed(event.value.as_deref().unwrap_or_default(), place)
 }
@@ -173,8 +173,8 @@ mod tests {
     /// Books in which account 0 has paid 5 to account 1, and both are at version 7.
     fn after_a_transfer() -> Books {
         let (books, placed) =
-            (Books::new(2, 40), Placed { partition: StreamPartition(0), offset: Offset(0) });
-        let writes = vec![Written::Version(Version(7)); 2];
+            (Books::new(2, 40), EventOffset { partition: StreamPartition(0), offset: Offset(0) });
+        let writes = vec![WriteResult::Version(Version(7)); 2];
         let receipt = Receipt { reads: Vec::new(), writes, events: vec![placed] };
         books.committed(&[(0, -5), (1, 5)], &Event::new("key", "value"), &receipt);
         books

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_client::Client;
-use kore_model::{Add, Batch, Event, Expect, Instant, Outcome, Rejection, Version};
+use kore_model::{Add, Batch, Event, Expect, Instant, Outcome, AbortReason, Version};
 use rand::rngs::SmallRng;
 use rand::seq::index::sample;
 use rand::{Rng, RngCore, SeedableRng};
@@ -88,7 +88,7 @@ impl Teller {
         let batch = batch.with_id(id);
         let mut outcome = client.commit(batch.clone()).await;
         let is_in_doubt = matches!(outcome, Outcome::Unknown(_));
-        while is_in_doubt && matches!(outcome, Outcome::Unknown(_) | Outcome::Refused(_)) {
+        while is_in_doubt && matches!(outcome, Outcome::Unknown(_) | Outcome::NotAttempted(_)) {
             if self.clock.now() > sent + SETTLED_WITHIN {
                 self.books.unsettled();
                 break;
@@ -100,15 +100,15 @@ impl Teller {
                 self.books.committed(&legs, &event, &receipt);
                 if is_in_doubt { Turn::Failed } else { Turn::Transferred }
             }
-            Outcome::Rejected(
-                Rejection::ConditionFailed { .. } | Rejection::OutOfBounds { .. },
+            Outcome::Aborted(
+                AbortReason::ConditionFailed { .. } | AbortReason::OutOfBounds { .. },
             ) => Turn::Lost,
-            Outcome::Rejected(why) => {
+            Outcome::Aborted(why) => {
                 let (expected, answer) = ("run".into(), why.to_string());
                 self.books.flag(Violation::WrongAnswer { expected, answer });
                 Turn::Failed
             }
-            Outcome::Refused(_) | Outcome::Unknown(_) => Turn::Failed,
+            Outcome::NotAttempted(_) | Outcome::Unknown(_) => Turn::Failed,
         }
     }
 

@@ -18,7 +18,9 @@ use std::fmt;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
 use std::time::Duration;
 
-use kore_model::{Instant, Key, Offset, Placed, Receipt, Row, StreamPartition, Version, Written};
+use kore_model::{
+    Instant, Key, Offset, EventOffset, Receipt, Row, StreamPartition, Version, WriteResult,
+};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -177,7 +179,7 @@ impl Verifier {
             self.flag(Violation::WrongReceipt { receipt: format!("{receipt:?}") });
             return None;
         };
-        let Placed { partition, offset } = placed;
+        let EventOffset { partition, offset } = placed;
         if let Some(earlier) = order.offset.filter(|&earlier| earlier >= offset) {
             self.flag(Violation::Reordered { partition, offset, earlier });
         }
@@ -383,10 +385,10 @@ fn partition_of(update: &Update) -> StreamPartition {
 }
 
 /// The claim's version, the status's version and the event's place, if the receipt is well made.
-fn parts(update: &Update, receipt: &Receipt) -> Option<(Version, Version, Placed)> {
+fn parts(update: &Update, receipt: &Receipt) -> Option<(Version, Version, EventOffset)> {
     let version = |write: usize| match receipt.writes.get(write)? {
-        Written::Version(version) => Some(*version),
-        Written::Counter { .. } | Written::Added => None,
+        WriteResult::Version(version) => Some(*version),
+        WriteResult::Counter { .. } | WriteResult::Added => None,
     };
     let placed = receipt.events.first().filter(|placed| placed.partition == partition_of(update));
     Some((version(Update::CLAIM)?, version(Update::STATUS)?, *placed?))

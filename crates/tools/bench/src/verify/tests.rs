@@ -40,8 +40,8 @@ impl Story {
     fn acknowledge(&mut self, update: &Update, offset: u64) {
         let receipt = Receipt {
             reads: Vec::new(),
-            writes: vec![Written::Version(Version(u64::from(self.order.state) + 1)); 2],
-            events: vec![Placed { partition: ONLY, offset: Offset(offset) }],
+            writes: vec![WriteResult::Version(Version(u64::from(self.order.state) + 1)); 2],
+            events: vec![EventOffset { partition: ONLY, offset: Offset(offset) }],
         };
         self.verifier.committed(&mut self.order, update, &receipt, NOW, NOW);
     }

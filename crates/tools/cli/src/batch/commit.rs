@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use humantime::format_duration;
 use kore_client::Client;
-use kore_model::{Batch, Doubt, Outcome, PartitionId, Refusal, RequestId};
+use kore_model::{Batch, UnknownOutcome, Outcome, PartitionId, NotAttempted, RequestId};
 use tokio::signal::ctrl_c;
 
 use super::receipt::Committed;
@@ -44,7 +44,7 @@ impl Retry {
         batch.id = given.or_else(|| (!batch.is_read_only()).then(|| client.mint_id(&batch)));
         let outcome = tokio::select! {
             outcome = client.commit(batch.clone()) => outcome,
-            Ok(()) = ctrl_c() => Outcome::Unknown(Doubt::Interrupted),
+            Ok(()) = ctrl_c() => Outcome::Unknown(UnknownOutcome::Interrupted),
         };
         let failure = match outcome {
             Outcome::Committed(receipt) => {
@@ -54,8 +54,8 @@ impl Retry {
                 }
                 return Ok(());
             }
-            Outcome::Rejected(why) => rejection::explain(&batch, why),
-            Outcome::Refused(refusal) => self.refused(&client, refusal).await,
+            Outcome::Aborted(why) => rejection::explain(&batch, why),
+            Outcome::NotAttempted(refusal) => self.refused(&client, refusal).await,
             Outcome::Unknown(doubt) => unknown(&client, &batch, doubt).await,
         };
         Err(failure.with_fact("request_id", batch.id.map(|id| id.to_string())))
@@ -65,22 +65,22 @@ impl Retry {
         let Some(text) = self.request_id.clone() else { return Ok(None) };
         match (self.keep, text.parse()) {
             (Some(keep), _) => Ok(Some(RequestId::chosen(text.into(), keep))),
-            (None, Ok(minted)) => Ok(Some(RequestId::Minted(minted))),
+            (None, Ok(minted)) => Ok(Some(RequestId::Generated(minted))),
             (None, Err(_)) => Err(Failure::usage(format!(
                 "`{text}` is a name of your own, so say how long to remember it with --keep"
             ))),
         }
     }
 
-    async fn refused(&self, client: &Client, refusal: Refusal) -> Failure {
+    async fn refused(&self, client: &Client, refusal: NotAttempted) -> Failure {
         let effect = match self.request_id {
             None => "Nothing was written.",
             Some(_) => "This attempt wrote nothing. An earlier one with the same ID may have.",
         };
         let failure = Failure::refused(&refusal, effect);
         match refusal {
-            Refusal::Unavailable { partition: Some(partition) }
-            | Refusal::NotLeader { partition: Some(partition), .. } => {
+            NotAttempted::Unavailable { partition: Some(partition) }
+            | NotAttempted::NotLeader { partition: Some(partition), .. } => {
                 failure.with_cause(roll_call(client, partition).await)
             }
             _ => failure,
@@ -88,17 +88,17 @@ impl Retry {
     }
 }
 
-async fn unknown(client: &Client, batch: &Batch, doubt: Doubt) -> Failure {
+async fn unknown(client: &Client, batch: &Batch, doubt: UnknownOutcome) -> Failure {
     let Some(id) = &batch.id else { return kore_client::Error::Unknown(doubt).into() };
     let failure = Failure::new(Kind::Unknown, doubt);
-    if doubt == Doubt::TooOld {
+    if doubt == UnknownOutcome::TooOld {
         return failure
             .advise("This attempt wrote nothing. An earlier one may have committed.")
             .advise("Read the batch's keys to find out, before sending it under a new ID.");
     }
     let map = client.map();
     let rerun = match id {
-        RequestId::Minted(_) => {
+        RequestId::Generated(_) => {
             format!(
                 "Within {} of the first attempt, rerun with `--request-id {id}`",
                 format_duration(map.settings.id_window)

@@ -3,8 +3,8 @@
 use std::fmt;
 
 use kore_model::{
-    Append, Batch, Change, Key, Name, Offset, Placed, Receipt, Row, StreamPartition, Version,
-    Write, Written,
+    Append, Batch, Mutation, Key, Name, Offset, EventOffset, Receipt, Row, StreamPartition,
+    Version, Write, WriteResult,
 };
 use serde::Serialize;
 
@@ -76,17 +76,17 @@ impl From<(Key, Option<Row>)> for Lookup {
     }
 }
 
-impl From<(Write, Written)> for Stored {
-    fn from((Write { key, change }, written): (Write, Written)) -> Self {
+impl From<(Write, WriteResult)> for Stored {
+    fn from((Write { key, mutation: change }, written): (Write, WriteResult)) -> Self {
         let change = match change {
-            Change::Put { .. } => "put",
-            Change::Delete => "delete",
-            Change::Add(_) => "add",
+            Mutation::Put { .. } => "put",
+            Mutation::Delete => "delete",
+            Mutation::Add(_) => "add",
         };
         let (version, sum) = match written {
-            Written::Version(version) => (Some(version), None),
-            Written::Counter { version, value } => (Some(version), Some(value)),
-            Written::Added => (None, None),
+            WriteResult::Version(version) => (Some(version), None),
+            WriteResult::Counter { version, value } => (Some(version), Some(value)),
+            WriteResult::Added => (None, None),
         };
         Self {
             change,
@@ -99,8 +99,8 @@ impl From<(Write, Written)> for Stored {
     }
 }
 
-impl From<(Append, Placed)> for Published {
-    fn from((append, Placed { partition, offset }): (Append, Placed)) -> Self {
+impl From<(Append, EventOffset)> for Published {
+    fn from((append, EventOffset { partition, offset }): (Append, EventOffset)) -> Self {
         Self { stream: append.stream, key: append.event.key.map(Data), partition, offset }
     }
 }

@@ -1,63 +1,63 @@
 //! Says why a batch was rejected in the user's terms: by key, where the cluster gives an index.
 
-use kore_model::{Batch, Condition, Expect, Found, Key, Rejection};
+use kore_model::{Batch, Condition, Expect, FoundState, Key, AbortReason};
 use serde_json::json;
 
 use crate::data::Data;
 use crate::failure::{Failure, Kind};
 
-pub fn explain(batch: &Batch, rejection: Rejection) -> Failure {
+pub fn explain(batch: &Batch, rejection: AbortReason) -> Failure {
     let what = describe(batch, &rejection).unwrap_or_else(|| rejection.to_string());
     let failure = Failure::new(Kind::Rejected, what)
         .advise("Nothing was written, and nothing ever will be under this request ID.")
         .advise("To try again, send the corrected batch under a new ID.");
     let (reason, found) = match rejection {
-        Rejection::ConditionFailed { found, .. } => (
+        AbortReason::ConditionFailed { found, .. } => (
             "condition_failed",
             match found {
-                Found::Absent => json!(null),
-                Found::Present { version, value } => {
+                FoundState::Absent => json!(null),
+                FoundState::Present { version, value } => {
                     json!({ "version": version, "value": value.map(Data) })
                 }
-                Found::NextOffset(offset) => json!({ "next_offset": offset }),
+                FoundState::NextOffset(offset) => json!({ "next_offset": offset }),
             },
         ),
-        Rejection::OutOfBounds { current, .. } => ("out_of_bounds", json!({ "sum": current })),
-        Rejection::Overflow { current, .. } => ("overflow", json!({ "sum": current })),
-        Rejection::NotACounter { .. } => ("not_a_counter", json!(null)),
-        Rejection::ReadsTooLarge => ("reads_too_large", json!(null)),
-        Rejection::Dropped => ("dropped", json!(null)),
-        Rejection::Fenced { .. } => ("fenced", json!(null)),
-        Rejection::Moved { found, .. } => ("moved", json!({ "position": found })),
+        AbortReason::OutOfBounds { current, .. } => ("out_of_bounds", json!({ "sum": current })),
+        AbortReason::Overflow { current, .. } => ("overflow", json!({ "sum": current })),
+        AbortReason::NotACounter { .. } => ("not_a_counter", json!(null)),
+        AbortReason::ReadsTooLarge => ("reads_too_large", json!(null)),
+        AbortReason::Dropped => ("dropped", json!(null)),
+        AbortReason::Fenced { .. } => ("fenced", json!(null)),
+        AbortReason::OffsetMoved { found, .. } => ("moved", json!({ "position": found })),
     };
     failure.with_fact("reason", reason).with_fact("found", found)
 }
 
-fn describe(batch: &Batch, rejection: &Rejection) -> Option<String> {
+fn describe(batch: &Batch, rejection: &AbortReason) -> Option<String> {
     let written = |write: &u32| batch.writes.get(*write as usize).map(|write| name(&write.key));
     Some(match rejection {
-        Rejection::ConditionFailed { condition, found } => {
+        AbortReason::ConditionFailed { condition, found } => {
             let expected = expectation(batch.conditions.get(*condition as usize)?);
             match found {
-                Found::Present { value: Some(value), .. } => {
+                FoundState::Present { value: Some(value), .. } => {
                     format!("{expected}, but {found} and holds `{}`", Data(value.clone()))
                 }
                 _ => format!("{expected}, but {found}"),
             }
         }
-        Rejection::OutOfBounds { write, current } => {
+        AbortReason::OutOfBounds { write, current } => {
             format!("{} is {current}, and the add would take it out of bounds", written(write)?)
         }
-        Rejection::Overflow { write, current } => {
+        AbortReason::Overflow { write, current } => {
             format!("{} is {current}, and the add would overflow 64 bits", written(write)?)
         }
-        Rejection::NotACounter { write } => {
+        AbortReason::NotACounter { write } => {
             format!("{} does not hold a 64-bit decimal integer", written(write)?)
         }
-        Rejection::ReadsTooLarge
-        | Rejection::Dropped
-        | Rejection::Fenced { .. }
-        | Rejection::Moved { .. } => return None,
+        AbortReason::ReadsTooLarge
+        | AbortReason::Dropped
+        | AbortReason::Fenced { .. }
+        | AbortReason::OffsetMoved { .. } => return None,
     })
 }
 

@@ -46,7 +46,7 @@ pub async fn accept(is_sure: bool, client: &Client, output: Output) -> Result<()
             .advise(CHECK_NODES)
     };
     client.accept_clocks(node).await.map_err(|error| match error {
-        kore_client::Error::Refused(_) => error.into(),
+        kore_client::Error::NotAttempted(_) => error.into(),
         _ => in_doubt(error.to_string()),
     })?;
     let deadline = Instant::now() + PATIENCE;

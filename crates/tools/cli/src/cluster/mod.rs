@@ -104,7 +104,7 @@ impl Verb {
             Self::TrustDisk { address, yes: true } => {
                 let client = connection.open_at(vec![address.clone()]).await?;
                 client.trust_disk(&address).await.map_err(|error| match error {
-                    kore_client::Error::Refused(_) => error.into(),
+                    kore_client::Error::NotAttempted(_) => error.into(),
                     _ => Failure::new(Kind::Unknown, error)
                         .advise("The node may or may not have been told.")
                         .advise(CHECK_NODES),

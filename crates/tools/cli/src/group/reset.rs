@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use kore_client::{Client, Error, Lane, Position, Start};
+use kore_client::{Client, Error, StreamPartitionRef, Position, Start};
 use kore_model::{Name, Offset, StreamPartition, Timestamp};
 use serde::Serialize;
 
@@ -67,7 +67,8 @@ impl Reset {
             client.set_positions(group.clone(), stream.clone(), &offsets).await.map_err(explain)?;
         }
         let moved = |(partition, to)| {
-            let from = before.get(&Lane { stream: stream.clone(), partition }).copied();
+            let from =
+                before.get(&StreamPartitionRef { stream: stream.clone(), partition }).copied();
             Move { partition, from, to }
         };
         let positions = offsets.into_iter().map(moved).collect();

@@ -2,7 +2,9 @@
 
 use std::fmt;
 
-use kore_client::{GroupState, GroupStatus, GroupSummary, Lane, LaneStatus, Profile};
+use kore_client::{
+    GroupState, GroupStatus, GroupSummary, StreamPartitionRef, LaneStatus, MemberDescription,
+};
 use kore_model::{Generation, Name, Offset, StreamPartition};
 use serde::Serialize;
 
@@ -75,14 +77,17 @@ impl From<GroupStatus> for Described {
     fn from(status: GroupStatus) -> Self {
         let (lag, GroupStatus { description, lanes }) = (status.lag(), status);
         let Listed { name, state, protocol_type, .. } = description.summary.into();
-        let member = |Profile { member, instance, origin, lanes, .. }| Member {
-            member,
-            instance,
-            client: origin.client,
-            host: origin.host,
-            partitions: lanes.len(),
-        };
-        let partition = |(Lane { stream, partition }, status): (_, LaneStatus)| {
+        let member =
+            |MemberDescription { member, instance, client: origin, partitions: lanes, .. }| {
+                Member {
+                    member,
+                    instance,
+                    client: origin.id,
+                    host: origin.host,
+                    partitions: lanes.len(),
+                }
+            };
+        let partition = |(StreamPartitionRef { stream, partition }, status): (_, LaneStatus)| {
             let (lag, LaneStatus { position, end, member }) = (status.lag(), status);
             Partition { stream, partition, position, end, lag, member }
         };

@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 
 use humantime::format_duration;
-use kore_model::{Append, Batch, Event, Header, Name, Offset, Retention, Stream, StreamPartition};
+use kore_model::{Append, Batch, Event, Header, Name, Offset, Retention, StreamInfo, StreamPartition};
 use serde::Serialize;
 
 use self::read::Reading;
@@ -150,8 +150,8 @@ struct End {
     offset: Offset,
 }
 
-impl From<(Name, Stream)> for Listed {
-    fn from((name, Stream { partitions, retention, .. }): (Name, Stream)) -> Self {
+impl From<(Name, StreamInfo)> for Listed {
+    fn from((name, StreamInfo { partitions, retention, .. }): (Name, StreamInfo)) -> Self {
         let age = format_duration(retention.age).to_string();
         Self { name, partitions, retention: age, retention_bytes: retention.bytes }
     }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use kore_client::{Error, Fetch, Start};
 use kore_model::{
-    Add, Batch, Event, Header, Invalid, Key, MintedId, Offset, Outcome, PartitionId, Refusal,
-    Rejection, RequestId, Response, Retention, StreamPartition, Timestamp, limits,
+    Add, Batch, Event, Header, Invalid, Key, GeneratedId, Offset, Outcome, PartitionId,
+    NotAttempted, AbortReason, RequestId, Response, Retention, StreamPartition, Timestamp, limits,
 };
 use kore_wire::{Answer, pb};
 use rand::{Rng, SeedableRng};
@@ -40,7 +40,7 @@ async fn refusal(kore: &Kore, batch: impl Into<pb::Batch>) -> Invalid {
     let request = pb::BatchRequest { batch: Some(batch.into()), options };
     let answer = kore.plain(0).await.batch(request).await.unwrap().into_inner();
     match Answer::try_from(answer).unwrap().response {
-        Response::Refused(Refusal::Invalid(invalid)) => invalid,
+        Response::NotAttempted(NotAttempted::Invalid(invalid)) => invalid,
         other => panic!("it was not refused as invalid: {other:?}"),
     }
 }
@@ -71,7 +71,10 @@ async fn whatever_is_over_a_limit_is_refused_with_that_limit() {
     let request = pb::BatchRequest { batch: Some(far_too_large.clone().into()), options: None };
     assert!(kore.plain(0).await.batch(request).await.is_err());
     let outcome = kore.client.commit(far_too_large).await;
-    assert!(matches!(outcome, Outcome::Refused(Refusal::Invalid(Invalid::TooLarge { .. }))));
+    assert!(matches!(
+        outcome,
+        Outcome::NotAttempted(NotAttempted::Invalid(Invalid::TooLarge { .. }))
+    ));
     assert_untouched(&kore).await;
 }
 
@@ -82,7 +85,7 @@ async fn what_does_not_exist_is_named() {
     let partition = Invalid::UnknownPartition { partition: 9, count: Kore::PARTITIONS };
     let mut misplaced = bait(&kore);
     misplaced.events[0].partition = Some(StreamPartition(9));
-    let homeless_id = RequestId::Minted(MintedId::new(Timestamp(1), PartitionId(9), 0));
+    let homeless_id = RequestId::Generated(GeneratedId::new(Timestamp(1), PartitionId(9), 0));
 
     assert_eq!(refusal(&kore, bait(&kore).put(Key::new("no", "k"), "")).await, table);
     assert_eq!(refusal(&kore, bait(&kore).append("no", Event::default())).await, stream);
@@ -133,7 +136,7 @@ async fn a_batch_that_makes_no_sense_is_refused() {
         let invalid = refusal(&kore, batch.clone()).await;
         assert!(matches!(invalid, Invalid::Malformed(_)), "{batch:?} was refused as {invalid:?}");
     }
-    let early = RequestId::Minted(MintedId::new(Timestamp(1 << 46), PartitionId(0), 0));
+    let early = RequestId::Generated(GeneratedId::new(Timestamp(1 << 46), PartitionId(0), 0));
     assert_eq!(refusal(&kore, bait(&kore).with_id(early)).await, Invalid::IdFromFuture);
     assert_untouched(&kore).await;
 }
@@ -142,7 +145,7 @@ async fn a_batch_that_makes_no_sense_is_refused() {
 async fn what_only_the_data_can_show_to_be_wrong_rejects_the_batch() {
     let kore = Kore::start(3).await;
     let rejection = async |batch| match kore.client.commit(batch).await {
-        Outcome::Rejected(rejection) => rejection,
+        Outcome::Aborted(rejection) => rejection,
         other => panic!("{other:?}"),
     };
     // At home, and away from it.
@@ -150,14 +153,14 @@ async fn what_only_the_data_can_show_to_be_wrong_rejects_the_batch() {
         let add = |delta| bait(&kore).add(counter.clone(), Add::unbounded(delta));
         for (current, delta) in [(i64::MAX, 1), (-1, i64::MIN)] {
             kore.client.put(counter.clone(), current.to_string()).await.unwrap();
-            assert_eq!(rejection(add(delta)).await, Rejection::Overflow { write: 1, current });
+            assert_eq!(rejection(add(delta)).await, AbortReason::Overflow { write: 1, current });
         }
         kore.client.put(counter.clone(), "many").await.unwrap();
-        assert_eq!(rejection(add(1)).await, Rejection::NotACounter { write: 1 });
+        assert_eq!(rejection(add(1)).await, AbortReason::NotACounter { write: 1 });
     }
     kore.client.put(key("large"), vec![0; limits::VALUE_BYTES]).await.unwrap();
     let greedy = vec![key("large"); 4000].into_iter().fold(bait(&kore), Batch::read);
-    assert_eq!(rejection(greedy).await, Rejection::ReadsTooLarge);
+    assert_eq!(rejection(greedy).await, AbortReason::ReadsTooLarge);
     assert_untouched(&kore).await;
 }
 
@@ -165,7 +168,7 @@ async fn what_only_the_data_can_show_to_be_wrong_rejects_the_batch() {
 async fn a_bad_name_or_shape_creates_nothing() {
     let Kore { client, .. } = &Kore::start(1).await;
     let before = client.describe().await.unwrap();
-    let is_invalid = |result| matches!(result, Err(Error::Refused(Refusal::Invalid(_))));
+    let is_invalid = |result| matches!(result, Err(Error::NotAttempted(NotAttempted::Invalid(_))));
     for name in ["", "..", "a/b", "\u{1b}[2J", &"n".repeat(limits::NAME_BYTES + 1)] {
         assert!(is_invalid(client.create_table(name).await));
         assert!(is_invalid(client.create_stream(name, None, Retention::default()).await));

@@ -7,14 +7,14 @@ use futures::StreamExt;
 use futures::future::join_all;
 use kore_client::Start;
 use kore_model::{
-    Add, Batch, Condition, Event, Expect, Found, Key, Offset, Outcome, PartitionId, Placed,
-    Rejection, Retention, Row, StreamPartition, Written, limits,
+    Add, Batch, Condition, Event, Expect, FoundState, Key, Offset, Outcome, PartitionId,
+    EventOffset, AbortReason, Retention, Row, StreamPartition, WriteResult, limits,
 };
 
 use crate::support::{Kore, STREAM, committed, key, soon};
 
-fn placed(partition: u32, offset: u64) -> Placed {
-    Placed { partition: StreamPartition(partition), offset: Offset(offset) }
+fn placed(partition: u32, offset: u64) -> EventOffset {
+    EventOffset { partition: StreamPartition(partition), offset: Offset(offset) }
 }
 
 fn sum(row: &Option<Row>) -> i64 {
@@ -50,8 +50,8 @@ async fn every_kind_of_part_commits_together_and_is_answered_in_order() {
     let rows = kore.client.get_many([order, balance, basket]).await.unwrap();
     let [Some(order), Some(balance), None] = &rows[..] else { panic!("{rows:?}") };
     assert_eq!([&order.value, &balance.value], ["paid", "30"]);
-    assert_eq!(receipt.writes[0], Written::Version(order.version));
-    assert_eq!(receipt.writes[1], Written::Counter { version: balance.version, value: 30 });
+    assert_eq!(receipt.writes[0], WriteResult::Version(order.version));
+    assert_eq!(receipt.writes[1], WriteResult::Counter { version: balance.version, value: 30 });
     assert_eq!(kore.values(3).await, ["first", "second"]);
     assert_eq!(kore.values(0).await, ["away"]);
     kore.drain().await;
@@ -69,10 +69,10 @@ async fn a_failed_condition_voids_the_whole_batch_wherever_its_home_is() {
             .put(order.clone(), "paid")
             .append(STREAM, kore.event_on(3, "paid"))
     };
-    let failed = Rejection::ConditionFailed { condition: 1, found: Found::Absent };
+    let failed = AbortReason::ConditionFailed { condition: 1, found: FoundState::Absent };
     for home in (0..Kore::PARTITIONS).map(PartitionId).map(Some) {
         let outcome = kore.client.commit(Batch { home, ..batch(Expect::Present) }).await;
-        assert_eq!(outcome, Outcome::Rejected(failed.clone()));
+        assert_eq!(outcome, Outcome::Aborted(failed.clone()));
     }
     let corrected = committed(kore.client.commit(batch(Expect::Absent)).await);
     assert_eq!(corrected.events, [placed(3, 0)], "the rejected batches left a hole");
@@ -87,9 +87,10 @@ async fn of_the_batches_that_expect_one_next_offset_only_one_appends() {
         batch.conditions.push(Condition::NextOffset { stream, partition, offset });
         kore.client.commit(Batch { home: Some(PartitionId(n % Kore::PARTITIONS)), ..batch })
     };
-    let late = Rejection::ConditionFailed { condition: 0, found: Found::NextOffset(Offset(1)) };
+    let late =
+        AbortReason::ConditionFailed { condition: 0, found: FoundState::NextOffset(Offset(1)) };
     let mut outcomes = join_all((0..10).map(append)).await;
-    outcomes.retain(|outcome| *outcome != Outcome::Rejected(late.clone()));
+    outcomes.retain(|outcome| *outcome != Outcome::Aborted(late.clone()));
     assert!(matches!(outcomes[..], [Outcome::Committed(_)]), "{outcomes:?}");
     assert_eq!(kore.end(0).await, Offset(1));
 }
@@ -108,7 +109,7 @@ async fn contended_transfers_all_finish_and_no_read_sees_half_of_one() {
                 .add(accounts[from].clone(), Add { delta: -7, floor: Some(0), ceiling: None })
                 .add(accounts[to].clone(), Add::unbounded(7));
             match kore.client.commit(batch).await {
-                Outcome::Committed(_) | Outcome::Rejected(Rejection::OutOfBounds { .. }) => {}
+                Outcome::Committed(_) | Outcome::Aborted(AbortReason::OutOfBounds { .. }) => {}
                 other => panic!("{other:?}"),
             }
         }
@@ -137,7 +138,7 @@ async fn batches_that_write_one_key_have_its_order_in_every_stream_partition() {
         batch = batch.append(STREAM, kore.event_on(1, n)).append(STREAM, kore.event_on(2, n));
         batch.home = Some(PartitionId(n % Kore::PARTITIONS));
         let receipt = committed(kore.client.commit(batch).await);
-        let Written::Version(version) = receipt.writes[0] else { panic!("{receipt:?}") };
+        let WriteResult::Version(version) = receipt.writes[0] else { panic!("{receipt:?}") };
         (version, n.to_string())
     };
     let mut writes = join_all((0..60).map(write)).await;

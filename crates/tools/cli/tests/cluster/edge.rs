@@ -8,7 +8,7 @@ use std::process::Command;
 
 use kore_local::Cluster;
 use kore_model::{
-    Batch, Event, Invalid, Key, Offset, Refusal, Request, Response, StreamPartition, limits,
+    Batch, Event, Invalid, Key, Offset, NotAttempted, Request, Response, StreamPartition, limits,
 };
 use kore_wire::pb::kore_client::KoreClient;
 use kore_wire::{Answer, Call, Fetch, Position, Push, Role, Start, Subscription, pb};
@@ -77,7 +77,7 @@ async fn one_node_serves_partitions_that_it_neither_leads_nor_holds() {
         let mut batch = Batch::new().put(key.clone(), "v").append(STREAM, Event::new("k", "e"));
         batch.events[0].partition = Some(partition);
         let first = call(&mut node, Request::Batch(batch.clone())).await;
-        assert!(matches!(first.response, Response::Verdict(Ok(_))), "{first:?}");
+        assert!(matches!(first.response, Response::Final(Ok(_))), "{first:?}");
         let again = call(&mut node, Request::Batch(batch.with_id(first.minted.unwrap()))).await;
         assert_eq!(again.response, first.response);
         assert!(matches!(
@@ -88,7 +88,7 @@ async fn one_node_serves_partitions_that_it_neither_leads_nor_holds() {
         let fetch =
             Fetch { wait: PATIENCE, ..Fetch::new(STREAM, partition, Start::Offset(Offset(0))) };
         let fetched = node.fetch(pb::FetchRequest::from(fetch)).await.unwrap().into_inner();
-        let page: Result<kore_wire::Page, Refusal> = fetched.try_into().unwrap();
+        let page: Result<kore_wire::Page, NotAttempted> = fetched.try_into().unwrap();
         assert_eq!(page.unwrap().next, Offset(1));
     }
     read(&mut pushes, Kore::PARTITIONS.into()).await;
@@ -132,9 +132,12 @@ async fn bad_input_hurts_only_its_sender() {
     let mut node = kore.plain(0).await;
     let huge = Batch::new().put(key("k"), vec![0; limits::VALUE_BYTES + 1]);
     let refused = call(&mut node, Request::Batch(huge)).await.response;
-    assert!(matches!(refused, Response::Refused(Refusal::Invalid(Invalid::TooLarge { .. }))));
+    assert!(matches!(
+        refused,
+        Response::NotAttempted(NotAttempted::Invalid(Invalid::TooLarge { .. }))
+    ));
     let refused = call(&mut node, Request::Get(Key::new("nowhere", "k"))).await.response;
-    assert_eq!(refused, Response::Refused(Invalid::UnknownTable("nowhere".into()).into()));
+    assert_eq!(refused, Response::NotAttempted(Invalid::UnknownTable("nowhere".into()).into()));
 
     assert_eq!(kore.value(&key("k")).await, None);
 }

@@ -4,8 +4,8 @@ use futures::future::join_all;
 use futures::{SinkExt, stream};
 use kore_client::{Fetch, Start};
 use kore_model::{
-    Batch, Expect, Found, Outcome, PartitionId, Refusal, Rejection, Request, RequestId, Response,
-    StreamPartition, limits,
+    Batch, Expect, FoundState, Outcome, PartitionId, NotAttempted, AbortReason, Request, RequestId,
+    Response, StreamPartition, limits,
 };
 use kore_wire::{Answer, Call, MESSAGE_BYTES_MAX, Options, framed, pb};
 use socket2::SockRef;
@@ -46,10 +46,10 @@ async fn flood(kore: &Kore, request: Request, copies: u64) {
     let mut refused = 0;
     for _ in 0..copies {
         let answer = Answer::try_from(soon(answers.message()).await.unwrap().unwrap()).unwrap();
-        refused += u64::from(matches!(answer.response, Response::Refused(_)));
+        refused += u64::from(matches!(answer.response, Response::NotAttempted(_)));
         match answer.response {
-            Response::Row(_) | Response::Verdict(Ok(_)) => {}
-            Response::Refused(Refusal::Busy { .. }) => {}
+            Response::Row(_) | Response::Final(Ok(_)) => {}
+            Response::NotAttempted(NotAttempted::Busy { .. }) => {}
             other => panic!("{other:?}"),
         }
     }
@@ -95,7 +95,7 @@ async fn reads_from_other_partitions_count_against_their_home() {
     flood(&kore, Request::Batch(home.clone().read(large[1].clone())), 600).await;
 
     let too_much = large[1..].iter().chain(&large[1..]).cloned().fold(home, Batch::read);
-    assert!(kore.client.commit(too_much).await == Outcome::Rejected(Rejection::ReadsTooLarge));
+    assert!(kore.client.commit(too_much).await == Outcome::Aborted(AbortReason::ReadsTooLarge));
     kore.drain().await;
     assert_modest(&kore, 800 * MIB).await;
 }
@@ -105,29 +105,32 @@ async fn a_request_id_keeps_little_more_than_its_batch_brought() {
     let kore = start().await;
     let (large, kept) = (key("large"), key("kept"));
     kore.client.put(large.clone(), vec![7; limits::VALUE_BYTES]).await.unwrap();
-    kore.client.put(kept.clone(), vec![7; limits::KEPT_BYTES]).await.unwrap();
+    kore.client.put(kept.clone(), vec![7; limits::STORED_OUTCOME_BYTES]).await.unwrap();
     let commit = async |name: &str, batch: Batch| {
         let id = RequestId::chosen(name.to_owned().into(), limits::LIFETIME);
         kore.client.commit(batch.put(key("mark"), "").with_id(id)).await
     };
     let shown = |outcome| match outcome {
-        Outcome::Rejected(Rejection::ConditionFailed {
-            found: Found::Present { value, .. },
+        Outcome::Aborted(AbortReason::ConditionFailed {
+            found: FoundState::Present { value, .. },
             ..
         }) => value.map(|value| value.len()),
         other => panic!("{other:?}"),
     };
     let claim = |key| Batch::new().expect(key, Expect::Absent);
-    assert_eq!(shown(commit("a", claim(kept.clone())).await), Some(limits::KEPT_BYTES));
+    assert_eq!(shown(commit("a", claim(kept.clone())).await), Some(limits::STORED_OUTCOME_BYTES));
     assert_eq!(shown(commit("b", claim(large.clone())).await), None);
     committed(commit("c", Batch::new().read(kept)).await);
     let greedy = commit("d", Batch::new().read(large.clone())).await;
-    assert!(greedy == Outcome::Rejected(Rejection::ReadsTooLarge));
+    assert!(greedy == Outcome::Aborted(AbortReason::ReadsTooLarge));
     committed(kore.client.commit(Batch::new().read(large)).await);
 
     let replicas = join_all((0..Kore::PARTITIONS).map(|it| kore.replica(0, it))).await;
     let held: u64 = replicas.iter().map(|replica| replica.bytes).sum();
-    assert!(held > (limits::VALUE_BYTES + 3 * limits::KEPT_BYTES) as u64, "status counts them");
+    assert!(
+        held > (limits::VALUE_BYTES + 3 * limits::STORED_OUTCOME_BYTES) as u64,
+        "status counts them"
+    );
 }
 
 #[tokio::test]

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_client::{Consumer, Delivery, Denial, Error, GroupState, Joining, Start};
+use kore_client::{Consumer, Delivery, GroupError, Error, GroupState, Joining, Start};
 use kore_model::{
-    Add, Advance, Batch, GroupTable, Invalid, Key, Offset, Outcome, Progress, Refusal, Rejection,
-    Retention, StreamPartition,
+    Add, PartitionCommit, Batch, GroupTable, Invalid, Key, Offset, Outcome, OffsetCommit,
+    NotAttempted, AbortReason, Retention, StreamPartition,
 };
 use kore_wire::pb;
 use serde_json::json;
@@ -74,7 +74,7 @@ async fn a_newcomer_takes_its_share_and_the_rest_stay_put() {
     let events = [take(&mut first, 3).await, take(&mut second, 2).await].concat();
     assert!(events.iter().all(|event| event.record.offset == Offset(2)));
     assert_eq!(BTreeSet::from_iter(events.iter().map(|event| event.partition)).len(), 5);
-    let generation = |progress: Option<Progress>| progress.unwrap().advances[0].generation;
+    let generation = |progress: Option<OffsetCommit>| progress.unwrap().partitions[0].generation;
     assert_eq!(generation(first.progress()), generation(before));
 
     first.leave().await.unwrap();
@@ -94,7 +94,7 @@ async fn a_replaced_member_cannot_commit() {
     let mut heir = kore.member().join().await.unwrap();
     let inherited = take(&mut heir, 1).await;
     let fenced = slow.commit(counting(&in_hand)).await;
-    assert!(matches!(fenced, Outcome::Rejected(Rejection::Fenced { .. })), "{fenced:?}");
+    assert!(matches!(fenced, Outcome::Aborted(AbortReason::Fenced { .. })), "{fenced:?}");
     assert_eq!((kore.count().await, kore.positions().await), (0, vec![]));
 
     committed(heir.commit(counting(&inherited)).await);
@@ -114,13 +114,15 @@ async fn events_come_again_until_their_batch_commits_and_then_no_more() {
     let events = take(&mut consumer, 5).await;
     let overdrawn =
         Batch::new().add(key("count"), Add { delta: -1, floor: Some(0), ceiling: None });
-    assert!(matches!(consumer.commit(overdrawn).await, Outcome::Rejected(_)));
+    assert!(matches!(consumer.commit(overdrawn).await, Outcome::Aborted(_)));
     assert_eq!(take(&mut consumer, 5).await.len(), events.len());
 
     // As if an attempt had committed unbeknown to the consumer.
-    committed(kore.client.commit(counting(&events).save(consumer.progress().unwrap())).await);
-    let moved = Rejection::Moved { position: 0, found: Offset(1) };
-    assert_eq!(consumer.commit(counting(&events)).await, Outcome::Rejected(moved));
+    committed(
+        kore.client.commit(counting(&events).commit_offsets(consumer.progress().unwrap())).await,
+    );
+    let moved = AbortReason::OffsetMoved { index: 0, found: Offset(1) };
+    assert_eq!(consumer.commit(counting(&events)).await, Outcome::Aborted(moved));
     kore.append_to_each(1).await;
     assert!(take(&mut consumer, 5).await.iter().all(|event| event.record.offset == Offset(1)));
     assert_eq!(kore.count().await, 5);
@@ -186,7 +188,7 @@ async fn a_silent_member_is_replaced_and_a_start_at_the_end_is_kept() {
     let member = || kore.member().only(only).start(Start::End);
     let mut doomed = member().session_timeout(Duration::from_secs(2)).join().await.unwrap();
     poll_until_it_holds(&mut doomed, 2).await;
-    assert_eq!(kore.member().join().await.err(), Some(Error::Denied(Denial::Incompatible)));
+    assert_eq!(kore.member().join().await.err(), Some(Error::Group(GroupError::Incompatible)));
     drop(doomed);
 
     kore.append_to_each(1).await;
@@ -202,14 +204,21 @@ async fn positions_are_out_of_reach_but_for_their_holder() {
     kore.append_to_each(1).await;
     take(&mut consumer, 5).await;
     let progress = consumer.progress().unwrap();
-    let forged = Batch::new().save(Progress { member: "other".into(), ..progress.clone() });
+    let forged =
+        Batch::new().commit_offsets(OffsetCommit { member: "other".into(), ..progress.clone() });
     assert_eq!(
         kore.client.commit(forged).await,
-        Outcome::Rejected(Rejection::Fenced { position: 0 })
+        Outcome::Aborted(AbortReason::Fenced { index: 0 })
     );
-    let advances = vec![Advance { from: Some(Offset(2)), ..progress.advances[0] }];
-    let backwards = kore.client.commit(Batch::new().save(Progress { advances, ..progress })).await;
-    assert!(matches!(backwards, Outcome::Refused(Refusal::Invalid(Invalid::Malformed(_)))));
+    let partitions = vec![PartitionCommit { expected: Some(Offset(2)), ..progress.partitions[0] }];
+    let backwards = kore
+        .client
+        .commit(Batch::new().commit_offsets(OffsetCommit { partitions, ..progress }))
+        .await;
+    assert!(matches!(
+        backwards,
+        Outcome::NotAttempted(NotAttempted::Invalid(Invalid::Malformed(_)))
+    ));
     for table in GroupTable::ALL.map(GroupTable::name) {
         let unknown = Invalid::UnknownTable(table.clone()).into();
         assert_eq!(kore.client.put(Key::new(table.clone(), "k"), "v").await, Err(unknown));

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use kore_client::{Error, Fetch, Page, Record, Start};
 use kore_disk_faults::BadSectors;
 use kore_local::Options;
-use kore_model::{Batch, Event, Invalid, Offset, Refusal, Retention, StreamPartition};
+use kore_model::{Batch, Event, Invalid, Offset, NotAttempted, Retention, StreamPartition};
 use kore_wire::pb;
 
 use crate::support::command::{command, finish};
@@ -39,7 +39,7 @@ async fn write(kore: &Kore, stream: &str, offsets: Range<u64>) {
     }
 }
 
-async fn ask(kore: &Kore, node: usize, fetch: Fetch) -> Result<Page, Refusal> {
+async fn ask(kore: &Kore, node: usize, fetch: Fetch) -> Result<Page, NotAttempted> {
     let response = kore.plain(node).await.fetch(pb::FetchRequest::from(fetch)).await.unwrap();
     response.into_inner().try_into().unwrap()
 }
@@ -50,7 +50,7 @@ async fn until_whole(kore: &Kore, node: usize) {
     until("the node has every event", async || {
         let fetch = Fetch { direct: true, ..Fetch::new(STREAM, FIRST, Start::Offset(next)) };
         let page = match ask(kore, node, fetch).await {
-            Err(Refusal::Invalid(why @ Invalid::OffsetDropped { .. })) => panic!("{why}"),
+            Err(NotAttempted::Invalid(why @ Invalid::OffsetDropped { .. })) => panic!("{why}"),
             Err(_) => return false,
             Ok(page) => page,
         };
@@ -200,7 +200,7 @@ async fn a_stream_kept_by_bytes_says_where_it_now_begins() {
     assert!(first_kept(&kore, "audit").await <= end - 99);
 
     let is_dropped = |error| {
-        let Error::Refused(Refusal::Invalid(why)) = error else { return false };
+        let Error::NotAttempted(NotAttempted::Invalid(why)) = error else { return false };
         matches!(why, Invalid::OffsetDropped { asked: Offset(0), first } if first.0 > 0)
     };
     let start = Start::Offset(Offset(0));

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use kore_model::{Batch, Event, Outcome, Refusal, Resource};
+use kore_model::{Batch, Event, Outcome, NotAttempted, Resource};
 
 use crate::support::{Kore, STREAM, committed, key, until};
 
@@ -24,7 +24,7 @@ fn ballast(kore: &Kore, node: usize) -> PathBuf {
 async fn fill(kore: &Kore, resource: Resource, batch: impl Fn(usize) -> Batch) -> usize {
     let hasty = kore.client.with_timeout(Duration::from_secs(2));
     for number in 0..2000 {
-        if let Outcome::Refused(Refusal::NearLimit { resource: short_of, .. }) =
+        if let Outcome::NotAttempted(NotAttempted::NearLimit { resource: short_of, .. }) =
             hasty.commit(batch(number)).await
         {
             assert_eq!(short_of, resource);
@@ -98,7 +98,7 @@ async fn disks_stop_writes_only_while_a_majority_are_near_their_limits() {
     for partition in 0..Kore::PARTITIONS {
         until("the partition refuses new data", async || {
             let outcome = hasty.commit(put(partition)).await;
-            matches!(outcome, Outcome::Refused(Refusal::NearLimit { .. }))
+            matches!(outcome, Outcome::NotAttempted(NotAttempted::NearLimit { .. }))
         })
         .await;
     }

@@ -8,7 +8,7 @@ use kafka_protocol::messages::JoinGroupRequest;
 use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
 use kore_local::Options;
 use kore_local::stalled::{Transport, half_sent_request};
-use kore_model::{Batch, Refusal, Request, Response, limits};
+use kore_model::{Batch, NotAttempted, Request, Response, limits};
 use kore_wire::{Answer, Call, framed, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -124,7 +124,7 @@ async fn pipelined_large_gets_through_a_follower() {
         answered += 1;
         match answer.response {
             Response::Row(Some(_)) => rows += 1,
-            Response::Refused(Refusal::Busy { .. }) => {}
+            Response::NotAttempted(NotAttempted::Busy { .. }) => {}
             other => panic!("{other:?}"),
         }
     }

@@ -29,7 +29,7 @@ async fn partitions_without_a_majority_acknowledge_nothing_while_the_others_go_o
         hasty.get(dead.clone()),
     );
     for outcome in [&alone, &from_dead, &from_live] {
-        assert!(matches!(outcome, Outcome::Refused(_) | Outcome::Unknown(_)), "{outcome:?}");
+        assert!(matches!(outcome, Outcome::NotAttempted(_) | Outcome::Unknown(_)), "{outcome:?}");
     }
     assert!(read.is_err(), "{read:?}");
 
@@ -45,7 +45,7 @@ async fn partitions_without_a_majority_acknowledge_nothing_while_the_others_go_o
     kore.nodes.restart(2).unwrap();
     kore.settle().await;
     kore.drain().await;
-    let is_refused = |outcome| matches!(outcome, &Outcome::Refused(_));
+    let is_refused = |outcome| matches!(outcome, &Outcome::NotAttempted(_));
     let rows = kore.client.get_many([dead.clone(), live]).await.unwrap();
     assert_eq!(rows[0].is_some(), rows[1].is_some(), "{rows:?}");
     assert!(rows[0].is_none() || !(is_refused(&from_dead) && is_refused(&from_live)));

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use kore_model::{
-    Add, Batch, Change, Condition, Event, Expect, Key, Offset, Outcome, PartitionId, Refusal,
-    RequestId, Retention, StreamPartition, Version,
+    Add, Batch, Mutation, Condition, Event, Expect, Key, Offset, Outcome, PartitionId,
+    NotAttempted, RequestId, Retention, StreamPartition, Version,
 };
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -58,12 +58,12 @@ impl Draw {
         ])
     }
 
-    fn change(&mut self) -> Change {
+    fn change(&mut self) -> Mutation {
         let put =
-            Change::Put { value: self.number().to_string().into(), ttl: self.maybe(Self::span) };
+            Mutation::Put { value: self.number().to_string().into(), ttl: self.maybe(Self::span) };
         let (floor, ceiling) = (self.maybe(Self::number), self.maybe(Self::number));
-        let add = Change::Add(Add { delta: self.number(), floor, ceiling });
-        self.pick(&[put, add.clone(), add, Change::Delete])
+        let add = Mutation::Add(Add { delta: self.number(), floor, ceiling });
+        self.pick(&[put, add.clone(), add, Mutation::Delete])
     }
 
     fn batch(&mut self) -> Batch {
@@ -102,7 +102,7 @@ async fn each_is_answered_and_none_is_left_holding_anything() {
                     [receipt.reads.len(), receipt.writes.len(), receipt.events.len()],
                     [batch.reads.len(), batch.writes.len(), batch.events.len()],
                 ),
-                Outcome::Rejected(_) | Outcome::Refused(Refusal::Invalid(_)) => {}
+                Outcome::Aborted(_) | Outcome::NotAttempted(NotAttempted::Invalid(_)) => {}
                 other => panic!("{batch:?} was answered {other:?}"),
             }
             client.get(Key { table: TABLE.into(), ..draw.key() }).await.unwrap();

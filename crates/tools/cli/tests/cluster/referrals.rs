@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use kore_client::{Position, Start};
-use kore_model::{Batch, Offset, Refusal, StreamPartition};
+use kore_model::{Batch, Offset, NotAttempted, StreamPartition};
 use kore_wire::{Push, Role, Subscription, pb};
 use tokio::time::sleep;
 
@@ -37,7 +37,7 @@ async fn read_until_stopped(
     node: usize,
     role: Role,
     mut next: Offset,
-) -> (Offset, Refusal) {
+) -> (Offset, NotAttempted) {
     let (stream, from) = (STREAM.into(), from(next));
     let request = Subscription { stream, stream_id: None, from, decoded: false, role };
     let pushes = kore.plain(node).await.tail(pb::TailRequest::from(request)).await;
@@ -58,9 +58,9 @@ async fn read_until_stopped(
 async fn a_leader_refers_a_replay_to_a_follower_which_sends_it_back_once_it_has_caught_up() {
     let kore = start_with_history().await;
     let (referred_at, why) = read_until_stopped(&kore, 0, Role::Leader, Offset(0)).await;
-    assert!(matches!(why, Refusal::Busy { .. }) && referred_at > Offset(0), "{why}");
+    assert!(matches!(why, NotAttempted::Busy { .. }) && referred_at > Offset(0), "{why}");
     let (returned_at, why) = read_until_stopped(&kore, 1, Role::Follower, referred_at).await;
-    assert!(matches!(why, Refusal::NotLeader { .. }) && returned_at > referred_at, "{why}");
+    assert!(matches!(why, NotAttempted::NotLeader { .. }) && returned_at > referred_at, "{why}");
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use kore_local::Options;
-use kore_model::{Add, Batch, Doubt, Expect, Invalid, Offset, Outcome, RequestId};
+use kore_model::{Add, Batch, UnknownOutcome, Expect, Invalid, Offset, Outcome, RequestId};
 
 use crate::support::{Kore, STREAM, committed, key, until};
 
@@ -72,7 +72,7 @@ async fn a_rejection_is_final_though_its_condition_comes_true_and_its_leader_die
     let mut kore = Kore::start(3).await;
     let batches = payments(&kore).map(|batch| batch.expect(key("open"), Expect::Present));
     let first = join_all(batches.clone().map(|batch| kore.client.commit(batch))).await;
-    assert!(first.iter().all(|outcome| matches!(outcome, Outcome::Rejected(_))), "{first:?}");
+    assert!(first.iter().all(|outcome| matches!(outcome, Outcome::Aborted(_))), "{first:?}");
 
     kore.client.put(key("open"), "yes").await.unwrap();
     kore.settle().await;
@@ -91,7 +91,7 @@ async fn an_id_is_refused_for_another_body_even_one_with_another_home() {
             let second = Batch { id: first.id.clone(), ..Batch::new().put(other.clone(), "v") };
             assert_eq!(
                 kore.client.commit(second).await,
-                Outcome::Refused(Invalid::IdReused.into())
+                Outcome::NotAttempted(Invalid::IdReused.into())
             );
             assert_eq!(kore.value(&other).await, None);
         }
@@ -107,8 +107,8 @@ async fn a_minted_id_past_the_window_is_too_old_and_is_never_run_again() {
     let first = Outcome::Committed(committed(kore.client.commit(sent.clone()).await));
 
     until("it is forgotten", async || kore.client.commit(sent.clone()).await != first).await;
-    assert_eq!(kore.client.commit(sent).await, Outcome::Unknown(Doubt::TooOld));
-    assert_eq!(kore.client.commit(unsent).await, Outcome::Unknown(Doubt::TooOld));
+    assert_eq!(kore.client.commit(sent).await, Outcome::Unknown(UnknownOutcome::TooOld));
+    assert_eq!(kore.client.commit(unsent).await, Outcome::Unknown(UnknownOutcome::TooOld));
     assert_eq!(kore.value(&key("total")).await.unwrap(), "1");
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use kore_client::{Delivery, Fetch, Position, Start};
-use kore_model::{Event, Header, Invalid, Offset, Placed, Retention, StreamPartition, Timestamp};
+use kore_model::{Event, Header, Invalid, Offset, EventOffset, Retention, StreamPartition, Timestamp};
 
 use crate::support::{Kore, PATIENCE, STREAM, soon, until};
 
@@ -21,7 +21,7 @@ async fn each_event_is_found_where_its_answer_said() {
     let replays = join_all((0..Kore::PARTITIONS).map(|partition| kore.replay(partition))).await;
     assert_eq!(replays.concat().len(), events.len());
     for (event, placed) in events.iter().zip(places) {
-        let Placed { partition, offset } = placed.unwrap();
+        let EventOffset { partition, offset } = placed.unwrap();
         assert_eq!(&replays[partition.0 as usize][offset.0 as usize].event, event);
     }
 }
@@ -112,7 +112,8 @@ async fn a_narrow_stream_numbers_its_own_partitions() {
     assert!(places.iter().all(|placed| placed.partition.0 < 2));
     for Delivery { partition, record } in soon(tail.take(20).try_collect::<Vec<_>>()).await.unwrap()
     {
-        let n = places.iter().position(|&it| it == Placed { partition, offset: record.offset });
+        let n =
+            places.iter().position(|&it| it == EventOffset { partition, offset: record.offset });
         assert_eq!(record.event.key.unwrap(), n.unwrap().to_string());
     }
 }
@@ -128,7 +129,7 @@ async fn dropping_a_stream_ends_its_tails_and_a_new_one_starts_from_zero() {
 
     kore.client.create_stream(STREAM, None, Retention::default()).await.unwrap();
     let placed = kore.client.append(STREAM, kore.event_on(0, "new")).await;
-    assert_eq!(placed, Ok(Placed { partition: FIRST, offset: Offset(0) }));
+    assert_eq!(placed, Ok(EventOffset { partition: FIRST, offset: Offset(0) }));
     assert_eq!(kore.values(0).await, ["new"]);
     assert_eq!(soon(tail.next()).await.unwrap().err(), unknown.err());
 }

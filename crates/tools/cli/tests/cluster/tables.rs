@@ -4,13 +4,13 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use kore_client::Error;
-use kore_model::{Add, Batch, Expect, Found, Invalid, Key, Rejection, Response, Row, limits};
+use kore_model::{Add, Batch, Expect, FoundState, Invalid, Key, AbortReason, Response, Row, limits};
 use kore_wire::{Answer, pb};
 
 use crate::support::{Kore, TABLE, key, until};
 
-fn lost<T>(found: Found) -> Result<T, Error> {
-    Err(Rejection::ConditionFailed { condition: 0, found }.into())
+fn lost<T>(found: FoundState) -> Result<T, Error> {
+    Err(AbortReason::ConditionFailed { condition: 0, found }.into())
 }
 
 #[tokio::test]
@@ -40,13 +40,13 @@ async fn the_largest_key_and_value_fit() {
 async fn a_failed_condition_says_what_it_found() {
     let Kore { client, .. } = &Kore::start(3).await;
     let set = |expect, value: &'static str| client.compare_and_set(key("k"), expect, value);
-    assert_eq!(set(Expect::Present, "no").await, lost(Found::Absent));
+    assert_eq!(set(Expect::Present, "no").await, lost(FoundState::Absent));
     let old = set(Expect::Absent, "new").await.unwrap();
     set(Expect::Version(old), "authorised").await.unwrap();
     set(Expect::Value("authorised".into()), "paid").await.unwrap();
     let version = set(Expect::Present, "settled").await.unwrap();
 
-    let found = |value| lost(Found::Present { version, value });
+    let found = |value| lost(FoundState::Present { version, value });
     assert_eq!(set(Expect::Absent, "no").await, found(Some("settled".into())));
     assert_eq!(set(Expect::Version(old), "no").await, found(None));
     assert_eq!(set(Expect::Value("paid".into()), "no").await, found(None));
@@ -59,7 +59,7 @@ async fn a_claim_has_one_winner_and_the_losers_learn_who() {
     let mut answers = join_all((0..32).map(claim)).await;
     let winner = answers.iter().position(Result::is_ok).unwrap();
     let (version, value) = (answers.remove(winner).unwrap(), Some(winner.to_string().into()));
-    assert_eq!(answers, vec![lost(Found::Present { version, value }); 31]);
+    assert_eq!(answers, vec![lost(FoundState::Present { version, value }); 31]);
 }
 
 #[tokio::test]
@@ -74,7 +74,7 @@ async fn a_counter_counts_every_add_and_keeps_its_bounds() {
     sums.sort_unstable();
     assert_eq!(sums, [2, 5, 8, 11, 14, 17]);
 
-    let out_of_bounds = Err(Rejection::OutOfBounds { write: 0, current: 2 }.into());
+    let out_of_bounds = Err(AbortReason::OutOfBounds { write: 0, current: 2 }.into());
     assert_eq!(answers.iter().filter(|&answer| *answer == out_of_bounds).count(), 4);
     assert_eq!(add(Add { delta: 9, floor: None, ceiling: Some(10) }).await, out_of_bounds);
     assert_eq!(add(Add { delta: 8, floor: None, ceiling: Some(10) }).await, Ok(Some(10)));
@@ -162,7 +162,7 @@ async fn a_leader_that_slept_through_the_remaking_of_a_table_does_not_write_to_t
         let (answer, ()) = tokio::join!(put, wake);
         let response = Answer::try_from(answer.unwrap().into_inner()).unwrap().response;
         kore.settle().await;
-        if let Response::Verdict(Ok(_)) = response {
+        if let Response::Final(Ok(_)) = response {
             assert_eq!(kore.value(&key).await, Some("new".into()), "in round {round}");
         }
     }

@@ -50,7 +50,7 @@ impl Stuck {
             let answer = tokio::time::timeout(BRIEFLY, leader.batch(request)).await;
             let answer = answer.map(|it| Answer::try_from(it.unwrap().into_inner()).unwrap());
             // An intent outlives its batch's verdict for a moment.
-            let is_decided = answer.is_ok_and(|it| matches!(it.response, Response::Verdict(_)));
+            let is_decided = answer.is_ok_and(|it| matches!(it.response, Response::Final(_)));
             if !is_decided && kore.replica(3, 3).await.intents == 1 {
                 return stuck;
             }
@@ -140,7 +140,7 @@ async fn it_delays_no_other_event_and_is_settled_after_its_coordinator_dies() {
         hasty.get(stuck.away.clone()),
         hasty.commit(Batch::new().put(stuck.away.clone(), "barged in"))
     );
-    assert!(read.is_err() && matches!(write, Outcome::Refused(_)), "{read:?} {write:?}");
+    assert!(read.is_err() && matches!(write, Outcome::NotAttempted(_)), "{read:?} {write:?}");
     assert!(kore.replica(3, 3).await.oldest_intent > Some(BRIEFLY));
     assert!(
         kore.run("cluster status")

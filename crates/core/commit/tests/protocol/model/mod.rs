@@ -12,7 +12,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use kore_commit::BatchPlan;
-use kore_model::{Batch, MintedId, PartitionId, RequestId, Timestamp};
+use kore_model::{Batch, GeneratedId, PartitionId, RequestId, Timestamp};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use self::promises::{Outcome, Promise};
@@ -47,11 +47,13 @@ impl Scenario {
 
     /// A batch, with the partition that remembers its ID.
     fn send(mut self, home: u32, id: u32, parts: &str) -> Self {
-        let id = MintedId::new(Timestamp(0), PartitionId(id), self.batches.len() as u64);
+        let id = GeneratedId::new(Timestamp(0), PartitionId(id), self.batches.len() as u64);
         let batch = notation::batch(parts).expect("the batch is well formed");
 
-        self.batches
-            .push(Batch { home: Some(PartitionId(home)), ..batch.with_id(RequestId::Minted(id)) });
+        self.batches.push(Batch {
+            home: Some(PartitionId(home)),
+            ..batch.with_id(RequestId::Generated(id))
+        });
         self.coordinators.push(None);
         self.copy_to(home)
     }

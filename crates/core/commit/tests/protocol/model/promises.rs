@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use kore_model::{Batch, Change, Event, Key, PartitionId, Placed, Row, Verdict};
+use kore_model::{Batch, Mutation, Event, Key, PartitionId, EventOffset, Row, FinalOutcome};
 use kore_partition::{LocalRead, RowKey};
 
 use super::Scenario;
@@ -47,7 +47,7 @@ pub struct Outcome {
 }
 
 /// What a committed batch read, and where its events went.
-type Gist = (Vec<Option<Bytes>>, Vec<Placed>);
+type Gist = (Vec<Option<Bytes>>, Vec<EventOffset>);
 
 pub fn is_all_or_none(scenario: &Scenario, world: &World) -> bool {
     let is_whole = |batch| !shows(world, batch) || !lacks(world, batch);
@@ -115,7 +115,7 @@ fn run_out(scenario: &Scenario, world: &mut World) -> Duration {
 
 /// `None` if a batch has no verdict.
 fn outcome(scenario: &Scenario, world: &World) -> Option<Outcome> {
-    let gist = |verdict: &Verdict| {
+    let gist = |verdict: &FinalOutcome| {
         let receipt = verdict.clone().ok()?;
         Some((receipt.reads.into_iter().map(value).collect(), receipt.events))
     };
@@ -128,12 +128,12 @@ fn outcome(scenario: &Scenario, world: &World) -> Option<Outcome> {
 
 /// Whether a consumer or a get could see some part of the batch. No two put the same value.
 fn shows(world: &World, batch: &Batch) -> bool {
-    let is_put = |key, change: &Change| match (change, get(world, key)) {
-        (Change::Put { value, .. }, Some(Some(row))) => row.value == value,
+    let is_put = |key, change: &Mutation| match (change, get(world, key)) {
+        (Mutation::Put { value, .. }, Some(Some(row))) => row.value == value,
         _ => false,
     };
     batch.events.iter().any(|append| is_published(world, &append.event))
-        || batch.writes.iter().any(|write| is_put(&write.key, &write.change))
+        || batch.writes.iter().any(|write| is_put(&write.key, &write.mutation))
 }
 
 /// Whether a read would find some part of the batch missing. No batch deletes.

@@ -6,7 +6,7 @@ use std::mem::take;
 use std::time::Duration;
 
 use kore_commit::Message;
-use kore_model::{Event, PartitionId, Response, Verdict};
+use kore_model::{Event, PartitionId, Response, FinalOutcome};
 use kore_partition::Unordered;
 
 use super::Scenario;
@@ -53,7 +53,7 @@ pub struct World {
 pub struct Knowledge {
     pub unanswered: usize,
     pub unrefused: usize,
-    pub verdict: Option<Verdict>,
+    pub verdict: Option<FinalOutcome>,
 }
 
 impl World {
@@ -205,8 +205,8 @@ impl World {
     fn answer(&mut self, batch: usize, response: Response) {
         let caller = &mut self.callers[batch];
         caller.unanswered -= 1;
-        caller.unrefused -= usize::from(matches!(response, Response::Refused(_)));
-        if let Response::Verdict(verdict) = response {
+        caller.unrefused -= usize::from(matches!(response, Response::NotAttempted(_)));
+        if let Response::Final(verdict) = response {
             let agrees = *caller.verdict.get_or_insert_with(|| verdict.clone()) == verdict;
             self.require(Promise::RetriesAgree, agrees);
         }

@@ -13,7 +13,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use kore_commit::BatchPlan;
-use kore_model::{Batch, MintedId, PartitionId, RequestId};
+use kore_model::{Batch, GeneratedId, PartitionId, RequestId};
 use kore_partition::{Collection, PartitionCommand};
 
 use self::reads::Read;
@@ -120,7 +120,11 @@ impl Story {
     }
 
     fn mint(&self, partition: PartitionId) -> RequestId {
-        RequestId::Minted(MintedId::new(self.cluster.time(), partition, self.batches.len() as u64))
+        RequestId::Generated(GeneratedId::new(
+            self.cluster.time(),
+            partition,
+            self.batches.len() as u64,
+        ))
     }
 
     fn submit(&mut self, name: &str, to: Who, via: Option<Who>, timeout: Duration) -> Result<()> {

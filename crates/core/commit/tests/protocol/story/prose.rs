@@ -3,7 +3,7 @@
 use std::fmt;
 
 use kore_commit::Message;
-use kore_model::{Found, Receipt, Refusal, Rejection, Response, Row, Written};
+use kore_model::{FoundState, Receipt, NotAttempted, AbortReason, Response, Row, WriteResult};
 use kore_partition::{Ack, PartitionCommand, Decision, DecideResult, Vote};
 
 use crate::cluster::{Cluster, Letter, partitions};
@@ -57,20 +57,20 @@ pub fn command(command: &PartitionCommand) -> String {
 
 pub fn response(response: &Response) -> String {
     match response {
-        Response::Verdict(Ok(receipt)) => format!("committed: {}", results(receipt)),
-        Response::Verdict(Err(
-            rejection @ Rejection::ConditionFailed {
-                found: Found::Present { value: Some(value), .. },
+        Response::Final(Ok(receipt)) => format!("committed: {}", results(receipt)),
+        Response::Final(Err(
+            rejection @ AbortReason::ConditionFailed {
+                found: FoundState::Present { value: Some(value), .. },
                 ..
             },
         )) => format!("rejected: {rejection}, and is {}", value.escape_ascii()),
-        Response::Verdict(Err(rejection)) => format!("rejected: {rejection}"),
+        Response::Final(Err(rejection)) => format!("rejected: {rejection}"),
         Response::Row(found) => format!("is {}", row(found.as_ref())),
         Response::Offset(offset) => format!("is {offset}"),
-        Response::Refused(Refusal::Unavailable { partition: Some(partition) }) => {
+        Response::NotAttempted(NotAttempted::Unavailable { partition: Some(partition) }) => {
             format!("refused: p{partition} did not answer")
         }
-        Response::Refused(refusal) => format!("refused: {refusal}"),
+        Response::NotAttempted(refusal) => format!("refused: {refusal}"),
         Response::Unknown(doubt) => format!("unknown: {doubt}"),
         Response::Changed { .. } | Response::Unconfirmed(_) | Response::Term(_) => {
             unreachable!("stories have no control group")
@@ -101,9 +101,9 @@ fn resolve(decision: &Decision) -> &'static str {
 fn results(receipt: &Receipt) -> String {
     let reads = receipt.reads.iter().map(|found| format!("read {}", row(found.as_ref())));
     let writes = receipt.writes.iter().map(|written| match written {
-        Written::Version(version) => format!("v{version}"),
-        Written::Counter { version, value } => format!("sum {value} v{version}"),
-        Written::Added => "added".into(),
+        WriteResult::Version(version) => format!("v{version}"),
+        WriteResult::Counter { version, value } => format!("sum {value} v{version}"),
+        WriteResult::Added => "added".into(),
     });
     let events = receipt.events.iter().map(|at| format!("p{} offset {}", at.partition, at.offset));
     list(reads.chain(writes).chain(events))

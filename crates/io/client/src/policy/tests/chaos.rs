@@ -64,15 +64,15 @@ impl Chaos {
             busy(30),
             not_leader(None),
             not_leader(Some(B)),
-            refused(Refusal::Contended),
+            refused(NotAttempted::Contended),
             refused(Invalid::IdFromFuture),
             refused(Invalid::UnknownTable("orders".into())),
-            unknown(Doubt::Interrupted),
-            unknown(Doubt::TimedOut),
+            unknown(UnknownOutcome::Interrupted),
+            unknown(UnknownOutcome::TimedOut),
         ];
         let response = responses.choose(&mut self.rng).unwrap().clone();
         self.closed.insert(copy);
-        if matches!(response, Response::Refused(_)) {
+        if matches!(response, Response::NotAttempted(_)) {
             self.harmless.insert(copy);
         }
         self.story.answer_copy(copy, response);
@@ -104,7 +104,7 @@ fn every_call_ends_in_time_under_one_id_and_is_refused_only_if_it_never_ran() {
             assert!(*end <= *start + TIMEOUT, "seed {seed}: call {call} was late");
             let id = |&copy: &usize| chaos.story.id(copy).unwrap().digest();
             assert!(copies.iter().map(id).collect::<BTreeSet<_>>().len() <= 1, "seed {seed}");
-            if matches!(response, Response::Refused(_)) {
+            if matches!(response, Response::NotAttempted(_)) {
                 assert!(copies.iter().all(|copy| chaos.harmless.contains(copy)), "seed {seed}");
                 refusals += 1;
             }

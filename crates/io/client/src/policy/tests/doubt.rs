@@ -1,6 +1,6 @@
 //! "Refused" is said exactly when no copy can have been run.
 
-use kore_model::{Invalid, Rejection, limits};
+use kore_model::{Invalid, AbortReason, limits};
 
 use super::*;
 
@@ -13,7 +13,7 @@ fn a_refusal_after_a_lost_answer_is_still_unknown() {
         story.wait_ms(100);
         story.answer(refusal);
         assert_eq!(story.sent_to(), [A, A]);
-        assert_eq!(story.response(call), Some(unknown(Doubt::Interrupted)));
+        assert_eq!(story.response(call), Some(unknown(UnknownOutcome::Interrupted)));
     }
 }
 
@@ -21,8 +21,8 @@ fn a_refusal_after_a_lost_answer_is_still_unknown() {
 fn a_verdict_settles_a_doubt() {
     let mut story = Story::new();
     let call = story.put();
-    story.answer(unknown(Doubt::Interrupted));
-    let rejected = Response::Verdict(Err(Rejection::Dropped));
+    story.answer(unknown(UnknownOutcome::Interrupted));
+    let rejected = Response::Final(Err(AbortReason::Dropped));
     story.answer(rejected.clone());
     assert_eq!(story.response(call), Some(rejected));
 }
@@ -34,7 +34,10 @@ fn a_copy_that_never_left_casts_no_doubt() {
     let call = story.put();
     story.step(Input::Unreachable(A));
     story.wait_ms(5000);
-    assert_eq!(story.response(call), Some(refused(Refusal::Unavailable { partition: Some(P0) })));
+    assert_eq!(
+        story.response(call),
+        Some(refused(NotAttempted::Unavailable { partition: Some(P0) }))
+    );
 }
 
 #[test]
@@ -45,7 +48,7 @@ fn a_copy_left_behind_on_a_frozen_node_does() {
     story.elect(B, 2);
     story.wait_ms(500);
     story.answer(busy(60_000));
-    assert_eq!(story.response(call), Some(unknown(Doubt::Interrupted)));
+    assert_eq!(story.response(call), Some(unknown(UnknownOutcome::Interrupted)));
 }
 
 #[test]
@@ -53,16 +56,16 @@ fn a_refusal_at_the_nodes_deadline_is_not_spoiled_by_a_last_retry() {
     let mut story = Story::new();
     let call = story.put();
     story.wait_ms(story.sent[0].1.options.timeout.as_millis() as u64);
-    story.answer(refused(Refusal::Contended));
-    assert_eq!(story.response(call), Some(refused(Refusal::Contended)));
+    story.answer(refused(NotAttempted::Contended));
+    assert_eq!(story.response(call), Some(refused(NotAttempted::Contended)));
 }
 
 #[test]
 fn an_id_that_is_too_old_is_not_sent_again() {
     let mut story = Story::new();
     let call = story.put();
-    story.answer(unknown(Doubt::TooOld));
-    assert_eq!(story.response(call), Some(unknown(Doubt::TooOld)));
+    story.answer(unknown(UnknownOutcome::TooOld));
+    assert_eq!(story.response(call), Some(unknown(UnknownOutcome::TooOld)));
 }
 
 #[test]
@@ -71,7 +74,10 @@ fn an_oversized_batch_is_refused_without_being_sent() {
     let value = vec![0; limits::VALUE_BYTES + 1];
     let call = story.commit(Batch::new().put(Key::new("orders", "7"), value));
     let response = story.response(call);
-    assert!(matches!(response, Some(Response::Refused(Refusal::Invalid(_)))), "{response:?}");
+    assert!(
+        matches!(response, Some(Response::NotAttempted(NotAttempted::Invalid(_)))),
+        "{response:?}"
+    );
     assert_eq!(story.sent_to(), []);
 }
 

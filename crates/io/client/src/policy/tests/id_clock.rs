@@ -8,7 +8,7 @@ const AHEAD: Timestamp = Timestamp(3_600_000);
 
 fn date(story: &mut Story, wall: Timestamp) -> Timestamp {
     match story.dispatcher.mint_id(story.now, &Batch::new(), wall) {
-        RequestId::Minted(id) => id.created(),
+        RequestId::Generated(id) => id.created(),
         chosen => panic!("{chosen:?}"),
     }
 }
@@ -17,7 +17,7 @@ fn date(story: &mut Story, wall: Timestamp) -> Timestamp {
 fn an_id_that_is_too_old_or_too_new_has_the_client_ask_for_the_time() {
     let mut story = Story::new();
     for (time, answer) in [
-        (AHEAD, unknown(Doubt::TooOld)),
+        (AHEAD, unknown(UnknownOutcome::TooOld)),
         (Timestamp(60_000), refused(kore_model::Invalid::IdFromFuture)),
     ] {
         story.time = Some(time);

@@ -18,7 +18,7 @@ fn a_slow_leader_gets_no_second_copy() {
     let (start, call) = (story.now, story.put());
     story.wait_ms(9000);
     assert_eq!(story.sent_to(), [A]);
-    assert_eq!(story.finished[&call], (start + TIMEOUT, unknown(Doubt::TimedOut)));
+    assert_eq!(story.finished[&call], (start + TIMEOUT, unknown(UnknownOutcome::TimedOut)));
 }
 
 #[test]
@@ -74,7 +74,7 @@ fn a_leader_that_refuses_everything_sees_few_calls() {
     let counts = story.dispatcher.counts();
     assert_eq!((counts.batches, counts.batch_attempts), (10_000, story.sent.len() as u64));
     assert!((1000..=1400).contains(&counts.batch_attempts), "{counts:?}");
-    let is_busy = |it: &Response| matches!(it, Response::Refused(Refusal::Busy { .. }));
+    let is_busy = |it: &Response| matches!(it, Response::NotAttempted(NotAttempted::Busy { .. }));
     assert!(story.finished.values().all(|(_, response)| is_busy(response)));
 
     story.put();

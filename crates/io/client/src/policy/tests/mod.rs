@@ -19,8 +19,8 @@ use kore_control::{
     ClusterSettings,
 };
 use kore_model::{
-    Batch, Doubt, Instant, Key, NodeId, PartitionId, Receipt, Refusal, Request, RequestId,
-    Response, Timestamp,
+    Batch, UnknownOutcome, Instant, Key, NodeId, PartitionId, Receipt, NotAttempted, Request,
+    RequestId, Response, Timestamp,
 };
 use kore_wire::{Call, Description, Leadership};
 
@@ -191,21 +191,21 @@ impl Story {
 }
 
 fn committed() -> Response {
-    Response::Verdict(Ok(Receipt::default()))
+    Response::Final(Ok(Receipt::default()))
 }
 
-fn refused(refusal: impl Into<Refusal>) -> Response {
-    Response::Refused(refusal.into())
+fn refused(refusal: impl Into<NotAttempted>) -> Response {
+    Response::NotAttempted(refusal.into())
 }
 
 fn not_leader(leader: Option<NodeId>) -> Response {
-    refused(Refusal::NotLeader { partition: Some(P0), leader })
+    refused(NotAttempted::NotLeader { partition: Some(P0), leader })
 }
 
 fn busy(millis: u64) -> Response {
-    refused(Refusal::Busy { retry_after: Duration::from_millis(millis) })
+    refused(NotAttempted::Busy { retry_after: Duration::from_millis(millis) })
 }
 
-fn unknown(doubt: Doubt) -> Response {
+fn unknown(doubt: UnknownOutcome) -> Response {
     Response::Unknown(doubt)
 }

@@ -10,7 +10,7 @@ use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
-use kore_model::{Doubt, Found, Invalid, Refusal, Rejection};
+use kore_model::{UnknownOutcome, FoundState, Invalid, NotAttempted, AbortReason};
 use kore_wire::json::data::Data;
 use serde_json::{Value, json};
 
@@ -50,41 +50,43 @@ impl HttpError {
     }
 }
 
-impl From<Rejection> for HttpError {
-    fn from(rejection: Rejection) -> Self {
+impl From<AbortReason> for HttpError {
+    fn from(rejection: AbortReason) -> Self {
         let because = |reason| Self::new(StatusCode::CONFLICT, "rejected", reason, &rejection);
         match rejection.clone() {
-            Rejection::ConditionFailed { condition, found } => {
+            AbortReason::ConditionFailed { condition, found } => {
                 let found = match found {
-                    Found::Absent => Value::Null,
-                    Found::Present { version, value } => {
+                    FoundState::Absent => Value::Null,
+                    FoundState::Present { version, value } => {
                         json!({ "version": version, "value": value.map(Data) })
                     }
-                    Found::NextOffset(offset) => json!({ "next_offset": offset }),
+                    FoundState::NextOffset(offset) => json!({ "next_offset": offset }),
                 };
                 because("condition_failed").with("condition", condition).with("found", found)
             }
-            Rejection::OutOfBounds { write, current } => {
+            AbortReason::OutOfBounds { write, current } => {
                 because("out_of_bounds").with("write", write).with("current", current)
             }
-            Rejection::Overflow { write, current } => {
+            AbortReason::Overflow { write, current } => {
                 because("overflow").with("write", write).with("current", current)
             }
-            Rejection::NotACounter { write } => because("not_a_counter").with("write", write),
-            Rejection::ReadsTooLarge => because("reads_too_large"),
-            Rejection::Dropped => because("dropped"),
-            Rejection::Fenced { .. } => because("fenced"),
-            Rejection::Moved { .. } => because("offset_moved"),
+            AbortReason::NotACounter { write } => because("not_a_counter").with("write", write),
+            AbortReason::ReadsTooLarge => because("reads_too_large"),
+            AbortReason::Dropped => because("dropped"),
+            AbortReason::Fenced { .. } => because("fenced"),
+            AbortReason::OffsetMoved { .. } => because("offset_moved"),
         }
     }
 }
 
-impl From<Refusal> for HttpError {
-    fn from(refusal: Refusal) -> Self {
+impl From<NotAttempted> for HttpError {
+    fn from(refusal: NotAttempted) -> Self {
         let (status, retry_after) = match refusal {
-            Refusal::Invalid(invalid) => return invalid.into(),
-            Refusal::Busy { retry_after } => (StatusCode::TOO_MANY_REQUESTS, Some(retry_after)),
-            Refusal::DiskFull | Refusal::NearLimit { .. } => {
+            NotAttempted::Invalid(invalid) => return invalid.into(),
+            NotAttempted::Busy { retry_after } => {
+                (StatusCode::TOO_MANY_REQUESTS, Some(retry_after))
+            }
+            NotAttempted::DiskFull | NotAttempted::NearLimit { .. } => {
                 (StatusCode::INSUFFICIENT_STORAGE, None)
             }
             _ => (StatusCode::SERVICE_UNAVAILABLE, Some(Duration::ZERO)),
@@ -113,15 +115,15 @@ impl From<Invalid> for HttpError {
     }
 }
 
-impl From<Doubt> for HttpError {
-    fn from(doubt: Doubt) -> Self {
+impl From<UnknownOutcome> for HttpError {
+    fn from(doubt: UnknownOutcome) -> Self {
         let reason = match doubt {
-            Doubt::TimedOut => "timed_out",
-            Doubt::Interrupted => "interrupted",
-            Doubt::TooOld => "too_old",
+            UnknownOutcome::TimedOut => "timed_out",
+            UnknownOutcome::Interrupted => "interrupted",
+            UnknownOutcome::TooOld => "too_old",
         };
         Self::new(StatusCode::GATEWAY_TIMEOUT, "unknown", reason, doubt)
-            .with("retryable", doubt != Doubt::TooOld)
+            .with("retryable", doubt != UnknownOutcome::TooOld)
     }
 }
 
@@ -129,10 +131,10 @@ impl From<Doubt> for HttpError {
 impl From<kore_model::Response> for HttpError {
     fn from(response: kore_model::Response) -> Self {
         match response {
-            kore_model::Response::Verdict(Err(rejection)) => rejection.into(),
-            kore_model::Response::Refused(refusal) => refusal.into(),
+            kore_model::Response::Final(Err(rejection)) => rejection.into(),
+            kore_model::Response::NotAttempted(refusal) => refusal.into(),
             kore_model::Response::Unknown(doubt) => doubt.into(),
-            _ => Doubt::Interrupted.into(),
+            _ => UnknownOutcome::Interrupted.into(),
         }
     }
 }

@@ -7,7 +7,7 @@ use axum::extract::{Extension, Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use futures::StreamExt;
-use kore_model::Doubt;
+use kore_model::UnknownOutcome;
 
 use super::Shared;
 use super::failure::HttpError;
@@ -26,7 +26,7 @@ pub async fn meter(
     let body = if body.size_hint().exact().is_some() {
         let bytes = to_bytes(body, usize::MAX).await.ok().and_then(|it| claim.track(it).ok());
         // The outcome is unknown, and not refused: it may be a batch's receipt.
-        Body::from(bytes.ok_or(Doubt::Interrupted)?)
+        Body::from(bytes.ok_or(UnknownOutcome::Interrupted)?)
     } else {
         let count = move |chunk: Result<_, _>| claim.track(chunk?).map_err(axum::Error::new);
         Body::from_stream(body.into_data_stream().map(count))

@@ -26,7 +26,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::middleware::from_fn_with_state;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use kore_model::{Refusal, Timestamp};
+use kore_model::{NotAttempted, Timestamp};
 use serde::Serialize;
 
 use self::console::ConsoleCache;
@@ -83,8 +83,8 @@ impl HttpGateway {
         assert!(self.api.set(api).is_ok(), "a node starts once");
     }
 
-    fn api(&self) -> Result<&Arc<Api>, Refusal> {
-        self.api.get().ok_or(Refusal::Unavailable { partition: None })
+    fn api(&self) -> Result<&Arc<Api>, NotAttempted> {
+        self.api.get().ok_or(NotAttempted::Unavailable { partition: None })
     }
 }
 

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use kore_budget::MemoryClaim;
 use kore_control::{Permission, Right};
-use kore_model::{Batch, Key, Receipt, Request, RequestId, Response, Row, Written, limits};
+use kore_model::{Batch, Key, Receipt, Request, RequestId, Response, Row, WriteResult, limits};
 use kore_wire::json::data::Data;
 use kore_wire::json::document::Document;
 use kore_wire::{Answer, Call, DEFAULT_TIMEOUT, MESSAGE_BYTES_MAX, Options};
@@ -63,7 +63,7 @@ pub async fn batch(
     let Answer { minted, response, .. } = call(api, &principal, request, size, time).await?;
     let id = id.or(minted).map(|id| id.to_string());
     match response {
-        Response::Verdict(Ok(receipt)) => Ok(json_response(&committed(id, receipt))),
+        Response::Final(Ok(receipt)) => Ok(json_response(&committed(id, receipt))),
         other => Err(HttpError::from(other).with("request_id", id)),
     }
 }
@@ -143,7 +143,7 @@ fn request_id(headers: &HeaderMap) -> Result<Option<RequestId>, HttpError> {
         }
         (Some(_), Some(_)) => Err(malformed("send Idempotency-Key or Kore-Request-Id, not both")),
         (None, _) if keep.is_some() => Err(malformed("Idempotency-Keep needs an Idempotency-Key")),
-        (None, minted) => Ok(minted.map(str::parse).transpose()?.map(RequestId::Minted)),
+        (None, minted) => Ok(minted.map(str::parse).transpose()?.map(RequestId::Generated)),
     }
 }
 
@@ -176,9 +176,9 @@ async fn read_batch(body: Body, mut claim: MemoryClaim) -> Result<(Batch, usize)
 fn committed(request_id: Option<String>, Receipt { reads, writes, events }: Receipt) -> Value {
     let reads: Vec<_> = reads.into_iter().map(|found| found.map(row)).collect();
     let written = |written| match written {
-        Written::Version(version) => json!({ "version": version }),
-        Written::Counter { version, value } => json!({ "version": version, "sum": value }),
-        Written::Added => json!({}),
+        WriteResult::Version(version) => json!({ "version": version }),
+        WriteResult::Counter { version, value } => json!({ "version": version, "sum": value }),
+        WriteResult::Added => json!({}),
     };
     let writes: Vec<_> = writes.into_iter().map(written).collect();
     json!({

@@ -8,7 +8,7 @@ use kafka_protocol::messages::list_offsets_request::{ListOffsetsPartition, ListO
 use kafka_protocol::messages::{FetchRequest, ListOffsetsRequest, MetadataRequest};
 use kore_client::{Fetch, Page, Start};
 use kore_local::Options;
-use kore_model::{Event, PartitionId, Refusal, Retention, StreamPartition, Timestamp};
+use kore_model::{Event, PartitionId, NotAttempted, Retention, StreamPartition, Timestamp};
 use kore_wire::pb;
 
 use super::wire::*;
@@ -242,7 +242,7 @@ async fn the_earliest_offset_can_be_fetched_from_a_new_node_that_lacks_its_histo
     let begins = async |kore: &Kore, node| {
         let fetch = Fetch { direct: true, ..Fetch::new(STREAM, StreamPartition(0), Start::OLDEST) };
         let answer = kore.plain(node).await.fetch(pb::FetchRequest::from(fetch)).await.unwrap();
-        let page: Result<Page, Refusal> = answer.into_inner().try_into().unwrap();
+        let page: Result<Page, NotAttempted> = answer.into_inner().try_into().unwrap();
         page.map_or(0, |page| page.first.0)
     };
     until("both of the others have dropped some", async || {

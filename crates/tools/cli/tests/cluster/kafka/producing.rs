@@ -230,7 +230,7 @@ async fn a_producer_goes_on_after_its_topic_is_deleted_and_made_again() {
 async fn the_longest_record_batch_is_one_commit_even_if_it_is_passed_on() {
     let mut kore = Kore::start(3).await;
     kore.settle().await;
-    let (mut follower, most) = (Wire::to(&kore, 1).await, limits::RUN_EVENTS as i32);
+    let (mut follower, most) = (Wire::to(&kore, 1).await, limits::SINGLE_PARTITION_EVENTS as i32);
     let too_long = batch(&events(0..=most));
     assert_eq!(follower.produce(0, too_long).await, Err(Code::MessageTooLarge));
     assert_eq!(insist(&mut follower, stamped(PRODUCER, 0, 0, &events(0..most))).await, Ok(0));

@@ -6,21 +6,21 @@ mod requests;
 mod revocation;
 
 use kore_client::Error;
-use kore_model::{Invalid, Refusal};
+use kore_model::{Invalid, NotAttempted};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::support::soon;
 
-const UNAUTHENTICATED: Refusal = Refusal::Invalid(Invalid::Unauthenticated);
+const UNAUTHENTICATED: NotAttempted = NotAttempted::Invalid(Invalid::Unauthenticated);
 
-fn denied(user: &str, needs: &str) -> Refusal {
+fn denied(user: &str, needs: &str) -> NotAttempted {
     Invalid::PermissionDenied { user: user.into(), needs: needs.into() }.into()
 }
 
 #[track_caller]
-fn refusal<T>(result: Result<T, Error>) -> Refusal {
+fn refusal<T>(result: Result<T, Error>) -> NotAttempted {
     match result {
-        Err(Error::Refused(refusal)) => refusal,
+        Err(Error::NotAttempted(refusal)) => refusal,
         Err(other) => panic!("it was not refused: {other:?}"),
         Ok(_) => panic!("it was allowed"),
     }

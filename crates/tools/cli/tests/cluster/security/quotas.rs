@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use futures::StreamExt;
 use kore_client::{Quotas, Start, UserChange};
-use kore_model::{Offset, Refusal, Request, Response, StreamPartition};
+use kore_model::{Offset, NotAttempted, Request, Response, StreamPartition};
 use kore_wire::{Answer, Call, Options, Position, Role, Subscription, framed, login, pb};
 use tokio::io::AsyncWriteExt;
 
@@ -21,13 +21,13 @@ async fn connections_beyond_the_quota_are_refused_until_one_closes() {
         let mut socket = kore.tls(kore.nodes.address(0)).await;
         login::log_in(&mut socket, Some(token)).await.unwrap()?;
         socket.write_all(&framed::MAGIC).await.unwrap();
-        Ok::<_, Refusal>(socket)
+        Ok::<_, NotAttempted>(socket)
     };
     let (framed, mut grpc) = (connect(&token).await.unwrap(), kore.grpc(0, &kore.settings(&token)));
     for _ in 0..3 {
         grpc.describe(pb::DescribeRequest::default()).await.unwrap();
     }
-    assert!(matches!(connect(&token).await, Err(Refusal::Busy { .. })));
+    assert!(matches!(connect(&token).await, Err(NotAttempted::Busy { .. })));
     let third = kore.grpc(0, &kore.settings(&token)).describe(pb::DescribeRequest::default()).await;
     assert_eq!(third.unwrap_err().code(), tonic::Code::ResourceExhausted);
     connect(&other).await.unwrap();

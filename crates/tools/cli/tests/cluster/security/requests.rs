@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use futures::stream;
-use kore_client::{Client, Denial, Fetch, Grpc, Lane, Position, Start, Token, User, UserChange};
+use kore_client::{
+    Client, GroupError, Fetch, Grpc, StreamPartitionRef, Position, Start, Token, User, UserChange,
+};
 use kore_control::{MetadataChange, MetadataProposal, NodeState};
 use kore_model::{
-    Add, Advance, Batch, Condition, Event, Expect, Generation, Invalid, Key, NodeId, Offset,
-    Outcome, PRODUCERS, Progress, Refusal, Request, RequestId, Response, Retention, Saved,
-    StreamPartition,
+    Add, PartitionCommit, Batch, Condition, Event, Expect, Generation, Invalid, Key, NodeId,
+    Offset, Outcome, PRODUCERS, OffsetCommit, NotAttempted, Request, RequestId, Response,
+    Retention, CommittedOffset, StreamPartition,
 };
 use kore_wire::{
-    Amend, Answer, Call, GroupCall, GroupRequest, Options, Page, Push, Role, Subscription, framed,
-    login, pb, pushes,
+    Amend, Answer, Call, GroupCall, NativeGroupRequest, Options, Page, Push, Role, Subscription,
+    framed, login, pb, pushes,
 };
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
@@ -32,7 +34,7 @@ enum Rpc {
     Pipeline(Request),
     Fetch,
     Tail,
-    Group(GroupRequest),
+    Group(NativeGroupRequest),
     Amend(MetadataChange),
     ListGroups,
     Describe,
@@ -56,7 +58,10 @@ fn call(request: Request) -> pb::Call {
 fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
     let put = || Request::Batch(Batch::new().put(key("k"), "stolen"));
     let end = Request::EndOffset { stream: STREAM.into(), partition: FIRST };
-    let position = (Lane { stream: STREAM.into(), partition: FIRST }, Saved::at(Offset(9)));
+    let position = (
+        StreamPartitionRef { stream: STREAM.into(), partition: FIRST },
+        CommittedOffset::at(Offset(9)),
+    );
     let (retention, state) = (Retention::default(), NodeState::Draining);
     let create_stream =
         MetadataChange::CreateStream { name: "new".into(), partitions: None, retention };
@@ -70,11 +75,11 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::Call(end), Some("read:stream:payments")),
         (Rpc::Fetch, Some("read:stream:payments")),
         (Rpc::Tail, Some("read:stream:payments")),
-        (Rpc::Group(GroupRequest::Describe), Some("read:group:ledger")),
-        (Rpc::Group(GroupRequest::Positions(Vec::new())), Some("read:group:ledger")),
-        (Rpc::Group(GroupRequest::Leave("member".into())), Some("write:group:ledger")),
-        (Rpc::Group(GroupRequest::Reset(vec![position])), Some("write:group:ledger")),
-        (Rpc::Group(GroupRequest::Delete), Some("admin:group:ledger")),
+        (Rpc::Group(NativeGroupRequest::Describe), Some("read:group:ledger")),
+        (Rpc::Group(NativeGroupRequest::FetchOffsets(Vec::new())), Some("read:group:ledger")),
+        (Rpc::Group(NativeGroupRequest::Leave("member".into())), Some("write:group:ledger")),
+        (Rpc::Group(NativeGroupRequest::ResetOffsets(vec![position])), Some("write:group:ledger")),
+        (Rpc::Group(NativeGroupRequest::Delete), Some("admin:group:ledger")),
         (Rpc::Amend(MetadataChange::CreateTable { name: "new".into() }), Some("admin:table:new")),
         (Rpc::Amend(MetadataChange::DropTable { name: TABLE.into() }), Some("admin:table:orders")),
         (Rpc::Amend(create_stream), Some("admin:stream:new")),
@@ -98,9 +103,9 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
 }
 
 /// The refusal, whether it comes as a status or inside an answer.
-async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<Refusal> {
+async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
     let of_answer = |answer: pb::Answer| match Answer::try_from(answer).unwrap().response {
-        Response::Refused(refusal) => Some(refusal),
+        Response::NotAttempted(refusal) => Some(refusal),
         _ => None,
     };
     let unit = pb::Unit {};
@@ -114,7 +119,7 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<Refusal> {
             Rpc::Fetch => {
                 let fetch = Fetch::new(STREAM, FIRST, Start::Offset(Offset(0)));
                 let page = grpc.fetch(pb::FetchRequest::from(fetch)).await?.into_inner();
-                Result::<Page, Refusal>::try_from(page).unwrap().err()
+                Result::<Page, NotAttempted>::try_from(page).unwrap().err()
             }
             Rpc::Tail => {
                 let mut tail = grpc.tail(pb::TailRequest::from(subscription())).await?.into_inner();
@@ -124,8 +129,8 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<Refusal> {
             Rpc::Group(request) => {
                 let call = GroupCall { group: "ledger".into(), options: OPTIONS, request };
                 let answer = grpc.group(pb::GroupRequest::from(call)).await?.into_inner();
-                match Result::<_, Denial>::try_from(answer).unwrap() {
-                    Err(Denial::Refused(why)) => Some(why),
+                match Result::<_, GroupError>::try_from(answer).unwrap() {
+                    Err(GroupError::NotAttempted(why)) => Some(why),
                     _ => None,
                 }
             }
@@ -262,10 +267,14 @@ async fn a_batch_with_one_forbidden_part_applies_none() {
     let allowed = || Batch::new().put(key("k"), "v").append(STREAM, kore.event_on(0, "paid"));
     let (vault, inbox) = (|| Key::new("vault", "k"), || Key::new("inbox", "k"));
     let save = |group: &str| {
-        let advance =
-            Advance { partition: FIRST, generation: Generation(1), from: None, to: Offset(1) };
+        let advance = PartitionCommit {
+            partition: FIRST,
+            generation: Generation(1),
+            expected: None,
+            offset: Offset(1),
+        };
         let (group, member, stream) = (group.into(), "m".into(), STREAM.into());
-        allowed().save(Progress { group, member, stream, advances: vec![advance] })
+        allowed().commit_offsets(OffsetCommit { group, member, stream, partitions: vec![advance] })
     };
     let mut at_offset = allowed();
     let (stream, offset) = (STREAM.into(), Offset(0));
@@ -283,7 +292,7 @@ async fn a_batch_with_one_forbidden_part_applies_none() {
         (save("ledger"), "write:group:ledger"),
         (save("own"), "read:stream:payments"),
     ] {
-        assert_eq!(client.commit(batch.clone()).await, Outcome::Refused(denied("app", needs)));
+        assert_eq!(client.commit(batch.clone()).await, Outcome::NotAttempted(denied("app", needs)));
         // Two of the nodes would forward it with their own rights.
         for node in 0..3 {
             let (grpc, request) =
@@ -321,10 +330,10 @@ async fn a_request_id_is_private_to_its_user_by_every_route_and_token() {
         committed(kore.client.commit(with_id("root")).await);
         for node in 0..3 {
             let retry = send(&ann_again, node, with_id("ann")).await.response;
-            assert_eq!(retry, Response::Verdict(Ok(first.clone())));
+            assert_eq!(retry, Response::Final(Ok(first.clone())));
         }
         let reused = send(&ann, 0, with_id("other")).await.response;
-        assert_eq!(reused, Response::Refused(Invalid::IdReused.into()));
+        assert_eq!(reused, Response::NotAttempted(Invalid::IdReused.into()));
     }
     assert_eq!(kore.end(0).await, Offset(9));
 }

@@ -49,7 +49,7 @@ async fn a_revoked_token_loses_its_connections_tails_and_consumers_and_the_other
     assert!(soon(pipeline.message()).await.is_err());
     // A call that meets the closing of its connection cannot know that it was not run.
     until("it is told why", async || {
-        client.put(key("k"), "after").await.unwrap_err() == Error::Refused(UNAUTHENTICATED)
+        client.put(key("k"), "after").await.unwrap_err() == Error::NotAttempted(UNAUTHENTICATED)
     })
     .await;
     assert_eq!(survivor.get(key("k")).await.unwrap().unwrap().value, "before");

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use kore_client::{Client, Delivery, Record, Start, Tail};
-use kore_model::{Add, Batch, Event, Expect, Key, Outcome, Placed, StreamPartition, Written};
+use kore_model::{Add, Batch, Event, Expect, Key, Outcome, EventOffset, StreamPartition, WriteResult};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
 
@@ -41,7 +41,7 @@ struct Progress {
 /// Every partition's records, and where each value is among them.
 struct Replay {
     partitions: Vec<Vec<Record>>,
-    places: HashMap<Bytes, Placed>,
+    places: HashMap<Bytes, EventOffset>,
 }
 
 impl Load {
@@ -80,7 +80,8 @@ impl Load {
             let rows = kore.client.get_many(keys).await.unwrap();
             for ((name, outcome), rows) in answers.iter().zip(rows.chunks(2)) {
                 let versions = rows.iter().flatten().inspect(|row| assert_eq!(row.value, name));
-                let writes: Vec<_> = versions.map(|row| Written::Version(row.version)).collect();
+                let writes: Vec<_> =
+                    versions.map(|row| WriteResult::Version(row.version)).collect();
                 let places = halves(name).map(|half| replay.places.get(half.as_bytes()).copied());
                 let events: Vec<_> = places.into_iter().flatten().collect();
                 match (outcome, writes.len(), events.len()) {
@@ -88,7 +89,7 @@ impl Load {
                         assert_eq!((&receipt.writes[..2], &receipt.events), (&writes[..], &events));
                     }
                     (Outcome::Unknown(_), 2, 2) => {}
-                    (Outcome::Unknown(_) | Outcome::Refused(_), 0, 0) => continue,
+                    (Outcome::Unknown(_) | Outcome::NotAttempted(_), 0, 0) => continue,
                     _ => panic!("{name} was answered {outcome:?}, and left {writes:?} {events:?}"),
                 }
                 applied += 1;
@@ -113,7 +114,7 @@ impl Replay {
         for partition in (0..Kore::PARTITIONS).map(StreamPartition) {
             let records = kore.replay(partition.0).await;
             for Record { offset, event, .. } in &records {
-                let place = Placed { partition, offset: *offset };
+                let place = EventOffset { partition, offset: *offset };
                 let twin = places.insert(event.value.clone().unwrap(), place);
                 assert_eq!(twin, None, "{event:?} is at {place:?} too");
             }
