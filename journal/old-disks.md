@@ -16,7 +16,7 @@ operator, and in that case the two nodes left know hardly more than they do in t
    that missed the later run.
 4. **Option 2, or a witness.** Chosen.
 
-Hearing from everyone is `replica/probation.rs`; the witness is `steward/witness.rs`.
+Hearing from everyone is `replica/probation.rs`; the witness is `system/attestor.rs`.
 
 ## Wrong guesses, all caught on paper
 
@@ -75,7 +75,7 @@ The model had found two more ways to fool a witness. One that was far behind wit
 news of a closed port for fresh; that news now carries its time. And a run that needed no testimony
 could do its work inside one blink of a node that it had no dealings with. Now *every* run waits until
 each neighbour has echoed its heartbeat or is known to be down, or else for two seconds
-(`steward/inheritance.rs`). A restart beside a killed node is the quicker for it.
+(`system/previous_incarnation.rs`). A restart beside a killed node is the quicker for it.
 
 ## While replicas move
 
@@ -87,7 +87,7 @@ Reading these rules again as an enemy would, we found four holes. None had shown
 
 - Reports had to hold together only if the *map* named five replicas, and not at all when a leader
   was believed. A control group on its way from five to three got one round. Now every round, in any
-  group, counts only runs that were known when it began (`replica/inquiry.rs`).
+  group, counts only runs that were known when it began (`replica/recovery_round.rs`).
 - A replica whose disk was emptied was no longer waited for, and the reports from before that stood.
   A round now ends when those who are asked change (`nor_do_reports_from_before_a_disk_was_emptied`).
 - A voter that had just left could still stand, and win with a vote that the replica had forgotten
@@ -112,7 +112,7 @@ the rule as we first wrote it for five replicas: reports that came at different 
 true together. Five replicas with three free restarts did not finish in the minute that we gave it.
 It leaves out the joint step itself, witnesses, and messages that outlive their sender's run.
 
-**The witness** is the real one, in `steward/witness_model.rs`, watching three runs of a node in
+**The witness** is the real one, in `system/attestor_model.rs`, watching three runs of a node in
 steps of half a second, with its inbox up to two seconds behind (1.6 to 3.4 million states). It
 vouches for no disk that lacks a write, and does as soon as any of the three changes above is left
 out. The model's inbox keeps its order, so the guard against a straggler from an earlier run is

@@ -21,10 +21,10 @@ decoding envelopes on one thread, to be freed on another.
 ## What was done (`867ddea`, `4215183`)
 
 - Two small messages stand for an append of the very next entry and its acknowledgement
-  (`node/src/replica/flow.rs`). When anything is unusual, they are spelt out and given to the
+  (`node/src/replica/fast_path.rs`). When anything is unusual, they are spelt out and given to the
   library. It still decides what has committed.
 - We drive `Raft` itself and not `RawNode`, whose `Ready` we only took apart again
-  (`node/src/replica/writing.rs`). Committed entries are applied where they lie.
+  (`node/src/replica/persistence.rs`). Committed entries are applied where they lie.
 - A follower heeds the commit index every 10 ms, and so applies several entries while their
   partition is in its cache. To Raft that is only a late message.
 - Envelopes reach a worker still encoded, even from its own node.

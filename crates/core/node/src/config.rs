@@ -68,7 +68,7 @@ impl Boot {
     }
 }
 
-/// The steward is worker 0, and the shards follow.
+/// The system worker is worker 0, and the shards follow.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WorkerId(pub usize);
 

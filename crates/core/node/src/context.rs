@@ -14,8 +14,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
 use crate::replica::CatchUpBudget;
-use crate::steward::{Clocks, Trust};
-use crate::wal::{Location, Wal};
+use crate::system::{NodeClocks, DiskTrust};
+use crate::wal::{WalLocation, WorkerWal};
 use crate::{
     Caller, NodeConfig, DiskState, Effect, Envelope, Input, TransferStats, LocalEnvelope, Now,
     TICK, WorkerId,
@@ -26,18 +26,18 @@ const CATCH_UP_PAUSE: Duration = Duration::from_secs(1);
 /// About what a command takes in the log.
 const LOG_BYTES_PER_INPUT: u64 = 256;
 
-/// What a worker knows of its node and of the cluster. The steward keeps the shards' up to date.
+/// What a worker knows of its node and of the cluster. The system worker keeps the shards' up to date.
 #[derive(Debug)]
 pub(crate) struct WorkerState {
     pub config: NodeConfig,
     pub worker: WorkerId,
     pub map: Arc<ClusterMap>,
     /// `None` until our clock has been compared with a peer's.
-    pub clock: Option<Clocks>,
-    pub trust: Trust,
-    /// The witnesses that could yet miss this run. Its replicas wait for them.
+    pub clock: Option<NodeClocks>,
+    pub trust: DiskTrust,
+    /// The attestors that could yet miss this run. Its replicas wait for them.
     pub pending_attestors: Vec<NodeId>,
-    /// A process of this node has run since the last one on this disk, so no witness can excuse it.
+    /// A process of this node has run since the last one on this disk, so no attestor can excuse it.
     pub missed_an_incarnation: bool,
     pub is_disk_full: bool,
     pub is_at_disk_limit: bool,
@@ -58,7 +58,7 @@ pub(crate) struct WorkerState {
     pub slow_nodes: Vec<NodeId>,
     /// The jobs and messages that this worker has been given.
     pub inputs: u64,
-    pub wal: Wal,
+    pub wal: WorkerWal,
     pub rng: ChaCha8Rng,
 }
 
@@ -83,7 +83,7 @@ impl WorkerState {
             worker,
             map,
             clock: None,
-            trust: if config.disk == DiskState::New { Trust::Whole } else { Trust::None },
+            trust: if config.disk == DiskState::New { DiskTrust::Full } else { DiskTrust::None },
             pending_attestors: Vec::new(),
             missed_an_incarnation: false,
             is_disk_full: false,
@@ -98,7 +98,7 @@ impl WorkerState {
             silent_peers: BTreeSet::new(),
             slow_nodes: Vec::new(),
             inputs: 0,
-            wal: Wal::default(),
+            wal: WorkerWal::default(),
             rng,
         }
     }
@@ -205,7 +205,7 @@ impl Context<'_> {
     }
 
     /// How much of the log's budget the node has written since the record.
-    pub fn wal_age(&self, location: Location) -> f64 {
+    pub fn wal_age(&self, location: WalLocation) -> f64 {
         self.state.wal.age(location) as f64 / self.state.config.log_bytes as f64
     }
 

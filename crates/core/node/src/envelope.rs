@@ -8,7 +8,7 @@ use kore_model::{Collection, Instant, NodeId, PartitionId, Resource};
 use serde::{Deserialize, Serialize};
 
 use crate::shard::TransferMessage;
-use crate::steward::Heartbeat;
+use crate::system::NodeHeartbeat;
 use crate::{Corrupt, CheckpointCursor, replica};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,16 +26,16 @@ pub(crate) enum PeerMessage {
     Txn(TxnMessage),
     /// Between the hosts of a partition.
     Transfer(TransferMessage),
-    /// Between stewards.
-    Heartbeat(Box<Heartbeat>),
+    /// Between system workers.
+    Heartbeat(Box<NodeHeartbeat>),
     Map(Arc<ClusterMap>),
-    /// Between the drivers of two stewards: see [`crate::LinkEvent::Ended`].
+    /// Between the drivers of two system workers: see [`crate::LinkEvent::Ended`].
     Flushed(u64),
     /// From a partition's leader to the control group: these drops are in its log.
     Dropped(PartitionId, Vec<Collection>),
-    /// From a steward to all others: its node is near this limit, or is no longer near any.
+    /// From a system worker to all others: its node is near this limit, or is no longer near any.
     PressureReport(Option<Resource>),
-    /// Between stewards: a heartbeat is overdue, and the answer to that.
+    /// Between system workers: a heartbeat is overdue, and the answer to that.
     Ping,
     Pong,
     /// Between the drivers of two nodes' shards.

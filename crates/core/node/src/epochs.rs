@@ -8,7 +8,7 @@
 //! has answered it, and each of those has by then fenced the original, for good. The original can
 //! come back only by restarting, which puts it on probation in its turn.
 //!
-//! A witness can excuse a restart from hearing every replica, but may have heard only the original
+//! An attestor can excuse a restart from hearing every replica, but may have heard only the original
 //! while a clone did the work. So a node also keeps the epoch that it accepted before the latest, and
 //! tells it to the latest: see [`crate::Input::AcceptedBefore`].
 //!

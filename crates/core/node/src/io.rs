@@ -68,7 +68,7 @@ pub enum Input {
     /// member that our map does not have yet. A driver exchanges envelopes only with the process
     /// whose epoch is the latest that it has saved: see [`crate::Epochs`].
     Peer { from: NodeId, envelope: Envelope },
-    /// For the steward.
+    /// For the system worker.
     Link { peer: NodeId, link: LinkEvent },
     /// The chunk of this worker's oldest unanswered [`Effect::Write`] is synced, at `position`.
     Written { position: u64 },
@@ -100,16 +100,16 @@ pub enum Input {
     /// For every worker, ahead of any answer to what it sends a peer: the last process of this node
     /// that the peer accepted before this one. If the disk does not know of it, it was a clone.
     AcceptedBefore(crate::Epoch),
-    /// For the steward, whenever it changes: the limit that the node is near, if any.
+    /// For the system worker, whenever it changes: the limit that the node is near, if any.
     NearLimit(Option<Resource>),
-    /// For the steward, whenever it changes: the share of the packets lately sent that were lost.
+    /// For the system worker, whenever it changes: the share of the packets lately sent that were lost.
     PacketLoss { ppm: u32 },
     /// For every worker: the process is soon to end. Its groups hand over their lead, where they
     /// can, and do not take it back.
     Stopping,
-    /// For the steward: an operator vouches that this node's disk has forgotten nothing.
+    /// For the system worker: an operator vouches that this node's disk has forgotten nothing.
     TrustDisk,
-    /// For the steward: an operator vouches that the wall clocks are right. It is ignored by a node
+    /// For the system worker: an operator vouches that the wall clocks are right. It is ignored by a node
     /// that cannot compare its clock with a peer's.
     AcceptClocks,
     /// For a shard: give that one a partition, if it can. Unless it `is_overloaded`, only one that
@@ -140,23 +140,23 @@ impl Input {
 /// exactly what they say.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LinkEvent {
-    /// The connection on which the peer's steward sends reached its orderly end, after all that
+    /// The connection on which the peer's system worker sends reached its orderly end, after all that
     /// was sent on it was delivered. A live process never ends one so: it resets it, and does
     /// that too rather than drop an envelope. It must have carried a heartbeat, or else the last
     /// one may have been lost with an earlier connection.
     ///
     /// No worker of that run was told that a chunk after `flushed` was [`Input::Written`]: a
-    /// driver puts each flush on its steward's connections first.
+    /// driver puts each flush on its system worker's connections first.
     Ended { incarnation: Incarnation, flushed: u64 },
     /// That connection ended in any other way.
     Broken(Incarnation),
-    /// Our steward sent to the peer, and its host said at once that nothing listens there. That was
+    /// Our system worker sent to the peer, and its host said at once that nothing listens there. That was
     /// no earlier than `dialled`.
     Refused { dialled: Instant },
-    /// Our steward sent to the peer, and this run of it accepted the connection. It may still be
+    /// Our system worker sent to the peer, and this run of it accepted the connection. It may still be
     /// replaying its log. Or this run has dialled us.
     Reached(Incarnation),
-    /// Our steward sent to the peer, and another disk, which is waiting to be admitted at the
+    /// Our system worker sent to the peer, and another disk, which is waiting to be admitted at the
     /// peer's address, answered there. One that is a member is not reported.
     EmptyDisk,
 }
@@ -172,7 +172,7 @@ pub enum Effect {
         caller: Caller,
         status: WorkerStatus,
     },
-    /// May be lost, delayed, reordered or repeated. What the steward sends has a connection of
+    /// May be lost, delayed, reordered or repeated. What the system worker sends has a connection of
     /// its own, so that heartbeats do not queue behind data. It may be for this very node.
     Send {
         to: NodeId,

@@ -1,7 +1,7 @@
 //! A Kore node as inputs and effects: no sockets, files, threads or clocks.
 //!
 //! A node is a few [`Worker`]s that share nothing and talk through their driver. Each *shard*
-//! hosts the replicas of some partitions. The *steward* hosts the control group's replica, and
+//! hosts the replicas of some partitions. The *system worker* hosts the control group's replica, and
 //! keeps what concerns the node as a whole: the map, the time, and whether its disk is to be
 //! trusted. The server gives each worker a thread; the simulator runs whole clusters in one.
 
@@ -18,7 +18,7 @@ mod rare;
 mod replica;
 mod shard;
 mod status;
-mod steward;
+mod system;
 mod urgency;
 mod wal;
 mod worker;

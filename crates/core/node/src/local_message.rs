@@ -6,7 +6,7 @@ use kore_control::ClusterMap;
 use kore_model::{Instant, NodeId, PartitionId, Resource};
 
 use crate::WorkerId;
-use crate::steward::{Clocks, Trust};
+use crate::system::{NodeClocks, DiskTrust};
 
 #[derive(Clone, Debug)]
 pub struct LocalEnvelope(pub(crate) LocalMessage);
@@ -20,9 +20,9 @@ impl LocalEnvelope {
 
 #[derive(Clone, Debug)]
 pub(crate) enum LocalMessage {
-    /// From the steward, as are all up to `LoadProbe`.
+    /// From the system worker, as are all up to `LoadProbe`.
     Map(Arc<ClusterMap>),
-    Clock(Clocks),
+    Clock(NodeClocks),
     /// The peer's process is known not to be running.
     PeerDown(NodeId),
     /// The peer has stopped answering, until it is `PeerHeard`.
@@ -32,8 +32,8 @@ pub(crate) enum LocalMessage {
     EmptyDisk(NodeId),
     /// The peer has been heard after all. It was the empty disk, still joining.
     PeerJoined(NodeId),
-    Trust(Trust),
-    /// The witnesses that could yet miss this run. It first comes ahead of the first map.
+    Trust(DiskTrust),
+    /// The attestors that could yet miss this run. It first comes ahead of the first map.
     PendingAttestors(Vec<NodeId>),
     /// The node is near this limit, or is no longer near any.
     NearLimit(NodeId, Option<Resource>),
@@ -44,7 +44,7 @@ pub(crate) enum LocalMessage {
         sent: Instant,
         is_timed: bool,
     },
-    /// To the steward, with [`crate::context::WorkerState::work`].
+    /// To the system worker, with [`crate::context::WorkerState::work`].
     LoadReport {
         shard: WorkerId,
         sent: Instant,
@@ -59,7 +59,7 @@ pub(crate) enum LocalMessage {
     Leaderless(PartitionId),
     /// To the shard that ceded it.
     MigrationDone(PartitionId),
-    /// To the steward: by this map, every replica of the shard is past its probation.
+    /// To the system worker: by this map, every replica of the shard is past its probation.
     Proven {
         shard: WorkerId,
         map_version: u64,

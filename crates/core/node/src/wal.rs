@@ -12,15 +12,15 @@ use kore_model::Instant;
 use serde::{Deserialize, Serialize};
 use thiserror::Error;
 
-use crate::replica::{Anchor, Gap, LogEntry};
-use crate::steward::{Mark, SavedTime};
+use crate::replica::{TruncationPoint, EpochGap, LogEntry};
+use crate::system::{WalMark, SavedTime};
 use crate::{Effect, WalSpan};
 
 /// A disk that has synced nothing for this long is taken to be hung, and its replicas stand
 /// aside. Well above what a busy disk takes, since a false alarm costs elections.
-const STALL: Duration = Duration::from_secs(2);
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The share of the log's budget after which a record that is still needed is written again.
-pub(crate) const STALE: f64 = 0.5;
+pub(crate) const REWRITE_AGE: f64 = 0.5;
 /// A flush is padded to the end of a sector. A wider gap between two chunks takes no room.
 const PADDING_BYTES_MAX: u64 = 4096;
 const HEADER_BYTES: usize = 4 + 4;
@@ -30,47 +30,47 @@ const HEADER_BYTES: usize = 4 + 4;
 pub struct Corrupt(String);
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum Record {
+pub(crate) enum WalRecord {
     /// It replaces any entry at its index, and all after that.
     Entry(LogEntry),
     /// `commit` is written only along with something else, so it may lag.
-    Ballot {
+    HardState {
         term: u64,
         vote: u64,
         commit: u64,
     },
     Map(Box<ClusterMap>),
-    Mark(Mark),
-    Anchor(Box<Anchor>),
+    Mark(WalMark),
+    TruncationPoint(Box<TruncationPoint>),
     /// The replica has been removed, and its earlier records are void.
     Discard,
     Time(SavedTime),
     /// The replica had committed an entry in this gap. Its earlier records are void, and so is any
     /// checkpoint from before the gap's end.
-    Diverged(Gap),
+    Diverged(EpochGap),
 }
 
 /// Counts the chunks that one worker has seen, replayed ones included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Chunk(usize);
+pub(crate) struct ChunkId(usize);
 
 /// Where a record is.
 #[derive(Clone, Copy, Debug)]
-pub(crate) enum Location {
+pub(crate) enum WalLocation {
     /// Known before the chunk has a position, but only to the worker that wrote it.
-    InChunk { chunk: Chunk, offset: u32, len: u32 },
+    InChunk { chunk: ChunkId, offset: u32, len: u32 },
     /// For any worker. With how far the log had grown when it was written.
-    Fixed { position: u64, grown: u64, len: u32 },
+    Absolute { position: u64, total_bytes: u64, len: u32 },
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Wal {
+pub(crate) struct WorkerWal {
     /// How many chunks have been trimmed.
     trimmed: usize,
-    /// The position of each later chunk that is synced, and `grown` at the time.
+    /// The position of each later chunk that is synced, and `total_bytes` at the time.
     synced: VecDeque<(u64, u64)>,
     /// How many bytes the whole node has put in the log, and up to what position.
-    grown: u64,
+    total_bytes: u64,
     end: u64,
     /// As last told to the driver.
     needed_from: u64,
@@ -94,8 +94,8 @@ impl From<postcard::Error> for Corrupt {
     }
 }
 
-impl Wal {
-    pub fn append(&mut self, group: GroupId, record: &Record) -> Location {
+impl WorkerWal {
+    pub fn append(&mut self, group: GroupId, record: &WalRecord) -> WalLocation {
         let start = self.open.len();
         self.open.extend([0; HEADER_BYTES]);
         postcard::to_io(&(group, record), &mut self.open).expect("memory has no limit");
@@ -106,7 +106,7 @@ impl Wal {
             self.open_groups.push(group);
         }
         let offset = start.try_into().expect("a turn writes less than 4 GiB");
-        Location::InChunk {
+        WalLocation::InChunk {
             chunk: self.open_chunk(),
             offset,
             len: (self.open.len() - start) as u32,
@@ -114,8 +114,8 @@ impl Wal {
     }
 
     /// The one that this turn's records go in.
-    pub fn open_chunk(&self) -> Chunk {
-        Chunk(self.next_synced().0 + self.unsynced.len())
+    pub fn open_chunk(&self) -> ChunkId {
+        ChunkId(self.next_synced().0 + self.unsynced.len())
     }
 
     /// Whether all that the group has written is synced.
@@ -125,13 +125,13 @@ impl Wal {
     }
 
     /// The record must be synced.
-    pub fn fix(&self, location: Location) -> Location {
-        let (WalSpan { position, len }, grown) = self.find(location).expect("it is synced");
-        Location::Fixed { position, grown, len }
+    pub fn absolute(&self, location: WalLocation) -> WalLocation {
+        let (WalSpan { position, len }, total_bytes) = self.find(location).expect("it is synced");
+        WalLocation::Absolute { position, total_bytes, len }
     }
 
     /// Hands over the turn's chunk, if anything was written.
-    pub fn seal(&mut self, now: Instant, effects: &mut Vec<Effect>) {
+    pub fn close_chunk(&mut self, now: Instant, effects: &mut Vec<Effect>) {
         if !self.open.is_empty() {
             effects.push(Effect::Write(Bytes::copy_from_slice(&self.open)));
             self.written += self.open.len() as u64;
@@ -141,10 +141,10 @@ impl Wal {
     }
 
     /// Returns the chunk that is now synced, and the groups that wrote to it.
-    pub fn synced(&mut self, position: u64) -> (Chunk, Vec<GroupId>) {
+    pub fn synced(&mut self, position: u64) -> (ChunkId, Vec<GroupId>) {
         let (_, groups) = self.unsynced.pop_front().expect("a write was asked for");
         let chunk = self.next_synced();
-        self.synced.push_back((position, self.grown));
+        self.synced.push_back((position, self.total_bytes));
         (chunk, groups)
     }
 
@@ -152,8 +152,8 @@ impl Wal {
         self.written
     }
 
-    pub fn grew(&mut self, bytes: u64, end: u64) {
-        (self.grown, self.end) = (self.grown + bytes, end);
+    pub fn note_growth(&mut self, bytes: u64, end: u64) {
+        (self.total_bytes, self.end) = (self.total_bytes + bytes, end);
     }
 
     /// Whatever is not yet synced will lie past this position.
@@ -162,14 +162,15 @@ impl Wal {
     }
 
     /// How many bytes the node has written since.
-    pub fn age(&self, location: Location) -> u64 {
-        self.find(location).map_or(0, |(_, grown)| self.grown.saturating_sub(grown))
+    pub fn age(&self, location: WalLocation) -> u64 {
+        self.find(location)
+            .map_or(0, |(_, total_bytes)| self.total_bytes.saturating_sub(total_bytes))
     }
 
     /// From where the log must be kept for the record, once that is synced: the start of its chunk,
     /// if it is found by that.
-    pub fn position(&self, location: Location) -> Option<u64> {
-        let offset = if let Location::InChunk { offset, .. } = location { offset } else { 0 };
+    pub fn position(&self, location: WalLocation) -> Option<u64> {
+        let offset = if let WalLocation::InChunk { offset, .. } = location { offset } else { 0 };
         self.span(location).map(|span| span.position - u64::from(offset))
     }
 
@@ -193,16 +194,16 @@ impl Wal {
     }
 
     pub fn is_stalled(&self, now: Instant) -> bool {
-        self.backlog(now) > STALL
+        self.oldest_unsynced_wait(now) > STALL_TIMEOUT
     }
 
     /// For how long the oldest chunk that is not yet synced has waited.
-    pub fn backlog(&self, now: Instant) -> Duration {
+    pub fn oldest_unsynced_wait(&self, now: Instant) -> Duration {
         self.unsynced.front().map_or(Duration::ZERO, |(since, _)| now - *since)
     }
 
     /// `None` until the record is synced.
-    pub fn span(&self, location: Location) -> Option<WalSpan> {
+    pub fn span(&self, location: WalLocation) -> Option<WalSpan> {
         self.find(location).map(|(span, _)| span)
     }
 
@@ -212,8 +213,8 @@ impl Wal {
         position: u64,
         bytes: &[u8],
         ours: impl Fn(GroupId) -> bool,
-    ) -> Result<Vec<(GroupId, Record, Location)>, Corrupt> {
-        self.grown += (position - self.end).min(PADDING_BYTES_MAX);
+    ) -> Result<Vec<(GroupId, WalRecord, WalLocation)>, Corrupt> {
+        self.total_bytes += (position - self.end).min(PADDING_BYTES_MAX);
         let chunk = self.next_synced();
         let mut records = Vec::new();
         let mut rest = bytes;
@@ -222,34 +223,36 @@ impl Wal {
             if ours(postcard::from_bytes(body)?) {
                 let (offset, len) = ((bytes.len() - rest.len()) as u32, framed.len() as u32);
                 let (group, record) = read_record(framed)?;
-                records.push((group, record, Location::InChunk { chunk, offset, len }));
+                records.push((group, record, WalLocation::InChunk { chunk, offset, len }));
             }
             rest = &rest[framed.len()..];
         }
         if !records.is_empty() {
-            self.synced.push_back((position, self.grown));
+            self.synced.push_back((position, self.total_bytes));
         }
-        self.grew(bytes.len() as u64, position + bytes.len() as u64);
+        self.note_growth(bytes.len() as u64, position + bytes.len() as u64);
         Ok(records)
     }
 
-    fn next_synced(&self) -> Chunk {
-        Chunk(self.trimmed + self.synced.len())
+    fn next_synced(&self) -> ChunkId {
+        ChunkId(self.trimmed + self.synced.len())
     }
 
-    fn find(&self, location: Location) -> Option<(WalSpan, u64)> {
+    fn find(&self, location: WalLocation) -> Option<(WalSpan, u64)> {
         match location {
-            Location::InChunk { chunk, offset, len } => {
+            WalLocation::InChunk { chunk, offset, len } => {
                 let kept = chunk.0.checked_sub(self.trimmed).expect("what is needed is kept");
-                let &(start, grown) = self.synced.get(kept)?;
-                Some((WalSpan { position: start + u64::from(offset), len }, grown))
+                let &(start, total_bytes) = self.synced.get(kept)?;
+                Some((WalSpan { position: start + u64::from(offset), len }, total_bytes))
             }
-            Location::Fixed { position, grown, len } => Some((WalSpan { position, len }, grown)),
+            WalLocation::Absolute { position, total_bytes, len } => {
+                Some((WalSpan { position, len }, total_bytes))
+            }
         }
     }
 }
 
-pub(crate) fn read_record(framed: &[u8]) -> Result<(GroupId, Record), Corrupt> {
+pub(crate) fn read_record(framed: &[u8]) -> Result<(GroupId, WalRecord), Corrupt> {
     let (framed, body) = split_record(framed)?;
     if framed[4..HEADER_BYTES] != crc_fast::crc32_iscsi(body).to_le_bytes() {
         return Err(Corrupt::new("a record fails its checksum"));
@@ -273,12 +276,12 @@ mod tests {
     /// restarted now and then would never find its anchors old, and never trim.
     #[test]
     fn a_record_is_as_old_after_a_restart_as_before() {
-        let (mut writer, mut effects) = (Wal::default(), Vec::new());
-        writer.append(GroupId::Control, &Record::Discard);
-        writer.seal(Instant::default(), &mut effects);
+        let (mut writer, mut effects) = (WorkerWal::default(), Vec::new());
+        writer.append(GroupId::Control, &WalRecord::Discard);
+        writer.close_chunk(Instant::default(), &mut effects);
         let Some(Effect::Write(chunk)) = effects.pop() else { panic!("nothing was written") };
 
-        let mut wal = Wal::default();
+        let mut wal = WorkerWal::default();
         let (.., first) = wal.replay(0, &chunk, |_| true).unwrap().remove(0);
         for flush in 1..=100 {
             wal.replay(flush * 512, &chunk, |_| true).unwrap();

@@ -7,7 +7,7 @@ use kore_control::ClusterMap;
 use kore_model::PartitionId;
 
 use crate::shard::Shard;
-use crate::steward::Steward;
+use crate::system::SystemWorker;
 use crate::context::{WorkerState, Context};
 use crate::{NodeConfig, Corrupt, Effect, Input, Now, WorkerId};
 
@@ -17,7 +17,7 @@ pub struct Worker {
 }
 
 enum Role {
-    Steward(Box<Steward>),
+    System(Box<SystemWorker>),
     Shard(Box<Shard>),
 }
 
@@ -28,7 +28,7 @@ impl Worker {
         let map = Arc::new(map);
         let worker = |id| {
             let role = match id {
-                WorkerId::SYSTEM => Role::Steward(Box::new(Steward::new(config, &map))),
+                WorkerId::SYSTEM => Role::System(Box::new(SystemWorker::new(config, &map))),
                 _ => Role::Shard(Shard::new(map.settings.partitions, id, config.shards).into()),
             };
             Self { state: WorkerState::new(config, id, Arc::clone(&map)), role }
@@ -46,7 +46,7 @@ impl Worker {
     ) -> Result<(), Corrupt> {
         match &mut self.role {
             Role::Shard(shard) => shard.load(partition, blocks, &self.state, effects),
-            Role::Steward(_) => unreachable!("the steward has no partitions"),
+            Role::System(_) => unreachable!("the system worker has no partitions"),
         }
     }
 
@@ -62,7 +62,7 @@ impl Worker {
         let ours = |group| WorkerId::of(group, shards) == id;
         for (group, record, location) in self.state.wal.replay(position, chunk, ours)? {
             match &mut self.role {
-                Role::Steward(steward) => steward.replay(record, location)?,
+                Role::System(system) => system.replay(record, location)?,
                 Role::Shard(shard) => {
                     shard.replay(group, record, location, &self.state, effects)?
                 }
@@ -82,13 +82,13 @@ impl Worker {
                 self.state.missed_an_incarnation |= Some(*epoch) > self.state.config.previous;
             }
             Input::Stopping => self.state.is_stopping = true,
-            Input::LogGrew { bytes, end } => self.state.wal.grew(*bytes, *end),
+            Input::LogGrew { bytes, end } => self.state.wal.note_growth(*bytes, *end),
             Input::Local(envelope) => self.state.learn(&envelope.0),
             _ => {}
         }
         let cx = &mut Context { now, state: &mut self.state, effects };
         match &mut self.role {
-            Role::Steward(steward) => steward.step(input, cx),
+            Role::System(system) => system.step(input, cx),
             Role::Shard(shard) => shard.step(input, cx),
         }
     }
@@ -106,7 +106,7 @@ impl Worker {
     pub fn finish(&mut self, now: Now, effects: &mut Vec<Effect>) {
         let cx = &mut Context { now, state: &mut self.state, effects };
         match &mut self.role {
-            Role::Steward(steward) => steward.finish(cx),
+            Role::System(system) => system.finish(cx),
             Role::Shard(shard) => shard.finish(cx),
         }
     }

@@ -70,7 +70,7 @@ pub fn run(seed: u64, trace: Option<Level>) -> Judgement<Report> {
     let harms = [Fault::DamagedDisk, Fault::OldDisk, Fault::OldDiskTrap, Fault::MisplacedTrust];
     require!(
         harms.iter().any(|harm| report.faults.contains_key(harm))
-            || !report.rare_paths.contains_key("damage left a log without its anchor"),
+            || !report.rare_paths.contains_key("damage left a log without its truncation point"),
         "a log was lost, though no disk was harmed"
     );
     Ok(report)

@@ -45,7 +45,7 @@ fn two_nodes_that_boot_without_their_volumes_retire_nobody() -> Judgement {
     world.settle()
 }
 
-/// The replacement votes when it vanishes, and B restarts with no witness, so must not wait for it.
+/// The replacement votes when it vanishes, and B restarts with no attestor, so must not wait for it.
 #[test]
 fn a_disk_that_was_replaced_takes_its_place_back() -> Judgement {
     let mut world = World::new(Shape::plain(3, 1), 0)?;
@@ -117,7 +117,7 @@ fn service_returns_once_dns_has_caught_up_with_swapped_addresses() -> Judgement 
 
 /// D and E hear only the original, and see it end. They cannot know what its clone did with C.
 #[test]
-fn a_witness_of_the_original_does_not_excuse_what_a_clone_has_done() -> Judgement {
+fn an_attestor_of_the_original_does_not_excuse_what_a_clone_has_done() -> Judgement {
     let mut world = World::new(Shape::plain(5, 1), 0)?;
     commit(&mut world, "before")?;
     let clone = world.cluster.start_clone(A);
@@ -169,7 +169,7 @@ fn two_copies_of_a_killed_node_do_not_both_serve() -> Judgement {
 
 /// One copy commits with one peer, which is then killed in sight of the other peer.
 #[test]
-fn a_second_copy_is_not_vouched_for_once_the_witness_of_the_first_has_died() -> Judgement {
+fn a_second_copy_is_not_attested_once_the_attestor_of_the_first_has_died() -> Judgement {
     let mut world = World::new(Shape::plain(3, 1), 0)?;
     commit(&mut world, "before")?;
     world.run_for(A_WHILE)?;

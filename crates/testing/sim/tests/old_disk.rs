@@ -57,13 +57,13 @@ fn an_empty_disk_while_the_third_was_lagging() -> Judgement {
 
 /// C saw A's run end where the copy ends, but missed the whole of the next run.
 #[test]
-fn a_witness_of_an_earlier_run_does_not_vouch() -> Judgement {
+fn an_attestor_of_an_earlier_run_does_not_attest() -> Judgement {
     let mut world = an_order_that_is_pending()?;
     world.cluster.kill(A);
     let copy = world.cluster.copy_disk(A);
     world.run_for(A_MOMENT)?;
 
-    // C is the witness that A named, so only an operator can have the next run go on without it.
+    // C is the attestor that A named, so only an operator can have the next run go on without it.
     cut_off(&mut world);
     boot(&mut world, A)?;
     world.cluster.trust_disk(A);
@@ -75,7 +75,7 @@ fn a_witness_of_an_earlier_run_does_not_vouch() -> Judgement {
 
 /// C loses touch for less than a second. A reaches it again, and dies before its next heartbeat.
 #[test]
-fn a_witness_that_missed_the_last_heartbeats_does_not_vouch() -> Judgement {
+fn an_attestor_that_missed_the_last_heartbeats_does_not_attest() -> Judgement {
     let mut world = an_order_that_is_pending()?;
     world.cluster.network.intercept(|parcel| {
         let is_missed = parcel.envelope.group() != GroupId::Control
@@ -96,7 +96,7 @@ fn a_witness_that_missed_the_last_heartbeats_does_not_vouch() -> Judgement {
 /// Two nodes that hold no replica saw A's run end, and lose sight of it only for as long as its next
 /// run takes to help with a write.
 #[test]
-fn a_run_cannot_come_and_go_while_a_witness_blinks() -> Judgement {
+fn a_run_cannot_come_and_go_while_an_attestor_is_not_watching() -> Judgement {
     let mut world = World::new(Shape::plain(5, 1), 0)?;
     commit(&mut world, "pending")?;
     world.run_for(3 * A_MOMENT)?;
@@ -104,7 +104,7 @@ fn a_run_cannot_come_and_go_while_a_witness_blinks() -> Judgement {
     let copy = world.cluster.copy_disk(A);
     world.run_for(A_MOMENT)?;
 
-    [HostId(3), HostId(4)].into_iter().for_each(|witness| world.cluster.network.cut(A, witness));
+    [HostId(3), HostId(4)].into_iter().for_each(|attestor| world.cluster.network.cut(A, attestor));
     boot(&mut world, A)?;
     world.expect("A takes part", |world| replica(world, A).waiting_for.is_empty())?;
     lagging(&mut world);
@@ -116,7 +116,7 @@ fn a_run_cannot_come_and_go_while_a_witness_blinks() -> Judgement {
 
 /// C hears every heartbeat, and the copy has the last of them. It lacks only the last flushes.
 #[test]
-fn a_copy_that_is_younger_than_the_last_heartbeat_is_not_vouched_for() -> Judgement {
+fn a_copy_that_is_younger_than_the_last_heartbeat_is_not_attested() -> Judgement {
     let mut world = an_order_that_is_pending()?;
     lagging(&mut world);
     // The first write after this may wait for an election.
@@ -217,7 +217,7 @@ fn nor_does_one_after_both_were_killed_together() -> Judgement {
     world.settle()
 }
 
-/// Whichever of the two is the witness that A has named, and however long after A it is killed.
+/// Whichever of the two is the attestor that A has named, and however long after A it is killed.
 #[test]
 fn nor_does_it_matter_which_other_node_is_killed_or_when() -> Judgement {
     for other in [B, C] {
@@ -237,7 +237,7 @@ fn nor_does_it_matter_which_other_node_is_killed_or_when() -> Judgement {
 }
 
 #[test]
-fn a_node_names_another_witness_when_its_own_falls_silent() -> Judgement {
+fn a_node_names_another_attestor_when_its_own_falls_silent() -> Judgement {
     for silent in [B, C] {
         let mut world = an_order_that_is_pending()?;
         world.cluster.cut_power(silent);
@@ -252,7 +252,7 @@ fn a_node_names_another_witness_when_its_own_falls_silent() -> Judgement {
 
 /// For all that A and B know, C is serving with another copy of A's disk.
 #[test]
-fn a_restart_waits_for_a_named_witness_that_fell_silent_after_the_kill() -> Judgement {
+fn a_restart_waits_for_a_named_attestor_that_fell_silent_after_the_kill() -> Judgement {
     let mut world = an_order_that_is_pending()?;
     world.cluster.kill(A);
     world.run_for(A_MOMENT)?;
@@ -263,7 +263,7 @@ fn a_restart_waits_for_a_named_witness_that_fell_silent_after_the_kill() -> Judg
     world.settle()
 }
 
-/// A power cut leaves no witness, so this time somebody has to say that the disk is sound.
+/// A power cut leaves no attestor, so this time somebody has to say that the disk is sound.
 #[test]
 fn a_power_cut_while_another_node_is_down_waits_for_an_operator() -> Judgement {
     let mut world = an_order_that_is_pending()?;

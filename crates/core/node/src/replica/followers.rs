@@ -6,24 +6,24 @@ use kore_partition::rare;
 use raft::ProgressState;
 use raft::eraftpb::{Entry, EntryType, Message, MessageType};
 
-use super::{Replica, node_id};
+use super::{RaftGroup, node_id};
 use crate::Effect;
 use crate::context::Context;
-use crate::wal::{Record, read_record};
+use crate::wal::{WalRecord, read_record};
 
 /// Old entries go out in messages of about this size, two at a time for each group, so that
 /// hundreds of groups can catch up together without flooding the follower.
 const READ_BYTES: u32 = 128 << 10;
 const READS_IN_FLIGHT: usize = 2;
 /// From memory more may be under way, so that a follower gains on a hot partition.
-const LENT_IN_FLIGHT: usize = 32;
+const FROM_MEMORY_IN_FLIGHT: usize = 32;
 /// About what an entry adds to a message besides its payload.
 const ENTRY_BYTES: usize = 16;
 
-impl Replica {
+impl RaftGroup {
     /// Sends followers the old entries that they need and that are still in memory.
-    pub(super) fn lend_to_laggards(&mut self, cx: &mut Context) {
-        while let Some((follower, next)) = self.laggard_in_memory()
+    pub(super) fn catch_up_from_memory(&mut self, cx: &mut Context) {
+        while let Some((follower, next)) = self.next_to_catch_up_from_memory()
             && self.may_send_old_entries(cx)
         {
             rare!("old entries were paced to a follower");
@@ -34,32 +34,32 @@ impl Replica {
                 bytes += if fits { entry.payload.len() + ENTRY_BYTES } else { 0 };
                 fits
             });
-            self.raft.mut_store().borrowed = Some(entries.cloned().map(Entry::from).collect());
+            self.raft.mut_store().supplied = Some(entries.cloned().map(Entry::from).collect());
             cx.state.catch_up.spend(bytes);
             self.raft.send_append(follower);
-            self.raft.mut_store().borrowed = None;
-            if self.laggard_in_memory() == Some((follower, next)) {
+            self.raft.mut_store().supplied = None;
+            if self.next_to_catch_up_from_memory() == Some((follower, next)) {
                 return;
             }
         }
     }
 
     /// A follower that has room for withheld entries, and the first that it needs.
-    fn laggard_in_memory(&self) -> Option<(u64, u64)> {
+    fn next_to_catch_up_from_memory(&self) -> Option<(u64, u64)> {
         let log = self.raft.store();
         let withheld = log.first_in_memory()..=log.withheld_through.min(log.last());
         let followers = self.raft.prs().iter().filter(|&(&follower, progress)| {
             withheld.contains(&progress.next_idx)
                 && follower != self.raft.id
                 && !progress.is_paused()
-                && progress.ins.count() < LENT_IN_FLIGHT
-                && !self.handover.is_spent(node_id(follower))
+                && progress.ins.count() < FROM_MEMORY_IN_FLIGHT
+                && !self.leader_transfer.is_at_disk_limit(node_id(follower))
         });
         followers.map(|(&follower, progress)| (follower, progress.next_idx)).min()
     }
 
     /// Asks the disk for entries that a follower needs and that have left memory.
-    pub(super) fn read_for_laggards(&mut self, cx: &mut Context) {
+    pub(super) fn catch_up_from_disk(&mut self, cx: &mut Context) {
         let log = self.raft.store();
         for (&follower, progress) in self.raft.prs().iter() {
             let has_room = !progress.is_paused() && progress.ins.count() < READS_IN_FLIGHT;
@@ -69,7 +69,7 @@ impl Replica {
                 || !has_room
                 || follower == self.raft.id
                 || self.reading_for.contains_key(&follower)
-                || self.handover.is_spent(node_id(follower))
+                || self.leader_transfer.is_at_disk_limit(node_id(follower))
                 || !self.may_send_old_entries(cx)
             {
                 continue;
@@ -92,7 +92,7 @@ impl Replica {
         }
     }
 
-    /// Sends what [`Self::read_for_laggards`] asked for, if it is still wanted.
+    /// Sends what [`Self::catch_up_from_disk`] asked for, if it is still wanted.
     pub fn send_old_entries(&mut self, follower: u64, spans: &[Bytes]) {
         rare!("old entries were read back for a follower");
         if self.reading_for.remove(&follower).is_none() {
@@ -104,22 +104,22 @@ impl Replica {
             return self.readable_from = self.raft.store().first_in_memory();
         }
         let entries = spans.iter().map(|span| match read_record(span) {
-            Ok((group, Record::Entry(entry))) if group == self.group => entry.into(),
+            Ok((group, WalRecord::Entry(entry))) if group == self.group => entry.into(),
             // Storage has verified the bytes, so the fault is in where we looked.
             other => {
                 panic!("no entry is where it was written: {:?}", other.map(|(group, _)| group))
             }
         });
-        self.raft.mut_store().borrowed = Some(entries.collect());
+        self.raft.mut_store().supplied = Some(entries.collect());
         if self.is_leader() && self.raft.prs().get(follower).is_some() {
             self.raft.send_append(follower);
         }
-        self.raft.mut_store().borrowed = None;
+        self.raft.mut_store().supplied = None;
     }
 
     /// The follower's log may match ours no further than `index`. Raft trusts an acknowledgement
     /// for ever, and would never send again what an old disk has lost.
-    pub(super) fn doubt_progress(&mut self, follower: NodeId, index: u64) {
+    pub(super) fn rewind_if_forgotten(&mut self, follower: NodeId, index: u64) {
         let last = self.raft.raft_log.last_index();
         if self.is_leader()
             && let Some(progress) = self.raft.mut_prs().get_mut(follower.0.into())
@@ -135,7 +135,7 @@ impl Replica {
     }
 
     /// A late rejection can leave Raft probing below what has matched (fixed upstream after 0.7).
-    pub(super) fn mend_progress(&mut self, follower: NodeId) {
+    pub(super) fn clamp_next_index(&mut self, follower: NodeId) {
         if let Some(progress) = self.raft.mut_prs().get_mut(follower.0.into()) {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
         }
@@ -143,12 +143,12 @@ impl Replica {
 
     /// A follower that is restoring will pass over the entries that its checkpoint turns out to
     /// cover, and never have their events from its log. So none may commit on the strength of it.
-    pub(super) fn is_uncounted(&self, follower: NodeId, term: u64) -> bool {
+    pub(super) fn is_excluded_from_quorum(&self, follower: NodeId, term: u64) -> bool {
         self.is_leader() && term == self.raft.term && self.restoring_peers.contains_key(&follower)
     }
 
     /// Does with such a follower's answer all that Raft would, except note how far it matches.
-    pub(super) fn keep_sending(&mut self, answer: &Message) {
+    pub(super) fn track_without_matching(&mut self, answer: &Message) {
         let last = self.raft.raft_log.last_index();
         let Some(progress) = self.raft.mut_prs().get_mut(answer.from) else { return };
         progress.recent_active = true;
@@ -167,16 +167,17 @@ impl Replica {
     }
 
     /// A follower skips only when it has room for a transfer, and Raft would wait for ever.
-    pub(super) fn retry_skips(&mut self) {
+    pub(super) fn retry_snapshots(&mut self) {
         let waiting = self.raft.prs().iter().filter(|(_, it)| it.state == ProgressState::Snapshot);
         for follower in waiting.map(|(&follower, _)| follower).collect::<Vec<_>>() {
-            self.prompt(MessageType::MsgSnapStatus, follower);
+            self.step_local(MessageType::MsgSnapStatus, follower);
         }
     }
 
     pub(super) fn is_caught_up(&self, follower: NodeId) -> bool {
         let progress = self.raft.prs().get(follower.0.into());
-        progress.is_some_and(|progress| progress.matched >= self.election.benchmark.max(1))
+        progress
+            .is_some_and(|progress| progress.matched >= self.election.commit_at_last_check.max(1))
             && !self.restoring_peers.contains_key(&follower)
     }
 
@@ -189,20 +190,20 @@ impl Replica {
 
     /// Takes the next step towards the replicas that the map names.
     pub(super) fn follow_map(&mut self, cx: &Context) {
-        let roster = self.roster();
+        let membership = self.membership();
         // A roster that names a node which we have not heard of comes from a newer map.
-        let mut members = roster.voters.iter().chain(&roster.learners);
+        let mut members = membership.voters.iter().chain(&membership.learners);
         let is_current = members.all(|node| cx.state.map.members.contains_key(node));
         if is_current
             && self.can_propose()
             && !self.raft.has_pending_conf()
-            && let Some(next) = roster.step(cx.replicas(self.group), |it| self.is_caught_up(it))
+            && let Some(next) = membership.step(cx.replicas(self.group), |it| self.is_caught_up(it))
             // A leader hands over first, and its heir takes the step that drops it.
             && next.has_voter(cx.id())
         {
-            rare!("a group changed its roster");
+            rare!("a group changed its membership");
             let context = postcard::to_stdvec(&next).expect("memory has no limit").into();
-            self.raft.pending_conf_index = self.tip().index + 1;
+            self.raft.pending_conf_index = self.last_log_id().index + 1;
             let entry_type = EntryType::EntryConfChangeV2;
             self.append(Entry { entry_type, context, ..Entry::default() });
         }

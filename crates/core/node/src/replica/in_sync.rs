@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kore_model::{Instant, NodeId};
 
-use super::Replica;
+use super::RaftGroup;
 use crate::context::{Interval, Context};
 
 /// Ten heartbeats, and longer than a follower waits before it calls an election.
@@ -41,7 +41,7 @@ impl InSync {
     }
 }
 
-impl Replica {
+impl RaftGroup {
     /// The voters that have not answered within the window. Empty unless we lead.
     pub(super) fn silent_voters(&self, cx: &Context) -> Vec<NodeId> {
         let is_recent = |&answered: &Instant| cx.now.instant - answered <= WINDOW;
@@ -52,12 +52,12 @@ impl Replica {
     /// The voters that have yet to sync what our log held one to two windows ago. Empty unless we
     /// lead.
     pub(super) fn lagging_voters(&self) -> Vec<NodeId> {
-        let due = self.in_sync.log_ends[0].min(self.tip().index).max(1);
+        let due = self.in_sync.log_ends[0].min(self.last_log_id().index).max(1);
         let matched = |voter: NodeId| self.raft.prs().get(voter.0.into()).map(|it| it.matched);
         self.voters_led().filter(|&voter| matched(voter) < Some(due)).collect()
     }
 
     fn voters_led(&self) -> impl Iterator<Item = NodeId> {
-        self.roster().electors().filter(|_| self.is_leader())
+        self.membership().all_voters().filter(|_| self.is_leader())
     }
 }

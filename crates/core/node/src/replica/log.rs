@@ -10,60 +10,60 @@ use kore_partition::rare;
 use raft::eraftpb::{Entry, HardState, Snapshot};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use super::anchor::{Anchor, Summary};
-use super::epoch::Gap;
-use super::lineage::Lineage;
-use super::{LogEntry, Roster, Tip};
-use crate::wal::{Location, Record};
+use super::truncation::{TruncationPoint, SnapshotMeta};
+use super::divergence::EpochGap;
+use super::term_history::TermHistory;
+use super::{LogEntry, Membership, LogId};
+use crate::wal::{WalLocation, WalRecord};
 
 #[derive(Debug, Default)]
-pub(crate) struct Log {
+pub(crate) struct LogStorage {
     /// The entry before the first that we have.
-    base: Tip,
+    base: LogId,
     /// The first index of each later term.
     terms: Vec<(u64, u64)>,
-    locations: VecDeque<Location>,
+    locations: VecDeque<WalLocation>,
     tail: VecDeque<LogEntry>,
     tail_bytes: usize,
     /// Old entries, lent for one message. Lending none lets an empty one go.
-    pub(super) borrowed: Option<Vec<Entry>>,
+    pub(super) supplied: Option<Vec<Entry>>,
     /// Raft gets the entries up to this one only when they are lent, even if they are in memory. All
     /// are applied. See [`super::pacing`].
     pub(super) withheld_through: u64,
     /// As last written.
-    pub(super) ballot: HardState,
+    pub(super) hard_state: HardState,
     /// The last entry handed out as committed.
     pub(super) applied: u64,
     /// As of `applied`.
-    pub(super) lineage: Lineage,
+    pub(super) term_history: TermHistory,
     /// As of `applied`. `None` is the group's founders.
-    pub(super) roster: Option<Roster>,
+    pub(super) membership: Option<Membership>,
     /// During replay, the index as of which the roster is known.
-    roster_index: u64,
+    membership_index: u64,
     /// As of `applied`, for a group whose state is small enough to need no checkpoint.
     pub(super) state: Bytes,
     /// The index of the last anchor, and where it is. Before the first, our oldest record.
-    pub(super) anchor: Option<(u64, Location)>,
+    pub(super) truncation: Option<(u64, WalLocation)>,
     /// Replay has met entries whose forerunners were trimmed, and no anchor for them yet.
-    is_adrift: bool,
+    is_missing_base: bool,
     /// The base of the last anchor that replay has met.
-    mooring: Tip,
+    replayed_base: LogId,
     /// The group's log is known to reach this far, though ours was discarded.
-    pub(super) least_floor: Tip,
+    pub(super) least_floor: LogId,
 }
 
 /// What a record from before the restart has to tell the group's state.
 #[derive(Default)]
-pub(crate) struct Replayed {
+pub(crate) struct ReplayedRecord {
     /// Those that it shows committed. Some may be missing before them.
     pub committed: Vec<LogEntry>,
     /// If it is an anchor: its index, and the state that it carries.
-    pub anchored: Option<(u64, Bytes)>,
+    pub truncated_at: Option<(u64, Bytes)>,
 }
 
-impl Log {
+impl LogStorage {
     /// An empty log, in place of one that held an entry in `gap`.
-    pub fn after_divergence(gap: Gap) -> Self {
+    pub fn after_divergence(gap: EpochGap) -> Self {
         Self { least_floor: gap.after, ..Self::default() }
     }
 
@@ -88,27 +88,27 @@ impl Log {
     }
 
     pub fn is_blank(&self) -> bool {
-        self.anchor.is_none()
+        self.truncation.is_none()
     }
 
-    pub fn location(&self, index: u64) -> Option<Location> {
+    pub fn location(&self, index: u64) -> Option<WalLocation> {
         self.locations.get(index.checked_sub(self.first())? as usize).copied()
     }
 
-    pub(super) fn locations_mut(&mut self) -> impl Iterator<Item = &mut Location> {
-        self.locations.iter_mut().chain(self.anchor.as_mut().map(|(_, location)| location))
+    pub(super) fn locations_mut(&mut self) -> impl Iterator<Item = &mut WalLocation> {
+        self.locations.iter_mut().chain(self.truncation.as_mut().map(|(_, location)| location))
     }
 
-    pub(super) fn tip_at(&self, index: u64) -> Option<Tip> {
+    pub(super) fn log_id_at(&self, index: u64) -> Option<LogId> {
         let term = self.terms.iter().rfind(|&&(first, _)| first <= index).map(|&(_, term)| term);
-        let tip = Tip { term: term.unwrap_or(self.base.term), index };
-        (self.base.index..=self.last()).contains(&index).then_some(tip)
+        let log_id = LogId { term: term.unwrap_or(self.base.term), index };
+        (self.base.index..=self.last()).contains(&index).then_some(log_id)
     }
 
     /// The last entry that is no later than `limit` in either its term or its index.
-    pub(super) fn last_within(&self, limit: Tip) -> Option<Tip> {
+    pub(super) fn last_within(&self, limit: LogId) -> Option<LogId> {
         let later = self.terms.iter().find(|&&(_, term)| term > limit.term);
-        self.tip_at(later.map_or(self.last(), |&(first, _)| first - 1).min(limit.index))
+        self.log_id_at(later.map_or(self.last(), |&(first, _)| first - 1).min(limit.index))
     }
 
     pub fn unapplied(&self) -> impl Iterator<Item = &LogEntry> {
@@ -116,24 +116,24 @@ impl Log {
     }
 
     /// As it would be if every entry were committed.
-    pub(super) fn whole_lineage(&self) -> Lineage {
-        let mut lineage = self.lineage.clone();
+    pub(super) fn whole_term_history(&self) -> TermHistory {
+        let mut term_history = self.term_history.clone();
         let ends = self.terms.iter().map(|&(first, _)| first - 1).chain([self.last()]);
         let ends = ends.filter(|&index| index > self.applied);
-        ends.filter_map(|index| self.tip_at(index)).for_each(|tip| lineage.note(tip));
-        lineage
+        ends.filter_map(|index| self.log_id_at(index)).for_each(|log_id| term_history.note(log_id));
+        term_history
     }
 
-    pub(super) fn summary(&self) -> Summary {
-        Summary {
-            applied: self.tip_at(self.applied).expect("the log reaches back to what is applied"),
-            lineage: self.lineage.clone(),
-            roster: self.roster.clone().expect("a replica starts with a roster"),
+    pub(super) fn snapshot_meta(&self) -> SnapshotMeta {
+        SnapshotMeta {
+            applied: self.log_id_at(self.applied).expect("the log reaches back to what is applied"),
+            term_history: self.term_history.clone(),
+            membership: self.membership.clone().expect("a replica starts with a roster"),
             state: self.state.clone(),
         }
     }
 
-    pub fn append(&mut self, entry: LogEntry, location: Location) {
+    pub fn append(&mut self, entry: LogEntry, location: WalLocation) {
         assert!((self.first_in_memory()..=self.last() + 1).contains(&entry.index));
         while self.last() >= entry.index {
             self.locations.pop_back();
@@ -143,20 +143,20 @@ impl Log {
         if self.terms.last().is_none_or(|&(_, term)| term != entry.term) {
             self.terms.push((entry.index, entry.term));
         }
-        self.anchor.get_or_insert((0, location));
+        self.truncation.get_or_insert((0, location));
         self.locations.push_back(location);
         self.tail_bytes += entry.payload.len();
         self.tail.push_back(entry);
     }
 
-    pub fn set_ballot(&mut self, ballot: HardState, location: Location) {
-        self.anchor.get_or_insert((0, location));
-        self.ballot = ballot;
+    pub fn set_hard_state(&mut self, hard_state: HardState, location: WalLocation) {
+        self.truncation.get_or_insert((0, location));
+        self.hard_state = hard_state;
     }
 
-    pub(super) fn note_applied(&mut self, tip: Tip) {
-        self.applied = tip.index;
-        self.lineage.note(tip);
+    pub(super) fn note_applied(&mut self, log_id: LogId) {
+        self.applied = log_id.index;
+        self.term_history.note(log_id);
     }
 
     /// Takes the oldest entry out of memory, unless it is past `index`.
@@ -166,7 +166,7 @@ impl Log {
     }
 
     /// Drops the entries up to `base`, which are applied.
-    pub(super) fn forget(&mut self, base: Tip) {
+    pub(super) fn forget(&mut self, base: LogId) {
         while self.evict(base.index).is_some() {}
         self.locations.drain(..(base.index - self.base.index) as usize);
         self.locations.shrink_to(2 * self.locations.len());
@@ -176,56 +176,60 @@ impl Log {
     }
 
     /// Drops every entry, and goes on after `base`.
-    pub(super) fn restart(&mut self, base: Tip) {
+    pub(super) fn restart(&mut self, base: LogId) {
         (self.terms, self.locations, self.tail, self.tail_bytes) = Default::default();
         self.base = base;
     }
 
-    pub(super) fn take_up(&mut self, summary: Summary) {
-        let index = summary.applied.index;
-        (self.applied, self.state) = (self.applied.max(index), summary.state);
-        summary.lineage.tips().for_each(|tip| self.lineage.note(tip));
-        if index >= self.roster_index {
-            (self.roster, self.roster_index) = (Some(summary.roster), index);
+    pub(super) fn restore_meta(&mut self, meta: SnapshotMeta) {
+        let index = meta.applied.index;
+        (self.applied, self.state) = (self.applied.max(index), meta.state);
+        meta.term_history.last_entries().for_each(|log_id| self.term_history.note(log_id));
+        if index >= self.membership_index {
+            (self.membership, self.membership_index) = (Some(meta.membership), index);
         }
     }
 
     /// Takes a record from before the restart. The write-ahead log is trimmed wherever all groups
     /// allow, so ours may start in mid-air. Its last anchor, and all after that, are always there.
-    pub fn replay(&mut self, record: Record, at: Location) -> postcard::Result<Replayed> {
-        let mut replayed = Replayed::default();
+    pub fn replay(
+        &mut self,
+        record: WalRecord,
+        at: WalLocation,
+    ) -> postcard::Result<ReplayedRecord> {
+        let mut replayed = ReplayedRecord::default();
         match record {
-            Record::Entry(entry) => {
+            WalRecord::Entry(entry) => {
                 if !(self.first_in_memory()..=self.last() + 1).contains(&entry.index) {
                     // Once a tail is overwritten, its start may be trimmed and its end not.
-                    let before = Tip { term: 0, index: entry.index.saturating_sub(1) };
-                    self.is_adrift = before.index != self.mooring.index;
-                    self.restart(if self.is_adrift { before } else { self.mooring });
+                    let before = LogId { term: 0, index: entry.index.saturating_sub(1) };
+                    self.is_missing_base = before.index != self.replayed_base.index;
+                    self.restart(if self.is_missing_base { before } else { self.replayed_base });
                 }
                 if entry.index > 0 {
                     self.append(entry, at);
                 }
             }
-            Record::Ballot { term, vote, commit } => {
-                self.set_ballot(HardState { term, vote, commit, ..HardState::default() }, at);
+            WalRecord::HardState { term, vote, commit } => {
+                self.set_hard_state(HardState { term, vote, commit, ..HardState::default() }, at);
                 self.commit(commit, &mut replayed.committed)?;
             }
-            Record::Anchor(anchor) => {
-                let Anchor { base, starts_over, summary } = *anchor;
-                if starts_over || base.index > self.last() {
+            WalRecord::TruncationPoint(truncation) => {
+                let TruncationPoint { base, discards_suffix, meta } = *truncation;
+                if discards_suffix || base.index > self.last() {
                     self.restart(base);
                 }
-                self.commit(summary.applied.index, &mut replayed.committed)?;
+                self.commit(meta.applied.index, &mut replayed.committed)?;
                 if base.index >= self.base.index {
                     self.forget(base);
-                    self.is_adrift = false;
+                    self.is_missing_base = false;
                 }
-                (self.anchor, self.mooring) = (Some((base.index, at)), base);
-                replayed.anchored = Some((base.index, summary.state.clone()));
-                self.take_up(summary);
+                (self.truncation, self.replayed_base) = (Some((base.index, at)), base);
+                replayed.truncated_at = Some((base.index, meta.state.clone()));
+                self.restore_meta(meta);
             }
-            Record::Discard | Record::Map(_) | Record::Mark(_) | Record::Time(_) => {}
-            Record::Diverged(gap) => *self = Self::after_divergence(gap),
+            WalRecord::Discard | WalRecord::Map(_) | WalRecord::Mark(_) | WalRecord::Time(_) => {}
+            WalRecord::Diverged(gap) => *self = Self::after_divergence(gap),
         }
         Ok(replayed)
     }
@@ -233,32 +237,33 @@ impl Log {
     /// Damage can cut off the anchor that made sense of what came before it. Then only the term
     /// and the vote are worth keeping. Returns whether that happened.
     pub(super) fn end_replay(&mut self) -> bool {
-        let is_lost = self.is_adrift || self.ballot.commit.max(self.applied) > self.last();
+        let is_lost =
+            self.is_missing_base || self.hard_state.commit.max(self.applied) > self.last();
         if is_lost {
-            rare!("damage left a log without its anchor");
-            let anchor = self.anchor.map(|(_, location)| (0, location));
-            *self = Self { ballot: self.ballot.clone(), anchor, ..Self::default() };
+            rare!("damage left a log without its truncation point");
+            let truncation = self.truncation.map(|(_, location)| (0, location));
+            *self = Self { hard_state: self.hard_state.clone(), truncation, ..Self::default() };
         }
-        self.ballot.commit = self.applied;
+        self.hard_state.commit = self.applied;
         is_lost
     }
 
     fn commit(&mut self, index: u64, committed: &mut Vec<LogEntry>) -> postcard::Result<()> {
         while let Some(entry) = self.evict(index) {
-            if entry.is_roster {
-                self.roster = Some(postcard::from_bytes(&entry.payload)?);
-                self.roster_index = entry.index;
+            if entry.is_membership {
+                self.membership = Some(postcard::from_bytes(&entry.payload)?);
+                self.membership_index = entry.index;
             }
-            self.note_applied(Tip { term: entry.term, index: entry.index });
+            self.note_applied(LogId { term: entry.term, index: entry.index });
             committed.push(entry);
         }
         Ok(())
     }
 }
 
-impl Storage for Log {
+impl Storage for LogStorage {
     fn initial_state(&self) -> raft::Result<RaftState> {
-        Ok(RaftState::new(self.ballot.clone(), (&self.summary().roster).into()))
+        Ok(RaftState::new(self.hard_state.clone(), (&self.snapshot_meta().membership).into()))
     }
 
     fn entries(
@@ -271,7 +276,7 @@ impl Storage for Log {
         let first = self.first_in_memory();
         if low < first || low <= self.withheld_through {
             let fits = |lent: &Vec<Entry>| lent.first().is_none_or(|entry| entry.index == low);
-            let lent = self.borrowed.clone().filter(fits);
+            let lent = self.supplied.clone().filter(fits);
             return lent.ok_or(StorageError::LogTemporarilyUnavailable.into());
         }
         let (max, mut size) = (max_size.into().unwrap_or(u64::MAX), 0);
@@ -284,7 +289,7 @@ impl Storage for Log {
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
-        self.tip_at(index).map(|tip| tip.term).ok_or(StorageError::Unavailable.into())
+        self.log_id_at(index).map(|log_id| log_id.term).ok_or(StorageError::Unavailable.into())
     }
 
     fn first_index(&self) -> raft::Result<u64> {
@@ -296,7 +301,7 @@ impl Storage for Log {
     }
 
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Ok(self.summary().into())
+        Ok(self.snapshot_meta().into())
     }
 }
 
@@ -305,23 +310,25 @@ mod tests {
     use kore_control::GroupId;
 
     use super::*;
-    use crate::wal::Wal;
+    use crate::wal::WorkerWal;
 
     #[test]
     fn the_remains_of_an_overwritten_tail_do_not_set_a_log_adrift() {
-        let base = Tip { term: 4, index: 189 };
-        let (lineage, roster, state) = Default::default();
-        let summary = Summary { applied: base, lineage, roster, state };
+        let base = LogId { term: 4, index: 189 };
+        let (term_history, membership, state) = Default::default();
+        let meta = SnapshotMeta { applied: base, term_history, membership, state };
         let entry = |term, index| {
-            Record::Entry(LogEntry { term, index, is_roster: false, payload: Bytes::new() })
+            WalRecord::Entry(LogEntry { term, index, is_membership: false, payload: Bytes::new() })
         };
-        let anchor = Record::Anchor(Anchor { base, starts_over: false, summary }.into());
-        let (mut log, mut wal) = (Log::default(), Wal::default());
-        for record in [anchor, entry(4, 194), entry(5, 190)] {
+        let truncation = WalRecord::TruncationPoint(
+            TruncationPoint { base, discards_suffix: false, meta }.into(),
+        );
+        let (mut log, mut wal) = (LogStorage::default(), WorkerWal::default());
+        for record in [truncation, entry(4, 194), entry(5, 190)] {
             let at = wal.append(GroupId::Control, &record);
             log.replay(record, at).unwrap();
         }
         assert!(!log.end_replay());
-        assert_eq!((log.tip_at(189), log.last()), (Some(base), 190));
+        assert_eq!((log.log_id_at(189), log.last()), (Some(base), 190));
     }
 }

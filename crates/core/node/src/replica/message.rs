@@ -6,38 +6,38 @@ use kore_model::NodeId;
 use raft::eraftpb::{self, Entry, EntryType, MessageType};
 use serde::{Deserialize, Serialize};
 
-use super::anchor::Summary;
-use super::flow::{Accepted, Next};
-use super::handover::Fitness;
-use super::inquiry::Report;
-use super::lineage::Lineage;
-use super::probation::Poll;
-use super::roll_call::Call;
+use super::truncation::SnapshotMeta;
+use super::fast_path::{FastAppendAck, FastAppend};
+use super::leader_transfer::Eligibility;
+use super::recovery_round::RecoveryResponse;
+use super::term_history::TermHistory;
+use super::probation::RecoveryRequest;
+use super::read_index::ReadIndexId;
 use crate::Urgency;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Message {
-    Next(Next),
-    Accepted(Accepted),
+    FastAppend(FastAppend),
+    FastAppendAck(FastAppendAck),
     Raft(Box<RaftMessage>),
-    Poll(Poll),
-    Report(Report),
-    RollCall(Call),
-    Present(Call),
+    RecoveryRequest(RecoveryRequest),
+    RecoveryResponse(RecoveryResponse),
+    ReadIndex(ReadIndexId),
+    ReadIndexAck(ReadIndexId),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct LogEntry {
     pub term: u64,
     pub index: u64,
-    /// If so the payload is a [`super::Roster`], and otherwise the group's own business.
-    pub is_roster: bool,
+    /// If so the payload is a [`super::Membership`], and otherwise the group's own business.
+    pub is_membership: bool,
     pub payload: Bytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RaftMessage {
-    kind: Kind,
+    kind: MessageKind,
     pub(super) term: u64,
     log_term: u64,
     index: u64,
@@ -47,17 +47,17 @@ pub(crate) struct RaftMessage {
     reject_hint: u64,
     context: Bytes,
     entries: Vec<LogEntry>,
-    summary: Option<Box<Summary>>,
+    meta: Option<Box<SnapshotMeta>>,
     /// Of the sender.
-    pub(super) fitness: Fitness,
-    /// Of the sender's log, if it leads and its log has a [gap](super::Gap).
-    pub(super) term_history: Lineage,
+    pub(super) eligibility: Eligibility,
+    /// Of the sender's log, if it leads and its log has a [gap](super::EpochGap).
+    pub(super) term_history: TermHistory,
 }
 
 /// The kinds that cross the network. Proposals are not among them: a Decide that was forwarded
 /// could be appended in a term that is not its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum Kind {
+enum MessageKind {
     Append,
     AppendResponse,
     Heartbeat,
@@ -67,23 +67,23 @@ enum Kind {
     Vote,
     VoteResponse,
     TimeoutNow,
-    Skip,
+    InstallSnapshot,
 }
 
-const KINDS: [(Kind, MessageType); 10] = [
-    (Kind::Append, MessageType::MsgAppend),
-    (Kind::AppendResponse, MessageType::MsgAppendResponse),
-    (Kind::Heartbeat, MessageType::MsgHeartbeat),
-    (Kind::HeartbeatResponse, MessageType::MsgHeartbeatResponse),
-    (Kind::PreVote, MessageType::MsgRequestPreVote),
-    (Kind::PreVoteResponse, MessageType::MsgRequestPreVoteResponse),
-    (Kind::Vote, MessageType::MsgRequestVote),
-    (Kind::VoteResponse, MessageType::MsgRequestVoteResponse),
-    (Kind::TimeoutNow, MessageType::MsgTimeoutNow),
-    (Kind::Skip, MessageType::MsgSnapshot),
+const KINDS: [(MessageKind, MessageType); 10] = [
+    (MessageKind::Append, MessageType::MsgAppend),
+    (MessageKind::AppendResponse, MessageType::MsgAppendResponse),
+    (MessageKind::Heartbeat, MessageType::MsgHeartbeat),
+    (MessageKind::HeartbeatResponse, MessageType::MsgHeartbeatResponse),
+    (MessageKind::PreVote, MessageType::MsgRequestPreVote),
+    (MessageKind::PreVoteResponse, MessageType::MsgRequestPreVoteResponse),
+    (MessageKind::Vote, MessageType::MsgRequestVote),
+    (MessageKind::VoteResponse, MessageType::MsgRequestVoteResponse),
+    (MessageKind::TimeoutNow, MessageType::MsgTimeoutNow),
+    (MessageKind::InstallSnapshot, MessageType::MsgSnapshot),
 ];
 
-pub(super) fn is_answer(kind: MessageType) -> bool {
+pub(super) fn is_response(kind: MessageType) -> bool {
     matches!(
         kind,
         MessageType::MsgAppendResponse
@@ -97,8 +97,8 @@ impl Message {
     /// If it is an append, how far its leader had committed.
     pub fn append_commit(&self) -> Option<u64> {
         match self {
-            Self::Raft(message) => (message.kind == Kind::Append).then_some(message.commit),
-            Self::Next(next) => Some(next.commit),
+            Self::Raft(message) => (message.kind == MessageKind::Append).then_some(message.commit),
+            Self::FastAppend(append) => Some(append.commit),
             _ => None,
         }
     }
@@ -106,38 +106,38 @@ impl Message {
     pub fn urgency(&self) -> Urgency {
         let Self::Raft(message) = self else { return Urgency::Now };
         match message.kind {
-            Kind::Heartbeat | Kind::HeartbeatResponse => Urgency::Later,
+            MessageKind::Heartbeat | MessageKind::HeartbeatResponse => Urgency::Later,
             // It only tells of the commit index, or probes a follower that is behind.
-            Kind::Append if message.entries.is_empty() => Urgency::Soon,
+            MessageKind::Append if message.entries.is_empty() => Urgency::Soon,
             _ => Urgency::Now,
         }
     }
 
     /// Where it would have us skip to, if it would.
-    pub fn skip(&self) -> Option<&Summary> {
-        if let Self::Raft(message) = self { message.summary.as_deref() } else { None }
+    pub fn snapshot(&self) -> Option<&SnapshotMeta> {
+        if let Self::Raft(message) = self { message.meta.as_deref() } else { None }
     }
 }
 
 impl LogEntry {
     /// What the entry has for the group's state.
-    pub fn business(&self) -> Option<&[u8]> {
-        (!self.is_roster && !self.payload.is_empty()).then_some(&self.payload)
+    pub fn command_bytes(&self) -> Option<&[u8]> {
+        (!self.is_membership && !self.payload.is_empty()).then_some(&self.payload)
     }
 }
 
 impl From<Entry> for LogEntry {
     fn from(entry: Entry) -> Self {
-        let is_roster = entry.entry_type == EntryType::EntryConfChangeV2;
-        let payload = if is_roster { entry.context } else { entry.data };
-        Self { term: entry.term, index: entry.index, is_roster, payload }
+        let is_membership = entry.entry_type == EntryType::EntryConfChangeV2;
+        let payload = if is_membership { entry.context } else { entry.data };
+        Self { term: entry.term, index: entry.index, is_membership, payload }
     }
 }
 
 impl From<LogEntry> for Entry {
-    fn from(LogEntry { term, index, is_roster, payload }: LogEntry) -> Self {
+    fn from(LogEntry { term, index, is_membership, payload }: LogEntry) -> Self {
         let entry = Self { term, index, ..Self::default() };
-        if is_roster {
+        if is_membership {
             Self { entry_type: EntryType::EntryConfChangeV2, context: payload, ..entry }
         } else {
             Self { data: payload, ..entry }
@@ -146,7 +146,11 @@ impl From<LogEntry> for Entry {
 }
 
 impl RaftMessage {
-    pub(super) fn new(message: eraftpb::Message, fitness: Fitness, term_history: Lineage) -> Self {
+    pub(super) fn new(
+        message: eraftpb::Message,
+        eligibility: Eligibility,
+        term_history: TermHistory,
+    ) -> Self {
         let kind = KINDS.iter().find(|(_, theirs)| *theirs == message.msg_type);
         Self {
             kind: kind.expect("only a leader proposes").0,
@@ -158,8 +162,8 @@ impl RaftMessage {
             reject: message.reject,
             reject_hint: message.reject_hint,
             entries: message.entries.into_iter().map(LogEntry::from).collect(),
-            summary: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
-            fitness,
+            meta: message.snapshot.as_ref().map(|snapshot| Box::new(snapshot.into())),
+            eligibility,
             term_history,
             context: message.context,
         }
@@ -179,7 +183,7 @@ impl RaftMessage {
             reject_hint: self.reject_hint,
             context: self.context,
             entries: self.entries.into_iter().map(Entry::from).collect(),
-            snapshot: self.summary.map(|summary| (*summary).into()).into(),
+            snapshot: self.meta.map(|meta| (*meta).into()).into(),
             ..Default::default()
         }
     }

@@ -3,22 +3,22 @@
 //!
 //! Only a leader proposes, and only into its own log.
 
-mod anchor;
+mod truncation;
 mod election;
-mod epoch;
-mod flow;
+mod divergence;
+mod fast_path;
 mod followers;
-mod handover;
+mod leader_transfer;
 mod in_sync;
-mod inquiry;
-mod lineage;
+mod recovery_round;
+mod term_history;
 mod log;
 mod message;
 mod pacing;
 mod probation;
-mod roll_call;
-mod roster;
-mod writing;
+mod read_index;
+mod membership;
+mod persistence;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -30,62 +30,62 @@ use kore_partition::rare;
 use raft::eraftpb::{self, MessageType};
 use raft::{INVALID_ID, Raft, StateRole};
 
-use self::anchor::RestoringPeer;
-pub(crate) use self::anchor::{Anchor, Summary};
+use self::truncation::RestoringPeer;
+pub(crate) use self::truncation::{TruncationPoint, SnapshotMeta};
 pub(crate) use self::election::RAFT_TICK;
 use self::election::{ELECTION_TICKS, Election, HEARTBEAT_TICKS};
-pub(crate) use self::epoch::Gap;
-use self::handover::{Fitness, Handover};
+pub(crate) use self::divergence::EpochGap;
+use self::leader_transfer::{Eligibility, LeaderTransfer};
 use self::in_sync::InSync;
-pub(crate) use self::log::Log;
+pub(crate) use self::log::LogStorage;
 use self::message::RaftMessage;
 pub(crate) use self::message::{LogEntry, Message};
 pub(crate) use self::pacing::CatchUpBudget;
 use self::pacing::LogSamples;
 use self::probation::Probation;
-pub(crate) use self::probation::Tip;
-use self::roll_call::RollCall;
-use self::roster::Roster;
-use self::writing::Unsynced;
+pub(crate) use self::probation::LogId;
+use self::read_index::ReadIndexState;
+use self::membership::Membership;
+use self::persistence::PendingSync;
 use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
 use crate::context::{Interval, Context};
-use crate::wal::Chunk;
+use crate::wal::ChunkId;
 use crate::{Effect, ReplicaStatus};
 
-pub(crate) struct Replica {
+pub(crate) struct RaftGroup {
     group: GroupId,
-    raft: Raft<Log>,
+    raft: Raft<LogStorage>,
     probation: Option<Probation>,
     /// See [`Self::note_arrival`].
     arrival: Option<u32>,
     /// The end of our log when voters last left the roster. We have sent them nothing later.
-    parted_at: Tip,
+    last_before_removal: LogId,
     election: Election,
-    handover: Handover,
-    roll_call: RollCall,
+    leader_transfer: LeaderTransfer,
+    read_index: ReadIndexState,
     in_sync: InSync,
     log_samples: LogSamples,
-    unsynced: VecDeque<Unsynced>,
+    unsynced: VecDeque<PendingSync>,
     /// The one that a restart would bring back, until this chunk is synced.
-    old_roster: Option<(Roster, Chunk)>,
-    commits: Interval,
+    old_membership: Option<(Membership, ChunkId)>,
+    commit_interval: Interval,
     /// Of the entries that we have accepted since we last heeded the commit index.
-    unheeded_bytes: usize,
+    deferred_commit_bytes: usize,
     /// The followers for which old entries are being read, and `needs_from` when that began.
     reading_for: BTreeMap<u64, u64>,
     /// Entries before this one may lie in a damaged part of the write-ahead log.
     readable_from: u64,
     restoring_peers: BTreeMap<NodeId, RestoringPeer>,
-    /// See [`Self::set_state_tip`].
-    state_tip: Tip,
-    /// See [`Self::set_state_roster`].
-    state_roster: Option<Roster>,
+    /// See [`Self::set_state_log_id`].
+    state_log_id: LogId,
+    /// See [`Self::set_state_membership`].
+    state_membership: Option<Membership>,
     /// Where our committed entries part from a leader's log.
-    diverged: Option<Gap>,
+    diverged: Option<EpochGap>,
     /// See [`Self::apply_only_synced`].
     applies_only_synced: bool,
-    saved: u64,
+    checkpoint_index: u64,
     needs_from: u64,
     /// A follower that has as much is abreast of us.
     applied_by_last_tick: u64,
@@ -93,23 +93,23 @@ pub(crate) struct Replica {
 }
 
 /// What has come out of the group. The entries must be applied before anything else is asked.
-pub(crate) struct Harvest {
+pub(crate) struct CommittedEntries {
     /// The log has skipped to this index, and the group's state there, if it is small, is this.
-    pub skipped: Option<(u64, Bytes)>,
-    /// For [`Replica::entry`].
-    pub committed: Range<u64>,
+    pub snapshot: Option<(u64, Bytes)>,
+    /// For [`RaftGroup::entry`].
+    pub indexes: Range<u64>,
 }
 
 fn node_id(raft_id: u64) -> NodeId {
     NodeId(raft_id as u32)
 }
 
-impl Replica {
-    /// `saved` is the index that the group's checkpoint reaches.
-    pub fn new(group: GroupId, mut log: Log, saved: u64, cx: &Context) -> Self {
+impl RaftGroup {
+    /// `checkpoint_index` is the index that the group's checkpoint reaches.
+    pub fn new(group: GroupId, mut log: LogStorage, checkpoint_index: u64, cx: &Context) -> Self {
         let placement = cx.state.map.placement(group).expect("the group is placed");
         let is_newcomer = log.end_replay() || (log.is_blank() && placement.moves > 0);
-        log.roster.get_or_insert_with(|| Roster::of(&placement.founders));
+        log.membership.get_or_insert_with(|| Membership::of(&placement.founders));
         let config = raft::Config {
             id: cx.id().0.into(),
             applied: log.applied,
@@ -129,25 +129,25 @@ impl Replica {
             group,
             raft: Raft::new(&config, log, &logger).expect("the settings are valid"),
             probation: Some(Probation::new(is_newcomer, cx)),
-            parted_at: Tip::default(),
+            last_before_removal: LogId::default(),
             arrival: None,
             election: Election::default(),
-            handover: Handover::default(),
-            roll_call: RollCall::default(),
+            leader_transfer: LeaderTransfer::default(),
+            read_index: ReadIndexState::default(),
             in_sync: InSync::default(),
             log_samples: LogSamples::default(),
             unsynced: VecDeque::new(),
-            old_roster: None,
-            commits: Interval::default(),
-            unheeded_bytes: 0,
+            old_membership: None,
+            commit_interval: Interval::default(),
+            deferred_commit_bytes: 0,
             reading_for: BTreeMap::new(),
             readable_from: 0,
             restoring_peers: BTreeMap::new(),
-            state_tip: Tip::default(),
-            state_roster: None,
+            state_log_id: LogId::default(),
+            state_membership: None,
             diverged: None,
             applies_only_synced: false,
-            saved,
+            checkpoint_index,
             needs_from: 0,
             applied_by_last_tick: 0,
             announced: (None, 0),
@@ -199,10 +199,10 @@ impl Replica {
             return;
         }
         match message {
-            Message::Next(next) => self.accept(from, next, cx),
-            Message::Accepted(accepted) => self.count(from, accepted, cx),
+            Message::FastAppend(append) => self.receive_fast_append(from, append, cx),
+            Message::FastAppendAck(ack) => self.receive_fast_append_ack(from, ack, cx),
             Message::Raft(message) => {
-                self.hear(from, message.fitness, cx);
+                self.note_eligibility(from, message.eligibility, cx);
                 let message = message.into_raft(from, cx.id());
                 let reach = message.index.saturating_add(message.entries.len() as u64);
                 if message.msg_type == MessageType::MsgAppend && reach < message.commit {
@@ -210,76 +210,80 @@ impl Replica {
                 }
                 self.step(message, cx);
             }
-            Message::Poll(poll) => self.answer_poll(from, poll, cx),
-            Message::Report(report) => self.take_report(from, report, cx),
-            Message::RollCall(call) => self.answer_roll_call(from, call, cx),
-            Message::Present(call) => self.note_present(from, call),
+            Message::RecoveryRequest(request) => self.answer_recovery_request(from, request, cx),
+            Message::RecoveryResponse(response) => self.note_recovery_response(from, response, cx),
+            Message::ReadIndex(request) => self.answer_read_index(from, request, cx),
+            Message::ReadIndexAck(request) => self.note_read_index_ack(from, request),
         }
     }
 
-    /// Due every [`RAFT_TICK`]. When `crowded`, followers that lag are left to the disk.
-    pub fn tick(&mut self, crowded: bool, cx: &mut Context) {
-        if cx.is_disk_hung() && self.is_leader() && self.roster().electors().count() > 1 {
-            rare!("a leader stood down for its hung disk");
+    /// Due every [`RAFT_TICK`]. When `is_cache_full`, followers that lag are left to the disk.
+    pub fn tick(&mut self, is_cache_full: bool, cx: &mut Context) {
+        if cx.is_disk_hung() && self.is_leader() && self.membership().all_voters().count() > 1 {
+            rare!("a leader stepped down for its hung disk");
             let term = self.raft.term;
             self.raft.become_follower(term, INVALID_ID);
         }
         self.release_log(cx);
-        self.poll(cx);
-        self.handover.age(self.raft.lead_transferee.is_some());
+        self.send_recovery_requests(cx);
+        self.leader_transfer.tick(self.raft.lead_transferee.is_some());
         self.tick_election(cx);
-        self.in_sync.tick(self.tip().index, cx.now.instant);
+        self.in_sync.tick(self.last_log_id().index, cx.now.instant);
         self.applied_by_last_tick = self.applied();
         self.withhold_old_entries(cx);
-        self.evict(crowded, cx);
+        self.evict(is_cache_full, cx);
     }
 
     /// Frees the entries that have been applied, unless a follower still needs them. The sooner that
     /// is, the likelier their memory is still in the cache for the next.
-    pub fn evict(&mut self, crowded: bool, cx: &Context) {
-        let unwanted = self.applied().min(if crowded { u64::MAX } else { self.replicated(cx) });
+    pub fn evict(&mut self, is_cache_full: bool, cx: &Context) {
+        let unwanted =
+            self.applied().min(if is_cache_full { u64::MAX } else { self.replicated(cx) });
         while self.raft.mut_store().evict(unwanted).is_some() {}
     }
 
     /// Writes and sends what Raft has ready. Call it until it returns `None`.
-    pub fn advance(&mut self, cx: &mut Context) -> Option<Harvest> {
-        self.weigh_evidence(cx);
-        self.skip_to_state(cx);
+    pub fn advance(&mut self, cx: &mut Context) -> Option<CommittedEntries> {
+        self.advance_probation(cx);
+        self.install_own_checkpoint(cx);
         if self.is_leader() {
-            self.lend_to_laggards(cx);
+            self.catch_up_from_memory(cx);
         }
-        let skip = if self.is_calm() { None } else { self.write_and_send(cx) };
-        let committed = self.applied() + 1..self.applicable() + 1;
-        if skip.is_none() && committed.is_empty() {
+        let snapshot = if self.has_ready() { self.write_and_send(cx) } else { None };
+        let committed = self.applied() + 1..self.apply_limit() + 1;
+        if snapshot.is_none() && committed.is_empty() {
             if self.is_leader() {
-                self.read_for_laggards(cx);
+                self.catch_up_from_disk(cx);
             }
-            self.announce(cx);
+            self.announce_leader(cx);
             return None;
         }
         for index in committed.clone() {
-            let &LogEntry { term, is_roster, ref payload, .. } = self.entry(index);
-            if is_roster {
-                let old = self.roster().clone();
-                self.adopt(postcard::from_bytes(payload).expect("a leader wrote it"));
+            let &LogEntry { term, is_membership, ref payload, .. } = self.entry(index);
+            if is_membership {
+                let old = self.membership().clone();
+                self.apply_membership(postcard::from_bytes(payload).expect("a leader wrote it"));
                 // Or a restart would bring back the old roster, whose majority may be gone by then.
-                let chunk = self.write_ballot(self.raft.hard_state(), cx);
-                self.remember_roster(old, chunk);
+                let chunk = self.write_hard_state(self.raft.hard_state(), cx);
+                self.keep_old_membership(old, chunk);
             }
-            self.raft.mut_store().note_applied(Tip { term, index });
+            self.raft.mut_store().note_applied(LogId { term, index });
         }
         self.report_applied();
-        Some(Harvest { skipped: skip.map(|it| (it.applied.index, it.state)), committed })
+        Some(CommittedEntries {
+            snapshot: snapshot.map(|it| (it.applied.index, it.state)),
+            indexes: committed,
+        })
     }
 
     /// All but what the group's entries mean.
     pub fn status(&self, cx: &Context) -> ReplicaStatus {
-        let (voters, learners) = self.lasting_roster().outline();
+        let (voters, learners) = self.durable_membership().voters_and_learners();
         ReplicaStatus {
             group: self.group,
             leader: self.leader(),
             term: self.raft.term,
-            last_index: self.tip().index,
+            last_index: self.last_log_id().index,
             applied_index: self.applied(),
             voters,
             learners,
@@ -311,56 +315,57 @@ impl Replica {
         {
             self.in_sync.note_answer(from, cx.now.instant);
         }
-        let is_canvass = matches!(
+        let is_vote_request = matches!(
             message.msg_type,
             MessageType::MsgRequestVote | MessageType::MsgRequestPreVote
         );
         // Probation no longer asks a voter that has left, so it could hold a vote that is forgotten.
         // One that knows of a later commit than we have applied may have joined since.
-        if is_canvass && !self.roster().has_voter(from) && message.commit <= self.applied() {
+        if is_vote_request && !self.membership().has_voter(from) && message.commit <= self.applied()
+        {
             return;
         }
-        let tip = Tip { term: message.log_term, index: message.index };
-        if message.msg_type == MessageType::MsgRequestPreVote && self.outranks(from, tip, cx) {
+        let log_id = LogId { term: message.log_term, index: message.index };
+        if message.msg_type == MessageType::MsgRequestPreVote && self.outranks(from, log_id, cx) {
             return;
         }
         match message.msg_type {
-            _ if is_canvass && floor.flatten() > Some(tip) => {
+            _ if is_vote_request && floor.flatten() > Some(log_id) => {
                 return rare!("a replica on probation denied a short log its vote");
             }
             MessageType::MsgTimeoutNow
-                if self.fitness(cx) < Fitness::Spent || self.is_ahead_of_disk() =>
+                if self.eligibility(cx) < Eligibility::AtDiskLimit || self.is_ahead_of_disk() =>
             {
                 return;
             }
             // The leader goes by what we once acknowledged, which we may have forgotten. Only an
             // entry of its own term shows how far our log is the same as its.
             MessageType::MsgHeartbeat => {
-                let tip = self.tip();
-                let shared = if tip.term == message.term { tip.index } else { 0 };
+                let log_id = self.last_log_id();
+                let shared = if log_id.term == message.term { log_id.index } else { 0 };
                 message.commit = message.commit.min(shared);
             }
-            MessageType::MsgAppendResponse if self.is_uncounted(from, message.term) => {
-                return self.keep_sending(&message);
+            MessageType::MsgAppendResponse if self.is_excluded_from_quorum(from, message.term) => {
+                return self.track_without_matching(&message);
             }
             MessageType::MsgAppendResponse if message.reject => {
-                self.doubt_progress(from, message.reject_hint);
+                self.rewind_if_forgotten(from, message.reject_hint);
             }
             // Raft finds out that appends were lost by sending another now, so it must be able to
             // even if the follower's next entries have left memory.
-            MessageType::MsgHeartbeatResponse => self.raft.mut_store().borrowed = Some(Vec::new()),
+            MessageType::MsgHeartbeatResponse => self.raft.mut_store().supplied = Some(Vec::new()),
             _ => {}
         }
         // A newcomer learns of the group from its leader, but a stranger's answer means nothing.
-        if !message::is_answer(message.msg_type) || self.raft.prs().get(message.from).is_some() {
+        if !message::is_response(message.msg_type) || self.raft.prs().get(message.from).is_some() {
             self.raft.step(message).expect("only a proposal can fail");
         }
-        self.raft.mut_store().borrowed = None;
-        self.mend_progress(from);
+        self.raft.mut_store().supplied = None;
+        self.clamp_next_index(from);
     }
 
     /// Gives Raft one of the messages that it takes from its own node.
-    fn prompt(&mut self, kind: MessageType, about: u64) {
+    fn step_local(&mut self, kind: MessageType, about: u64) {
         // Of them all only the report of a skip reads this, and we report only failures.
         let reject = true;
         let message =
@@ -368,27 +373,27 @@ impl Replica {
         self.raft.step(message).expect("only a proposal can fail");
     }
 
-    fn hear(&mut self, peer: NodeId, fitness: Fitness, cx: &Context) {
+    fn note_eligibility(&mut self, peer: NodeId, eligibility: Eligibility, cx: &Context) {
         let (now, earlier) = (cx.now.instant, self.restoring_peers.remove(&peer));
-        if fitness == Fitness::Restoring {
+        if eligibility == Eligibility::Restoring {
             let since = earlier.map_or(now, |it| it.since);
             self.restoring_peers.insert(peer, RestoringPeer { since, last_heard: now });
         }
-        self.roll_call.is_wary |= fitness == Fitness::Unfit;
-        self.handover.hear(peer, fitness);
+        self.read_index.must_ask_all |= eligibility == Eligibility::Ineligible;
+        self.leader_transfer.note_eligibility(peer, eligibility);
     }
 
-    fn roster(&self) -> &Roster {
-        self.raft.store().roster.as_ref().expect("a replica starts with a roster")
+    fn membership(&self) -> &Membership {
+        self.raft.store().membership.as_ref().expect("a replica starts with a roster")
     }
 
-    fn adopt(&mut self, roster: Roster) {
-        if !self.roster().outgoing.is_empty() {
-            self.parted_at = self.tip();
+    fn apply_membership(&mut self, membership: Membership) {
+        if !self.membership().outgoing.is_empty() {
+            self.last_before_removal = self.last_log_id();
         }
-        let change = self.roster().change_to(&roster);
+        let change = self.membership().change_to(&membership);
         self.raft.apply_conf_change(&change).expect("each roster follows from the last");
-        self.raft.mut_store().roster = Some(roster);
+        self.raft.mut_store().membership = Some(membership);
         // Raft would go on leading a group that it has left.
         let raft = &mut self.raft;
         if raft.state != StateRole::Follower && !raft.promotable() {
@@ -396,7 +401,7 @@ impl Replica {
         }
     }
 
-    fn announce(&mut self, cx: &mut Context) {
+    fn announce_leader(&mut self, cx: &mut Context) {
         // Clients take the control leader's map for the latest, so it must first have caught up.
         let is_early =
             self.group == GroupId::Control && self.is_leader() && self.established_term().is_none();
@@ -404,8 +409,8 @@ impl Replica {
         if std::mem::replace(&mut self.announced, (leader, term)) != (leader, term) {
             cx.effects.push(Effect::Leader { group: self.group, leader, term });
             if let Some((partition, leader)) = self.group.partition().zip(leader) {
-                self.handover.conclude();
-                if leader == cx.id() && self.in_sync.is_busy(self.tip().index) {
+                self.leader_transfer.finish();
+                if leader == cx.id() && self.in_sync.is_busy(self.last_log_id().index) {
                     self.broadcast_election(cx);
                 }
                 cx.send_to_shards(&LocalMessage::Elected(partition, leader));
@@ -429,7 +434,7 @@ impl Replica {
     fn send_raft(&self, messages: impl IntoIterator<Item = eraftpb::Message>, cx: &mut Context) {
         for message in messages {
             if message.msg_type == MessageType::MsgSnapshot
-                && !self.may_skip(node_id(message.to), cx)
+                && !self.may_send_snapshot(node_id(message.to), cx)
             {
                 continue;
             }
@@ -439,7 +444,7 @@ impl Replica {
             );
             let to = node_id(message.to);
             let term_history = if as_leader { self.term_history() } else { Default::default() };
-            let message = RaftMessage::new(message, self.fitness(cx), term_history);
+            let message = RaftMessage::new(message, self.eligibility(cx), term_history);
             self.send(to, Message::Raft(message.into()), cx);
         }
     }
@@ -459,7 +464,7 @@ mod tests {
     fn votes_for(candidate: u64, commit: u64) -> bool {
         let node = &mut worker_state(WorkerId::SYSTEM);
         let cx = &mut Context { now: NOW, state: node, effects: &mut Vec::new() };
-        let mut voter = Replica::new(GroupId::Control, Log::default(), 0, cx);
+        let mut voter = RaftGroup::new(GroupId::Control, LogStorage::default(), 0, cx);
         assert!(voter.advance(cx).is_none() && voter.is_proven());
         let request = eraftpb::Message {
             msg_type: MessageType::MsgRequestVote,

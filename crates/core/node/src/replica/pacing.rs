@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use kore_model::Instant;
 
-use super::Replica;
+use super::RaftGroup;
 use crate::NodeConfig;
 use crate::context::{Interval, Context};
 
@@ -58,10 +58,11 @@ impl CatchUpBudget {
     }
 }
 
-impl Replica {
+impl RaftGroup {
     /// Due every Raft tick.
     pub(super) fn withhold_old_entries(&mut self, cx: &Context) {
-        let (applied, last, log) = (self.applied(), self.tip().index, &mut self.log_samples);
+        let (applied, last, log) =
+            (self.applied(), self.last_log_id().index, &mut self.log_samples);
         if log.samples.is_due(cx.now.instant, SAMPLE_PERIOD) {
             (log.applied, log.last) = ([log.applied[1], applied], [log.last[1], last]);
         }
@@ -70,7 +71,7 @@ impl Replica {
 
     /// Whether more old entries may go now. If commits are waiting for a follower, they always may.
     pub(super) fn may_send_old_entries(&self, cx: &mut Context) -> bool {
-        self.raft.raft_log.committed < self.log_samples.last[0].min(self.tip().index)
+        self.raft.raft_log.committed < self.log_samples.last[0].min(self.last_log_id().index)
             || cx.state.catch_up.has_room(&cx.state.config, cx.now.instant)
     }
 }

@@ -9,12 +9,12 @@
 //! 2. It follows a leader, but neither stands nor votes for a log that ends before the longest
 //!    one reported: its *floor*. Probation ends when its own log reaches the floor.
 //!
-//! With a witness for the disk, a majority's reports will do for the first stage. Nor need a node
+//! With an attestor for the disk, a majority's reports will do for the first stage. Nor need a node
 //! that is leaving the group be heard, dead as it may be, once a leader is shown to be the latest
 //! by voters that do not count on us: all that ever committed is then in that leader's log.
 //!
 //! This holds while only a minority has forgotten. If a majority is known to have, we wait, or go
-//! on at an operator's word in a new [epoch](super::epoch).
+//! on at an operator's word in a new [epoch](super::divergence).
 
 use std::time::Duration;
 
@@ -24,50 +24,57 @@ use kore_partition::rare;
 use raft::INVALID_ID;
 use serde::{Deserialize, Serialize};
 
-use super::inquiry::{Inquiry, Report, Round};
-use super::{Message, Replica};
+use super::recovery_round::{RecoveryRound, RecoveryResponse, RoundId};
+use super::{Message, RaftGroup};
 use crate::DiskState;
-use crate::steward::Trust;
+use crate::system::DiskTrust;
 use crate::context::{Interval, Context};
 
-const POLL_PERIOD: Duration = Duration::from_millis(100);
+const REQUEST_PERIOD: Duration = Duration::from_millis(100);
 /// A floor may be an entry that never commits and is lost, so it is measured again this often.
 const ROUND_PERIOD: Duration = Duration::from_secs(1);
 
 /// The end of a log. The greater of two is the more up to date, as Raft has it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Tip {
+pub(crate) struct LogId {
     pub term: u64,
     pub index: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Poll {
-    round: Round,
-    tip: Tip,
+pub(crate) struct RecoveryRequest {
+    round: RoundId,
+    last_log_id: LogId,
 }
 
 #[derive(Debug)]
 pub(super) struct Probation {
-    inquiry: Inquiry,
+    recovery: RecoveryRound,
     /// `None` in the first stage.
-    pub floor: Option<Tip>,
-    polled: Option<Round>,
-    polls: Interval,
-    rounds: Interval,
+    pub floor: Option<LogId>,
+    requested: Option<RoundId>,
+    request_interval: Interval,
+    round_interval: Interval,
     /// This node may have had a log of the group and dropped it, so a sound disk proves nothing.
     is_newcomer: bool,
 }
 
 impl Probation {
     pub fn new(is_newcomer: bool, cx: &Context) -> Self {
-        let (inquiry, (polls, rounds)) =
-            (Inquiry::new(cx.state.config.incarnation), Default::default());
-        Self { inquiry, floor: None, polled: None, polls, rounds, is_newcomer }
+        let (recovery, (request_interval, round_interval)) =
+            (RecoveryRound::new(cx.state.config.incarnation), Default::default());
+        Self {
+            recovery,
+            floor: None,
+            requested: None,
+            request_interval,
+            round_interval,
+            is_newcomer,
+        }
     }
 }
 
-impl Replica {
+impl RaftGroup {
     pub fn is_proven(&self) -> bool {
         self.probation.is_none() && !self.has_diverged()
     }
@@ -88,70 +95,92 @@ impl Replica {
         let Some(probation) = self.probation.as_ref().filter(|it| it.floor.is_none()) else {
             return Vec::new();
         };
-        let mut unheard = fellows(self.group, self.arrival, cx);
-        unheard.retain(|node| !probation.inquiry.reports.contains_key(node));
-        let reasons = [unheard, self.forgetful(probation, cx), cx.state.pending_attestors.clone()];
+        let mut unanswered = peers_to_ask(self.group, self.arrival, cx);
+        unanswered.retain(|node| !probation.recovery.responses.contains_key(node));
+        let reasons = [
+            unanswered,
+            self.majority_with_data_loss(probation, cx),
+            cx.state.pending_attestors.clone(),
+        ];
         reasons.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default()
     }
 
-    pub(super) fn poll(&mut self, cx: &mut Context) {
-        let (now, tip) = (cx.now.instant, self.tip());
+    pub(super) fn send_recovery_requests(&mut self, cx: &mut Context) {
+        let (now, last_log_id) = (cx.now.instant, self.last_log_id());
         let Some(probation) = &mut self.probation else { return };
-        probation.inquiry.ask(fellows(self.group, self.arrival, cx));
-        if probation.floor.is_some() && probation.rounds.is_due(now, ROUND_PERIOD) {
-            probation.inquiry.begin_round();
+        probation.recovery.ask(peers_to_ask(self.group, self.arrival, cx));
+        if probation.floor.is_some() && probation.round_interval.is_due(now, ROUND_PERIOD) {
+            probation.recovery.begin_round();
         }
-        let round = probation.inquiry.round;
-        let is_new = probation.polled.replace(round) != Some(round);
-        if probation.polls.is_due(now, POLL_PERIOD) || is_new {
-            let poll = Poll { round, tip };
-            let others = fellows(self.group, self.arrival, cx);
-            others.into_iter().for_each(|peer| self.send(peer, Message::Poll(poll), cx));
+        let round = probation.recovery.round;
+        let is_new = probation.requested.replace(round) != Some(round);
+        if probation.request_interval.is_due(now, REQUEST_PERIOD) || is_new {
+            let request = RecoveryRequest { round, last_log_id };
+            let others = peers_to_ask(self.group, self.arrival, cx);
+            others
+                .into_iter()
+                .for_each(|peer| self.send(peer, Message::RecoveryRequest(request), cx));
         }
     }
 
-    pub(super) fn answer_poll(&mut self, from: NodeId, poll: Poll, cx: &mut Context) {
-        if self.can_propose() && self.tip() == self.parted_at {
+    pub(super) fn answer_recovery_request(
+        &mut self,
+        from: NodeId,
+        request: RecoveryRequest,
+        cx: &mut Context,
+    ) {
+        if self.can_propose() && self.last_log_id() == self.last_before_removal {
             self.propose(Vec::new(), cx);
         }
-        let shared = self.raft.raft_log.match_term(poll.tip.index, poll.tip.term);
-        self.doubt_progress(from, if shared { poll.tip.index } else { 0 });
-        let report = Report {
-            round: poll.round,
-            run: cx.state.config.incarnation,
+        let shared =
+            self.raft.raft_log.match_term(request.last_log_id.index, request.last_log_id.term);
+        self.rewind_if_forgotten(from, if shared { request.last_log_id.index } else { 0 });
+        let response = RecoveryResponse {
+            round: request.round,
+            incarnation: cx.state.config.incarnation,
             term: self.raft.term,
             knows_its_term: self.knows_its_term(),
             // A learner helps to commit nothing, and cannot stand: a floor that only it reaches
             // would leave nobody to elect.
-            tip: if self.is_voter(cx) { self.tip() } else { Tip::default() },
+            last_log_id: if self.is_voter(cx) { self.last_log_id() } else { LogId::default() },
             map_version: cx.state.map.version,
             incomplete: self.is_incomplete(cx),
-            roster: (self.applied(), self.roster().clone().into()),
-            presides: self.presides_without(from),
+            membership: (self.applied(), self.membership().clone().into()),
+            is_stable_leader: self.is_stable_leader_without(from),
             arrival: self.arrival,
         };
-        self.send(from, Message::Report(report), cx);
+        self.send(from, Message::RecoveryResponse(response), cx);
     }
 
-    pub(super) fn take_report(&mut self, from: NodeId, report: Report, cx: &Context) {
-        self.note_arrival(report.arrival);
+    pub(super) fn note_recovery_response(
+        &mut self,
+        from: NodeId,
+        response: RecoveryResponse,
+        cx: &Context,
+    ) {
+        self.note_arrival(response.arrival);
         if let Some(probation) = &mut self.probation
-            && report.map_version <= cx.state.map.version
+            && response.map_version <= cx.state.map.version
         {
-            probation.inquiry.take(from, report);
+            probation.recovery.take(from, response);
         }
     }
 
     /// Moves probation along, as far as the evidence allows.
-    pub(super) fn weigh_evidence(&mut self, cx: &Context) {
+    pub(super) fn advance_probation(&mut self, cx: &Context) {
         let Some(mut probation) = self.probation.take() else { return };
         let least_floor = self.raft.store().least_floor;
-        probation.inquiry.ask(fellows(self.group, self.arrival, cx));
-        if cx.state.pending_attestors.is_empty() && self.has_evidence(&probation, cx) {
-            let reports = || probation.inquiry.reports.values();
-            let longest = reports().map(|report| report.tip).max().unwrap_or(self.tip());
+        probation.recovery.ask(peers_to_ask(self.group, self.arrival, cx));
+        if cx.state.pending_attestors.is_empty() && self.has_enough_responses(&probation, cx) {
+            let responses = || probation.recovery.responses.values();
+            let longest = responses()
+                .map(|response| response.last_log_id)
+                .max()
+                .unwrap_or(self.last_log_id());
             if probation.floor.is_none() {
-                self.spend_votes(reports().map(|report| report.term).max().unwrap_or(0));
+                self.forgo_votes_through(
+                    responses().map(|response| response.term).max().unwrap_or(0),
+                );
             }
             let longest = longest.max(least_floor);
             // Each full round gives a safe floor. The lowest spares us chasing a growing log.
@@ -159,14 +188,14 @@ impl Replica {
         }
         // Without its log it does not know the roster, unless that has never changed.
         let has_moved = cx.state.map.placement(self.group).is_none_or(|it| it.moves > 0);
-        // A witness that has not seen this run could vouch for a copy from before it.
-        let is_exposed =
+        // An attestor that has not seen this run could vouch for a copy from before it.
+        let is_noticed =
             cx.state.pending_attestors.is_empty() || cx.state.config.disk == DiskState::New;
-        let is_trusted = cx.state.trust == Trust::Whole
-            && is_exposed
+        let is_trusted = cx.state.trust == DiskTrust::Full
+            && is_noticed
             && !(probation.is_newcomer && has_moved)
-            && self.tip() >= least_floor;
-        let has_reached_floor = probation.floor.is_some_and(|floor| self.tip() >= floor);
+            && self.last_log_id() >= least_floor;
+        let has_reached_floor = probation.floor.is_some_and(|floor| self.last_log_id() >= floor);
         let is_unchecked = match has_reached_floor {
             true => !probation.is_newcomer && self.is_lone_control_voter(cx),
             false => is_trusted,
@@ -175,7 +204,7 @@ impl Replica {
             self.begin_epoch(cx);
         }
         if is_trusted || has_reached_floor {
-            self.election.hurry_if_preferred(self.raft.term);
+            self.election.campaign_if_preferred(self.raft.term);
         } else {
             self.probation = Some(probation);
         }
@@ -185,40 +214,43 @@ impl Replica {
     fn is_lone_control_voter(&self, cx: &Context) -> bool {
         let map = &cx.state.map;
         self.group == GroupId::Control
-            && self.roster().electors().eq([cx.id()])
+            && self.membership().all_voters().eq([cx.id()])
             && map.nodes().any(|(node, _)| node != cx.id())
     }
 
-    fn has_evidence(&self, probation: &Probation, cx: &Context) -> bool {
-        let inquiry = &probation.inquiry;
-        let votes = |(node, report): &(&NodeId, &Report)| report.roster.1.has_voter(**node);
-        let is_excused = cx.state.trust == Trust::Witnessed
+    fn has_enough_responses(&self, probation: &Probation, cx: &Context) -> bool {
+        let recovery = &probation.recovery;
+        let votes = |(node, response): &(&NodeId, &RecoveryResponse)| {
+            response.membership.1.has_voter(**node)
+        };
+        let is_excused = cx.state.trust == DiskTrust::Attested
             && !cx.state.missed_an_incarnation
             && !probation.is_newcomer
             && probation.floor.is_none()
-            && inquiry.reports.iter().filter(votes).count() >= cx.replicas(self.group).len() / 2;
-        let has_heard_enough = is_excused || inquiry.unheard().next().is_none();
-        inquiry.has_found_latest_leader(cx.id())
-            || (has_heard_enough && self.forgetful(probation, cx).is_empty())
+            && recovery.responses.iter().filter(votes).count() >= cx.replicas(self.group).len() / 2;
+        let has_heard_enough = is_excused || recovery.unanswered().next().is_none();
+        recovery.has_found_latest_leader(cx.id())
+            || (has_heard_enough && self.majority_with_data_loss(probation, cx).is_empty())
     }
 
     /// A voter that has left may still stand, with a vote that `asker` has forgotten giving it.
     /// It cannot win once a majority without `asker` holds an entry that it was never sent.
-    fn presides_without(&self, asker: NodeId) -> bool {
-        let (raft, roster) = (&self.raft, self.roster());
+    fn is_stable_leader_without(&self, asker: NodeId) -> bool {
+        let (raft, membership) = (&self.raft, self.membership());
         let Some(term) = self.established_term() else { return false };
         let is_past = |voter: &NodeId| {
             let index = raft.prs().get(voter.0.into()).map_or(0, |progress| progress.matched);
-            raft.raft_log.match_term(index, term) && Tip { term, index } > self.parted_at
+            raft.raft_log.match_term(index, term)
+                && LogId { term, index } > self.last_before_removal
         };
-        let others = roster.voters.iter().copied().filter(|&voter| voter != asker);
+        let others = membership.voters.iter().copied().filter(|&voter| voter != asker);
         !raft.has_pending_conf()
-            && roster.outgoing.is_empty()
-            && roster.has_quorum(&others.filter(is_past).collect::<Vec<_>>())
+            && membership.outgoing.is_empty()
+            && membership.has_quorum(&others.filter(is_past).collect::<Vec<_>>())
     }
 
     /// We may have voted in any term up to `term`, and forgotten for whom.
-    fn spend_votes(&mut self, term: u64) {
+    fn forgo_votes_through(&mut self, term: u64) {
         let raft = &mut self.raft;
         if term > raft.term {
             rare!("a replica on probation learned of a later term");
@@ -230,37 +262,39 @@ impl Replica {
     }
 
     /// The voters that are known to have lost some of their log, if they are a majority.
-    fn forgetful(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
-        let has_lost = |node: &NodeId| match probation.inquiry.reports.get(node) {
-            Some(report) => report.incomplete,
+    fn majority_with_data_loss(&self, probation: &Probation, cx: &Context) -> Vec<NodeId> {
+        let has_lost = |node: &NodeId| match probation.recovery.responses.get(node) {
+            Some(response) => response.incomplete,
             None if *node == cx.id() => cx.state.config.disk == DiskState::Damaged,
             None => cx.state.empty_disk_peers.contains(node) || cx.state.map.is_retired(*node),
         };
-        let reported = probation.inquiry.reports.values().map(|it| (it.roster.0, &*it.roster.1));
+        let reported =
+            probation.recovery.responses.values().map(|it| (it.membership.0, &*it.membership.1));
         let newer = reported.filter(|&(index, _)| index > self.applied());
-        let roster = newer.max_by_key(|&(index, _)| index).map_or(self.roster(), |(_, it)| it);
-        roster.majority_where(has_lost)
+        let membership =
+            newer.max_by_key(|&(index, _)| index).map_or(self.membership(), |(_, it)| it);
+        membership.majority_where(has_lost)
     }
 
     /// A newcomer is made a voter only once it has some of the log.
     fn is_incomplete(&self, cx: &Context) -> bool {
-        let is_blank = self.tip() == Tip::default() && !self.is_voter(cx);
+        let is_blank = self.last_log_id() == LogId::default() && !self.is_voter(cx);
         is_blank || (cx.state.config.disk == DiskState::Damaged && !self.is_proven())
     }
 
     /// One that is on its way out helps to commit until the joint step is over.
     fn is_voter(&self, cx: &Context) -> bool {
-        self.roster().has_voter(cx.id())
+        self.membership().has_voter(cx.id())
     }
 
-    pub(super) fn tip(&self) -> Tip {
+    pub(super) fn last_log_id(&self) -> LogId {
         let log = &self.raft.raft_log;
-        Tip { term: log.last_term(), index: log.last_index() }
+        LogId { term: log.last_term(), index: log.last_index() }
     }
 }
 
 /// Who must report. Those who are leaving a group that has arrived may have been switched off.
-fn fellows(group: GroupId, arrival: Option<u32>, cx: &Context) -> Vec<NodeId> {
+fn peers_to_ask(group: GroupId, arrival: Option<u32>, cx: &Context) -> Vec<NodeId> {
     let mut fellows = cx.peers(group);
     if let Some(arrived) = cx.state.map.placement(group).filter(|it| Some(it.moves) == arrival) {
         fellows.retain(|node| arrived.replicas.contains(node));

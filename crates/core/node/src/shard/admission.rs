@@ -143,6 +143,6 @@ impl AdmissionQueue {
 
 impl QueueKey {
     fn is_unblocked(self, cx: &Context) -> bool {
-        self.is_read || cx.state.wal.backlog(cx.now.instant) <= SYNC_MAX
+        self.is_read || cx.state.wal.oldest_unsynced_wait(cx.now.instant) <= SYNC_MAX
     }
 }

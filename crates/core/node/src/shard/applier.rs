@@ -12,7 +12,7 @@ use std::collections::VecDeque;
 use kore_partition::{ApplyOutput, Partition, epoch};
 
 use super::entry;
-use crate::replica::{Gap, LogEntry, Tip};
+use crate::replica::{EpochGap, LogEntry, LogId};
 use crate::{Corrupt, Effect};
 
 /// Ten seconds of the hottest partition that we expect. Beyond it we take no more entries, and
@@ -32,12 +32,12 @@ impl Applier {
     }
 
     /// The last entry that the state has applied.
-    pub fn last_applied(&self) -> Tip {
+    pub fn last_applied(&self) -> LogId {
         Self::last_applied_of(&self.partition)
     }
 
-    pub fn last_applied_of(partition: &Partition) -> Tip {
-        Tip { term: partition.term(), index: partition.index() }
+    pub fn last_applied_of(partition: &Partition) -> LogId {
+        LogId { term: partition.term(), index: partition.index() }
     }
 
     /// The index that a checkpoint must reach to close the gap, if there is one.
@@ -86,7 +86,7 @@ impl Applier {
     /// Replay has come to where the replica started over. Returns whether the state was from before.
     pub fn reset_if_diverged(
         &mut self,
-        gap: Gap,
+        gap: EpochGap,
         empty: Partition,
         effects: &mut Vec<Effect>,
     ) -> bool {

@@ -12,7 +12,7 @@ use kore_partition::{Partition, rare};
 use rand::Rng;
 
 use crate::Effect;
-use crate::replica::Replica;
+use crate::replica::RaftGroup;
 use crate::context::Context;
 
 /// A checkpoint is due when its first unsaved entry is this far through the log's budget, or
@@ -77,11 +77,11 @@ impl CheckpointScheduler {
         !self.needs_new_file && self.progress.as_ref().is_none_or(|progress| !progress.is_fresh)
     }
 
-    pub fn is_due(&self, partition: &Partition, raft: &Replica, cx: &Context) -> bool {
+    pub fn is_due(&self, partition: &Partition, raft: &RaftGroup, cx: &Context) -> bool {
         let is_urgent = raft.is_restoring() || cx.now.instant >= self.due_at;
         !self.is_busy()
-            && partition.index() > raft.saved()
-            && (is_urgent || raft.unsaved_age(cx) > self.due_age)
+            && partition.index() > raft.checkpoint_index()
+            && (is_urgent || raft.uncheckpointed_age(cx) > self.due_age)
     }
 
     pub fn begin(&mut self, partition: &mut Partition, cx: &mut Context) {
@@ -96,7 +96,7 @@ impl CheckpointScheduler {
     }
 
     /// The disk has taken the last slice.
-    pub fn written(&mut self, partition: &mut Partition, raft: &mut Replica, cx: &mut Context) {
+    pub fn written(&mut self, partition: &mut Partition, raft: &mut RaftGroup, cx: &mut Context) {
         let progress = self.progress.take().expect("a slice was at the disk");
         let Some(index) = progress.end_index.filter(|_| !self.needs_new_file) else {
             return self.write(progress, partition, cx);
@@ -104,8 +104,8 @@ impl CheckpointScheduler {
         let next = Self::new(Some(self.file_bytes), cx);
         let growth_max = if progress.is_fresh { next.growth_max } else { self.growth_max };
         *self = Self { pinned_until: self.pinned_until, growth_max, ..next };
-        raft.set_saved(index);
-        raft.follow_checkpoint(cx);
+        raft.set_checkpoint_index(index);
+        raft.truncate_to_checkpoint(cx);
     }
 
     fn write(&mut self, mut progress: InProgress, partition: &mut Partition, cx: &mut Context) {

@@ -7,7 +7,7 @@ use super::partition_replica::PartitionReplica;
 use super::applier::Applier;
 use super::snapshot_transfer::{TransferCursor, TransferMessage, TransferThrottle, SnapshotTransfer};
 use crate::envelope::PeerMessage;
-use crate::replica::Summary;
+use crate::replica::SnapshotMeta;
 use crate::context::Context;
 use crate::{CheckpointCursor, Effect, SnapshotChunk};
 
@@ -45,7 +45,7 @@ impl PartitionReplica {
             self.transfer = None;
         }
         if self.transfer.as_ref().is_some_and(|transfer| transfer.is_stuck()) {
-            self.raft.renew_backlog(&self.applier.backlog, self.applier.backlog_bytes, cx);
+            self.raft.rewrite_backlog(&self.applier.backlog, self.applier.backlog_bytes, cx);
         }
         let partition = &mut self.applier.partition;
         let is_due = permits.checkpoints > 0 && self.checkpoints.is_due(partition, &self.raft, cx);
@@ -61,15 +61,15 @@ impl PartitionReplica {
     /// have nobody else to get it from.
     pub fn prepare_to_install_snapshot(
         &mut self,
-        summary: &Summary,
+        summary: &SnapshotMeta,
         permits: &mut CheckpointPermits,
         cx: &Context,
     ) -> bool {
         let has_backlog = self.gap().is_some_and(|index| index < self.raft.applied());
-        if !self.raft.salvage(summary) || has_backlog || cx.state.is_at_disk_limit {
+        if !self.raft.commit_covered_entries(summary) || has_backlog || cx.state.is_at_disk_limit {
             return false;
         }
-        if self.raft.saved() < self.applier.partition.index() {
+        if self.raft.checkpoint_index() < self.applier.partition.index() {
             self.checkpoints.make_due();
             return false;
         }
@@ -89,7 +89,7 @@ impl PartitionReplica {
     pub fn advance_transfer(&mut self, throttle: &TransferThrottle, cx: &mut Context) {
         let gap = self.transfer.as_ref().and_then(|_| self.gap());
         if let Some((transfer, index)) = self.transfer.as_mut().zip(gap) {
-            transfer.ask(self.raft.committed_tip(index), self.raft.leader(), throttle, cx);
+            transfer.ask(self.raft.committed_log_id(index), self.raft.leader(), throttle, cx);
         }
     }
 
@@ -107,7 +107,7 @@ impl PartitionReplica {
         rare!("a checkpoint was found damaged");
         self.checkpoints.invalidate_file();
         self.checkpoints.make_due();
-        self.raft.set_saved(0);
+        self.raft.set_checkpoint_index(0);
     }
 
     pub fn receive_transfer(
@@ -134,7 +134,7 @@ impl PartitionReplica {
             Some(partition) => {
                 rare!("a partition was restored from a peer");
                 self.transfer = None;
-                self.raft.set_state_roster(partition.membership());
+                self.raft.set_state_membership(partition.membership());
                 self.applier.enter_term(partition.term(), cx.effects);
                 self.applier.replace(partition, cx.effects);
                 self.checkpoints.invalidate_file();
@@ -175,7 +175,8 @@ impl PartitionReplica {
             TransferMessage::FileReplaced(position)
         } else if self.applier.partition.index() < index {
             TransferMessage::Behind
-        } else if self.checkpoints.pin_file(cx.now.instant) && self.raft.saved() >= index {
+        } else if self.checkpoints.pin_file(cx.now.instant) && self.raft.checkpoint_index() >= index
+        {
             let (from, max_bytes) = (from.map(|it| it.cursor), cx.state.config.slice_bytes);
             return cx.effects.push(Effect::ReadCheckpoint { partition, to, from, max_bytes });
         } else {

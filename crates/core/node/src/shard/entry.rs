@@ -70,9 +70,9 @@ pub(super) fn apply(
     effects: &mut Vec<Effect>,
     mut observe: impl FnMut(ApplyOutput, &Partition),
 ) -> Result<(), Corrupt> {
-    if entry.business().is_none() {
+    if entry.command_bytes().is_none() {
         partition.apply_empty(entry.term);
-        if entry.is_roster {
+        if entry.is_membership {
             partition.set_membership(&entry.payload);
         }
         return Ok(());

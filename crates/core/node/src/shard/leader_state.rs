@@ -15,7 +15,7 @@ use super::reads::{PendingRead, ReadQueue};
 use super::routes::LeaderRoutes;
 use crate::envelope::{PeerMessage, TxnMessage};
 use crate::job::JobBody;
-use crate::replica::Replica;
+use crate::replica::RaftGroup;
 use crate::context::{Interval, Context};
 use crate::{Caller, Effect};
 
@@ -151,7 +151,7 @@ impl LeaderState {
         self.entries.stop_lingering(now);
     }
 
-    pub fn serve_reads(&mut self, partition: &Partition, raft: &Replica, cx: &mut Context) {
+    pub fn serve_reads(&mut self, partition: &Partition, raft: &RaftGroup, cx: &mut Context) {
         for (caller, plan, deadline) in self.reads.serve(partition, raft, cx) {
             self.coordinate(Requester::Get(caller), plan, deadline, partition, cx);
         }

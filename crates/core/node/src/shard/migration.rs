@@ -60,7 +60,7 @@ impl Shard {
         let migrating =
             MigratingReplica { needs_from: replica.raft.needs_from(), status: replica.status(cx) };
         self.migrating.insert(id, migrating);
-        replica.raft.fix_locations(cx);
+        replica.raft.make_locations_absolute(cx);
         cx.effects.push(Effect::Migrate {
             partition: id,
             to,
@@ -111,7 +111,7 @@ impl fmt::Debug for Migration {
 mod tests {
     use super::*;
     use crate::fixture::{NOW, SHARDS, worker_state};
-    use crate::steward::Clocks;
+    use crate::system::NodeClocks;
 
     /// Once the first shard hears of the adoption, it lets go of the log that the partition needs.
     #[test]
@@ -132,7 +132,7 @@ mod tests {
         let (state, mut effects) = (&mut worker_state(to), Vec::new());
         let cx = &mut Context { now: NOW, state, effects: &mut effects };
         let mut shard = Shard::new(1, to, SHARDS);
-        cx.state.wal.grew(4096, needed + 4096);
+        cx.state.wal.note_growth(4096, needed + 4096);
         shard.run_maintenance(cx);
         shard.migrate_in(migration, cx);
 
@@ -148,7 +148,7 @@ mod tests {
     fn a_shard_that_has_not_been_told_the_time_sends_a_partition_back() {
         let (from, to) = (WorkerId(1), WorkerId(2));
         let (state, mut effects) = (&mut worker_state(from), Vec::new());
-        state.clock = Some(Clocks::at(NOW));
+        state.clock = Some(NodeClocks::at(NOW));
         let cx = &mut Context { now: NOW, state, effects: &mut effects };
         let mut shard = Shard::new(1, from, SHARDS);
         shard.follow_map(cx);

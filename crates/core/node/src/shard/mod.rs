@@ -37,9 +37,9 @@ use self::checkpoints::CheckpointPermits;
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
 use crate::local_message::LocalMessage;
-use crate::replica::{self, Log, RAFT_TICK};
+use crate::replica::{self, LogStorage, RAFT_TICK};
 use crate::context::{Interval, WorkerState, Context};
-use crate::wal::{Location, Record};
+use crate::wal::{WalLocation, WalRecord};
 use crate::{Corrupt, Effect, Envelope, Input, Job, WorkerStatus, WorkerId};
 
 #[derive(Default)]
@@ -60,13 +60,13 @@ pub(crate) struct Shard {
     maintenance_timer: Interval,
     /// The bytes of entries that each host may keep in memory, while they keep too many in all.
     cache_share: Option<usize>,
-    /// The version of a map by which we have yet to tell the steward that all is proven.
+    /// The version of a map by which we have yet to tell the system worker that all is proven.
     unreported_map_version: Option<u64>,
 }
 
 struct RecoveredPartition {
     applier: Applier,
-    log: Log,
+    log: LogStorage,
     /// Its index, and the size of its blocks.
     checkpoint: Option<(u64, usize)>,
 }
@@ -74,7 +74,7 @@ struct RecoveredPartition {
 impl RecoveredPartition {
     fn empty(id: PartitionId, state: &WorkerState) -> Self {
         let applier = Applier::new(Partition::new(id, state.map.settings.id_window));
-        Self { applier, log: Log::default(), checkpoint: None }
+        Self { applier, log: LogStorage::default(), checkpoint: None }
     }
 }
 
@@ -107,20 +107,20 @@ impl Shard {
     pub fn replay(
         &mut self,
         group: GroupId,
-        record: Record,
-        location: Location,
+        record: WalRecord,
+        location: WalLocation,
         state: &WorkerState,
         effects: &mut Vec<Effect>,
     ) -> Result<(), Corrupt> {
         let id = group.partition().expect("a shard replays only partitions");
         let recovered =
             self.recovered.entry(id).or_insert_with(|| RecoveredPartition::empty(id, state));
-        if matches!(record, Record::Discard) {
+        if matches!(record, WalRecord::Discard) {
             // Any checkpoint is a later one, or else is as true as it ever was.
-            recovered.log = Log::default();
+            recovered.log = LogStorage::default();
             return Ok(());
         }
-        if let Record::Diverged(gap) = record
+        if let WalRecord::Diverged(gap) = record
             && recovered.applier.reset_if_diverged(
                 gap,
                 Partition::new(id, state.map.settings.id_window),
@@ -134,7 +134,7 @@ impl Shard {
             recovered.applier.apply(&entry, effects, |_, _| {})?;
         }
         replayed
-            .anchored
+            .truncated_at
             .into_iter()
             .for_each(|(index, _)| recovered.applier.drop_backlog_through(index));
         Ok(())
@@ -221,7 +221,7 @@ impl Shard {
             |replica| replica.raft.is_leader(),
             |it| it.process_ready(&mut self.routes, cx),
         );
-        cx.state.wal.seal(cx.now.instant, cx.effects);
+        cx.state.wal.close_chunk(cx.now.instant, cx.effects);
     }
 
     pub fn finish(&mut self, cx: &mut Context) {
@@ -235,8 +235,8 @@ impl Shard {
         }
         self.replicas
             .process_ready(|_| true, |replica| replica.process_ready(&mut self.routes, cx));
-        cx.state.wal.seal(cx.now.instant, cx.effects);
-        // After the write, so that the steward's next mark covers it.
+        cx.state.wal.close_chunk(cx.now.instant, cx.effects);
+        // After the write, so that the system worker's next mark covers it.
         let all_proven = |_: &mut u64| self.replicas.iter().all(|replica| replica.raft.is_proven());
         if let Some(map_version) = self.unreported_map_version.take_if(all_proven) {
             cx.send_local(
@@ -276,9 +276,9 @@ impl Shard {
             return cx.send_to_shards(&LocalMessage::Elected(partition, from));
         }
         // It changes nothing, so there is no need to stir the host.
-        if let PeerMessage::Replica(replica::Message::RollCall(call)) = body {
+        if let PeerMessage::Replica(replica::Message::ReadIndex(call)) = body {
             let replica = group.partition().and_then(|id| self.replicas.get(id));
-            return replica.into_iter().for_each(|it| it.raft.answer_roll_call(from, call, cx));
+            return replica.into_iter().for_each(|it| it.raft.answer_read_index(from, call, cx));
         }
         let Some(replica) = group.partition().and_then(|id| self.replicas.mark_ready(id)) else {
             return;
@@ -309,7 +309,7 @@ impl Shard {
             }
             LocalMessage::PeerDown(peer) => {
                 self.routes.note_down(peer, cx.now.instant);
-                self.replicas.visit_all(|replica| replica.raft.lose(peer, cx));
+                self.replicas.visit_all(|replica| replica.raft.note_peer_down(peer, cx));
             }
             LocalMessage::PeerSilent(peer) => self.routes.note_down(peer, cx.now.instant),
             LocalMessage::Elected(partition, leader) => {
@@ -337,7 +337,7 @@ impl Shard {
             | LocalMessage::CatchingUp(_)
             | LocalMessage::NearLimit(..) => {}
             LocalMessage::Proven { .. } | LocalMessage::LoadReport { .. } => {
-                unreachable!("this is for the steward")
+                unreachable!("this is for the system worker")
             }
         }
     }
@@ -407,7 +407,7 @@ impl Shard {
             self.closing.extend(replica.checkpoints.is_busy().then_some(id));
             replica.close(&mut self.routes, cx);
         }
-        cx.state.wal.append(id.into(), &Record::Discard);
+        cx.state.wal.append(id.into(), &WalRecord::Discard);
         cx.effects.push(Effect::Discard { partition: id });
         cx.send_to_shards(&LocalMessage::Leaderless(id));
         cx.effects.push(Effect::Leader { group: id.into(), leader: None, term: 0 });

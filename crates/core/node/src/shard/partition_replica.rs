@@ -15,7 +15,7 @@ use super::snapshot_transfer::SnapshotTransfer;
 use super::checkpoints::CheckpointPermits;
 use crate::envelope::{PeerMessage, TxnMessage};
 use crate::job::JobBody;
-use crate::replica::{self, RAFT_TICK, Replica};
+use crate::replica::{self, RAFT_TICK, RaftGroup};
 use crate::context::{Interval, Context};
 use crate::{Caller, Effect, ReplicaStatus};
 
@@ -24,7 +24,7 @@ const HELD_MAX: usize = 4096;
 const HOLD_TIMEOUT: Duration = Duration::from_millis(300);
 
 pub(super) struct PartitionReplica {
-    pub raft: Replica,
+    pub raft: RaftGroup,
     pub applier: Applier,
     pub checkpoints: CheckpointScheduler,
     pub transfer: Option<Box<SnapshotTransfer>>,
@@ -53,8 +53,8 @@ impl PartitionReplica {
     ) -> Self {
         let id = applier.partition.id();
         let saved = checkpoint.map_or(0, |(index, _)| index);
-        let mut raft = Replica::new(id.into(), log, saved, cx);
-        raft.set_state_roster(applier.partition.membership());
+        let mut raft = RaftGroup::new(id.into(), log, saved, cx);
+        raft.set_state_membership(applier.partition.membership());
         Self {
             raft,
             applier,
@@ -81,11 +81,11 @@ impl PartitionReplica {
         permits: &mut CheckpointPermits,
         cx: &mut Context,
     ) {
-        self.raft.set_state_tip(self.applier.last_applied());
+        self.raft.set_state_log_id(self.applier.last_applied());
         if self.raft.check_divergence(&message) {
             return;
         }
-        let must_wait = match message.skip() {
+        let must_wait = match message.snapshot() {
             Some(summary) => !self.prepare_to_install_snapshot(summary, permits, cx),
             None => message.append_commit().is_some_and(|commit| {
                 self.applier.is_backlog_full() || !self.raft.has_room(commit, cx)
@@ -104,7 +104,7 @@ impl PartitionReplica {
     pub fn admit(&mut self, input: LeaderInput, cx: &mut Context) {
         let now = cx.now.instant;
         let (id, leader) = (self.applier.partition.id(), self.raft.leader());
-        let is_open = self.raft.is_leader() && self.raft.heir().is_none();
+        let is_open = self.raft.is_leader() && self.raft.transferee().is_none();
         let leader_state = self.leader_state.as_mut().filter(|_| is_open);
         self.requests += u64::from(leader_state.is_some());
         match (input, leader_state, leader.filter(|leader| *leader != cx.id())) {
@@ -120,7 +120,7 @@ impl PartitionReplica {
             (LeaderInput::Job { caller, .. }, ..)
                 if !self.raft.is_leader() && !self.raft.is_candidate() =>
             {
-                let leader = leader.or(self.raft.heir());
+                let leader = leader.or(self.raft.transferee());
                 cx.refuse(caller, NotAttempted::NotLeader { partition: Some(id), leader });
             }
             (LeaderInput::Txn(txn), _, Some(leader)) => {
@@ -142,8 +142,8 @@ impl PartitionReplica {
         while self.held.front().is_some_and(|(since, _)| cx.now.instant - *since > HOLD_TIMEOUT) {
             self.held.pop_front().expect("it is there").1.refuse_as_busy(cx);
         }
-        self.raft.repeat_roll_call(cx);
-        self.raft.urge(cx)
+        self.raft.retry_read_index(cx);
+        self.raft.tick_fast_election(cx)
             | self
                 .leader_state
                 .as_mut()
@@ -168,7 +168,7 @@ impl PartitionReplica {
                 let partition = &self.applier.partition;
                 leader_state.reads.advance_read_index(&mut self.raft, cx);
                 leader_state.serve_reads(partition, &self.raft, cx);
-                let is_ending = self.raft.heir().is_some();
+                let is_ending = self.raft.transferee().is_some();
                 if is_ending {
                     leader_state.flush_lingering(partition, routes, cx);
                 }
@@ -179,18 +179,18 @@ impl PartitionReplica {
                     self.raft.propose(entry, cx);
                 }
                 if is_ending {
-                    self.raft.hand_over(leader_state.reads.are_confirmed());
+                    self.raft.advance_leader_transfer(leader_state.reads.are_confirmed());
                 }
-            } else if self.raft.heir().is_some() {
-                self.raft.hand_over(true);
+            } else if self.raft.transferee().is_some() {
+                self.raft.advance_leader_transfer(true);
             }
-            self.raft.set_state_tip(self.applier.last_applied());
-            let Some(harvest) = self.raft.advance(cx) else { return };
+            self.raft.set_state_log_id(self.applier.last_applied());
+            let Some(ready) = self.raft.advance(cx) else { return };
             let now = cx.now.instant;
-            if let Some((index, _)) = harvest.skipped {
+            if let Some((index, _)) = ready.snapshot {
                 self.applier.drop_backlog_through(index);
             }
-            for entry in harvest.committed.map(|index| self.raft.entry(index)) {
+            for entry in ready.indexes.map(|index| self.raft.entry(index)) {
                 self.load += entry.payload.len();
                 let observe = |output, partition: &Partition| {
                     if let Some(leader_state) = &mut self.leader_state {
@@ -244,7 +244,7 @@ impl PartitionReplica {
             self.checkpoints.begin(&mut self.applier.partition, cx);
             return false;
         }
-        self.raft.start_over(0, cx);
+        self.raft.discard_diverged(0, cx);
         cx.effects.push(Effect::Discard { partition: self.id() });
         true
     }
@@ -255,7 +255,7 @@ impl PartitionReplica {
         if let Some(ended) =
             self.leader_state.take_if(|leader_state| Some(leader_state.term) != term)
         {
-            let successor = self.raft.leader().or(self.raft.heir());
+            let successor = self.raft.leader().or(self.raft.transferee());
             ended.step_down(successor, &self.applier.partition, routes, cx);
         }
         if let (None, Some(term)) = (&self.leader_state, term) {
@@ -267,7 +267,7 @@ impl PartitionReplica {
                 Some(Box::new(LeaderState::new(term, &self.applier.partition, cx.now.instant)));
         }
         let is_led = self.raft.leader().is_some() && !self.raft.is_leader();
-        if is_led || (self.leader_state.is_some() && self.raft.heir().is_none()) {
+        if is_led || (self.leader_state.is_some() && self.raft.transferee().is_none()) {
             std::mem::take(&mut self.held).into_iter().for_each(|(_, it)| self.admit(it, cx));
         }
     }

@@ -17,7 +17,7 @@ use kore_partition::{LocalRead, Partition, ApplyPosition, rare};
 use super::leader_state::BUSY;
 use crate::Caller;
 use crate::job::ReadQuery;
-use crate::replica::Replica;
+use crate::replica::RaftGroup;
 use crate::context::Context;
 
 /// Far more than one round gathers, unless the majority is gone or the key is stuck.
@@ -63,14 +63,14 @@ impl ReadQueue {
     }
 
     /// Ends the round that is open if a majority has answered, and opens the next.
-    pub fn advance_read_index(&mut self, raft: &mut Replica, cx: &mut Context) {
+    pub fn advance_read_index(&mut self, raft: &mut RaftGroup, cx: &mut Context) {
         let unconfirmed: Vec<_> = self.next_round.extract_if(.., |it| it.is_unconfirmed).collect();
         if !unconfirmed.is_empty() {
             self.confirmed.push_back((raft.commit_index(), unconfirmed));
         }
         loop {
             if self.is_round_open {
-                let Some(index) = raft.take_confirmation() else { return };
+                let Some(index) = raft.take_read_index() else { return };
                 self.confirmed.push_back((index, take(&mut self.current_round)));
             }
             self.is_round_open = !self.next_round.is_empty();
@@ -78,7 +78,7 @@ impl ReadQueue {
                 return;
             }
             self.current_round = take(&mut self.next_round);
-            raft.call_roll(cx);
+            raft.begin_read_index(cx);
         }
     }
 
@@ -86,7 +86,7 @@ impl ReadQueue {
     pub fn serve(
         &mut self,
         partition: &Partition,
-        raft: &Replica,
+        raft: &RaftGroup,
         cx: &mut Context,
     ) -> Vec<(Caller, BatchPlan, Instant)> {
         while self.confirmed.front().is_some_and(|(index, _)| *index <= raft.applied()) {

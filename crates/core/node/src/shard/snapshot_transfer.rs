@@ -11,7 +11,7 @@ use kore_partition::{CheckpointLoader, Partition, rare};
 use serde::{Deserialize, Serialize};
 
 use crate::envelope::PeerMessage;
-use crate::replica::Tip;
+use crate::replica::LogId;
 use crate::context::Context;
 use crate::{CheckpointCursor, Incarnation};
 
@@ -25,7 +25,7 @@ const STUCK_AFTER_TRIES: usize = 2;
 pub(crate) enum TransferMessage {
     /// The piece at `from`, or the first, of a checkpoint that reaches this committed entry.
     Fetch {
-        reach: Tip,
+        reach: LogId,
         from: Option<TransferCursor>,
     },
     Chunk {
@@ -91,7 +91,7 @@ impl SnapshotTransfer {
     /// Asks for the next piece, if it is time.
     pub fn ask(
         &mut self,
-        reach: Tip,
+        reach: LogId,
         leader: Option<NodeId>,
         throttle: &TransferThrottle,
         cx: &mut Context,

@@ -4,7 +4,7 @@
 //! flushes are under way at once, evenly spaced, each on a thread of its own.
 //!
 //! - A worker hears `Written` in the order of its writes, and only once that sync and all before
-//!   it are done and the witnesses have been told of it.
+//!   it are done and the attestors have been told of it.
 //! - A full disk is waited out. Any other failure stops the node.
 
 use std::collections::BTreeMap;
@@ -150,7 +150,7 @@ impl Flusher {
     }
 
     fn tell(&mut self, writers: Vec<WorkerId>, positions: Vec<u64>) {
-        positions.last().into_iter().for_each(|&last| self.node.witnesses.tell(last));
+        positions.last().into_iter().for_each(|&last| self.node.attestors.tell(last));
         for (writer, position) in writers.into_iter().zip(positions) {
             self.by_worker[writer.0].push(Input::Written { position });
         }
@@ -226,7 +226,7 @@ mod tests {
             Self { disk, reader, chunks, node, log_bytes: options.log_bytes }
         }
 
-        /// Writes a chunk for the steward, and returns all that it is told of that flush.
+        /// Writes a chunk for the system worker, and returns all that it is told of that flush.
         fn write(&self) -> Vec<Input> {
             self.chunks.write(WorkerId::SYSTEM, "vote".into());
             self.chunks.submit();
@@ -238,11 +238,11 @@ mod tests {
     }
 
     #[tokio::test(flavor = "multi_thread")]
-    async fn the_witnesses_know_of_each_flush_that_a_worker_hears_of() {
+    async fn the_attestors_know_of_each_flush_that_a_worker_hears_of() {
         let fixture = Fixture::start();
         for _ in 0..20 {
             let Input::Written { position } = fixture.write()[0] else { panic!("not written") };
-            assert_eq!(fixture.node.witnesses.last_told(), position);
+            assert_eq!(fixture.node.attestors.last_told(), position);
         }
     }
 

@@ -1,4 +1,4 @@
-//! Measures memory and disk against their limits, and tells the steward when either is near.
+//! Measures memory and disk against their limits, and tells the system worker when either is near.
 //!
 //! The last part of each limit is kept for what must go on regardless: batches under way, deletes,
 //! and the checkpoints without which the log could never be trimmed.
@@ -85,7 +85,7 @@ pub fn watch(
 }
 
 fn record(node: &Node, resource: Resource, used: u64, excused: u64, limit: u64) {
-    // Held while posting, so that the steward hears the changes in order.
+    // Held while posting, so that the system worker hears the changes in order.
     let mut readings = node.gauges.0.lock();
     if resource == Resource::Disk {
         readings.note_disk(node, used, limit);

@@ -1,4 +1,4 @@
-//! Answers a connection that another node has dialled, and hears it out if it is a steward's.
+//! Answers a connection that another node has dialled, and hears it out if it is a system worker's.
 
 use std::io;
 use std::time::Duration;
@@ -104,7 +104,7 @@ async fn listen(mut socket: MaybeTlsStream, sender: Sender, node: &Node) -> io::
         accepted.filter(|&it| it != epoch).take(1).for_each(|it| tell_accepted_before(node, it));
         return node.channels.get(sender.node, lane).open(socket, sender.epoch, sender.node, node);
     }
-    let outcome = hear_steward(&mut socket, sender, node).await;
+    let outcome = read_system_connection(&mut socket, sender, node).await;
     let link = match outcome {
         Ok(Some(flushed)) => LinkEvent::Ended { incarnation: sender.epoch.incarnation, flushed },
         _ => LinkEvent::Broken(sender.epoch.incarnation),
@@ -115,7 +115,7 @@ async fn listen(mut socket: MaybeTlsStream, sender: Sender, node: &Node) -> io::
 
 /// Loses nothing: while a worker is behind, nothing is read, and TCP holds the sender back.
 /// If there was a heartbeat, returns the sender's last flush.
-async fn hear_steward(
+async fn read_system_connection(
     socket: &mut MaybeTlsStream,
     Sender { node: from, epoch, .. }: Sender,
     node: &Node,

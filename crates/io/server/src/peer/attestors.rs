@@ -1,7 +1,7 @@
 //! Tells the peers of every flush, before any worker acts on it.
 //!
 //! They need only the last, and only once this process has ended. So the kernel is asked to hold
-//! each note back until the steward next sends or the socket closes. That costs a system call for
+//! each note back until the system worker next sends or the socket closes. That costs a system call for
 //! each peer, and neither a packet nor a wake-up.
 
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -14,14 +14,14 @@ use super::frame;
 use super::system::SystemConnection;
 
 #[derive(Default)]
-pub struct Witnesses {
+pub struct Attestors {
     /// The position of the last chunk that is synced.
     flushed: AtomicU64,
-    /// The steward's.
+    /// The system worker's.
     connections: Mutex<Vec<Weak<SystemConnection>>>,
 }
 
-impl Witnesses {
+impl Attestors {
     /// Never blocks.
     pub fn tell(&self, flushed: u64) {
         self.flushed.store(flushed, SeqCst);
@@ -38,7 +38,7 @@ impl Witnesses {
         self.connections.lock().push(Arc::downgrade(connection));
     }
 
-    /// The frame that tells of the last flush. A steward's connection opens with it.
+    /// The frame that tells of the last flush. A system worker's connection opens with it.
     pub(super) fn note(&self) -> Vec<u8> {
         let mut note = Vec::new();
         frame::put(&mut note, |out| Envelope::of_flush(self.flushed.load(SeqCst)).encode(out));

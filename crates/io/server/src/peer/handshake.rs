@@ -2,7 +2,7 @@
 //!
 //! On the system worker's connection nothing follows the answer in that direction, so the dialler
 //! never has unread bytes. A process that died with some would reset the connection, and its peer
-//! could be no witness.
+//! could be no attestor.
 
 use std::io;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! Connections between nodes. The shards of two nodes share two-way ones (`channel`), and each
 //! system worker has a one-way connection of its own to each of its peers (`system`).
 //!
-//! The end of a steward's connection is evidence, so it must mean what [`kore_node::LinkEvent`] says.
+//! The end of a system worker's connection is evidence, so it must mean what [`kore_node::LinkEvent`] says.
 //! The kernel sends an orderly end only when the sending process has died with nothing left to
 //! send: at every other moment the socket is set to reset when it closes.
 
@@ -35,7 +35,7 @@ pub use channel::Channels;
 pub use fence::Fence;
 pub use inbound::{Inbound, Incoming};
 pub use outbound::Outbox;
-pub use attestors::Witnesses;
+pub use attestors::Attestors;
 
 /// A connection whose bytes go unacknowledged for this long is dead. Redialling is quicker than
 /// waiting for TCP's own ever rarer retries.
@@ -51,10 +51,10 @@ fn reset_on_close(socket: &MaybeTlsStream, reset: bool) -> io::Result<()> {
     SockRef::from(socket.tcp()).set_linger(reset.then_some(Duration::ZERO))
 }
 
-/// Makes the socket fail if the other host vanishes. A steward's is never idle for long, but a
+/// Makes the socket fail if the other host vanishes. A system worker's is never idle for long, but a
 /// node may have thousands of others that are.
-fn watch(socket: &MaybeTlsStream, is_steward: bool) -> io::Result<()> {
-    let idle = Duration::from_secs(if is_steward { 1 } else { 60 });
+fn watch(socket: &MaybeTlsStream, is_system: bool) -> io::Result<()> {
+    let idle = Duration::from_secs(if is_system { 1 } else { 60 });
     let socket = SockRef::from(socket.tcp());
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_MAX))?;

@@ -1,4 +1,4 @@
-//! Tells the steward what share of this machine's TCP segments are retransmissions.
+//! Tells the system worker what share of this machine's TCP segments are retransmissions.
 //!
 //! Heartbeats are too few to show a loss of some percent within a second. The kernel counts every
 //! segment, those to clients included. Only Linux tells.

@@ -44,14 +44,14 @@ impl SystemConnection {
     pub fn new(node: &Arc<Node>, peer: NodeId) -> Arc<Self> {
         let (state, behind) = Default::default();
         let connection = Arc::new(Self { node: node.clone(), peer, state, behind });
-        node.witnesses.add(&connection);
+        node.attestors.add(&connection);
         connection
     }
 
     pub fn send(self: &Arc<Self>, frames: &[u8], runtime: &Handle) {
         let mut state = self.state.lock();
         if !std::mem::replace(&mut state.has_task, true) {
-            state.backlog.extend(self.node.witnesses.note());
+            state.backlog.extend(self.node.attestors.note());
             runtime.spawn(self.clone().run());
         }
         self.write(&mut state, frames);

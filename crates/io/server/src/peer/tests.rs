@@ -1,4 +1,4 @@
-//! What a steward is told when connections end, over real sockets.
+//! What a system worker is told when connections end, over real sockets.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -90,23 +90,23 @@ pub async fn door(disk: DiskId) -> (Arc<Door>, String) {
 }
 
 /// Node 2, open to its peers.
-async fn witness() -> (Arc<Node>, String) {
+async fn attestor() -> (Arc<Node>, String) {
     let (door, address) = door(DiskId(2)).await;
-    let witness = node(2, &address);
-    witness.fence.accept(NodeId(1), EPOCH).await.unwrap();
+    let attestor = node(2, &address);
+    attestor.fence.accept(NodeId(1), EPOCH).await.unwrap();
     door.open(
-        witness.clone(),
-        Api::new(witness.clone(), Handle::current(), ClientMemory::new(1 << 30)).open(1 << 20),
+        attestor.clone(),
+        Api::new(attestor.clone(), Handle::current(), ClientMemory::new(1 << 30)).open(1 << 20),
     );
-    (witness, address)
+    (attestor, address)
 }
 
 fn heartbeat() -> Envelope {
-    let mut steward = Worker::all(&config(1), map("unused:2")).remove(0);
+    let mut system = Worker::all(&config(1), map("unused:2")).remove(0);
     let (mut input, mut effects) = (Input::Start, Vec::new());
     loop {
-        steward.step(clock::now(), std::mem::replace(&mut input, Input::Tick), &mut effects);
-        steward.finish(clock::now(), &mut effects);
+        system.step(clock::now(), std::mem::replace(&mut input, Input::Tick), &mut effects);
+        system.finish(clock::now(), &mut effects);
         for effect in effects.drain(..) {
             match effect {
                 Effect::Send { envelope, .. } => return envelope,
@@ -150,7 +150,7 @@ fn next_link(node: &Node) -> (usize, LinkEvent) {
             }
         }
     }
-    panic!("the steward was told nothing");
+    panic!("the system worker was told nothing");
 }
 
 async fn dial_as(epoch: Epoch, address: &str) -> (MaybeTlsStream, Answer) {
@@ -167,15 +167,15 @@ async fn dial_as(epoch: Epoch, address: &str) -> (MaybeTlsStream, Answer) {
     handshake::dial(&Security::default(), address, &Hello::Envelopes(sender)).await.unwrap()
 }
 
-async fn dial_as_steward(address: &str) -> MaybeTlsStream {
+async fn dial_as_system_worker(address: &str) -> MaybeTlsStream {
     let (socket, answer) = dial_as(EPOCH, address).await;
     assert!(matches!(answer, Answer::Welcome { .. }));
     socket
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn only_an_orderly_end_between_frames_makes_a_witness() {
-    let (witness, address) = witness().await;
+async fn only_an_orderly_end_between_frames_makes_an_attestor() {
+    let (attestor, address) = attestor().await;
     let mut whole = Vec::new();
     frame::put(&mut whole, |out| Envelope::of_flush(9).encode(out));
     let only_a_note = whole.clone();
@@ -191,36 +191,36 @@ async fn only_an_orderly_end_between_frames_makes_a_witness() {
         (&[], true, (0, LinkEvent::Broken(INCARNATION))),
         (&[], false, (0, LinkEvent::Broken(INCARNATION))),
     ] {
-        let mut socket = dial_as_steward(&address).await;
+        let mut socket = dial_as_system_worker(&address).await;
         socket.write_all(bytes).await.unwrap();
         reset_on_close(&socket, reset).unwrap();
         drop(socket);
-        assert_eq!(next_link(&witness), told);
+        assert_eq!(next_link(&attestor), told);
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_witness_learns_of_the_last_flush_though_nothing_is_sent_after_it() {
-    let (witness, address) = witness().await;
+async fn an_attestor_learns_of_the_last_flush_though_nothing_is_sent_after_it() {
+    let (attestor, address) = attestor().await;
     for (before, after) in [(5, None), (5, Some(6))] {
         let (sender, process) = (node(1, &address), Runtime::new().unwrap());
-        sender.witnesses.tell(before);
+        sender.attestors.tell(before);
         let mut outbox = Outbox::new(sender.clone(), WorkerId::SYSTEM, process.handle().clone());
         outbox.put(NodeId(2), &heartbeat());
         outbox.send();
         let (mut mail, give_up) = (Bag::default(), Instant::now() + Duration::from_secs(60));
-        take(&witness, &mut mail, give_up);
-        after.into_iter().for_each(|position| sender.witnesses.tell(position));
+        take(&attestor, &mut mail, give_up);
+        after.into_iter().for_each(|position| sender.attestors.tell(position));
 
         block_in_place(|| drop(process));
         drop(outbox);
         let flushed = after.unwrap_or(before);
-        assert_eq!(next_link(&witness).1, LinkEvent::Ended { incarnation: INCARNATION, flushed });
+        assert_eq!(next_link(&attestor).1, LinkEvent::Ended { incarnation: INCARNATION, flushed });
     }
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_steward_resets_its_connection_rather_than_drop_an_envelope() {
+async fn a_system_worker_resets_its_connection_rather_than_drop_an_envelope() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut outbox = send_heartbeat(&node(1, &listener.local_addr().unwrap().to_string()));
     let mut stalled = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
@@ -288,7 +288,7 @@ async fn a_clone_fences_the_original_on_open_connections_and_across_a_restart() 
     let epochs = MemoryDisk::new();
     let (node, address) = receiver(LATER, &epochs).await;
     node.fence.accept(NodeId(1), EPOCH).await.unwrap();
-    let mut original = dial_as_steward(&address).await;
+    let mut original = dial_as_system_worker(&address).await;
     let (_clone, answer) = dial_as(LATER, &address).await;
     assert!(matches!(answer, Answer::Welcome { .. }));
 
@@ -309,7 +309,7 @@ async fn a_clone_fences_the_original_on_open_connections_and_across_a_restart() 
 async fn a_clone_that_is_not_at_the_address_fences_nobody() {
     let (_node, address) = receiver(EPOCH, &MemoryDisk::new()).await;
     assert!(matches!(dial_as(LATER, &address).await.1, Answer::Duplicate));
-    dial_as_steward(&address).await;
+    dial_as_system_worker(&address).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -374,7 +374,7 @@ async fn an_empty_node_that_was_reached_by_another_nodes_name_says_nothing_of_th
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_shard_reads_no_more_from_a_process_that_has_been_fenced() {
-    let (node, _) = witness().await;
+    let (node, _) = attestor().await;
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut original = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let socket = MaybeTlsStream::plain(listener.accept().await.unwrap().0);

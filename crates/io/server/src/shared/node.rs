@@ -19,7 +19,7 @@ use crate::cluster::view::View;
 use crate::disk::gauges::Gauges;
 use crate::fanout::cold_reader::Archive;
 use crate::fanout::notifier::Bells;
-use crate::peer::{Channels, Fence, Witnesses};
+use crate::peer::{Channels, Fence, Attestors};
 use crate::security::Security;
 
 pub struct Node {
@@ -47,7 +47,7 @@ pub struct Node {
     /// It has been asked to stop, and is transferring its leaderships.
     pub is_stopping: AtomicBool,
     pub gauges: Gauges,
-    pub witnesses: Witnesses,
+    pub attestors: Attestors,
     pub channels: Channels,
     pub network_delay: NetworkDelay,
 }
@@ -84,7 +84,7 @@ impl Node {
             is_disk_full: false.into(),
             is_stopping: false.into(),
             gauges: Gauges::default(),
-            witnesses: Witnesses::default(),
+            attestors: Attestors::default(),
             channels: Channels::default(),
             network_delay: NetworkDelay::default(),
         })

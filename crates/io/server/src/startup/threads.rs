@@ -73,8 +73,7 @@ pub fn start(
     let pool = Arc::new(Pool::new(pollers.iter().map(Poller::wakeup), options));
     // Each worker replays on a thread of its own. The pool then gathers them on as few as will do.
     for ((id, worker), poller) in (0..).map(WorkerId).zip(workers).zip(pollers) {
-        let name =
-            if id == WorkerId::SYSTEM { "steward".into() } else { format!("shard-{}", id.0) };
+        let name = if id == WorkerId::SYSTEM { "system".into() } else { format!("shard-{}", id.0) };
         let mut driver = Driver::new(id, worker, node, disks.clone(), runtimes);
         let mut out = Outgoing::new(id, node, chunks.clone(), runtimes);
         let (node, api, pool) = (node.clone(), api.clone(), pool.clone());

@@ -122,10 +122,10 @@ impl Driver {
 
     /// Returns how many envelopes there were.
     pub fn open(&mut self, now: Now, from: NodeId, mut bytes: &[u8]) -> usize {
-        let (is_steward, mut count) = (self.id == WorkerId::SYSTEM, 0);
+        let (is_system, mut count) = (self.id == WorkerId::SYSTEM, 0);
         while !bytes.is_empty() {
             match Envelope::take(&mut bytes) {
-                Ok(envelope) if is_steward == envelope.group().partition().is_none() => {
+                Ok(envelope) if is_system == envelope.group().partition().is_none() => {
                     self.step(now, Input::Peer { from, envelope });
                 }
                 _ => {

@@ -1,7 +1,7 @@
 //! The event loop of a thread that runs workers. It works in rounds: read the sockets of all its
 //! workers, drive each worker, write to peers, and answer clients.
 //!
-//! Workers on one thread share a round's wake-up, its packet to each peer and its flush. The steward
+//! Workers on one thread share a round's wake-up, its packet to each peer and its flush. The system worker
 //! always has a thread of its own, so that no shard's work delays a heartbeat.
 
 use std::sync::Arc;
@@ -83,7 +83,7 @@ impl EventLoop {
                 warn!(thread = self.thread, inputs, ?took, "a round was slow");
             }
             self.pace.count(began);
-            if !self.is_stewards() && !self.tasks.iter().any(|task| task.can_read()) {
+            if !self.is_system_thread() && !self.tasks.iter().any(|task| task.can_read()) {
                 self.pace.nap(began);
             }
         }
@@ -91,7 +91,7 @@ impl EventLoop {
 
     /// An idle node's shards tick less often. The first activity brings the next tick forward.
     fn set_next_tick(&mut self, has_ticked: bool) {
-        let was_active = !self.is_stewards() && self.tasks.iter().any(|task| task.was_active);
+        let was_active = !self.is_system_thread() && self.tasks.iter().any(|task| task.was_active);
         if has_ticked {
             self.tasks.iter_mut().for_each(|task| task.was_active = false);
         }
@@ -99,12 +99,12 @@ impl EventLoop {
             batching_delay::note_activity();
         }
         if has_ticked || (was_active && self.is_idle) {
-            self.is_idle = !self.is_stewards() && batching_delay::is_idle();
+            self.is_idle = !self.is_system_thread() && batching_delay::is_idle();
             self.next_tick = clock::next_tick(if self.is_idle { IDLE_TICK } else { TICK });
         }
     }
 
-    fn is_stewards(&self) -> bool {
+    fn is_system_thread(&self) -> bool {
         self.thread == WorkerId::SYSTEM.0
     }
 
@@ -163,7 +163,7 @@ impl EventLoop {
 
     /// Reports what the thread has done, and gives up the workers that are wanted elsewhere.
     fn follow_pool(&mut self) {
-        if self.is_stewards() {
+        if self.is_system_thread() {
             return self.pool.rescale();
         }
         let (rounds, waited, cpu) =

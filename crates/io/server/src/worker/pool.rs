@@ -1,6 +1,6 @@
 //! The threads that run shards: what each has done, and which shard belongs on which.
 //!
-//! - Thread `n` starts with worker `n`. The steward and its thread, number 0, take no part.
+//! - Thread `n` starts with worker `n`. The system worker and its thread, number 0, take no part.
 //! - A shard has one owner at a time. Only that thread gives it away, between two rounds, with nothing
 //!   of the shard's left in its own buffers. So a move changes no input, and only speed depends on it.
 
@@ -32,7 +32,7 @@ pub struct Pool {
     control: Mutex<Control>,
 }
 
-/// What [`Pool::rescale`] keeps between calls. Threads are numbered from 0 here, without the steward's.
+/// What [`Pool::rescale`] keeps between calls. Threads are numbered from 0 here, without the system worker's.
 struct Control {
     scaler: Scaler,
     /// `None` if the operator has chosen the cores.

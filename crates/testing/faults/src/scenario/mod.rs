@@ -64,7 +64,7 @@ pub enum Scenario {
     /// The same, with a bit flipped in A's last write, and B away only once it has vouched for A
     LastWriteTrap,
     /// Commit through A and B while C hears only A; flip A's last bit, kill B, start A
-    LaggingWitnessTrap,
+    LaggingAttestorTrap,
     /// The same, with A's last writes undone and no trace left
     LostTailTrap,
     /// After the audit: set the old-disk trap, trust A's disk, bring B back, and compare replicas
@@ -120,7 +120,7 @@ impl Scenario {
             | Self::OneWayCut
             | Self::PartialCut
             | Self::Loss
-            | Self::LaggingWitnessTrap
+            | Self::LaggingAttestorTrap
             | Self::LostTailTrap
             | Self::SlowDisks
             | Self::GrownDisk
@@ -206,10 +206,10 @@ impl Scenario {
             Self::LastWriteTrap => {
                 return trap(lab, [a, b, c], Amnesia::LastWrite).await;
             }
-            Self::LaggingWitnessTrap => {
-                return lagging_witness(lab, [a, b, c], Amnesia::LastWrite).await;
+            Self::LaggingAttestorTrap => {
+                return lagging_attestor(lab, [a, b, c], Amnesia::LastWrite).await;
             }
-            Self::LostTailTrap => return lagging_witness(lab, [a, b, c], Amnesia::Tail).await,
+            Self::LostTailTrap => return lagging_attestor(lab, [a, b, c], Amnesia::Tail).await,
             // It loses writes, so it is played once, when the history is complete.
             Self::TrustDisk => return Ok(()),
             Self::NoVolume => return identity::boot_without_volumes(lab, [a, b]).await,
@@ -357,7 +357,7 @@ async fn trap(lab: &mut Lab, [a, b, c]: [usize; 3], amnesia: Amnesia) -> Result<
 }
 
 /// C can vouch for A's last heartbeat, but has none of what A then acknowledged to B.
-async fn lagging_witness(lab: &mut Lab, [a, b, c]: [usize; 3], amnesia: Amnesia) -> Result<()> {
+async fn lagging_attestor(lab: &mut Lab, [a, b, c]: [usize; 3], amnesia: Amnesia) -> Result<()> {
     lab.cut(b, c)?;
     lab.cut(c, b)?;
     pause(lab, 1000, 3000).await?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use rand::Rng;
 
-use super::{Amnesia, cast, lagging_witness, pause, pick, restart_in_turn, storm, take_away, trap};
+use super::{Amnesia, cast, lagging_attestor, pause, pick, restart_in_turn, storm, take_away, trap};
 use crate::lab::{Lab, say};
 
 /// The node must make use of the room with no restart, since the others cannot go on without it.
@@ -48,7 +48,7 @@ pub async fn overlap_flushes(lab: &mut Lab, cast: [usize; 3]) -> Result<()> {
     match lab.rng.random_range(0..3) {
         0 => storm(lab).await,
         1 => trap(lab, cast, amnesia).await,
-        _ => lagging_witness(lab, cast, amnesia).await,
+        _ => lagging_attestor(lab, cast, amnesia).await,
     }
 }
 

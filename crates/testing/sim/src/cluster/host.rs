@@ -31,7 +31,7 @@ pub struct Host {
     pub(super) identity: Option<(NodeId, ClusterMap)>,
     pub(super) epochs: Epochs,
     pub(super) unmounted: Option<Volume>,
-    /// How many rounds of heartbeats its stewards have sent, all told.
+    /// How many rounds of heartbeats its system workers have sent, all told.
     pub beats: u64,
     /// How many of those it had sent when it first knew cluster time.
     pub(super) beats_without_time: Option<u64>,

@@ -1,6 +1,6 @@
-//! Carries envelopes, and tells stewards no more about their peers than TCP would.
+//! Carries envelopes, and tells system workers no more about their peers than TCP would.
 //!
-//! A shard's envelope may be lost, delayed, reordered or repeated. A steward's travel in order on
+//! A shard's envelope may be lost, delayed, reordered or repeated. A system worker's travel in order on
 //! a *line*. A line that loses one is broken, and its far end finds that out late or never. Only a
 //! line that has lost nothing can end in order, and only when its process ends on a live machine.
 
@@ -70,7 +70,7 @@ pub struct Network {
     rule: Option<Rule>,
 }
 
-/// A steward's connection to one process of a peer.
+/// A system worker's connection to one process of a peer.
 pub(super) struct Line {
     host: HostId,
     far_end: Incarnation,

@@ -38,7 +38,7 @@ pub struct Process {
     pub(super) log: Log,
     pub(super) checkpointer: Checkpointer,
     pub(super) events: EventStore,
-    /// The steward's connections.
+    /// The system worker's connections.
     pub(super) lines: BTreeMap<NodeId, Line>,
     pub(super) planning: Planning,
     /// Amendments from those who watch the map, and ignore the replies.
@@ -61,7 +61,7 @@ impl Process {
         (belief.leader == Some(self.node)).then_some(belief.term)
     }
 
-    /// Whether its steward has a connection to the peer that has lost nothing.
+    /// Whether its system worker has a connection to the peer that has lost nothing.
     pub fn has_line_to(&self, peer: NodeId) -> bool {
         self.lines.contains_key(&peer)
     }

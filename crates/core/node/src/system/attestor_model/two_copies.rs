@@ -1,5 +1,5 @@
 //! A node writes a few marks and is killed. Two copies of its disk then start, and each of two
-//! witnesses meets one of them. The witnesses run the real [`Witness`] and [`Designations`]. They
+//! attestors meets one of them. The attestors run the real [`Attestor`] and [`Designations`]. They
 //! may miss any heartbeat, and either may be killed in sight of the other.
 
 use std::time::Duration;
@@ -8,29 +8,29 @@ use kore_model::{Instant, NodeId};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::Incarnation;
-use crate::steward::designation::{Attestor, Designations};
-use crate::steward::witness::{Mark, Testimony, Witness};
+use crate::system::designation::{AttestorId, Designations};
+use crate::system::attestor::{WalMark, Attestation, Attestor};
 
 const TICK: Duration = Duration::from_millis(600);
 const HORIZON: Duration = Duration::from_millis(2400);
 const MARKS: usize = 3;
 const NODE: NodeId = NodeId(1);
-const RUN: Incarnation = Incarnation(1);
-const WITNESSES: [NodeId; 2] = [NodeId(2), NodeId(3)];
+const INCARNATION: Incarnation = Incarnation(1);
+const ATTESTORS: [NodeId; 2] = [NodeId(2), NodeId(3)];
 
 const PRIMARY: &str = "a copy is trusted on the primary's word";
 const BACKUP: &str = "a copy is trusted on the backup's word";
 const BOTH: &str = "both copies are trusted";
 
 #[test]
-fn at_most_one_copy_is_vouched_for() {
+fn at_most_one_copy_is_attested() {
     assert_eq!(TwoCopies(None).findings(), [PRIMARY, BACKUP]);
 }
 
 #[test]
 fn each_part_of_the_designation_is_needed() {
     use Flaw::*;
-    for flaw in [AnyWitness, DiskUnchecked, CountUnreported, NotHeld, EndUndated] {
+    for flaw in [AnyAttestor, DiskUnchecked, CountUnreported, NotHeld, EndUndated] {
         assert!(TwoCopies(Some(flaw)).findings().contains(&BOTH), "{flaw:?}");
     }
 }
@@ -39,7 +39,7 @@ struct TwoCopies(Option<Flaw>);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
-    AnyWitness,
+    AnyAttestor,
     DiskUnchecked,
     CountUnreported,
     NotHeld,
@@ -52,25 +52,25 @@ struct State {
     /// The node's, until it is killed.
     designations: Designations,
     /// Every mark that it has synced, each in a flush of its own.
-    marks: Vec<Mark>,
+    marks: Vec<WalMark>,
     is_killed: bool,
     peers: [Peer; 2],
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 struct Peer {
-    witness: Witness,
+    attestor: Attestor,
     designations: Designations,
     is_killed: bool,
     /// Its copy has been convinced.
-    has_vouched: bool,
+    has_attested: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
-    /// The node hears some of the witnesses, and syncs a mark. Before that, its last mark reached
+    /// The node hears some of the attestors, and syncs a mark. Before that, its last mark reached
     /// some of them in a heartbeat.
-    Mark {
+    WalMark {
         hears: [bool; 2],
         last_reached: [bool; 2],
     },
@@ -85,7 +85,7 @@ enum Step {
         from: usize,
         is_heard: bool,
     },
-    KillWitness(usize),
+    KillAttestor(usize),
 }
 
 impl TwoCopies {
@@ -101,29 +101,29 @@ impl TwoCopies {
     }
 
     /// Whether any prefix of the node's log would believe it.
-    fn convinces(&self, marks: &[Mark], from: Attestor, testimony: Testimony) -> bool {
+    fn convinces(&self, marks: &[WalMark], from: AttestorId, attestation: Attestation) -> bool {
         marks.iter().any(|mark| {
-            let is_admitted = mark.designation.admits(from, testimony.designation())
-                || self.has(Flaw::AnyWitness)
+            let is_admitted = mark.designation.admits(from, attestation.designation())
+                || self.has(Flaw::AnyAttestor)
                 || self.has(Flaw::DiskUnchecked);
-            testimony.fits(*mark, mark.count + 1) && is_admitted
+            attestation.fits(*mark, mark.count + 1) && is_admitted
         })
     }
 
-    fn beat(&self, state: &mut State, from: usize, is_heard: bool) {
-        let (now, us) = (state.now, state.attestor(from));
+    fn send_heartbeats(&self, state: &mut State, from: usize, is_heard: bool) {
+        let (now, us) = (state.now, state.attestor_id(from));
         let peer = &mut state.peers[from];
-        if let Some(testimony) = peer.witness.testimony() {
-            peer.designations.count(us, NODE, testimony, now);
+        if let Some(attestation) = peer.attestor.attestation() {
+            peer.designations.count(us, NODE, attestation, now);
             let then = if self.has(Flaw::NotHeld) { now + HORIZON } else { now };
-            let is_given =
-                peer.designations.may_give(us, NODE, testimony, then) || self.has(Flaw::AnyWitness);
-            peer.has_vouched |= is_given && self.convinces(&state.marks, us, testimony);
+            let is_given = peer.designations.may_attest(us, NODE, attestation, then)
+                || self.has(Flaw::AnyAttestor);
+            peer.has_attested |= is_given && self.convinces(&state.marks, us, attestation);
         }
         if is_heard {
-            let mut us = state.attestor(from);
+            let mut us = state.attestor_id(from);
             if self.has(Flaw::CountUnreported) {
-                us.testimonies = 0;
+                us.attestations = 0;
             }
             let sent_after = if self.has(Flaw::EndUndated) { now + HORIZON } else { now };
             state.peers[1 - from].designations.hear(us, sent_after, now);
@@ -132,26 +132,30 @@ impl TwoCopies {
 }
 
 impl State {
-    fn attestor(&self, peer: usize) -> Attestor {
-        let testimonies = self.peers[peer].designations.testimonies();
-        Attestor { node: WITNESSES[peer], run: Incarnation(20 + peer as u64), testimonies }
+    fn attestor_id(&self, peer: usize) -> AttestorId {
+        let attestations = self.peers[peer].designations.attestations();
+        AttestorId {
+            node: ATTESTORS[peer],
+            incarnation: Incarnation(20 + peer as u64),
+            attestations,
+        }
     }
 
     fn send_last_mark(&mut self, reached: [bool; 2]) {
         let Some(&mark) = self.marks.last() else { return };
         for (peer, _) in self.peers.iter_mut().zip(reached).filter(|&(_, reached)| reached) {
-            peer.witness.hear(mark, Some(self.now), self.now);
+            peer.attestor.hear(mark, Some(self.now), self.now);
         }
     }
 
-    /// With both witnesses named, the second is the primary and the first the backup.
-    fn has_vouched_beside_another(&self, peer: usize) -> bool {
+    /// With both attestors named, the second is the primary and the first the backup.
+    fn has_attested_beside_another(&self, peer: usize) -> bool {
         let mut both = Designations::default();
         for node in [0, 1] {
-            both.hear(Attestor { testimonies: 0, ..self.attestor(node) }, self.now, self.now);
+            both.hear(AttestorId { attestations: 0, ..self.attestor_id(node) }, self.now, self.now);
         }
-        let both = both.designate(&WITNESSES.into(), self.now);
-        self.peers[peer].has_vouched && self.marks.iter().all(|mark| mark.designation == both)
+        let both = both.designate(&ATTESTORS.into(), self.now);
+        self.peers[peer].has_attested && self.marks.iter().all(|mark| mark.designation == both)
     }
 }
 
@@ -168,7 +172,7 @@ impl Model for TwoCopies {
         if state.is_killed {
             steps.push(Step::Tick);
             for from in (0..2).filter(|&peer| !state.peers[peer].is_killed) {
-                steps.extend([Step::Meet(from), Step::KillWitness(from)]);
+                steps.extend([Step::Meet(from), Step::KillAttestor(from)]);
                 steps.extend([true, false].map(|is_heard| Step::Beat { from, is_heard }));
             }
             return;
@@ -177,7 +181,9 @@ impl Model for TwoCopies {
         for last_reached in SUBSETS {
             steps.push(Step::Kill { has_told: true, last_reached });
             if state.marks.len() < MARKS {
-                steps.extend(SUBSETS[1..].iter().map(|&hears| Step::Mark { hears, last_reached }));
+                steps.extend(
+                    SUBSETS[1..].iter().map(|&hears| Step::WalMark { hears, last_reached }),
+                );
             }
         }
     }
@@ -186,37 +192,47 @@ impl Model for TwoCopies {
         let mut state = state.clone();
         let now = state.now;
         match step {
-            Step::Mark { hears, last_reached } => {
+            Step::WalMark { hears, last_reached } => {
                 state.send_last_mark(last_reached);
                 let count = state.marks.len() as u64 + 1;
                 // By the node's own clock.
                 let now = now + TICK * count as u32;
                 for peer in (0..2).filter(|&peer| hears[peer]) {
-                    state.designations.hear(state.attestor(peer), now, now);
+                    state.designations.hear(state.attestor_id(peer), now, now);
                 }
-                let designation = state.designations.designate(&WITNESSES.into(), now);
-                state.marks.push(Mark { incarnation: RUN, count, proven: true, designation });
+                let designation = state.designations.designate(&ATTESTORS.into(), now);
+                state.marks.push(WalMark {
+                    incarnation: INCARNATION,
+                    count,
+                    proven: true,
+                    designation,
+                });
             }
             Step::Kill { has_told, last_reached } => {
                 state.send_last_mark(last_reached);
                 let flushed = state.marks.last()?.count - u64::from(!has_told);
-                state.peers.iter_mut().for_each(|peer| peer.witness.see_end(RUN, flushed, now));
+                state
+                    .peers
+                    .iter_mut()
+                    .for_each(|peer| peer.attestor.note_end(INCARNATION, flushed, now));
                 (state.is_killed, state.designations) = (true, Designations::default());
                 state.marks.retain(|mark| mark.count >= flushed);
             }
             Step::Tick => {
                 state.now = now + TICK;
                 for peer in &mut state.peers {
-                    peer.witness.see_nothing_listening(state.now, state.now);
+                    peer.attestor.note_refused(state.now, state.now);
                 }
             }
-            Step::Meet(peer) => state.peers[peer].witness.meet(Incarnation(10 + peer as u64), now),
-            Step::Beat { from, is_heard } => self.beat(&mut state, from, is_heard),
-            Step::KillWitness(peer) => {
-                let Attestor { node, run, .. } = state.attestor(peer);
-                let has_vouched = state.peers[peer].has_vouched;
-                state.peers[peer] = Peer { is_killed: true, has_vouched, ..Peer::default() };
-                state.peers[1 - peer].designations.see_end(node, run, now);
+            Step::Meet(peer) => {
+                state.peers[peer].attestor.note_incarnation(Incarnation(10 + peer as u64), now)
+            }
+            Step::Beat { from, is_heard } => self.send_heartbeats(&mut state, from, is_heard),
+            Step::KillAttestor(peer) => {
+                let AttestorId { node, incarnation, .. } = state.attestor_id(peer);
+                let has_attested = state.peers[peer].has_attested;
+                state.peers[peer] = Peer { is_killed: true, has_attested, ..Peer::default() };
+                state.peers[1 - peer].designations.note_end(node, incarnation, now);
             }
         }
         Some(state)
@@ -228,10 +244,10 @@ impl Model for TwoCopies {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::sometimes(PRIMARY, |_, state: &State| state.has_vouched_beside_another(1)),
-            Property::sometimes(BACKUP, |_, state: &State| state.has_vouched_beside_another(0)),
+            Property::sometimes(PRIMARY, |_, state: &State| state.has_attested_beside_another(1)),
+            Property::sometimes(BACKUP, |_, state: &State| state.has_attested_beside_another(0)),
             Property::sometimes(BOTH, |_, state: &State| {
-                state.peers.iter().all(|peer| peer.has_vouched)
+                state.peers.iter().all(|peer| peer.has_attested)
             }),
         ]
     }

@@ -5,15 +5,15 @@ mod clock;
 mod cluster_time;
 mod control;
 mod designation;
-mod inheritance;
+mod previous_incarnation;
 mod neighbours;
-mod pleas;
+mod pressure;
 mod slow_node;
 mod speed;
-mod vigil;
-mod witness;
+mod failure_detector;
+mod attestor;
 #[cfg(test)]
-mod witness_model;
+mod attestor_model;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,47 +22,47 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::NodeId;
 use kore_partition::rare;
 
-pub(crate) use self::clock::Clocks;
+pub(crate) use self::clock::NodeClocks;
 use self::cluster_time::ClusterTime;
 pub(crate) use self::cluster_time::SavedTime;
-use self::control::Control;
-use self::inheritance::{Inheritance, expose_to};
-pub(crate) use self::neighbours::Heartbeat;
+use self::control::ControlReplica;
+use self::previous_incarnation::{PreviousIncarnation, note_noticed_by};
+pub(crate) use self::neighbours::NodeHeartbeat;
 use self::neighbours::Neighbours;
-use self::pleas::Pleas;
+use self::pressure::PressureReports;
 use self::slow_node::{SAMPLE_PERIOD, SlowNodeDetector};
 use self::speed::SpeedGauges;
-use self::vigil::Vigil;
-pub(crate) use self::witness::{Mark, Trust};
+use self::failure_detector::FailureDetector;
+pub(crate) use self::attestor::{WalMark, DiskTrust};
 use crate::envelope::PeerMessage;
 use crate::job::JobBody;
 use crate::local_message::LocalMessage;
-use crate::replica::{RAFT_TICK, Replica};
+use crate::replica::{RAFT_TICK, RaftGroup};
 use crate::context::{Interval, Context};
-use crate::wal::{Location, Record, STALE};
+use crate::wal::{WalLocation, WalRecord, REWRITE_AGE};
 use crate::{NodeConfig, Corrupt, DiskState, Effect, Input, LinkEvent, WorkerStatus};
 
 const HEARTBEAT_PERIOD: Duration = Duration::from_millis(100);
 
-pub(crate) struct Steward {
-    control: Control,
+pub(crate) struct SystemWorker {
+    control: ControlReplica,
     neighbours: Neighbours,
     time: ClusterTime,
     /// The last that an earlier run left in the log.
     saved_time: Option<SavedTime>,
-    pleas: Pleas,
-    vigil: Vigil,
+    pressure: PressureReports,
+    failure_detector: FailureDetector,
     gauges: SpeedGauges,
     slow_node: SlowNodeDetector,
     /// The newest map that we know of, until the end of the turn makes it the node's.
     next_map: Option<Arc<ClusterMap>>,
     /// Where the map and the last synced mark are in the log.
-    map_at: Option<Location>,
-    mark_at: Option<Location>,
-    inheritance: Inheritance,
+    map_at: Option<WalLocation>,
+    mark_at: Option<WalLocation>,
+    previous: PreviousIncarnation,
     marks: u64,
     /// The mark that is on its way to the disk, and then to our neighbours.
-    marking: Option<(Location, Mark)>,
+    unsynced_mark: Option<(WalLocation, WalMark)>,
     /// For each shard, the version of the last map by which it is proven.
     proven: Vec<Option<u64>>,
     awaits_repair: bool,
@@ -73,23 +73,23 @@ pub(crate) struct Steward {
     samples: Interval,
 }
 
-impl Steward {
+impl SystemWorker {
     pub fn new(config: &NodeConfig, map: &Arc<ClusterMap>) -> Self {
         Self {
-            control: Control::new(map.first()),
+            control: ControlReplica::new(map.first()),
             neighbours: Neighbours::default(),
             time: ClusterTime::default(),
             saved_time: None,
-            pleas: Pleas::default(),
-            vigil: Vigil::default(),
+            pressure: PressureReports::default(),
+            failure_detector: FailureDetector::default(),
             gauges: SpeedGauges::new(config.shards),
             slow_node: SlowNodeDetector::default(),
             next_map: Some(Arc::clone(map)),
             map_at: None,
             mark_at: None,
-            inheritance: Inheritance::default(),
+            previous: PreviousIncarnation::default(),
             marks: 0,
-            marking: None,
+            unsynced_mark: None,
             proven: vec![None; config.shards],
             awaits_repair: config.disk == DiskState::Damaged,
             heartbeats: Interval::default(),
@@ -100,13 +100,15 @@ impl Steward {
         }
     }
 
-    pub fn replay(&mut self, record: Record, location: Location) -> Result<(), Corrupt> {
+    pub fn replay(&mut self, record: WalRecord, location: WalLocation) -> Result<(), Corrupt> {
         match record {
-            Record::Map(map) => (self.next_map, self.map_at) = (Some(map.into()), Some(location)),
-            Record::Mark(mark) => {
-                (self.inheritance.mark, self.mark_at) = (Some(mark), Some(location))
+            WalRecord::Map(map) => {
+                (self.next_map, self.map_at) = (Some(map.into()), Some(location))
             }
-            Record::Time(time) => self.saved_time = Some(time),
+            WalRecord::Mark(mark) => {
+                (self.previous.mark, self.mark_at) = (Some(mark), Some(location))
+            }
+            WalRecord::Time(time) => self.saved_time = Some(time),
             record => self.control.replay(record, location)?,
         }
         Ok(())
@@ -116,13 +118,13 @@ impl Steward {
         match input {
             Input::Start => {
                 let map = self.next_map.take().expect("a node starts with a map");
-                self.inheritance.start(&map, cx);
+                self.previous.start(&map, cx);
                 self.time =
                     ClusterTime::restore(self.saved_time, cx.state.config.boot, cx.now.instant);
                 // Ahead of all that a shard writes, so no run adds to a log under another's mark.
-                self.mark(cx);
-                cx.state.wal.seal(cx.now.instant, cx.effects);
-                self.take_up(map, cx);
+                self.write_mark(cx);
+                cx.state.wal.close_chunk(cx.now.instant, cx.effects);
+                self.install_map(map, cx);
             }
             Input::Tick => self.tick(cx),
             Input::Job { caller, job, deadline } => match job.work {
@@ -139,15 +141,15 @@ impl Steward {
             Input::Peer { from, envelope } => self.receive(from, envelope.body, cx),
             Input::Link { peer, link } => self.note_link(peer, link, cx),
             Input::Written { position } => {
-                self.gauges.sync = cx.state.wal.backlog(cx.now.instant);
+                self.gauges.sync = cx.state.wal.oldest_unsynced_wait(cx.now.instant);
                 let (chunk, _) = cx.state.wal.synced(position);
-                self.with_replica(|replica| replica.synced(chunk, cx));
+                self.with_raft_group(|replica| replica.synced(chunk, cx));
                 if let Some((at, mark)) =
-                    self.marking.take_if(|(at, _)| cx.state.wal.position(*at).is_some())
+                    self.unsynced_mark.take_if(|(at, _)| cx.state.wal.position(*at).is_some())
                 {
                     self.mark_at = Some(at);
                     let time = self.time.report(cx.now.instant);
-                    self.neighbours.beat(mark, time, self.slow_node.report(), cx);
+                    self.neighbours.send_heartbeats(mark, time, self.slow_node.report(), cx);
                     if mark.proven && std::mem::take(&mut self.awaits_repair) {
                         rare!("a damaged log was repaired");
                         cx.effects.push(Effect::Repaired);
@@ -155,7 +157,7 @@ impl Steward {
                 }
             }
             Input::Read { ticket, spans, .. } => {
-                self.with_replica(|replica| replica.send_old_entries(ticket, &spans));
+                self.with_raft_group(|replica| replica.send_old_entries(ticket, &spans));
             }
             Input::Status { caller } => {
                 let replicas = self.control.replica.iter().map(|it| it.status(cx)).collect();
@@ -165,9 +167,9 @@ impl Steward {
                     WorkerStatus { silent_peers, slowness, ..WorkerStatus::new(replicas, cx) };
                 cx.effects.push(Effect::Status { caller, status });
             }
-            Input::NearLimit(resource) => self.pleas.plead(resource, cx),
+            Input::NearLimit(resource) => self.pressure.broadcast(resource, cx),
             Input::PacketLoss { ppm } => self.gauges.loss_ppm = ppm,
-            Input::TrustDisk => announce(LocalMessage::Trust(Trust::Whole), cx),
+            Input::TrustDisk => announce(LocalMessage::Trust(DiskTrust::Full), cx),
             Input::AcceptClocks => {
                 if let Some(heard) = self.neighbours.clocks(cx) {
                     self.time.accept(heard.walls, cx.now.instant);
@@ -180,7 +182,7 @@ impl Steward {
                 LocalMessage::LoadReport { shard, sent, work, logged_bytes } => {
                     self.gauges.note_answer(shard, sent, work, logged_bytes, cx.now.instant);
                 }
-                _ => unreachable!("all other news comes from the steward"),
+                _ => unreachable!("all other news comes from the system worker"),
             },
             Input::DiskFull(_)
             | Input::AtDiskLimit(_)
@@ -199,23 +201,24 @@ impl Steward {
 
     pub fn finish(&mut self, cx: &mut Context) {
         let earlier = cx.effects.len();
-        let replies = self.control.settle(cx);
+        let replies = self.control.process_ready(cx);
         if self.control.map.version > self.newest_version(cx) {
             self.next_map = Some(Arc::new(self.control.map.clone()));
         }
         let map = self.next_map.take();
-        if map.is_some() || self.map_at.is_some_and(|location| cx.wal_age(location) > STALE) {
+        if map.is_some() || self.map_at.is_some_and(|location| cx.wal_age(location) > REWRITE_AGE) {
             let record =
-                Record::Map(ClusterMap::clone(map.as_ref().unwrap_or(&cx.state.map)).into());
+                WalRecord::Map(ClusterMap::clone(map.as_ref().unwrap_or(&cx.state.map)).into());
             self.map_at = Some(cx.state.wal.append(GroupId::Control, &record));
         }
-        if self.marking.is_none() && self.heartbeats.is_due(cx.now.instant, HEARTBEAT_PERIOD) {
-            self.mark(cx);
+        if self.unsynced_mark.is_none() && self.heartbeats.is_due(cx.now.instant, HEARTBEAT_PERIOD)
+        {
+            self.write_mark(cx);
         }
-        cx.state.wal.seal(cx.now.instant, cx.effects);
+        cx.state.wal.close_chunk(cx.now.instant, cx.effects);
         // After the write, so that the log has a map ahead of any entry that needs it.
         if let Some(map) = map {
-            self.take_up(map, cx);
+            self.install_map(map, cx);
             // Whoever hears that we lead must find this map.
             cx.effects[earlier..].sort_by_key(|effect| matches!(effect, Effect::Leader { .. }));
         }
@@ -223,17 +226,19 @@ impl Steward {
     }
 
     fn receive(&mut self, from: NodeId, body: PeerMessage, cx: &mut Context) {
-        self.vigil.hear(from, cx);
+        self.failure_detector.hear(from, cx);
         match body {
-            PeerMessage::Replica(message) => self.with_replica(|it| it.receive(from, message, cx)),
-            PeerMessage::Heartbeat(heartbeat) => self.hear(from, *heartbeat, cx),
+            PeerMessage::Replica(message) => {
+                self.with_raft_group(|it| it.receive(from, message, cx))
+            }
+            PeerMessage::Heartbeat(heartbeat) => self.receive_heartbeat(from, *heartbeat, cx),
             PeerMessage::Map(map) if map.version > self.newest_version(cx) => {
                 self.next_map = Some(map)
             }
             PeerMessage::Dropped(partition, drops) => {
                 self.control.count_drops(partition, drops, cx)
             }
-            PeerMessage::PressureReport(short_of) => self.pleas.hear(from, short_of, cx),
+            PeerMessage::PressureReport(short_of) => self.pressure.hear(from, short_of, cx),
             PeerMessage::Ping => cx.send(from, GroupId::Control, PeerMessage::Pong),
             PeerMessage::Pong
             | PeerMessage::Map(_)
@@ -245,59 +250,59 @@ impl Steward {
         }
     }
 
-    fn hear(&mut self, from: NodeId, heartbeat: Heartbeat, cx: &mut Context) {
+    fn receive_heartbeat(&mut self, from: NodeId, heartbeat: NodeHeartbeat, cx: &mut Context) {
         self.neighbours.hear(from, heartbeat, cx);
         self.slow_node.hear(from, heartbeat.speed, heartbeat.round_trip(cx), cx.now.instant);
         if heartbeat.sent_after(cx).is_some() {
-            expose_to(from, cx);
+            note_noticed_by(from, cx);
         }
         if cx.state.empty_disk_peers.contains(&from) {
             announce(LocalMessage::PeerJoined(from), cx);
         }
-        let witness = heartbeat.attestor(from);
-        let convinces = |testimony| self.inheritance.is_borne_out(witness, testimony, cx);
-        if cx.state.trust == Trust::None && heartbeat.testimony.is_some_and(convinces) {
-            rare!("a witness vouched for a disk");
-            announce(LocalMessage::Trust(Trust::Witnessed), cx);
+        let attestor = heartbeat.attestor_id(from);
+        let convinces = |attestation| self.previous.is_confirmed_by(attestor, attestation, cx);
+        if cx.state.trust == DiskTrust::None && heartbeat.attestation.is_some_and(convinces) {
+            rare!("a disk was attested");
+            announce(LocalMessage::Trust(DiskTrust::Attested), cx);
         }
     }
 
     fn note_link(&mut self, peer: NodeId, link: LinkEvent, cx: &mut Context) {
-        let (witness, now) = (self.neighbours.witness(peer), cx.now.instant);
+        let (attestor, now) = (self.neighbours.attestor(peer), cx.now.instant);
         match link {
-            LinkEvent::Ended { incarnation: run, flushed } => {
-                self.neighbours.see_end(peer, run, flushed, now)
+            LinkEvent::Ended { incarnation, flushed } => {
+                self.neighbours.note_end(peer, incarnation, flushed, now)
             }
             LinkEvent::Refused { dialled } => {
-                witness.see_nothing_listening(dialled, now);
-                expose_to(peer, cx);
+                attestor.note_refused(dialled, now);
+                note_noticed_by(peer, cx);
             }
-            LinkEvent::Reached(incarnation) => return witness.meet(incarnation, now),
+            LinkEvent::Reached(incarnation) => return attestor.note_incarnation(incarnation, now),
             LinkEvent::Broken(_) => return,
             LinkEvent::EmptyDisk => {
                 announce(LocalMessage::EmptyDisk(peer), cx);
-                expose_to(peer, cx);
+                note_noticed_by(peer, cx);
             }
         }
-        self.with_replica(|replica| _ = replica.lose(peer, cx));
+        self.with_raft_group(|replica| _ = replica.note_peer_down(peer, cx));
         announce(LocalMessage::PeerDown(peer), cx);
     }
 
     fn tick(&mut self, cx: &mut Context) {
-        self.vigil.tick(|node| self.neighbours.is_placed(node), cx);
-        self.with_replica(|replica| _ = replica.urge(cx));
+        self.failure_detector.tick(|node| self.neighbours.is_placed(node), cx);
+        self.with_raft_group(|replica| _ = replica.tick_fast_election(cx));
         if self.raft_ticks.is_due(cx.now.instant, RAFT_TICK) {
-            self.with_replica(|replica| {
+            self.with_raft_group(|replica| {
                 replica.tick(false, cx);
-                replica.hand_over(true);
+                replica.advance_leader_transfer(true);
             });
             self.update_time(cx);
-            self.inheritance.tick(cx);
+            self.previous.tick(cx);
             self.release_log(cx);
-            self.pleas.tick(cx);
+            self.pressure.tick(cx);
         }
         if self.samples.is_due(cx.now.instant, SAMPLE_PERIOD) {
-            self.judge_speed(cx);
+            self.sample_speed(cx);
         }
         if self.reports.is_due(cx.now.instant, Duration::from_secs(1)) {
             let walls = self.neighbours.clocks(cx).map(|heard| heard.walls);
@@ -310,7 +315,7 @@ impl Steward {
         }
     }
 
-    fn judge_speed(&mut self, cx: &mut Context) {
+    fn sample_speed(&mut self, cx: &mut Context) {
         self.slow_node.sample(self.gauges.sample(cx), cx.id(), cx.now.instant);
         let ourselves = self.slow_node.slowness().map(|_| cx.id());
         let slow: Vec<_> = self.slow_node.demoted_peers().chain(ourselves).collect();
@@ -331,7 +336,7 @@ impl Steward {
                 && partitions.iter().any(|placement| placement.founders.contains(&cx.id()))
         };
         if let Some(cluster) = self.time.update(&heard, may_begin, cx.now.instant) {
-            announce(LocalMessage::Clock(Clocks { cluster, walls: heard.walls }), cx);
+            announce(LocalMessage::Clock(NodeClocks { cluster, walls: heard.walls }), cx);
         }
     }
 
@@ -340,28 +345,28 @@ impl Steward {
         let ours = [self.map_at, self.mark_at].into_iter().flatten().map(|it| wal.position(it));
         // A record that is not yet synced leaves the one before it needed.
         if let Some(positions) = ours.collect::<Option<Vec<_>>>() {
-            let control = self.control.replica.as_ref().map(Replica::needs_from);
+            let control = self.control.replica.as_ref().map(RaftGroup::needs_from);
             wal.trim(positions.into_iter().chain(control), cx.effects);
         }
     }
 
-    fn mark(&mut self, cx: &mut Context) {
+    fn write_mark(&mut self, cx: &mut Context) {
         let proven = cx.state.map.is_formed()
             && self.proven.iter().all(|version| *version == Some(cx.state.map.version))
-            && self.control.replica.as_ref().is_none_or(Replica::is_proven);
+            && self.control.replica.as_ref().is_none_or(RaftGroup::is_proven);
         self.marks += 1;
         let (incarnation, designation) =
             (cx.state.config.incarnation, self.neighbours.designate(cx));
-        let mark = Mark { incarnation, count: self.marks, proven, designation };
+        let mark = WalMark { incarnation, count: self.marks, proven, designation };
         // In the mark's chunk, and so kept for as long as that is.
         if let Some(time) = self.time.save(cx.state.config.boot, cx.now.instant) {
-            cx.state.wal.append(GroupId::Control, &Record::Time(time));
+            cx.state.wal.append(GroupId::Control, &WalRecord::Time(time));
         }
-        let location = cx.state.wal.append(GroupId::Control, &Record::Mark(mark));
-        self.marking = Some((location, mark));
+        let location = cx.state.wal.append(GroupId::Control, &WalRecord::Mark(mark));
+        self.unsynced_mark = Some((location, mark));
     }
 
-    fn take_up(&mut self, map: Arc<ClusterMap>, cx: &mut Context) {
+    fn install_map(&mut self, map: Arc<ClusterMap>, cx: &mut Context) {
         cx.effects.push(Effect::Map(Arc::clone(&map)));
         announce(LocalMessage::Map(map), cx);
         self.control.follow_map(cx);
@@ -372,7 +377,7 @@ impl Steward {
         self.next_map.as_ref().unwrap_or(&cx.state.map).version
     }
 
-    fn with_replica(&mut self, act: impl FnOnce(&mut Replica)) {
+    fn with_raft_group(&mut self, act: impl FnOnce(&mut RaftGroup)) {
         if let Some(replica) = &mut self.control.replica {
             act(replica);
         }

@@ -1,7 +1,7 @@
 //! Tells a neighbour that has stopped from one that is only busy. Only speed depends on this.
 //!
 //! Heartbeats wait for the disk, and a shard may be deep in a long turn, so the silence of neither
-//! proves much. But a steward has next to nothing to do. One whose heartbeat is overdue is
+//! proves much. But a system worker has next to nothing to do. One whose heartbeat is overdue is
 //! *hailed*, and answers at once if its process runs and can be reached.
 //!
 //! Silence is counted in our own ticks, so a node that was itself held up blames nobody.
@@ -19,15 +19,15 @@ use crate::local_message::LocalMessage;
 use crate::context::Context;
 
 /// Heartbeats are ten ticks apart.
-const HAIL_TICKS: [u32; 2] = [12, 16];
+const PING_TICKS: [u32; 2] = [12, 16];
 const SILENT_TICKS: u32 = 20;
 /// A peer that is back within this long had not stopped.
 const FALSE_ALARM_TICKS: u32 = 60;
 /// For this long afterwards it is left to the groups' own timeouts.
-const BENEFIT_OF_DOUBT: Duration = Duration::from_secs(30);
+const FALSE_ALARM_BACKOFF: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Default)]
-pub(super) struct Vigil {
+pub(super) struct FailureDetector {
     /// Those that have been heard in this run.
     peers: BTreeMap<NodeId, Peer>,
 }
@@ -35,16 +35,16 @@ pub(super) struct Vigil {
 #[derive(Debug, Default)]
 struct Peer {
     quiet_ticks: u32,
-    excused_until: Instant,
+    ignored_until: Instant,
 }
 
-impl Vigil {
+impl FailureDetector {
     pub fn hear(&mut self, from: NodeId, cx: &mut Context) {
         let peer = self.peers.entry(from).or_default();
         let quiet_ticks = std::mem::take(&mut peer.quiet_ticks);
         if cx.state.silent_peers.contains(&from) {
             if quiet_ticks < FALSE_ALARM_TICKS {
-                peer.excused_until = cx.now.instant + BENEFIT_OF_DOUBT;
+                peer.ignored_until = cx.now.instant + FALSE_ALARM_BACKOFF;
             }
             announce(LocalMessage::PeerHeard(from), cx);
         }
@@ -54,10 +54,10 @@ impl Vigil {
         self.peers.retain(|&node, _| is_neighbour(node));
         for (&node, peer) in &mut self.peers {
             peer.quiet_ticks = peer.quiet_ticks.saturating_add(1);
-            if HAIL_TICKS.contains(&peer.quiet_ticks) {
+            if PING_TICKS.contains(&peer.quiet_ticks) {
                 cx.send(node, GroupId::Control, PeerMessage::Ping);
-            } else if peer.quiet_ticks == SILENT_TICKS && cx.now.instant >= peer.excused_until {
-                rare!("a node did not answer when hailed");
+            } else if peer.quiet_ticks == SILENT_TICKS && cx.now.instant >= peer.ignored_until {
+                rare!("a node did not answer pings");
                 announce(LocalMessage::PeerSilent(node), cx);
             }
         }

@@ -35,7 +35,7 @@ const REPORT_AGE_MAX: Duration = Duration::from_millis(400);
 /// One peer cannot show which of the two is unusual.
 const PEERS_MIN: usize = 2;
 /// A demoted peer may have a disk that lets few heartbeats out.
-const DEMOTION_LAPSE: Duration = Duration::from_secs(3);
+const DEMOTED_PEER_TIMEOUT: Duration = Duration::from_secs(3);
 /// For how long a demoted node must look well, at first and at most.
 const RECOVERY_MIN: Duration = Duration::from_secs(10);
 const RECOVERY_MAX: Duration = Duration::from_secs(320);
@@ -55,7 +55,7 @@ pub(super) struct SpeedReport {
 
 /// One period's measurements of this node, but for those of its links.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Sample {
+pub(super) struct SpeedSample {
     pub sync: Duration,
     pub shard_delay: Duration,
     pub loss_ppm: u32,
@@ -131,8 +131,8 @@ impl SlowNodeDetector {
     }
 
     /// Due every [`SAMPLE_PERIOD`].
-    pub fn sample(&mut self, sample: Sample, id: NodeId, now: Instant) {
-        self.peers.retain(|_, peer| now - peer.heard < DEMOTION_LAPSE);
+    pub fn sample(&mut self, sample: SpeedSample, id: NodeId, now: Instant) {
+        self.peers.retain(|_, peer| now - peer.heard < DEMOTED_PEER_TIMEOUT);
         self.measure(sample);
         let worst = self.compare(now);
         self.report.severity = worst.map_or(0, |(severity, _)| severity);
@@ -143,7 +143,7 @@ impl SlowNodeDetector {
         self.report.is_demoted = self.demotion.is_some();
     }
 
-    fn measure(&mut self, sample: Sample) {
+    fn measure(&mut self, sample: SpeedSample) {
         let links = self.peers.values_mut();
         let links = links.filter_map(|it| Some(it.round_trips.push(micros(it.round_trip?))));
         self.report.figures = [
@@ -246,9 +246,10 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
-    const SOUND: Sample = Sample { sync: MS, shard_delay: MS, loss_ppm: 0, work_per_second: 1000 };
-    const SLOW_DISK: Sample = Sample { sync: Duration::from_millis(150), ..SOUND };
-    const STARVED: Sample = Sample { shard_delay: Duration::from_millis(200), ..SOUND };
+    const SOUND: SpeedSample =
+        SpeedSample { sync: MS, shard_delay: MS, loss_ppm: 0, work_per_second: 1000 };
+    const SLOW_DISK: SpeedSample = SpeedSample { sync: Duration::from_millis(150), ..SOUND };
+    const STARVED: SpeedSample = SpeedSample { shard_delay: Duration::from_millis(200), ..SOUND };
 
     /// Five nodes that are all neighbours.
     #[derive(Default)]
@@ -259,7 +260,7 @@ mod tests {
 
     impl Nodes {
         /// The first nodes measure `unusual`, and the rest are sound. Returns who is then demoted.
-        fn run(&mut self, seconds: u32, unusual: &[Sample]) -> Vec<usize> {
+        fn run(&mut self, seconds: u32, unusual: &[SpeedSample]) -> Vec<usize> {
             for _ in 0..10 * seconds {
                 self.now = self.now + SAMPLE_PERIOD;
                 let reports = self.detectors.each_ref().map(SlowNodeDetector::report);
@@ -277,7 +278,7 @@ mod tests {
 
     #[test]
     fn a_node_that_stands_out_is_demoted_and_a_slow_cluster_is_not() {
-        for sample in [SLOW_DISK, STARVED, Sample { loss_ppm: 30_000, ..SOUND }] {
+        for sample in [SLOW_DISK, STARVED, SpeedSample { loss_ppm: 30_000, ..SOUND }] {
             assert_eq!(Nodes::default().run(2, &[sample]), [0]);
             assert_eq!(Nodes::default().run(5, &[sample; 5]), [0; 0]);
         }
@@ -285,7 +286,7 @@ mod tests {
 
     #[test]
     fn the_busiest_node_is_excused_its_queues_but_not_its_disk() {
-        let busy = |sample| Sample { work_per_second: 2000, ..sample };
+        let busy = |sample| SpeedSample { work_per_second: 2000, ..sample };
         assert_eq!(Nodes::default().run(5, &[busy(STARVED)]), [0; 0]);
         assert_eq!(Nodes::default().run(2, &[busy(SLOW_DISK)]), [0]);
     }

@@ -10,14 +10,14 @@ use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, Conf
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Roster {
+pub(crate) struct Membership {
     pub voters: BTreeSet<NodeId>,
     /// During a joint step, the voters before it. A majority of each set must agree.
     pub outgoing: BTreeSet<NodeId>,
     pub learners: BTreeSet<NodeId>,
 }
 
-impl Roster {
+impl Membership {
     pub fn of(voters: &[NodeId]) -> Self {
         Self { voters: voters.iter().copied().collect(), ..Self::default() }
     }
@@ -27,7 +27,7 @@ impl Roster {
     }
 
     /// Those whose word counts towards a majority.
-    pub fn electors(&self) -> impl Iterator<Item = NodeId> {
+    pub fn all_voters(&self) -> impl Iterator<Item = NodeId> {
         self.voters.union(&self.outgoing).copied()
     }
 
@@ -50,7 +50,7 @@ impl Roster {
 
     /// The voters and the learners. A joint step shows as not yet taken, since until it ends the
     /// group still needs its old majority.
-    pub fn outline(&self) -> (Vec<NodeId>, Vec<NodeId>) {
+    pub fn voters_and_learners(&self) -> (Vec<NodeId>, Vec<NodeId>) {
         let voters = if self.outgoing.is_empty() { &self.voters } else { &self.outgoing };
         let learners = self.voters.difference(voters).chain(&self.learners);
         (voters.iter().copied().collect(), learners.copied().collect())
@@ -74,7 +74,7 @@ impl Roster {
 
     /// The step to `next`, in Raft's terms.
     pub fn change_to(&self, next: &Self) -> ConfChangeV2 {
-        let members = |roster: &Self| &roster.voters | &roster.learners;
+        let members = |membership: &Self| &membership.voters | &membership.learners;
         let changes = [
             (ConfChangeType::AddNode, &next.voters - &self.voters),
             (ConfChangeType::AddLearnerNode, &next.learners - &self.learners),
@@ -94,13 +94,13 @@ impl Roster {
     }
 }
 
-impl From<&Roster> for ConfState {
-    fn from(roster: &Roster) -> Self {
+impl From<&Membership> for ConfState {
+    fn from(membership: &Membership) -> Self {
         let ids = |nodes: &BTreeSet<NodeId>| nodes.iter().map(|node| node.0.into()).collect();
         Self {
-            voters: ids(&roster.voters),
-            voters_outgoing: ids(&roster.outgoing),
-            learners: ids(&roster.learners),
+            voters: ids(&membership.voters),
+            voters_outgoing: ids(&membership.outgoing),
+            learners: ids(&membership.learners),
             ..Self::default()
         }
     }
@@ -112,8 +112,8 @@ mod tests {
 
     #[test]
     fn during_a_joint_step_a_majority_of_the_old_voters_counts_too() {
-        let old = Roster::of(&[1, 2, 3].map(NodeId));
-        let joint = Roster { outgoing: old.voters, ..Roster::of(&[3, 4, 5].map(NodeId)) };
+        let old = Membership::of(&[1, 2, 3].map(NodeId));
+        let joint = Membership { outgoing: old.voters, ..Membership::of(&[3, 4, 5].map(NodeId)) };
         assert_eq!(joint.majority_where(|node| node.0 <= 2), [1, 2].map(NodeId));
         assert_eq!(joint.majority_where(|node| [1, 5].contains(&node.0)), []);
     }

@@ -12,39 +12,39 @@ use kore_model::NodeId;
 use kore_partition::rare;
 use raft::eraftpb::{HardState, Message, MessageType};
 
-use super::{LogEntry, Replica, Roster, Summary, Tip};
+use super::{LogEntry, RaftGroup, Membership, SnapshotMeta, LogId};
 use crate::context::Context;
-use crate::wal::{Chunk, Record};
+use crate::wal::{ChunkId, WalRecord};
 
 /// What waits for a chunk of the write-ahead log.
-pub(super) struct Unsynced {
-    chunk: Chunk,
+pub(super) struct PendingSync {
+    chunk: ChunkId,
     /// The index that the chunk skips to.
-    skip: Option<u64>,
+    snapshot: Option<u64>,
     /// The last entry in it, after any skip.
-    tip: Option<Tip>,
-    /// A leader, and the last of its entries that we have [accepted](super::flow).
-    pub accepted: Option<(NodeId, Tip)>,
+    log_id: Option<LogId>,
+    /// A leader, and the last of its entries that we have [accepted](super::fast_path).
+    pub fast_ack: Option<(NodeId, LogId)>,
     messages: Vec<Message>,
 }
 
-impl Replica {
-    pub fn synced(&mut self, chunk: Chunk, cx: &mut Context) {
-        self.old_roster.take_if(|(_, until)| *until <= chunk);
+impl RaftGroup {
+    pub fn synced(&mut self, chunk: ChunkId, cx: &mut Context) {
+        self.old_membership.take_if(|(_, until)| *until <= chunk);
         while self.unsynced.front().is_some_and(|waiting| waiting.chunk <= chunk) {
-            let Unsynced { skip, tip, accepted, messages, .. } =
+            let PendingSync { snapshot, log_id, fast_ack, messages, .. } =
                 self.unsynced.pop_front().expect("it is there");
-            if let Some(index) = skip {
+            if let Some(index) = snapshot {
                 self.raft.on_persist_snap(index);
                 self.report_applied();
             }
-            if let Some(Tip { term, index }) = tip {
+            if let Some(LogId { term, index }) = log_id {
                 self.raft.on_persist_entries(index, term);
                 self.report_applied();
             }
             self.send_raft(messages, cx);
-            if let Some((leader, tip)) = accepted {
-                self.acknowledge(leader, tip, cx);
+            if let Some((leader, log_id)) = fast_ack {
+                self.send_fast_append_ack(leader, log_id, cx);
             }
         }
     }
@@ -54,35 +54,35 @@ impl Replica {
     /// is deletes and elections, and they may need it.
     pub fn has_room(&self, commit: u64, cx: &Context) -> bool {
         !cx.state.is_at_disk_limit
-            || (cx.shortage(self.group).is_some() && commit <= self.tip().index)
+            || (cx.shortage(self.group).is_some() && commit <= self.last_log_id().index)
     }
 
-    /// Whether Raft has nothing to write or to send, so that the log that we store is its whole log.
-    pub(super) fn is_calm(&self) -> bool {
+    /// Whether Raft has anything to write or send. If not, our storage holds its whole log.
+    pub(super) fn has_ready(&self) -> bool {
         let unstable = &self.raft.raft_log.unstable;
-        self.raft.msgs.is_empty()
-            && unstable.entries.is_empty()
-            && unstable.snapshot.is_none()
-            && !self.has_new_ballot()
+        !self.raft.msgs.is_empty()
+            || !unstable.entries.is_empty()
+            || unstable.snapshot.is_some()
+            || self.has_new_term_or_vote()
     }
 
     /// Makes Raft calm. Returns what the log has skipped to, if it has.
-    pub(super) fn write_and_send(&mut self, cx: &mut Context) -> Option<Summary> {
-        let skip = self.raft.snap().map(Summary::from);
-        if let Some(summary) = skip.clone() {
-            let index = summary.applied.index;
-            let old = self.roster().clone();
-            let chunk = self.skip(summary, cx);
-            self.remember_roster(old, chunk);
+    pub(super) fn write_and_send(&mut self, cx: &mut Context) -> Option<SnapshotMeta> {
+        let snapshot = self.raft.snap().map(SnapshotMeta::from);
+        if let Some(meta) = snapshot.clone() {
+            let index = meta.applied.index;
+            let old = self.membership().clone();
+            let chunk = self.install_snapshot(meta, cx);
+            self.keep_old_membership(old, chunk);
             let waiting = self.wait_for(chunk);
-            (waiting.skip, waiting.tip) = (Some(index), None);
+            (waiting.snapshot, waiting.log_id) = (Some(index), None);
             self.raft.raft_log.stable_snap(index);
         }
         let entries = take(&mut self.raft.raft_log.unstable.entries);
-        let has_written = skip.is_some() || !entries.is_empty();
+        let has_written = snapshot.is_some() || !entries.is_empty();
         entries.into_iter().for_each(|entry| _ = self.extend(entry.into(), cx));
-        if has_written || self.has_new_ballot() {
-            self.update_ballot(cx);
+        if has_written || self.has_new_term_or_vote() {
+            self.update_hard_state(cx);
         }
         // A leader's messages promise nothing about its disk, nor does the answer to a heartbeat.
         let (mut messages, is_leader) = (take(&mut self.raft.msgs), self.is_leader());
@@ -91,52 +91,53 @@ impl Replica {
             waiting.messages.extend(messages.extract_if(.., is_promise));
         }
         self.send_raft(messages, cx);
-        skip
+        snapshot
     }
 
     /// Makes the entry the last of the log, both ours and Raft's.
-    pub(super) fn extend(&mut self, entry: LogEntry, cx: &mut Context) -> &mut Unsynced {
-        let tip = Tip { term: entry.term, index: entry.index };
+    pub(super) fn extend(&mut self, entry: LogEntry, cx: &mut Context) -> &mut PendingSync {
+        let log_id = LogId { term: entry.term, index: entry.index };
         let chunk = self.write_entry(entry, cx);
         let unstable = &mut self.raft.raft_log.unstable;
-        (unstable.offset, unstable.entries_size) = (tip.index + 1, 0);
+        (unstable.offset, unstable.entries_size) = (log_id.index + 1, 0);
         let waiting = self.wait_for(chunk);
-        waiting.tip = Some(tip);
+        waiting.log_id = Some(log_id);
         waiting
     }
 
-    pub(super) fn update_ballot(&mut self, cx: &mut Context) {
-        let ballot = self.raft.hard_state();
-        if ballot != self.raft.store().ballot {
-            let chunk = self.write_ballot(ballot, cx);
+    pub(super) fn update_hard_state(&mut self, cx: &mut Context) {
+        let hard_state = self.raft.hard_state();
+        if hard_state != self.raft.store().hard_state {
+            let chunk = self.write_hard_state(hard_state, cx);
             self.wait_for(chunk);
         }
     }
 
-    pub(super) fn write_entry(&mut self, entry: LogEntry, cx: &mut Context) -> Chunk {
-        let record = Record::Entry(entry);
+    pub(super) fn write_entry(&mut self, entry: LogEntry, cx: &mut Context) -> ChunkId {
+        let record = WalRecord::Entry(entry);
         let location = cx.state.wal.append(self.group, &record);
-        let Record::Entry(entry) = record else { unreachable!("it was made just above") };
+        let WalRecord::Entry(entry) = record else { unreachable!("it was made just above") };
         self.raft.mut_store().append(entry, location);
         cx.state.wal.open_chunk()
     }
 
-    pub(super) fn write_ballot(&mut self, ballot: HardState, cx: &mut Context) -> Chunk {
-        let HardState { term, vote, commit, .. } = ballot;
-        let location = cx.state.wal.append(self.group, &Record::Ballot { term, vote, commit });
-        self.raft.mut_store().set_ballot(ballot, location);
+    pub(super) fn write_hard_state(&mut self, hard_state: HardState, cx: &mut Context) -> ChunkId {
+        let HardState { term, vote, commit, .. } = hard_state;
+        let location =
+            cx.state.wal.append(self.group, &WalRecord::HardState { term, vote, commit });
+        self.raft.mut_store().set_hard_state(hard_state, location);
         cx.state.wal.open_chunk()
     }
 
     /// The roster that we would have after a restart. Others are let go on the strength of it.
-    pub(super) fn lasting_roster(&self) -> &Roster {
-        self.old_roster.as_ref().map_or(self.roster(), |(old, _)| old)
+    pub(super) fn durable_membership(&self) -> &Membership {
+        self.old_membership.as_ref().map_or(self.membership(), |(old, _)| old)
     }
 
     /// `old` has just been replaced, as `chunk` will record.
-    pub(super) fn remember_roster(&mut self, old: Roster, chunk: Chunk) {
-        let oldest = self.old_roster.take().map_or(old, |(older, _)| older);
-        self.old_roster = Some((oldest, chunk));
+    pub(super) fn keep_old_membership(&mut self, old: Membership, chunk: ChunkId) {
+        let oldest = self.old_membership.take().map_or(old, |(older, _)| older);
+        self.old_membership = Some((oldest, chunk));
     }
 
     /// The last entry that may be applied now.
@@ -144,7 +145,7 @@ impl Replica {
     /// A commit that is ahead of our disk is on a majority of other disks, so no crash of ours can
     /// undo it. Replay does not mind either, since all that we log on the strength of an entry comes
     /// after it in the same log. A new roster waits, as Raft must take it in step with its log.
-    pub(super) fn applicable(&self) -> u64 {
+    pub(super) fn apply_limit(&self) -> u64 {
         let log = &self.raft.raft_log;
         let may_run_ahead = self.group.partition().is_some()
             && self.is_leader()
@@ -180,15 +181,15 @@ impl Replica {
         }
     }
 
-    fn has_new_ballot(&self) -> bool {
-        let written = &self.raft.store().ballot;
+    fn has_new_term_or_vote(&self) -> bool {
+        let written = &self.raft.store().hard_state;
         (self.raft.term, self.raft.vote) != (written.term, written.vote)
     }
 
-    fn wait_for(&mut self, chunk: Chunk) -> &mut Unsynced {
+    fn wait_for(&mut self, chunk: ChunkId) -> &mut PendingSync {
         if self.unsynced.back().is_none_or(|waiting| waiting.chunk != chunk) {
-            let (skip, tip, accepted, messages) = Default::default();
-            self.unsynced.push_back(Unsynced { chunk, skip, tip, accepted, messages });
+            let (snapshot, log_id, fast_ack, messages) = Default::default();
+            self.unsynced.push_back(PendingSync { chunk, snapshot, log_id, fast_ack, messages });
         }
         self.unsynced.back_mut().expect("there is one now")
     }

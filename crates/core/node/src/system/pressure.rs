@@ -16,18 +16,18 @@ use crate::local_message::LocalMessage;
 use crate::context::{Interval, Context};
 
 const PERIOD: Duration = Duration::from_millis(250);
-const LAPSE: Duration = Duration::from_secs(2);
+const REPORT_TTL: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
-pub(super) struct Pleas {
+pub(super) struct PressureReports {
     /// What this node is short of.
     ours: Option<Resource>,
     repeats: Interval,
     heard: BTreeMap<NodeId, Instant>,
 }
 
-impl Pleas {
-    pub fn plead(&mut self, short_of: Option<Resource>, cx: &mut Context) {
+impl PressureReports {
+    pub fn broadcast(&mut self, short_of: Option<Resource>, cx: &mut Context) {
         self.ours = short_of;
         let nodes: Vec<_> = cx.state.map.nodes().map(|(node, _)| node).collect();
         nodes.into_iter().for_each(|node| {
@@ -48,9 +48,10 @@ impl Pleas {
     pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now.instant;
         if self.ours.is_some() && self.repeats.is_due(now, PERIOD) {
-            self.plead(self.ours, cx);
+            self.broadcast(self.ours, cx);
         }
-        while let Some((&node, _)) = self.heard.iter().find(|&(_, &heard)| now - heard > LAPSE) {
+        while let Some((&node, _)) = self.heard.iter().find(|&(_, &heard)| now - heard > REPORT_TTL)
+        {
             self.hear(node, None, cx);
         }
     }

@@ -16,64 +16,68 @@ use raft::{ProgressState, StateRole};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{Fitness, LogEntry, Message, Replica, Tip, node_id};
+use super::{Eligibility, LogEntry, Message, RaftGroup, LogId, node_id};
 use crate::context::Context;
 
 /// How often a follower heeds its leader's commit index, and any replica writes it down. Nobody
 /// waits for a follower to apply, and it is far cheaper to do that for many entries together.
 const COMMIT_PERIOD: Duration = Duration::from_millis(25);
 /// But not so many that applying them makes a long turn.
-const UNHEEDED_BYTES_MAX: usize = 16 << 10;
+const DEFERRED_COMMIT_BYTES_MAX: usize = 16 << 10;
 
 /// An append of one entry, which has the leader's term, as does the entry before it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Next {
-    tip: Tip,
+pub(crate) struct FastAppend {
+    log_id: LogId,
     pub(super) commit: u64,
     payload: Bytes,
 }
 
 /// The follower has synced the log as far as this entry, which is of its leader's term.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Accepted {
-    tip: Tip,
-    fitness: Fitness,
+pub(crate) struct FastAppendAck {
+    log_id: LogId,
+    eligibility: Eligibility,
 }
 
-impl Next {
+impl FastAppend {
     fn into_entry(self) -> LogEntry {
-        let Tip { term, index } = self.tip;
-        LogEntry { term, index, is_roster: false, payload: self.payload }
+        let LogId { term, index } = self.log_id;
+        LogEntry { term, index, is_membership: false, payload: self.payload }
     }
 }
 
-impl Replica {
+impl RaftGroup {
     pub fn propose(&mut self, payload: Vec<u8>, cx: &mut Context) {
         assert!(self.can_propose());
-        let (id, last, payload) = (self.raft.id, self.tip(), Bytes::from(payload));
+        let (id, last, payload) = (self.raft.id, self.last_log_id(), Bytes::from(payload));
         cx.state.catch_up.note_proposed(payload.len());
-        if !self.is_calm() {
+        if self.has_ready() {
             return self.append(Entry { data: payload, ..Entry::default() });
         }
         assert_eq!(last.term, self.raft.term, "a leader opens its term with an entry");
-        let tip = Tip { index: last.index + 1, ..last };
-        let next = Next { tip, commit: self.raft.raft_log.committed, payload };
+        let log_id = LogId { index: last.index + 1, ..last };
+        let fast_append = FastAppend { log_id, commit: self.raft.raft_log.committed, payload };
         let mut behind = SmallVec::<[u64; 4]>::new();
         for (&follower, progress) in self.raft.mut_prs().iter_mut().filter(|it| *it.0 != id) {
-            let is_abreast = progress.state == ProgressState::Replicate
-                && progress.next_idx == tip.index
+            let is_up_to_date = progress.state == ProgressState::Replicate
+                && progress.next_idx == log_id.index
                 && !progress.is_paused();
-            if is_abreast {
-                progress.update_state(tip.index);
-                cx.send(node_id(follower), self.group, Message::Next(next.clone()).into());
+            if is_up_to_date {
+                progress.update_state(log_id.index);
+                cx.send(
+                    node_id(follower),
+                    self.group,
+                    Message::FastAppend(fast_append.clone()).into(),
+                );
             } else {
                 behind.push(follower);
             }
         }
-        self.extend(next.into_entry(), cx);
+        self.extend(fast_append.into_entry(), cx);
         behind.into_iter().for_each(|follower| self.raft.send_append(follower));
-        if self.commits.is_due(cx.now.instant, COMMIT_PERIOD) {
-            self.update_ballot(cx);
+        if self.commit_interval.is_due(cx.now.instant, COMMIT_PERIOD) {
+            self.update_hard_state(cx);
         }
     }
 
@@ -83,46 +87,60 @@ impl Replica {
         self.raft.bcast_append();
     }
 
-    pub(super) fn accept(&mut self, leader: NodeId, next: Next, cx: &mut Context) {
-        let Next { tip, commit, .. } = next;
-        let before = Tip { index: tip.index.saturating_sub(1), ..tip };
-        let is_usual = self.raft.state == StateRole::Follower
-            && (self.leader(), self.raft.term) == (Some(leader), tip.term)
+    pub(super) fn receive_fast_append(
+        &mut self,
+        leader: NodeId,
+        fast_append: FastAppend,
+        cx: &mut Context,
+    ) {
+        let FastAppend { log_id, commit, .. } = fast_append;
+        let before = LogId { index: log_id.index.saturating_sub(1), ..log_id };
+        let is_fast = self.raft.state == StateRole::Follower
+            && (self.leader(), self.raft.term) == (Some(leader), log_id.term)
             && self.is_proven()
             && !cx.is_disk_hung()
-            && self.is_calm()
-            && self.tip() == before;
-        if !is_usual {
+            && !self.has_ready()
+            && self.last_log_id() == before;
+        if !is_fast {
             if self.contradicts_commit(before) {
                 // The leader's next heartbeat has its term history.
                 return;
             }
-            rare!("an entry arrived out of the usual course");
-            let mut message = self.spell(MessageType::MsgAppend, leader, before);
+            rare!("a fast append took the slow path");
+            let mut message = self.raft_message(MessageType::MsgAppend, leader, before);
             (message.log_term, message.commit) = (before.term, commit);
-            message.entries.push(next.into_entry().into());
+            message.entries.push(fast_append.into_entry().into());
             return self.step(message, cx);
         }
         self.raft.election_elapsed = 0;
-        self.unheeded_bytes += next.payload.len();
-        self.extend(next.into_entry(), cx).accepted = Some((leader, tip));
-        let is_far_behind = self.unheeded_bytes > UNHEEDED_BYTES_MAX;
-        if is_far_behind || self.commits.is_due(cx.now.instant, COMMIT_PERIOD) {
-            self.unheeded_bytes = 0;
-            self.raft.raft_log.commit_to(commit.min(tip.index));
-            self.update_ballot(cx);
+        self.deferred_commit_bytes += fast_append.payload.len();
+        self.extend(fast_append.into_entry(), cx).fast_ack = Some((leader, log_id));
+        let is_far_behind = self.deferred_commit_bytes > DEFERRED_COMMIT_BYTES_MAX;
+        if is_far_behind || self.commit_interval.is_due(cx.now.instant, COMMIT_PERIOD) {
+            self.deferred_commit_bytes = 0;
+            self.raft.raft_log.commit_to(commit.min(log_id.index));
+            self.update_hard_state(cx);
         }
     }
 
-    pub(super) fn acknowledge(&self, leader: NodeId, tip: Tip, cx: &mut Context) {
-        self.send(leader, Message::Accepted(Accepted { tip, fitness: self.fitness(cx) }), cx);
+    pub(super) fn send_fast_append_ack(&self, leader: NodeId, log_id: LogId, cx: &mut Context) {
+        self.send(
+            leader,
+            Message::FastAppendAck(FastAppendAck { log_id, eligibility: self.eligibility(cx) }),
+            cx,
+        );
     }
 
-    pub(super) fn count(&mut self, follower: NodeId, accepted: Accepted, cx: &Context) {
-        let (Accepted { tip, fitness }, last) = (accepted, self.raft.raft_log.last_index());
-        let is_usual = self.can_propose()
-            && self.raft.term == tip.term
-            && fitness >= Fitness::Slow
+    pub(super) fn receive_fast_append_ack(
+        &mut self,
+        follower: NodeId,
+        ack: FastAppendAck,
+        cx: &Context,
+    ) {
+        let (FastAppendAck { log_id, eligibility }, last) = (ack, self.raft.raft_log.last_index());
+        let is_fast = self.can_propose()
+            && self.raft.term == log_id.term
+            && eligibility >= Eligibility::Slow
             && self.restoring_peers.is_empty()
             && !self.raft.has_pending_conf()
             && self.is_proven()
@@ -130,20 +148,26 @@ impl Replica {
         let progress = self.raft.mut_prs().get_mut(follower.0.into()).filter(|it| {
             it.state == ProgressState::Replicate && it.next_idx > last && !it.is_paused()
         });
-        let Some(progress) = progress.filter(|_| is_usual) else {
-            self.hear(follower, fitness, cx);
-            return self.step(self.spell(MessageType::MsgAppendResponse, follower, tip), cx);
+        let Some(progress) = progress.filter(|_| is_fast) else {
+            self.note_eligibility(follower, eligibility, cx);
+            return self
+                .step(self.raft_message(MessageType::MsgAppendResponse, follower, log_id), cx);
         };
         progress.recent_active = true;
-        if progress.maybe_update(tip.index) {
-            progress.ins.free_to(tip.index);
-            if tip.index > self.raft.raft_log.committed {
+        if progress.maybe_update(log_id.index) {
+            progress.ins.free_to(log_id.index);
+            if log_id.index > self.raft.raft_log.committed {
                 self.raft.maybe_commit();
             }
         }
     }
 
-    fn spell(&self, kind: MessageType, from: NodeId, Tip { term, index }: Tip) -> eraftpb::Message {
+    fn raft_message(
+        &self,
+        kind: MessageType,
+        from: NodeId,
+        LogId { term, index }: LogId,
+    ) -> eraftpb::Message {
         let (from, to) = (from.0.into(), self.raft.id);
         eraftpb::Message { msg_type: kind, from, to, term, index, ..Default::default() }
     }
@@ -156,7 +180,7 @@ mod tests {
     use kore_control::{ClusterId, ClusterMap, DiskId, GroupId, ClusterMember, ClusterSettings};
 
     use super::*;
-    use crate::replica::Log;
+    use crate::replica::LogStorage;
     use crate::context::WorkerState;
     use crate::{NodeConfig, DiskState, Incarnation, Now, WorkerId};
 
@@ -186,21 +210,25 @@ mod tests {
         let now = Now { instant: Default::default(), wall: Default::default() };
         let node = &mut WorkerState::new(&config, WorkerId::SYSTEM, map);
         let cx = &mut Context { now, state: node, effects: &mut Vec::new() };
-        let mut follower = Replica::new(GroupId::Control, Log::default(), 0, cx);
+        let mut follower = RaftGroup::new(GroupId::Control, LogStorage::default(), 0, cx);
         assert!(follower.advance(cx).is_none() && follower.is_proven());
 
-        let stale = Tip { term: 1, index: 1 };
+        let stale = LogId { term: 1, index: 1 };
         let mut append =
-            follower.spell(MessageType::MsgAppend, NodeId(1), Tip { index: 0, ..stale });
+            follower.raft_message(MessageType::MsgAppend, NodeId(1), LogId { index: 0, ..stale });
         append.entries.push(Entry { term: 1, index: 1, ..Entry::default() });
-        let heartbeat =
-            follower.spell(MessageType::MsgHeartbeat, NodeId(2), Tip { term: 2, index: 0 });
+        let heartbeat = follower.raft_message(
+            MessageType::MsgHeartbeat,
+            NodeId(2),
+            LogId { term: 2, index: 0 },
+        );
         for message in [append, heartbeat] {
             follower.step(message, cx);
             follower.advance(cx);
         }
-        let next = Next { tip: Tip { term: 2, index: 2 }, commit: 2, payload: Bytes::new() };
-        follower.accept(NodeId(2), next, cx);
-        assert_eq!((follower.leader(), follower.tip()), (Some(NodeId(2)), stale));
+        let fast_append =
+            FastAppend { log_id: LogId { term: 2, index: 2 }, commit: 2, payload: Bytes::new() };
+        follower.receive_fast_append(NodeId(2), fast_append, cx);
+        assert_eq!((follower.leader(), follower.last_log_id()), (Some(NodeId(2)), stale));
     }
 }

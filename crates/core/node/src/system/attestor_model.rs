@@ -1,7 +1,7 @@
-//! Looks for a way to fool the real [`Witness`], given one node, one write, and one copy of its
-//! disk to put back. The node runs three times, and may be cut off from the witness at any moment.
+//! Looks for a way to fool the real [`Attestor`], given one node, one write, and one copy of its
+//! disk to put back. The node runs three times, and may be cut off from the attestor at any moment.
 //!
-//! [`two_copies`] looks for a way to have two witnesses vouch for two copies of one disk.
+//! [`two_copies`] looks for a way to have two attestors vouch for two copies of one disk.
 
 mod two_copies;
 
@@ -11,7 +11,7 @@ use std::time::Duration;
 use kore_model::Instant;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::witness::{BLINK, EXPOSURE, Mark, Witness};
+use super::attestor::{WATCH_GAP_MAX, NOTICE_WAIT, WalMark, Attestor};
 use crate::Incarnation;
 
 const TICK: Duration = Duration::from_millis(500);
@@ -22,16 +22,19 @@ const BEATS: u64 = 2;
 const INBOX: usize = 2;
 
 #[test]
-fn a_witness_vouches_for_no_disk_that_lacks_a_write() {
-    for lag in [TICK, 2 * BLINK] {
+fn an_attestor_attests_no_disk_that_lacks_a_write() {
+    for lag in [TICK, 2 * WATCH_GAP_MAX] {
         assert_eq!(Trial { lag, flaw: None }.findings(), [SOUND]);
     }
 }
 
 #[test]
 fn each_part_of_the_rule_is_needed() {
-    for flaw in [Flaw::FlushUntold, Flaw::NoExposure, Flaw::RefusalUndated] {
-        assert!(Trial { lag: 2 * BLINK, flaw: Some(flaw) }.findings().contains(&LOSS), "{flaw:?}");
+    for flaw in [Flaw::FlushUntold, Flaw::NoNoticeWait, Flaw::RefusalUndated] {
+        assert!(
+            Trial { lag: 2 * WATCH_GAP_MAX, flaw: Some(flaw) }.findings().contains(&LOSS),
+            "{flaw:?}"
+        );
     }
 }
 
@@ -39,7 +42,7 @@ const SOUND: &str = "a sound disk is trusted";
 const LOSS: &str = "a write is lost";
 
 struct Trial {
-    /// How long an input may wait in the witness's inbox.
+    /// How long an input may wait in the attestor's inbox.
     lag: Duration,
     flaw: Option<Flaw>,
 }
@@ -47,7 +50,7 @@ struct Trial {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Flaw {
     FlushUntold,
-    NoExposure,
+    NoNoticeWait,
     RefusalUndated,
 }
 
@@ -59,25 +62,25 @@ struct State {
     disk: Disk,
     copy: Option<Disk>,
     has_written: bool,
-    witness: Witness,
+    attestor: Attestor,
     inbox: VecDeque<(Instant, Sign)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 struct Run {
     /// Its last. A count of 0 has not been written.
-    mark: Mark,
+    mark: WalMark,
     started: Instant,
     inherited: Disk,
-    /// Whether the witness has echoed a heartbeat of it.
+    /// Whether the attestor has echoed a heartbeat of it.
     is_echoed: bool,
-    /// Whether its connection to the witness has carried its last heartbeat.
+    /// Whether its connection to the attestor has carried its last heartbeat.
     is_heard: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 struct Disk {
-    mark: Option<Mark>,
+    mark: Option<WalMark>,
     /// How many flushes it holds.
     end: u64,
     has_write: bool,
@@ -85,7 +88,7 @@ struct Disk {
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 enum Sign {
-    Heartbeat(Mark),
+    Heartbeat(WalMark),
     Ended { run: Incarnation, flushed: u64 },
     Refused,
     Met(Incarnation),
@@ -95,7 +98,7 @@ enum Sign {
 enum Step {
     Tick,
     Start,
-    /// The run catches up and leaves probation, or another witness vouches for it.
+    /// The run catches up and leaves probation, or another attestor vouches for it.
     Prove,
     Write,
     Beat {
@@ -136,19 +139,19 @@ impl Model for Trial {
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut state = state.clone();
-        let State { now, runs, run, disk, copy, has_written, witness, inbox } = &mut state;
+        let State { now, runs, run, disk, copy, has_written, attestor, inbox } = &mut state;
         match (step, run.as_mut()) {
             (Step::Tick, _) => *now = *now + TICK,
             (Step::Start, None) if *runs < RUNS => {
                 *runs += 1;
                 let (incarnation, designation) = (Incarnation(*runs), Default::default());
-                let mark = Mark { incarnation, count: 0, proven: *runs == 1, designation };
+                let mark = WalMark { incarnation, count: 0, proven: *runs == 1, designation };
                 let (started, inherited) = (*now, *disk);
                 *run = Some(Run { mark, started, inherited, is_echoed: false, is_heard: false });
             }
             (Step::Prove, Some(run)) if !run.mark.proven && *runs < RUNS => {
-                let is_exposed = run.is_echoed || *now - run.started >= EXPOSURE;
-                (is_exposed || self.flaw == Some(Flaw::NoExposure)).then_some(())?;
+                let is_noticed = run.is_echoed || *now - run.started >= NOTICE_WAIT;
+                (is_noticed || self.flaw == Some(Flaw::NoNoticeWait)).then_some(())?;
                 (run.mark.proven, disk.has_write) = (true, *has_written);
             }
             (Step::Write, Some(run)) if run.mark.proven && !*has_written && copy.is_some() => {
@@ -172,17 +175,17 @@ impl Model for Trial {
             (Step::Dial, Some(run)) => inbox.push_back((*now, Sign::Met(run.mark.incarnation))),
             (Step::Notice, running) => match inbox.pop_front()? {
                 (sent, Sign::Heartbeat(mark)) => {
-                    witness.hear(mark, Some(sent), *now);
+                    attestor.hear(mark, Some(sent), *now);
                     running
                         .into_iter()
                         .for_each(|it| it.is_echoed |= it.mark.incarnation == mark.incarnation);
                 }
-                (_, Sign::Ended { run, flushed }) => witness.see_end(run, flushed, *now),
+                (_, Sign::Ended { run, flushed }) => attestor.note_end(run, flushed, *now),
                 (dialled, Sign::Refused) => {
                     let is_undated = self.flaw == Some(Flaw::RefusalUndated);
-                    witness.see_nothing_listening(if is_undated { *now } else { dialled }, *now);
+                    attestor.note_refused(if is_undated { *now } else { dialled }, *now);
                 }
-                (_, Sign::Met(run)) => witness.meet(run, *now),
+                (_, Sign::Met(run)) => attestor.note_incarnation(run, *now),
             },
             _ => return None,
         }
@@ -204,12 +207,12 @@ impl Model for Trial {
 }
 
 impl State {
-    /// What would come of the witness's testimony, if it has any that convinces the node.
+    /// What would come of the attestor's testimony, if it has any that convinces the node.
     fn finding(&self) -> Option<&'static str> {
-        let (run, testimony) =
-            (self.run.filter(|run| !run.mark.proven)?, self.witness.testimony()?);
+        let (run, attestation) =
+            (self.run.filter(|run| !run.mark.proven)?, self.attestor.attestation()?);
         let Disk { mark, end, has_write } = run.inherited;
-        let convinces = testimony.to == run.mark.incarnation && testimony.fits(mark?, end);
+        let convinces = attestation.to == run.mark.incarnation && attestation.fits(mark?, end);
         convinces.then_some(if self.has_written && !has_write { LOSS } else { SOUND })
     }
 }

@@ -9,54 +9,54 @@ use std::collections::BTreeMap;
 use kore_model::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::{Roster, Tip};
+use super::{Membership, LogId};
 use crate::Incarnation;
 
 /// Shows that a report was made after this round of this run began.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Round {
+pub(super) struct RoundId {
     incarnation: Incarnation,
     number: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Report {
-    pub(super) round: Round,
-    pub(super) run: Incarnation,
+pub(crate) struct RecoveryResponse {
+    pub(super) round: RoundId,
+    pub(super) incarnation: Incarnation,
     pub(super) term: u64,
     /// It is past the first stage, so it has voted in no term that it has forgotten.
     pub(super) knows_its_term: bool,
-    pub(super) tip: Tip,
+    pub(super) last_log_id: LogId,
     /// A newer map may name replicas that we do not know to ask.
     pub(super) map_version: u64,
     /// If this replica is a voter, its log is known to lack what it once held.
     pub(super) incomplete: bool,
     /// As of the entry that it has applied.
-    pub(super) roster: (u64, Box<Roster>),
+    pub(super) membership: (u64, Box<Membership>),
     /// It leads, no change of that roster is under way, and nobody who has left could be elected.
-    pub(super) presides: bool,
+    pub(super) is_stable_leader: bool,
     /// The last move that it knows to be over, whatever its map says.
     pub(super) arrival: Option<u32>,
 }
 
 #[derive(Debug)]
-pub(super) struct Inquiry {
-    pub round: Round,
+pub(super) struct RecoveryRound {
+    pub round: RoundId,
     pub asked: Vec<NodeId>,
-    pub reports: BTreeMap<NodeId, Report>,
+    pub responses: BTreeMap<NodeId, RecoveryResponse>,
     /// The run of each replica that last reported.
-    runs: BTreeMap<NodeId, Incarnation>,
+    incarnations: BTreeMap<NodeId, Incarnation>,
 }
 
-impl Inquiry {
+impl RecoveryRound {
     pub fn new(incarnation: Incarnation) -> Self {
-        let (asked, reports, runs) = Default::default();
-        Self { round: Round { incarnation, number: 0 }, asked, reports, runs }
+        let (asked, responses, incarnations) = Default::default();
+        Self { round: RoundId { incarnation, number: 0 }, asked, responses, incarnations }
     }
 
     pub fn begin_round(&mut self) {
         self.round.number += 1;
-        self.reports.clear();
+        self.responses.clear();
     }
 
     pub fn ask(&mut self, nodes: Vec<NodeId>) {
@@ -68,31 +68,31 @@ impl Inquiry {
         }
     }
 
-    pub fn take(&mut self, from: NodeId, report: Report) {
-        if self.runs.insert(from, report.run) != Some(report.run) {
+    pub fn take(&mut self, from: NodeId, response: RecoveryResponse) {
+        if self.incarnations.insert(from, response.incarnation) != Some(response.incarnation) {
             self.begin_round();
         }
-        if report.round == self.round {
-            self.reports.insert(from, report);
+        if response.round == self.round {
+            self.responses.insert(from, response);
         }
     }
 
-    pub fn unheard(&self) -> impl Iterator<Item = NodeId> {
-        self.asked.iter().copied().filter(|node| !self.reports.contains_key(node))
+    pub fn unanswered(&self) -> impl Iterator<Item = NodeId> {
+        self.asked.iter().copied().filter(|node| !self.responses.contains_key(node))
     }
 
     /// Whether a leader has reported, and any majority that could have elected a later one has a
     /// voter other than `us` who has reported no later term.
     pub fn has_found_latest_leader(&self, us: NodeId) -> bool {
-        self.reports.values().filter(|report| report.presides).any(|leader| {
-            let voters = &leader.roster.1.voters;
-            let reports = voters.iter().filter_map(|node| self.reports.get(node));
-            let agreeing = reports.filter(|report| report.term == leader.term);
+        self.responses.values().filter(|response| response.is_stable_leader).any(|leader| {
+            let voters = &leader.membership.1.voters;
+            let responses = voters.iter().filter_map(|node| self.responses.get(node));
+            let agreeing = responses.filter(|response| response.term == leader.term);
             if voters.contains(&us) {
                 agreeing.count() == voters.len() - 1
             } else {
                 // Two majorities may share only one voter, so it must not have forgotten.
-                agreeing.filter(|report| report.knows_its_term).count() > voters.len() / 2
+                agreeing.filter(|response| response.knows_its_term).count() > voters.len() / 2
             }
         })
     }
@@ -105,44 +105,45 @@ mod tests {
     const VOTERS: [NodeId; 5] = [NodeId(1), NodeId(2), NodeId(3), NodeId(4), NodeId(5)];
 
     /// Node 1 says that it leads.
-    fn report(inquiry: &Inquiry, node: u32) -> Report {
-        Report {
-            round: inquiry.round,
-            run: Incarnation(1),
+    fn response(recovery: &RecoveryRound, node: u32) -> RecoveryResponse {
+        RecoveryResponse {
+            round: recovery.round,
+            incarnation: Incarnation(1),
             term: 7,
             knows_its_term: true,
-            tip: Tip::default(),
+            last_log_id: LogId::default(),
             map_version: 0,
             incomplete: false,
-            roster: (0, Roster::of(&VOTERS).into()),
-            presides: node == 1,
+            membership: (0, Membership::of(&VOTERS).into()),
+            is_stable_leader: node == 1,
             arrival: None,
         }
     }
 
     /// In a round that began when their runs were known.
-    fn heard_from(nodes: &[u32]) -> Inquiry {
-        let mut inquiry = Inquiry::new(Incarnation(1));
-        inquiry.ask(VOTERS.to_vec());
+    fn heard_from(nodes: &[u32]) -> RecoveryRound {
+        let mut recovery = RecoveryRound::new(Incarnation(1));
+        recovery.ask(VOTERS.to_vec());
         for &node in nodes.iter().chain(nodes) {
-            inquiry.take(NodeId(node), report(&inquiry, node));
+            recovery.take(NodeId(node), response(&recovery, node));
         }
-        inquiry
+        recovery
     }
 
     #[test]
     fn a_voter_that_may_have_forgotten_a_later_term_does_not_confirm_a_leader() {
-        let mut inquiry = heard_from(&[1, 2, 3]);
-        assert!(inquiry.has_found_latest_leader(NodeId(6)));
-        inquiry.take(NodeId(3), Report { knows_its_term: false, ..report(&inquiry, 3) });
-        assert!(!inquiry.has_found_latest_leader(NodeId(6)));
+        let mut recovery = heard_from(&[1, 2, 3]);
+        assert!(recovery.has_found_latest_leader(NodeId(6)));
+        recovery
+            .take(NodeId(3), RecoveryResponse { knows_its_term: false, ..response(&recovery, 3) });
+        assert!(!recovery.has_found_latest_leader(NodeId(6)));
     }
 
     #[test]
     fn reports_that_were_never_true_together_confirm_no_leader() {
         assert!(heard_from(&[1, 2, 3, 4]).has_found_latest_leader(NodeId(5)));
-        let mut inquiry = heard_from(&[1, 2, 3]);
-        inquiry.take(NodeId(4), report(&inquiry, 4));
-        assert!(!inquiry.has_found_latest_leader(NodeId(5)));
+        let mut recovery = heard_from(&[1, 2, 3]);
+        recovery.take(NodeId(4), response(&recovery, 4));
+        assert!(!recovery.has_found_latest_leader(NodeId(5)));
     }
 }

@@ -12,33 +12,33 @@ use kore_partition::TimeBounds;
 
 /// A wall clock, as milliseconds ahead of our own monotonic one. It holds even if ours jumps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Reading(i64);
+pub(super) struct ClockReading(i64);
 
 /// Bounds on one wall clock, or on the time that several agree on.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Clock {
-    pub(super) earliest: Reading,
-    pub(super) latest: Reading,
+pub(crate) struct ClockBounds {
+    pub(super) earliest: ClockReading,
+    pub(super) latest: ClockReading,
 }
 
 /// What the shards go by.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Clocks {
+pub(crate) struct NodeClocks {
     /// For all that expires.
-    pub cluster: Clock,
+    pub cluster: ClockBounds,
     /// The vote of the wall clocks, which clients are likely to share even when it is wrong.
-    pub walls: Clock,
+    pub walls: ClockBounds,
 }
 
 #[cfg(test)]
-impl Clocks {
+impl NodeClocks {
     pub fn at(now: crate::Now) -> Self {
-        let clock = Clock::read(now.wall, now.instant, now.instant);
+        let clock = ClockBounds::read(now.wall, now.instant, now.instant);
         Self { cluster: clock, walls: clock }
     }
 }
 
-impl Reading {
+impl ClockReading {
     pub fn new(wall: Timestamp, now: Instant) -> Self {
         Self(i64::try_from(wall.0).unwrap_or(i64::MAX) - millis(now))
     }
@@ -48,7 +48,7 @@ impl Reading {
     }
 }
 
-impl Sub for Reading {
+impl Sub for ClockReading {
     type Output = Duration;
 
     /// Zero if `earlier` is in fact later.
@@ -57,11 +57,11 @@ impl Sub for Reading {
     }
 }
 
-impl Clock {
+impl ClockBounds {
     /// A clock that showed `wall` at some instant from `after` to `by`. A heartbeat that was slow
     /// on its way makes the bounds wide, and never wrong.
     pub(super) fn read(wall: Timestamp, after: Instant, by: Instant) -> Self {
-        Self { earliest: Reading::new(wall, by), latest: Reading::new(wall, after) }
+        Self { earliest: ClockReading::new(wall, by), latest: ClockReading::new(wall, after) }
     }
 
     pub(super) fn agree(mut clocks: Vec<Self>) -> Self {
@@ -87,12 +87,12 @@ impl Clock {
 
     /// The part that is within `bounds`, or else their nearer end.
     pub(super) fn clamp(self, bounds: Self) -> Self {
-        let clamp = |reading: Reading| reading.min(bounds.latest).max(bounds.earliest);
+        let clamp = |reading: ClockReading| reading.min(bounds.latest).max(bounds.earliest);
         Self { earliest: clamp(self.earliest), latest: clamp(self.latest) }
     }
 
     pub(super) fn shift(self, millis: i64) -> Self {
-        let shift = |reading: Reading| Reading(reading.0.saturating_add(millis));
+        let shift = |reading: ClockReading| ClockReading(reading.0.saturating_add(millis));
         Self { earliest: shift(self.earliest), latest: shift(self.latest) }
     }
 
@@ -116,8 +116,8 @@ mod tests {
 
     fn agreed(walls: &[u64]) -> (u64, u64) {
         let now = Instant(5_000);
-        let clocks = walls.iter().map(|&wall| Clock::read(Timestamp(wall), now, now));
-        let stamp = Clock::agree(clocks.collect()).stamp(Instant(6_000));
+        let clocks = walls.iter().map(|&wall| ClockBounds::read(Timestamp(wall), now, now));
+        let stamp = ClockBounds::agree(clocks.collect()).stamp(Instant(6_000));
         (stamp.earliest.0, stamp.latest.0)
     }
 

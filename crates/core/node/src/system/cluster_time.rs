@@ -19,7 +19,7 @@ use kore_model::{ClockState, ClockStatus, Instant, SkippedTime, Timestamp};
 use kore_partition::rare;
 use serde::{Deserialize, Serialize};
 
-use super::clock::{Clock, Reading};
+use super::clock::{ClockBounds, ClockReading};
 use crate::context::Interval;
 use crate::{Boot, Now};
 
@@ -44,18 +44,18 @@ const NEWCOMER_WAIT: Duration = Duration::from_secs(10);
 #[derive(Debug, Default)]
 pub(super) struct ClusterTime {
     /// `None` on a disk that has never known it.
-    ours: Option<Estimate>,
+    ours: Option<TimeEstimate>,
     /// When the wall clocks were first compared.
     began: Option<Instant>,
     /// Where the wall clocks stand, and since when, while the time is unconfirmed.
-    steady: Option<(Instant, Clock)>,
+    steady: Option<(Instant, ClockBounds)>,
     slews: Interval,
     reported: ClockStatus,
 }
 
 /// What some node knows of cluster time, against our monotonic clock.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Estimate {
+pub(super) struct TimeEstimate {
     /// How many times an operator has accepted the wall clocks. A later epoch overrules an earlier.
     epoch: u64,
     skipped: SkippedTime,
@@ -65,11 +65,11 @@ pub(super) struct Estimate {
 #[derive(Clone, Copy, Debug)]
 enum Bounds {
     /// An unknown time has passed since this.
-    AtLeast(Reading),
-    Within(Clock),
+    AtLeast(ClockReading),
+    Within(ClockBounds),
 }
 
-/// An [`Estimate`] at one instant, for a heartbeat or the log.
+/// An [`TimeEstimate`] at one instant, for a heartbeat or the log.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct TimeReport {
     epoch: u64,
@@ -87,33 +87,33 @@ pub(crate) struct SavedTime {
 }
 
 /// What a node has heard lately.
-pub(super) struct Readings {
+pub(super) struct PeerClocks {
     /// The vote of its own wall clock and its neighbours'.
-    pub walls: Clock,
-    pub peers: Vec<Estimate>,
+    pub walls: ClockBounds,
+    pub peers: Vec<TimeEstimate>,
     /// No neighbour is missing from them. One that is may know the time.
     pub is_complete: bool,
 }
 
 impl TimeReport {
     /// It was made at some instant from `after` to `by`.
-    pub(super) fn read(self, after: Instant, by: Instant) -> Estimate {
-        let earliest = Reading::new(self.earliest, by);
+    pub(super) fn read(self, after: Instant, by: Instant) -> TimeEstimate {
+        let earliest = ClockReading::new(self.earliest, by);
         let bounds = self.latest.map_or(Bounds::AtLeast(earliest), |latest| {
-            Bounds::Within(Clock { earliest, latest: Reading::new(latest, after) })
+            Bounds::Within(ClockBounds { earliest, latest: ClockReading::new(latest, after) })
         });
-        Estimate { epoch: self.epoch, skipped: self.skipped, bounds }
+        TimeEstimate { epoch: self.epoch, skipped: self.skipped, bounds }
     }
 }
 
-impl Estimate {
-    fn known(self) -> Option<Clock> {
+impl TimeEstimate {
+    fn known(self) -> Option<ClockBounds> {
         if let Bounds::Within(clock) = self.bounds { Some(clock) } else { None }
     }
 
-    fn floor(self) -> Reading {
+    fn floor(self) -> ClockReading {
         match self.bounds {
-            Bounds::AtLeast(floor) | Bounds::Within(Clock { earliest: floor, .. }) => floor,
+            Bounds::AtLeast(floor) | Bounds::Within(ClockBounds { earliest: floor, .. }) => floor,
         }
     }
 }
@@ -156,16 +156,16 @@ impl ClusterTime {
     /// the partitions were placed, and has lost nothing since.
     pub fn update(
         &mut self,
-        heard: &Readings,
+        heard: &PeerClocks,
         may_begin: impl FnOnce() -> bool,
         now: Instant,
-    ) -> Option<Clock> {
+    ) -> Option<ClockBounds> {
         let has_waited = now - *self.began.get_or_insert(now) >= NEWCOMER_WAIT;
         self.learn_from(&heard.peers);
         // New machines with wrong clocks may hear each other before they hear the cluster.
         if self.ours.is_none() && (has_waited || may_begin()) {
             let bounds = Bounds::Within(heard.walls);
-            self.ours = Some(Estimate { epoch: 0, skipped: SkippedTime::default(), bounds });
+            self.ours = Some(TimeEstimate { epoch: 0, skipped: SkippedTime::default(), bounds });
         }
         match self.ours?.bounds {
             Bounds::Within(clock) => Some(self.follow(clock, heard, now)),
@@ -174,22 +174,22 @@ impl ClusterTime {
     }
 
     /// Sets cluster time to the wall clocks on an operator's word, however far that is.
-    pub fn accept(&mut self, walls: Clock, now: Instant) {
+    pub fn accept(&mut self, walls: ClockBounds, now: Instant) {
         self.leap_to(walls, now);
         self.ours.as_mut().expect("it has just been set").epoch += 1;
     }
 
-    fn leap_to(&mut self, walls: Clock, now: Instant) {
+    fn leap_to(&mut self, walls: ClockBounds, now: Instant) {
         let (epoch, mut skipped) = (self.ours.map_or(0, |ours| ours.epoch), self.skipped());
         let leap = self.ours.map_or(Duration::ZERO, |ours| walls.earliest - ours.floor());
         if leap > TOLERANCE {
             skipped = SkippedTime { until: walls.latest.at(now), total: skipped.total + leap };
         }
-        self.ours = Some(Estimate { epoch, skipped, bounds: Bounds::Within(walls) });
+        self.ours = Some(TimeEstimate { epoch, skipped, bounds: Bounds::Within(walls) });
     }
 
     /// It changes only by whole seconds, so that jitter does not look like a new problem.
-    pub fn status(&mut self, walls: Option<Clock>, now: Now) -> ClockStatus {
+    pub fn status(&mut self, walls: Option<ClockBounds>, now: Now) -> ClockStatus {
         let (old, new) = (self.reported, self.compare(walls, now));
         let moved = old
             .own_ahead_ms
@@ -201,10 +201,11 @@ impl ClusterTime {
         self.reported
     }
 
-    fn compare(&self, walls: Option<Clock>, now: Now) -> ClockStatus {
+    fn compare(&self, walls: Option<ClockBounds>, now: Now) -> ClockStatus {
         let Some((ours, walls)) = self.ours.zip(walls) else { return ClockStatus::default() };
-        let own = Clock::read(now.wall, now.instant, now.instant);
-        let time = ours.known().unwrap_or(Clock { earliest: ours.floor(), latest: ours.floor() });
+        let own = ClockBounds::read(now.wall, now.instant, now.instant);
+        let time =
+            ours.known().unwrap_or(ClockBounds { earliest: ours.floor(), latest: ours.floor() });
         let state = match ours.bounds {
             Bounds::Within(_) if time.distance(walls) <= TOLERANCE => ClockState::Following,
             Bounds::Within(_) => ClockState::Holding,
@@ -215,15 +216,16 @@ impl ClusterTime {
     }
 
     /// Takes the peers' time if theirs is of a later epoch, or if we have only a lower bound.
-    fn learn_from(&mut self, peers: &[Estimate]) {
+    fn learn_from(&mut self, peers: &[TimeEstimate]) {
         let known = || peers.iter().filter(|peer| peer.known().is_some());
-        let is_news = |peer: &&Estimate| {
+        let is_news = |peer: &&TimeEstimate| {
             self.ours.is_none_or(|ours| (peer.epoch, true) > (ours.epoch, ours.known().is_some()))
         };
         if let Some(&newest) = known().filter(is_news).max_by_key(|peer| peer.epoch) {
             let clocks = known().filter(|peer| peer.epoch == newest.epoch);
-            let bounds = Bounds::Within(Clock::agree(clocks.flat_map(|it| it.known()).collect()));
-            self.ours = Some(Estimate { bounds, ..newest });
+            let bounds =
+                Bounds::Within(ClockBounds::agree(clocks.flat_map(|it| it.known()).collect()));
+            self.ours = Some(TimeEstimate { bounds, ..newest });
         } else if self.ours.is_none_or(|ours| ours.known().is_none()) {
             // Whoever stopped last has the best bound.
             let all = peers.iter().copied().chain(self.ours);
@@ -231,16 +233,16 @@ impl ClusterTime {
         }
     }
 
-    fn follow(&mut self, mut time: Clock, heard: &Readings, now: Instant) -> Clock {
+    fn follow(&mut self, mut time: ClockBounds, heard: &PeerClocks, now: Instant) -> ClockBounds {
         let (ours, walls) = (self.ours.as_mut().expect("the time is known"), heard.walls);
         let peers = heard.peers.iter().filter(|peer| peer.epoch == ours.epoch);
         let peers: Vec<_> = peers.filter_map(|peer| peer.known()).collect();
-        let vote = |time| Clock::agree(peers.iter().copied().chain([time]).collect());
+        let vote = |time| ClockBounds::agree(peers.iter().copied().chain([time]).collect());
         // A monotonic clock can be wrong too: it stands still while a virtual machine is paused.
         let voted = vote(time);
         time = time.clamp(voted.widen(SLACK));
         // Where that vote is a tie, the wall clocks say who is right.
-        let is_right = |peer: &&Clock| peer.overlaps(voted) && peer.overlaps(walls);
+        let is_right = |peer: &&ClockBounds| peer.overlaps(voted) && peer.overlaps(walls);
         if let Some(peer) = peers.iter().find(is_right).filter(|_| !time.overlaps(walls)) {
             time = time.clamp(peer.widen(SLACK));
         }
@@ -256,7 +258,12 @@ impl ClusterTime {
     }
 
     /// Judges the length of a stop that no monotonic clock has measured.
-    fn confirm(&mut self, floor: Reading, heard: &Readings, now: Instant) -> Option<Clock> {
+    fn confirm(
+        &mut self,
+        floor: ClockReading,
+        heard: &PeerClocks,
+        now: Instant,
+    ) -> Option<ClockBounds> {
         rare!("no peer could tell a rebooted node the time");
         let walls = heard.walls;
         if self.steady.is_none_or(|(_, then)| then.distance(walls) > TOLERANCE) {
@@ -266,7 +273,8 @@ impl ClusterTime {
         if floor - walls.latest > TOLERANCE {
             return None;
         }
-        let time = Clock { earliest: walls.earliest.max(floor), latest: walls.latest.max(floor) };
+        let time =
+            ClockBounds { earliest: walls.earliest.max(floor), latest: walls.latest.max(floor) };
         let is_steady = self.steady.is_some_and(|(since, _)| now - since >= STEADY);
         if time.latest - floor <= SHORT_STOP {
             self.ours.as_mut().expect("it has a bound").bounds = Bounds::Within(time);
@@ -275,7 +283,7 @@ impl ClusterTime {
             self.leap_to(time, now);
         } else if time.earliest - floor > SHORT_STOP {
             rare!("the length of a stop was in doubt");
-            return Some(Clock { earliest: floor, ..time });
+            return Some(ClockBounds { earliest: floor, ..time });
         }
         Some(time)
     }
@@ -293,18 +301,22 @@ mod tests {
     }
 
     /// A clock that is `error` ms ahead of the truth.
-    fn clock(error: i64) -> Clock {
-        Clock::read(Timestamp((EPOCH + error) as u64), at(0), at(0))
+    fn clock(error: i64) -> ClockBounds {
+        ClockBounds::read(Timestamp((EPOCH + error) as u64), at(0), at(0))
     }
 
-    fn peer(error: i64) -> Estimate {
-        Estimate { epoch: 0, skipped: SkippedTime::default(), bounds: Bounds::Within(clock(error)) }
+    fn peer(error: i64) -> TimeEstimate {
+        TimeEstimate {
+            epoch: 0,
+            skipped: SkippedTime::default(),
+            bounds: Bounds::Within(clock(error)),
+        }
     }
 
     /// Returns by how much the earlier bound is ahead of the truth.
     fn update(time: &mut ClusterTime, walls: i64, peers: &[i64], now: i64) -> Option<i64> {
         let peers = peers.iter().copied().map(peer).collect();
-        let heard = Readings { walls: clock(walls), peers, is_complete: true };
+        let heard = PeerClocks { walls: clock(walls), peers, is_complete: true };
         let time = time.update(&heard, || false, at(now))?;
         Some(time.earliest.at(at(0)).0 as i64 - EPOCH)
     }
@@ -346,7 +358,7 @@ mod tests {
 
     #[test]
     fn peers_that_never_stopped_outvote_a_stop_that_was_believed_without_an_operator() {
-        let rebooted = Estimate { bounds: Bounds::AtLeast(clock(0).earliest), ..peer(0) };
+        let rebooted = TimeEstimate { bounds: Bounds::AtLeast(clock(0).earliest), ..peer(0) };
         let mut time = ClusterTime { ours: Some(rebooted), ..ClusterTime::default() };
         assert_eq!(update(&mut time, 600_000, &[], 0), Some(0));
         assert_eq!(update(&mut time, 600_000, &[], 300_000), Some(600_000));

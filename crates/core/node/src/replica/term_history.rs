@@ -8,18 +8,18 @@ use std::collections::BTreeMap;
 use kore_partition::epoch;
 use serde::{Deserialize, Serialize};
 
-use super::Tip;
-use super::epoch::Gap;
+use super::LogId;
+use super::divergence::EpochGap;
 
 /// A follower that has slept through more leaders than this learns nothing.
 const TERMS_MAX: usize = 64;
 
 /// For each of the latest terms, the index of its last entry that is known to be committed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Lineage(BTreeMap<u64, u64>);
+pub(super) struct TermHistory(BTreeMap<u64, u64>);
 
-impl Lineage {
-    pub fn note(&mut self, committed: Tip) {
+impl TermHistory {
+    pub fn note(&mut self, committed: LogId) {
         let last = self.0.entry(committed.term).or_default();
         *last = committed.index.max(*last);
         if self.0.len() > TERMS_MAX {
@@ -32,7 +32,7 @@ impl Lineage {
     }
 
     /// Whether the entry is known to be in the log. Every log has the place before its first entry.
-    pub fn contains(&self, entry: Tip) -> bool {
+    pub fn contains(&self, entry: LogId) -> bool {
         entry.index == 0 || self.0.get(&entry.term).is_some_and(|&last| entry.index <= last)
     }
 
@@ -42,10 +42,11 @@ impl Lineage {
     }
 
     /// Where one epoch follows another, oldest first.
-    pub fn gaps(&self) -> Vec<Gap> {
-        let pairs = std::iter::once(Tip::default()).chain(self.tips()).zip(self.tips());
+    pub fn gaps(&self) -> Vec<EpochGap> {
+        let pairs =
+            std::iter::once(LogId::default()).chain(self.last_entries()).zip(self.last_entries());
         let gaps = pairs.filter(|(after, next)| epoch(after.term) < epoch(next.term));
-        gaps.map(|(after, next)| Gap { after, next_term: next.term }).collect()
+        gaps.map(|(after, next)| EpochGap { after, next_term: next.term }).collect()
     }
 
     /// The terms on both sides of a gap are kept for ever, as a replica may return at any time.
@@ -58,8 +59,8 @@ impl Lineage {
     }
 
     /// Oldest first.
-    pub fn tips(&self) -> impl Iterator<Item = Tip> {
-        self.0.iter().map(|(&term, &index)| Tip { term, index })
+    pub fn last_entries(&self) -> impl Iterator<Item = LogId> {
+        self.0.iter().map(|(&term, &index)| LogId { term, index })
     }
 }
 
@@ -69,11 +70,14 @@ mod tests {
 
     #[test]
     fn a_gap_outlasts_any_number_of_later_terms() {
-        let (mut lineage, next_term) = (Lineage::default(), 1 << 40);
+        let (mut term_history, next_term) = (TermHistory::default(), 1 << 40);
         for (term, index) in (1..100).chain(next_term..next_term + 100).zip(1..) {
-            lineage.note(Tip { term, index });
+            term_history.note(LogId { term, index });
         }
-        assert_eq!(lineage.gaps(), [Gap { after: Tip { term: 99, index: 99 }, next_term }]);
-        assert_eq!(lineage.tips().count(), TERMS_MAX);
+        assert_eq!(
+            term_history.gaps(),
+            [EpochGap { after: LogId { term: 99, index: 99 }, next_term }]
+        );
+        assert_eq!(term_history.last_entries().count(), TERMS_MAX);
     }
 }

@@ -15,13 +15,13 @@ use kore_partition::rare;
 use raft::eraftpb::{HardState, Snapshot};
 use serde::{Deserialize, Serialize};
 
-use super::lineage::Lineage;
-use super::{LogEntry, Replica, Roster, Tip};
+use super::term_history::TermHistory;
+use super::{LogEntry, RaftGroup, Membership, LogId};
 use crate::context::Context;
-use crate::wal::{Chunk, Location, Record, STALE};
+use crate::wal::{ChunkId, WalLocation, WalRecord, REWRITE_AGE};
 
 /// The share of the log's budget for which entries that a checkpoint has are kept for laggards.
-const KEPT: f64 = 0.75;
+const RETAIN_AGE_MAX: f64 = 0.75;
 /// A peer that is restoring keeps others from skipping only while it answers, and only for so long.
 /// Nothing may commit meanwhile, and it may never finish: its disk may be full, or keep failing.
 const RESTORING_SILENCE_MAX: Duration = Duration::from_secs(1);
@@ -36,53 +36,53 @@ pub(super) struct RestoringPeer {
 
 /// What stands for the entries up to `applied`, apart from a checkpoint. Raft's snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Summary {
-    pub(super) applied: Tip,
-    pub(super) lineage: Lineage,
-    pub(super) roster: Roster,
+pub(crate) struct SnapshotMeta {
+    pub(super) applied: LogId,
+    pub(super) term_history: TermHistory,
+    pub(super) membership: Membership,
     pub(super) state: Bytes,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Anchor {
+pub(crate) struct TruncationPoint {
     /// The entries up to this one are no longer the log's to keep.
-    pub(super) base: Tip,
+    pub(super) base: LogId,
     /// Whether the later entries that we had are void too: skipped, or about to be written again.
-    pub(super) starts_over: bool,
-    pub(super) summary: Summary,
+    pub(super) discards_suffix: bool,
+    pub(super) meta: SnapshotMeta,
 }
 
-impl From<Summary> for Snapshot {
-    fn from(summary: Summary) -> Self {
+impl From<SnapshotMeta> for Snapshot {
+    fn from(meta: SnapshotMeta) -> Self {
         let mut snapshot = Self::default();
         let metadata = snapshot.mut_metadata();
-        (metadata.index, metadata.term) = (summary.applied.index, summary.applied.term);
-        metadata.set_conf_state((&summary.roster).into());
-        snapshot.data = postcard::to_stdvec(&summary).expect("memory has no limit").into();
+        (metadata.index, metadata.term) = (meta.applied.index, meta.applied.term);
+        metadata.set_conf_state((&meta.membership).into());
+        snapshot.data = postcard::to_stdvec(&meta).expect("memory has no limit").into();
         snapshot
     }
 }
 
-impl From<&Snapshot> for Summary {
+impl From<&Snapshot> for SnapshotMeta {
     fn from(snapshot: &Snapshot) -> Self {
         postcard::from_bytes(&snapshot.data).expect("it was made from a summary")
     }
 }
 
-impl Replica {
+impl RaftGroup {
     /// Whether our disk lacks the state before our log. Such a replica follows, but
     /// neither leads nor counts towards a commit, and no other replica is let go on the strength of it.
     pub fn is_restoring(&self) -> bool {
-        self.saved < self.anchor_index()
+        self.checkpoint_index < self.truncation_index()
     }
 
     /// The index that the group's checkpoint on this disk reaches.
-    pub fn saved(&self) -> u64 {
-        self.saved
+    pub fn checkpoint_index(&self) -> u64 {
+        self.checkpoint_index
     }
 
-    pub fn set_saved(&mut self, index: u64) {
-        self.saved = index;
+    pub fn set_checkpoint_index(&mut self, index: u64) {
+        self.checkpoint_index = index;
     }
 
     /// For a group with no checkpoint: its whole state, to go in anchors and summaries.
@@ -91,15 +91,15 @@ impl Replica {
     }
 
     /// How much of the log's budget has gone by since the first entry that is not yet saved.
-    pub fn unsaved_age(&self, cx: &Context) -> f64 {
-        self.age(self.saved + 1, cx)
+    pub fn uncheckpointed_age(&self, cx: &Context) -> f64 {
+        self.age(self.checkpoint_index + 1, cx)
     }
 
     /// Moves the anchor up to the checkpoint, if that lets entries go.
-    pub fn follow_checkpoint(&mut self, cx: &mut Context) {
-        let index = self.saved.min(self.applied());
-        if index > self.anchor_index() {
-            self.drop_anchor(index, false, cx);
+    pub fn truncate_to_checkpoint(&mut self, cx: &mut Context) {
+        let index = self.checkpoint_index.min(self.applied());
+        if index > self.truncation_index() {
+            self.truncate_at(index, false, cx);
         }
     }
 
@@ -109,56 +109,61 @@ impl Replica {
     }
 
     /// Readies it for another worker. All that it has written must be synced.
-    pub fn fix_locations(&mut self, cx: &Context) {
-        self.raft.mut_store().locations_mut().for_each(|it| *it = cx.state.wal.fix(*it));
+    pub fn make_locations_absolute(&mut self, cx: &Context) {
+        self.raft.mut_store().locations_mut().for_each(|it| *it = cx.state.wal.absolute(*it));
     }
 
     /// Lets go of what has grown old, and writes again what is old but still needed.
     pub(super) fn release_log(&mut self, cx: &mut Context) {
-        let Some((_, anchor)) = self.raft.store().anchor else {
+        let Some((_, truncation)) = self.raft.store().truncation else {
             return self.needs_from = cx.state.wal.end();
         };
         // Until the new anchor is synced, the old one is needed.
-        let Some(position) = cx.state.wal.position(anchor) else { return };
+        let Some(position) = cx.state.wal.position(truncation) else { return };
         self.forget_old_entries(cx);
         let log = self.raft.store();
         let first = log.location(log.first()).and_then(|first| cx.state.wal.position(first));
         self.needs_from = position.min(first.unwrap_or(u64::MAX));
-        if self.is_settled() {
-            self.renew_anchor(anchor, cx);
+        if self.is_quiescent() {
+            self.renew_truncation_point(truncation, cx);
         }
     }
 
     /// Keeps the entries that wait for a transfer from pinning the log, while nobody serves it. Each
     /// time, more than their own size has gone by, so they cannot keep the disk busy themselves.
-    pub fn renew_backlog(&mut self, backlog: &VecDeque<LogEntry>, bytes: usize, cx: &mut Context) {
+    pub fn rewrite_backlog(
+        &mut self,
+        backlog: &VecDeque<LogEntry>,
+        bytes: usize,
+        cx: &mut Context,
+    ) {
         let (first, share) =
-            (self.anchor_index() + 1, bytes as f64 / cx.state.config.log_bytes as f64);
+            (self.truncation_index() + 1, bytes as f64 / cx.state.config.log_bytes as f64);
         let ends = backlog.front().zip(backlog.back());
         let is_all = ends.is_some_and(|(a, z)| (a.index, z.index) == (first, self.applied()));
-        if is_all && self.is_settled() && self.age(first, cx) > KEPT + 2.0 * share {
+        if is_all && self.is_quiescent() && self.age(first, cx) > RETAIN_AGE_MAX + 2.0 * share {
             rare!("entries that wait for a transfer were written again");
-            self.write_again(backlog.iter().cloned().collect(), cx);
+            self.rewrite_entries(backlog.iter().cloned().collect(), cx);
         }
     }
 
     /// The committed entry at `index`, which must not have been forgotten.
-    pub fn committed_tip(&self, index: u64) -> Tip {
-        self.raft.store().tip_at(index).expect("the entry is still in the log")
+    pub fn committed_log_id(&self, index: u64) -> LogId {
+        self.raft.store().log_id_at(index).expect("the entry is still in the log")
     }
 
     /// A peer that is restoring can neither lead nor help us to commit. So it may be the
     /// only one to tell us that we may apply as far as it needs.
-    pub fn learn_committed(&mut self, tip: Tip) {
-        self.raft.raft_log.maybe_commit(tip.index, tip.term);
+    pub fn learn_committed(&mut self, log_id: LogId) {
+        self.raft.raft_log.maybe_commit(log_id.index, log_id.term);
     }
 
-    /// Commits all that we hold of what `summary` stands for, and returns whether that is applied.
+    /// Commits all that we hold of what `meta` stands for, and returns whether that is applied.
     /// We may have acknowledged it, and be the only one besides the leader to have it.
-    pub fn salvage(&mut self, summary: &Summary) -> bool {
-        for committed in summary.lineage.tips() {
+    pub fn commit_covered_entries(&mut self, meta: &SnapshotMeta) -> bool {
+        for committed in meta.term_history.last_entries() {
             if let Some(ours) = self.raft.store().last_within(committed) {
-                self.learn_committed(Tip { term: committed.term, index: ours.index });
+                self.learn_committed(LogId { term: committed.term, index: ours.index });
             }
         }
         self.raft.raft_log.committed == self.applied()
@@ -166,8 +171,8 @@ impl Replica {
 
     /// A replica that has skipped cannot lead, so a majority of the voters should be left that can.
     /// That is only a precaution: whoever skips has first saved all that it helped to commit.
-    pub(super) fn may_skip(&self, follower: NodeId, cx: &Context) -> bool {
-        let (voters, now) = (&self.roster().voters, cx.now.instant);
+    pub(super) fn may_send_snapshot(&self, follower: NodeId, cx: &Context) -> bool {
+        let (voters, now) = (&self.membership().voters, cx.now.instant);
         let may_finish_soon = |peer: &&RestoringPeer| {
             now - peer.last_heard < RESTORING_SILENCE_MAX && now - peer.since < RESTORING_WAIT_MAX
         };
@@ -178,42 +183,49 @@ impl Replica {
             || others < ((voters.len() - 1) / 2).max(1)
     }
 
-    pub(super) fn skip(&mut self, summary: Summary, cx: &mut Context) -> Chunk {
-        rare!("a follower skipped entries that were gone");
+    pub(super) fn install_snapshot(&mut self, meta: SnapshotMeta, cx: &mut Context) -> ChunkId {
+        rare!("a follower installed a snapshot");
         let log = self.raft.mut_store();
-        log.restart(summary.applied);
-        log.take_up(summary.clone());
-        self.write_anchor(Anchor { base: summary.applied, starts_over: true, summary }, cx)
+        log.restart(meta.applied);
+        log.restore_meta(meta.clone());
+        self.write_truncation_point(
+            TruncationPoint { base: meta.applied, discards_suffix: true, meta },
+            cx,
+        )
     }
 
     fn forget_old_entries(&mut self, cx: &Context) {
-        let anchored = self.raft.store().first()..=self.anchor_index();
-        if let Some(last) = anchored.take_while(|&index| self.age(index, cx) > KEPT).last() {
-            let base = self.committed_tip(last);
+        let truncated_at = self.raft.store().first()..=self.truncation_index();
+        if let Some(last) =
+            truncated_at.take_while(|&index| self.age(index, cx) > RETAIN_AGE_MAX).last()
+        {
+            let base = self.committed_log_id(last);
             self.raft.mut_store().forget(base);
         }
     }
 
-    fn renew_anchor(&mut self, anchor: Location, cx: &mut Context) {
-        let (anchored, covered) = (self.anchor_index(), self.saved.min(self.applied()));
-        let next_is_stale = self.age(anchored + 1, cx) > STALE;
-        if next_is_stale && anchored == self.applied() {
+    fn renew_truncation_point(&mut self, truncation: WalLocation, cx: &mut Context) {
+        let (truncated_at, covered) =
+            (self.truncation_index(), self.checkpoint_index.min(self.applied()));
+        let next_is_stale = self.age(truncated_at + 1, cx) > REWRITE_AGE;
+        if next_is_stale && truncated_at == self.applied() {
             rare!("entries that cannot commit were written again");
-            self.write_again(Vec::new(), cx);
-        } else if (next_is_stale && covered > anchored) || cx.wal_age(anchor) > STALE {
-            self.drop_anchor(anchored.max(covered), false, cx);
+            self.rewrite_entries(Vec::new(), cx);
+        } else if (next_is_stale && covered > truncated_at) || cx.wal_age(truncation) > REWRITE_AGE
+        {
+            self.truncate_at(truncated_at.max(covered), false, cx);
         }
     }
 
     /// Writes anew all the entries after the anchor. Those that are `applied` have left memory.
-    fn write_again(&mut self, mut applied: Vec<LogEntry>, cx: &mut Context) {
-        let base = self.committed_tip(self.anchor_index());
-        self.drop_anchor(base.index, true, cx);
+    fn rewrite_entries(&mut self, mut applied: Vec<LogEntry>, cx: &mut Context) {
+        let base = self.committed_log_id(self.truncation_index());
+        self.truncate_at(base.index, true, cx);
         applied.extend(self.raft.store().unapplied().cloned());
         self.raft.mut_store().restart(base);
         applied.into_iter().for_each(|entry| _ = self.write_entry(entry, cx));
         // Replay goes by a ballot that follows the entries.
-        self.write_ballot(self.raft.store().ballot.clone(), cx);
+        self.write_hard_state(self.raft.store().hard_state.clone(), cx);
     }
 
     /// How much of the log's budget has gone by since the entry, if we have it.
@@ -221,27 +233,31 @@ impl Replica {
         self.raft.store().location(index).map_or(0.0, |location| cx.wal_age(location))
     }
 
-    fn anchor_index(&self) -> u64 {
-        self.raft.store().anchor.map_or(0, |(index, _)| index)
+    fn truncation_index(&self) -> u64 {
+        self.raft.store().truncation.map_or(0, |(index, _)| index)
     }
 
     /// Whether the log that we store is Raft's whole log, and nothing committed is unapplied.
-    fn is_settled(&self) -> bool {
-        self.is_calm() && self.raft.raft_log.committed == self.applied()
+    fn is_quiescent(&self) -> bool {
+        !self.has_ready() && self.raft.raft_log.committed == self.applied()
     }
 
-    fn drop_anchor(&mut self, index: u64, starts_over: bool, cx: &mut Context) {
+    fn truncate_at(&mut self, index: u64, discards_suffix: bool, cx: &mut Context) {
         let log = self.raft.store();
-        let base = self.committed_tip(index);
-        self.write_anchor(Anchor { base, starts_over, summary: log.summary() }, cx);
+        let base = self.committed_log_id(index);
+        self.write_truncation_point(
+            TruncationPoint { base, discards_suffix, meta: log.snapshot_meta() },
+            cx,
+        );
     }
 
     /// With the ballot, as the last one written may be trimmed along with the last anchor.
-    fn write_anchor(&mut self, anchor: Anchor, cx: &mut Context) -> Chunk {
-        let index = anchor.base.index;
-        let location = cx.state.wal.append(self.group, &Record::Anchor(anchor.into()));
-        self.raft.mut_store().anchor = Some((index, location));
+    fn write_truncation_point(&mut self, truncation: TruncationPoint, cx: &mut Context) -> ChunkId {
+        let index = truncation.base.index;
+        let location =
+            cx.state.wal.append(self.group, &WalRecord::TruncationPoint(truncation.into()));
+        self.raft.mut_store().truncation = Some((index, location));
         let commit = self.applied();
-        self.write_ballot(HardState { commit, ..self.raft.store().ballot.clone() }, cx)
+        self.write_hard_state(HardState { commit, ..self.raft.store().hard_state.clone() }, cx)
     }
 }

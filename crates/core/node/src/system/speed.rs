@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use kore_model::Instant;
 
-use super::slow_node::Sample;
+use super::slow_node::SpeedSample;
 use crate::WorkerId;
 use crate::local_message::LocalMessage;
 use crate::context::Context;
@@ -49,15 +49,15 @@ impl SpeedGauges {
     }
 
     /// What is still under way counts for as long as it has taken so far.
-    pub fn sample(&mut self, cx: &mut Context) -> Sample {
+    pub fn sample(&mut self, cx: &mut Context) -> SpeedSample {
         let now = cx.now.instant;
         let waited = self.probed.map_or(Duration::ZERO, |sent| now - sent);
         if self.probed.is_none() {
             self.probe(cx);
         }
         // A full disk has its own way of handing over, and is well as soon as it has room.
-        let sync = self.sync.max(cx.state.wal.backlog(now));
-        Sample {
+        let sync = self.sync.max(cx.state.wal.oldest_unsynced_wait(now));
+        SpeedSample {
             sync: if cx.state.is_disk_full { Duration::ZERO } else { sync },
             shard_delay: self.shard_delay.max(waited),
             loss_ppm: self.loss_ppm,

@@ -8,31 +8,31 @@ use kore_model::{Collection, UnknownOutcome, Instant, Name, PartitionId, NotAtte
 use kore_partition::epoch;
 use rand::Rng;
 
-use crate::replica::{Log, LogEntry, Replica};
+use crate::replica::{LogStorage, LogEntry, RaftGroup};
 use crate::context::Context;
-use crate::wal::{Location, Record};
+use crate::wal::{WalLocation, WalRecord};
 use crate::{Caller, Corrupt, Effect};
 
 /// Room for a whole fleet to join at once.
 const WAITING_MAX: usize = 4096;
 const BUSY: NotAttempted = NotAttempted::Busy { retry_after: Duration::from_millis(100) };
 
-pub(super) struct Control {
+pub(super) struct ControlReplica {
     /// What the log has come to so far. The node may have had a newer one from a neighbour.
     pub map: ClusterMap,
     /// The entry that `map` reaches.
     index: u64,
-    pub replica: Option<Replica>,
+    pub replica: Option<RaftGroup>,
     /// Until there is a replica.
-    replayed: Log,
-    waiting: VecDeque<Waiting>,
+    replayed: LogStorage,
+    waiting: VecDeque<PendingChange>,
     /// For each drop in the map, the partitions that are known to have logged it.
     drops: BTreeMap<Collection, BTreeSet<PartitionId>>,
     /// The term and the version of the last [`MetadataChange::Restore`] that we proposed.
     restored: (u64, u64),
 }
 
-struct Waiting {
+struct PendingChange {
     token: u64,
     caller: Caller,
     deadline: Instant,
@@ -41,22 +41,22 @@ struct Waiting {
     is_applied: bool,
 }
 
-impl Control {
+impl ControlReplica {
     pub fn new(first: ClusterMap) -> Self {
         let (replayed, waiting, drops) = Default::default();
         Self { map: first, index: 0, replica: None, replayed, waiting, drops, restored: (0, 0) }
     }
 
-    pub fn replay(&mut self, record: Record, location: Location) -> Result<(), Corrupt> {
-        if matches!(record, Record::Discard | Record::Diverged(_)) {
+    pub fn replay(&mut self, record: WalRecord, location: WalLocation) -> Result<(), Corrupt> {
+        if matches!(record, WalRecord::Discard | WalRecord::Diverged(_)) {
             *self = Self::new(self.map.first());
         }
-        let news = self.replayed.replay(record, location)?;
-        for entry in &news.committed {
+        let replayed = self.replayed.replay(record, location)?;
+        for entry in &replayed.committed {
             self.apply(entry)?;
         }
-        if let Some((_, state)) = news.anchored {
-            self.take_up(&state)?;
+        if let Some((_, state)) = replayed.truncated_at {
+            self.restore_state(&state)?;
         }
         Ok(())
     }
@@ -68,18 +68,18 @@ impl Control {
                 let log = std::mem::take(&mut self.replayed);
                 let arrival = log.unapplied().filter_map(arrival).max();
                 let replica =
-                    self.replica.insert(Replica::new(GroupId::Control, log, u64::MAX, cx));
+                    self.replica.insert(RaftGroup::new(GroupId::Control, log, u64::MAX, cx));
                 replica.note_arrival(arrival);
                 // Damage may have left a log that starts over.
                 if replica.applied() != self.index {
                     (self.map, self.index) = (self.map.first(), 0);
                 }
-                self.share_state();
+                self.update_snapshot_state();
             }
             (false, replica) if replica.is_some() || !self.replayed.is_blank() => {
                 let waiting = std::mem::take(&mut self.waiting);
                 *self = Self { waiting, ..Self::new(self.map.first()) };
-                cx.state.wal.append(GroupId::Control, &Record::Discard);
+                cx.state.wal.append(GroupId::Control, &WalRecord::Discard);
                 cx.effects.push(Effect::Leader { group: GroupId::Control, leader: None, term: 0 });
             }
             _ => {}
@@ -98,7 +98,7 @@ impl Control {
             Some(replica) if replica.can_propose() && self.waiting.len() < WAITING_MAX => {
                 propose(replica, &proposal, cx);
                 let (token, dropped) = (proposal.token, proposal.change.dropped_name().cloned());
-                self.waiting.push_back(Waiting {
+                self.waiting.push_back(PendingChange {
                     token,
                     caller,
                     deadline,
@@ -108,7 +108,7 @@ impl Control {
             }
             Some(replica) if replica.is_leader() => cx.refuse(caller, BUSY),
             other => {
-                let leader = other.as_ref().and_then(Replica::leader);
+                let leader = other.as_ref().and_then(RaftGroup::leader);
                 cx.refuse(caller, NotAttempted::NotLeader { partition: None, leader });
             }
         }
@@ -136,28 +136,28 @@ impl Control {
     }
 
     /// Returns replies, to be sent once the node has taken up the map that they speak of.
-    pub fn settle(&mut self, cx: &mut Context) -> Vec<(Caller, Response)> {
+    pub fn process_ready(&mut self, cx: &mut Context) -> Vec<(Caller, Response)> {
         let mut replies = Vec::new();
         if let Some(replica) = self.replica.as_mut().filter(|it| it.has_diverged()) {
-            replica.start_over(u64::MAX, cx);
+            replica.discard_diverged(u64::MAX, cx);
             (self.map, self.index) = (self.map.first(), 0);
-            self.share_state();
+            self.update_snapshot_state();
         }
         self.restore_newer_map(cx);
-        while let Some(harvest) = self.replica.as_mut().and_then(|replica| replica.advance(cx)) {
-            if let Some((_, state)) = &harvest.skipped {
-                self.take_up(state).expect("a leader wrote it");
+        while let Some(ready) = self.replica.as_mut().and_then(|replica| replica.advance(cx)) {
+            if let Some((_, state)) = &ready.snapshot {
+                self.restore_state(state).expect("a leader wrote it");
             }
-            for index in harvest.committed {
+            for index in ready.indexes {
                 let entry = self.replica.as_ref().expect("it has advanced").entry(index).clone();
                 let Some((token, result)) = self.apply(&entry).expect("a leader wrote it") else {
                     continue;
                 };
-                let is_theirs = |waiting: &Waiting| waiting.token == token;
+                let is_theirs = |waiting: &PendingChange| waiting.token == token;
                 match result {
                     Ok(()) => self.waiting.iter_mut().for_each(|it| it.is_applied |= is_theirs(it)),
                     Err(refusal) => {
-                        let is_refused = |it: &Waiting| is_theirs(it) && !it.is_applied;
+                        let is_refused = |it: &PendingChange| is_theirs(it) && !it.is_applied;
                         answer(
                             &mut self.waiting,
                             is_refused,
@@ -167,13 +167,16 @@ impl Control {
                     }
                 }
             }
-            self.share_state();
+            self.update_snapshot_state();
         }
-        let lingers = |name: &Name| self.map.is_formed() && self.map.is_dropping(name);
+        let is_still_dropping = |name: &Name| self.map.is_formed() && self.map.is_dropping(name);
         let done = Response::Changed { map_version: self.map.version };
-        let is_done = |it: &Waiting| it.is_applied && !it.dropped.as_ref().is_some_and(lingers);
+        let is_done = |it: &PendingChange| {
+            it.is_applied && !it.dropped.as_ref().is_some_and(is_still_dropping)
+        };
         answer(&mut self.waiting, is_done, &done, &mut replies);
-        let (now, leads) = (cx.now.instant, self.replica.as_ref().is_some_and(Replica::is_leader));
+        let (now, leads) =
+            (cx.now.instant, self.replica.as_ref().is_some_and(RaftGroup::is_leader));
         answer(
             &mut self.waiting,
             |_| !leads,
@@ -196,7 +199,7 @@ impl Control {
         }
         self.index = entry.index;
         let proposal =
-            entry.business().map(postcard::from_bytes::<MetadataProposal>).transpose()?;
+            entry.command_bytes().map(postcard::from_bytes::<MetadataProposal>).transpose()?;
         Ok(proposal.map(|proposal| (proposal.token, self.amend(proposal, entry.term))))
     }
 
@@ -229,12 +232,12 @@ impl Control {
     }
 
     /// The map is small, so it needs no checkpoint: anchors and skips carry it whole.
-    fn share_state(&mut self) {
+    fn update_snapshot_state(&mut self) {
         let state = postcard::to_stdvec(&(self.index, &self.map)).expect("memory has no limit");
         self.replica.iter_mut().for_each(|replica| replica.set_state(state.clone().into()));
     }
 
-    fn take_up(&mut self, state: &[u8]) -> Result<(), Corrupt> {
+    fn restore_state(&mut self, state: &[u8]) -> Result<(), Corrupt> {
         let (index, map) = postcard::from_bytes(state)?;
         if index > self.index {
             (self.index, self.map) = (index, map);
@@ -244,8 +247,8 @@ impl Control {
 }
 
 fn answer(
-    waiting: &mut VecDeque<Waiting>,
-    chosen: impl Fn(&Waiting) -> bool,
+    waiting: &mut VecDeque<PendingChange>,
+    chosen: impl Fn(&PendingChange) -> bool,
     response: &Response,
     replies: &mut Vec<(Caller, Response)>,
 ) {
@@ -255,12 +258,12 @@ fn answer(
 
 /// After how many moves the control group has arrived, if the entry tells of that.
 fn arrival(entry: &LogEntry) -> Option<u32> {
-    let MetadataProposal { change, .. } = postcard::from_bytes(entry.business()?).ok()?;
+    let MetadataProposal { change, .. } = postcard::from_bytes(entry.command_bytes()?).ok()?;
     let MetadataChange::FinishMoves(groups) = change else { return None };
     groups.into_iter().find_map(|(group, moves)| (group == GroupId::Control).then_some(moves))
 }
 
-fn propose(replica: &mut Replica, proposal: &MetadataProposal, cx: &mut Context) {
+fn propose(replica: &mut RaftGroup, proposal: &MetadataProposal, cx: &mut Context) {
     replica.propose(postcard::to_stdvec(proposal).expect("memory has no limit"), cx);
 }
 
