@@ -13,12 +13,12 @@ use kore_partition::{
 };
 use smallvec::SmallVec;
 
-use crate::run::{Next, Run, answer_to, send_home};
+use crate::inflight::{NextStep, InflightBatch, response_to_duplicate, redirect_to_home};
 use crate::session::Session;
 use crate::{TxnAction, TxnContext, BatchPlan};
 
 /// About 100 ms of the hottest partition that we expect. Beyond either, batches are refused.
-const RUNS_MAX: usize = 8192;
+const INFLIGHT_MAX: usize = 8192;
 const BYTES_MAX: usize = 32 << 20;
 /// Copies of one batch that may wait for it together.
 const CALLERS_MAX: usize = 16;
@@ -31,13 +31,13 @@ pub(crate) struct Coordinator<C> {
     term: u64,
     last_sequence: u64,
     /// By the sequence of their latest attempts.
-    runs: BTreeMap<u64, Box<Run<C>>>,
-    sequences: Unordered<HashMap<Body, u64>>,
+    batches: BTreeMap<u64, Box<InflightBatch<C>>>,
+    sequences: Unordered<HashMap<BatchIdentity, u64>>,
     /// The sequences of the runs that rest after a conflict, oldest first.
-    resting: BTreeMap<Priority, u64>,
+    backing_off: BTreeMap<Priority, u64>,
     bytes: usize,
     /// The partitions whose votes were overdue at the last tick.
-    silent: BTreeSet<PartitionId>,
+    overdue_partitions: BTreeSet<PartitionId>,
     /// By home. They last for the term, since home counts on their serial numbers.
     sessions: BTreeMap<PartitionId, Session<C>>,
     /// Batches that wait or run in those sessions. Their bytes are in `bytes`.
@@ -54,9 +54,9 @@ pub(crate) struct Submission<C> {
 }
 
 /// A request ID's digest and fingerprint, which every true copy of a batch shares.
-type Body = ([u8; 16], [u8; 8]);
+type BatchIdentity = ([u8; 16], [u8; 8]);
 
-fn body(id: &RequestIdPart) -> Body {
+fn identity(id: &RequestIdPart) -> BatchIdentity {
     (id.digest, id.fingerprint)
 }
 
@@ -65,11 +65,11 @@ impl<C> Coordinator<C> {
         Self {
             term,
             last_sequence: 0,
-            runs: BTreeMap::new(),
+            batches: BTreeMap::new(),
             sequences: Unordered::default(),
-            resting: BTreeMap::new(),
+            backing_off: BTreeMap::new(),
             bytes: 0,
-            silent: BTreeSet::new(),
+            overdue_partitions: BTreeSet::new(),
             sessions: BTreeMap::new(),
             remote: 0,
         }
@@ -80,24 +80,26 @@ impl<C> Coordinator<C> {
     }
 
     pub fn is_running(&self, attempt: Attempt) -> bool {
-        self.runs.get(&attempt.sequence).is_some_and(|run| !run.is_resting())
+        self.batches.get(&attempt.sequence).is_some_and(|batch| !batch.is_backing_off())
     }
 
     pub fn submit(&mut self, submission: Submission<C>, cx: &mut TxnContext<C>) {
         if submission.plan.home() != cx.partition.id() {
             return self.submit_remote(submission, cx);
         }
-        if let Some(repeat) = submission.plan.id_at_home().and_then(|id| cx.partition.repeat(&id)) {
-            return cx.reply(submission.caller, answer_to(repeat));
+        if let Some(duplicate) =
+            submission.plan.id_at_home().and_then(|id| cx.partition.duplicate(&id))
+        {
+            return cx.reply(submission.caller, response_to_duplicate(duplicate));
         }
-        let Some(submission) = self.join(submission, cx) else { return };
+        let Some(submission) = self.join_inflight_copy(submission, cx) else { return };
         let plan = &submission.plan;
-        if self.runs.len() >= RUNS_MAX || self.bytes + plan.bytes > BYTES_MAX {
+        if self.batches.len() >= INFLIGHT_MAX || self.bytes + plan.bytes > BYTES_MAX {
             return cx.reply(submission.caller, BUSY);
         }
         // Half the room is kept for batches that can finish, or an outage would spread to here.
-        if (self.runs.len() >= RUNS_MAX / 2 || self.bytes >= BYTES_MAX / 2)
-            && let Some(late) = self.silent_participant(plan)
+        if (self.batches.len() >= INFLIGHT_MAX / 2 || self.bytes >= BYTES_MAX / 2)
+            && let Some(late) = self.overdue_participant(plan)
         {
             return cx.actions.push(TxnAction::Refuse { caller: submission.caller, late });
         }
@@ -109,13 +111,13 @@ impl<C> Coordinator<C> {
     fn submit_remote(&mut self, submission: Submission<C>, cx: &mut TxnContext<C>) {
         let Submission { plan, .. } = &submission;
         let home = plan.home();
-        assert!(plan.suits_remote(cx.partition.id()), "the batch was routed by its plan");
-        if self.remote >= RUNS_MAX / 4 || self.bytes + plan.bytes > BYTES_MAX / 4 {
+        assert!(plan.can_be_coordinated_by(cx.partition.id()), "the batch was routed by its plan");
+        if self.remote >= INFLIGHT_MAX / 4 || self.bytes + plan.bytes > BYTES_MAX / 4 {
             return cx.reply(submission.caller, BUSY);
         }
         // As at home, half of that is kept for batches that can finish.
-        if (self.remote >= RUNS_MAX / 8 || self.bytes >= BYTES_MAX / 8)
-            && let Some(late) = self.silent_participant(plan)
+        if (self.remote >= INFLIGHT_MAX / 8 || self.bytes >= BYTES_MAX / 8)
+            && let Some(late) = self.overdue_participant(plan)
         {
             return cx.actions.push(TxnAction::Refuse { caller: submission.caller, late });
         }
@@ -125,15 +127,15 @@ impl<C> Coordinator<C> {
         self.admit(home, cx);
     }
 
-    fn silent_participant(&self, plan: &BatchPlan) -> Option<PartitionId> {
-        plan.away.iter().map(|away| away.partition).find(|it| self.silent.contains(it))
+    fn overdue_participant(&self, plan: &BatchPlan) -> Option<PartitionId> {
+        plan.away.iter().map(|away| away.partition).find(|it| self.overdue_partitions.contains(it))
     }
 
     /// Starts as many of the session's batches as its window has room for.
     fn admit(&mut self, home: PartitionId, cx: &mut TxnContext<C>) {
         while let Some(submission) = self.session(home).admit() {
             let bytes = submission.plan.bytes;
-            match self.join(submission, cx) {
+            match self.join_inflight_copy(submission, cx) {
                 Some(submission) => {
                     self.session(home).running += 1;
                     self.start(submission, cx);
@@ -144,16 +146,20 @@ impl<C> Coordinator<C> {
     }
 
     /// Gives the submission back, unless it is a copy of a batch in flight.
-    fn join(&mut self, submission: Submission<C>, cx: &mut TxnContext<C>) -> Option<Submission<C>> {
-        let in_flight = submission.plan.id.and_then(|id| self.sequences.get(&body(&id)));
-        let Some(run) = in_flight.and_then(|sequence| self.runs.get_mut(sequence)) else {
+    fn join_inflight_copy(
+        &mut self,
+        submission: Submission<C>,
+        cx: &mut TxnContext<C>,
+    ) -> Option<Submission<C>> {
+        let in_flight = submission.plan.id.and_then(|id| self.sequences.get(&identity(&id)));
+        let Some(batch) = in_flight.and_then(|sequence| self.batches.get_mut(sequence)) else {
             return Some(submission);
         };
         rare!("a copy joined its batch in flight");
-        if run.callers.len() == CALLERS_MAX {
+        if batch.callers.len() == CALLERS_MAX {
             cx.reply(submission.caller, BUSY);
         } else {
-            run.callers.push((submission.caller, submission.deadline));
+            batch.callers.push((submission.caller, submission.deadline));
         }
         None
     }
@@ -161,12 +167,12 @@ impl<C> Coordinator<C> {
     fn start(&mut self, submission: Submission<C>, cx: &mut TxnContext<C>) {
         let Submission { caller, plan, arrived, deadline } = submission;
         let first = self.next_attempt(plan.home(), cx);
-        let run = Run::new(plan, Priority { arrived, first }, caller, deadline);
-        self.begin(Box::new(run), first, cx);
+        let batch = InflightBatch::new(plan, Priority { arrived, first }, caller, deadline);
+        self.begin(Box::new(batch), first, cx);
     }
 
     /// Takes a home's answer to our Open.
-    pub fn opened(
+    pub fn on_opened(
         &mut self,
         home: PartitionId,
         term: u64,
@@ -176,48 +182,50 @@ impl<C> Coordinator<C> {
     ) {
         let Some(session) = self.sessions.get_mut(&home) else { return };
         let Some(id) = id else {
-            let (count, bytes) = session.refuse_all(&send_home(home), cx);
+            let (count, bytes) = session.refuse_all(&redirect_to_home(home), cx);
             (self.remote, self.bytes) = (self.remote - count, self.bytes - bytes);
             return;
         };
         if session.open(term, id, window, cx.now) {
             rare!("a remote coordinator followed its home to a new term");
-            let runs = self.runs.values_mut().filter(|run| run.attempt.home == home);
+            let batches = self.batches.values_mut().filter(|batch| batch.attempt.home == home);
             let ended: Vec<_> =
-                runs.map(|run| (run.attempt.sequence, run.end_session(cx))).collect();
-            ended.into_iter().for_each(|(sequence, next)| self.follow(sequence, next, cx));
+                batches.map(|batch| (batch.attempt.sequence, batch.end_session(cx))).collect();
+            ended.into_iter().for_each(|(sequence, next)| self.take_step(sequence, next, cx));
         }
         self.admit(home, cx);
     }
 
     pub fn reopen(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
-        if attempt.is_remote() && self.run(attempt).is_some() {
+        if attempt.is_remote() && self.batch_mut(attempt).is_some() {
             self.sessions[&attempt.home].probe(self.term, false, cx);
         }
     }
 
     /// Takes a home's answer to our Decide. Returns the record that home made, for us to deliver.
-    pub fn decided(
+    pub fn on_remote_result(
         &mut self,
         attempt: Attempt,
-        ruling: DecideResult,
+        result: DecideResult,
         window: u32,
         cx: &mut TxnContext<C>,
     ) -> Option<TxnRecord> {
-        let run = self.run(attempt).filter(|run| run.is_sent())?;
-        let record = match &ruling {
-            DecideResult::Verdict(verdict) => {
-                Some(TxnRecord::settling(run.participants(), verdict))
+        let batch = self.batch_mut(attempt).filter(|batch| batch.is_sent())?;
+        let record = match &result {
+            DecideResult::Final(verdict) => {
+                Some(TxnRecord::resolving(batch.participants(), verdict))
             }
             DecideResult::Duplicate(_) | DecideResult::Conflict => None,
-            DecideResult::Placing | DecideResult::Queued | DecideResult::Reserved => return None,
+            DecideResult::AwaitingOffsets | DecideResult::Queued | DecideResult::Reserved => {
+                return None;
+            }
         };
-        self.session(attempt.home).hear(window, cx.now);
-        self.ruled(attempt, ruling, cx);
+        self.session(attempt.home).on_home_reply(window, cx.now);
+        self.on_decide_result(attempt, result, cx);
         record.filter(|record| !record.participants.is_empty())
     }
 
-    pub fn count(
+    pub fn on_vote(
         &mut self,
         attempt: Attempt,
         from: PartitionId,
@@ -225,53 +233,62 @@ impl<C> Coordinator<C> {
         cx: &mut TxnContext<C>,
     ) {
         let room = BYTES_MAX - self.bytes;
-        if let Some(run) = self.run(attempt) {
-            let before = run.read_bytes;
-            let next = run.count(from, vote, room, cx);
-            self.bytes += run.read_bytes - before;
-            self.follow(attempt.sequence, next, cx);
+        if let Some(batch) = self.batch_mut(attempt) {
+            let before = batch.read_bytes;
+            let next = batch.on_vote(from, vote, room, cx);
+            self.bytes += batch.read_bytes - before;
+            self.take_step(attempt.sequence, next, cx);
         }
     }
 
-    pub fn ruled(&mut self, attempt: Attempt, ruling: DecideResult, cx: &mut TxnContext<C>) {
-        if let Some(run) = self.run(attempt) {
-            let next = run.ruled(ruling, cx);
-            let is_over = matches!(next, Next::Answer(_));
-            self.follow(attempt.sequence, next, cx);
+    pub fn on_decide_result(
+        &mut self,
+        attempt: Attempt,
+        result: DecideResult,
+        cx: &mut TxnContext<C>,
+    ) {
+        if let Some(batch) = self.batch_mut(attempt) {
+            let next = batch.on_decide_result(result, cx);
+            let is_over = matches!(next, NextStep::Answer(_));
+            self.take_step(attempt.sequence, next, cx);
             // A batch that rests holds no place in any queue, so newcomers would pass it for ever.
-            if is_over && let Some((_, oldest)) = self.resting.pop_first() {
-                self.follow(oldest, Next::Retry, cx);
+            if is_over && let Some((_, oldest)) = self.backing_off.pop_first() {
+                self.take_step(oldest, NextStep::Retry, cx);
             }
         }
     }
 
     pub fn tick(&mut self, cx: &mut TxnContext<C>) {
-        self.thin_out(cx);
-        let (now, mut moved) = (cx.now, Vec::new());
-        self.silent.clear();
-        for (&sequence, run) in &mut self.runs {
-            self.silent.extend(run.overdue(now));
-            if run.leave_window(now) {
-                self.sessions.get_mut(&run.attempt.home).expect("it runs in one").running -= 1;
+        self.shed_lock_waiters(cx);
+        let (now, mut steps) = (cx.now, Vec::new());
+        self.overdue_partitions.clear();
+        for (&sequence, batch) in &mut self.batches {
+            self.overdue_partitions.extend(batch.overdue(now));
+            if batch.leave_window(now) {
+                self.sessions.get_mut(&batch.attempt.home).expect("it runs in one").running -= 1;
             }
-            if !run.is_irrevocable() && run.callers.iter().all(|(_, deadline)| *deadline <= now) {
-                run.give_up(cx);
-                moved.push((sequence, Next::Answer(Response::NotAttempted(run.hindrance()))));
+            if !batch.is_irrevocable() && batch.callers.iter().all(|(_, deadline)| *deadline <= now)
+            {
+                batch.abort_attempt(cx);
+                steps.push((
+                    sequence,
+                    NextStep::Answer(Response::NotAttempted(batch.blocked_reason())),
+                ));
                 continue;
             }
-            while let Some(late) = run.callers.iter().position(|(_, deadline)| *deadline <= now) {
+            while let Some(late) = batch.callers.iter().position(|(_, deadline)| *deadline <= now) {
                 cx.reply(
-                    run.callers.swap_remove(late).0,
+                    batch.callers.swap_remove(late).0,
                     Response::Unknown(UnknownOutcome::TimedOut),
                 );
             }
-            match run.tick(cx) {
-                Next::Continue => {}
-                next => moved.push((sequence, next)),
+            match batch.tick(cx) {
+                NextStep::Continue => {}
+                next => steps.push((sequence, next)),
             }
         }
-        for (sequence, next) in moved {
-            self.follow(sequence, next, cx);
+        for (sequence, next) in steps {
+            self.take_step(sequence, next, cx);
         }
         for home in self.sessions.keys().copied().collect::<SmallVec<[_; 8]>>() {
             self.admit(home, cx);
@@ -283,28 +300,30 @@ impl<C> Coordinator<C> {
 
     /// Batches that wait for locks may have a quarter of the room, or one key that an outage holds
     /// would close this home to all. The oldest stay, so a contended key still has its winners.
-    fn thin_out(&mut self, cx: &mut TxnContext<C>) {
-        let is_crowd = |runs, bytes| runs >= RUNS_MAX / 4 || bytes >= BYTES_MAX / 4;
-        if !is_crowd(self.runs.len(), self.bytes) {
+    fn shed_lock_waiters(&mut self, cx: &mut TxnContext<C>) {
+        let exceeds_quarter =
+            |batches, bytes| batches >= INFLIGHT_MAX / 4 || bytes >= BYTES_MAX / 4;
+        if !exceeds_quarter(self.batches.len(), self.bytes) {
             return;
         }
-        let mut waiting: Vec<_> = self.runs.values().filter(|run| run.waits_for_lock()).collect();
-        waiting.sort_unstable_by_key(|run| run.priority);
-        let (mut bytes, mut turned_away) = (0, Vec::new());
-        for (older, run) in waiting.into_iter().enumerate() {
-            if is_crowd(older, bytes) {
-                run.give_up(cx);
-                turned_away.push(run.attempt.sequence);
+        let mut waiting: Vec<_> =
+            self.batches.values().filter(|batch| batch.waits_for_lock()).collect();
+        waiting.sort_unstable_by_key(|batch| batch.priority);
+        let (mut bytes, mut shed) = (0, Vec::new());
+        for (older, batch) in waiting.into_iter().enumerate() {
+            if exceeds_quarter(older, bytes) {
+                batch.abort_attempt(cx);
+                shed.push(batch.attempt.sequence);
             }
-            bytes += run.plan.bytes + run.read_bytes;
+            bytes += batch.plan.bytes + batch.read_bytes;
         }
-        for sequence in turned_away {
-            self.follow(sequence, Next::Answer(BUSY), cx);
+        for sequence in shed {
+            self.take_step(sequence, NextStep::Answer(BUSY), cx);
         }
     }
 
-    pub fn follow_leaders(&self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
-        self.runs.values().for_each(|run| run.ask_anew(moved, cx));
+    pub fn on_leader_changes(&self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
+        self.batches.values().for_each(|batch| batch.resend_prepares_to(moved, cx));
         for session in moved.iter().filter_map(|home| self.sessions.get(home)) {
             session.probe(self.term, false, cx);
         }
@@ -316,26 +335,26 @@ impl<C> Coordinator<C> {
         for mut session in self.sessions.into_values() {
             session.refuse_all(&not_leader, cx);
         }
-        for run in self.runs.into_values() {
-            let response = if run.is_irrevocable() {
+        for batch in self.batches.into_values() {
+            let response = if batch.is_irrevocable() {
                 rare!("a leader resigned with a batch in its log");
                 INTERRUPTED
             } else {
-                run.give_up(cx);
+                batch.abort_attempt(cx);
                 not_leader.clone()
             };
-            reply_to_all(*run, response, cx);
+            reply_to_all(*batch, response, cx);
         }
     }
 
-    fn run(&mut self, attempt: Attempt) -> Option<&mut Box<Run<C>>> {
-        self.runs.get_mut(&attempt.sequence).filter(|run| run.attempt == attempt)
+    fn batch_mut(&mut self, attempt: Attempt) -> Option<&mut Box<InflightBatch<C>>> {
+        self.batches.get_mut(&attempt.sequence).filter(|batch| batch.attempt == attempt)
     }
 
-    fn take(&mut self, sequence: u64) -> Box<Run<C>> {
-        let run = self.runs.remove(&sequence).expect("the run has just moved");
-        self.resting.remove(&run.priority);
-        run
+    fn take(&mut self, sequence: u64) -> Box<InflightBatch<C>> {
+        let batch = self.batches.remove(&sequence).expect("the run has just moved");
+        self.backing_off.remove(&batch.priority);
+        batch
     }
 
     fn session(&mut self, home: PartitionId) -> &mut Session<C> {
@@ -352,34 +371,41 @@ impl<C> Coordinator<C> {
         }
     }
 
-    fn begin(&mut self, mut run: Box<Run<C>>, attempt: Attempt, cx: &mut TxnContext<C>) {
-        run.begin(attempt, cx);
-        self.sequences.extend(run.plan.id.map(|id| (body(&id), attempt.sequence)));
-        self.runs.insert(attempt.sequence, run);
+    fn begin(
+        &mut self,
+        mut batch: Box<InflightBatch<C>>,
+        attempt: Attempt,
+        cx: &mut TxnContext<C>,
+    ) {
+        batch.begin(attempt, cx);
+        self.sequences.extend(batch.plan.id.map(|id| (identity(&id), attempt.sequence)));
+        self.batches.insert(attempt.sequence, batch);
     }
 
-    fn follow(&mut self, sequence: u64, next: Next, cx: &mut TxnContext<C>) {
+    fn take_step(&mut self, sequence: u64, next: NextStep, cx: &mut TxnContext<C>) {
         match next {
-            Next::Continue => {}
-            Next::Rest => _ = self.resting.insert(self.runs[&sequence].priority, sequence),
-            Next::Retry => {
-                let mut run = self.take(sequence);
-                self.bytes -= std::mem::take(&mut run.read_bytes);
-                let attempt = self.next_attempt(run.plan.home(), cx);
-                self.begin(run, attempt, cx);
+            NextStep::Continue => {}
+            NextStep::BackOff => {
+                _ = self.backing_off.insert(self.batches[&sequence].priority, sequence)
             }
-            Next::Send(decide) => {
-                let (&floor, _) = self.runs.first_key_value().expect("there is this run");
+            NextStep::Retry => {
+                let mut batch = self.take(sequence);
+                self.bytes -= std::mem::take(&mut batch.read_bytes);
+                let attempt = self.next_attempt(batch.plan.home(), cx);
+                self.begin(batch, attempt, cx);
+            }
+            NextStep::Send(decide) => {
+                let (&floor, _) = self.batches.first_key_value().expect("there is this run");
                 self.session(decide.attempt.home).send(decide, floor, cx);
             }
-            Next::Answer(response) => {
-                let run = self.take(sequence);
-                self.bytes -= run.plan.bytes + run.read_bytes;
-                if let Some(id) = &run.plan.id {
-                    self.sequences.remove(&body(id));
+            NextStep::Answer(response) => {
+                let batch = self.take(sequence);
+                self.bytes -= batch.plan.bytes + batch.read_bytes;
+                if let Some(id) = &batch.plan.id {
+                    self.sequences.remove(&identity(id));
                 }
-                let (attempt, was_in_window) = (run.attempt, run.is_in_window);
-                reply_to_all(*run, response, cx);
+                let (attempt, was_in_window) = (batch.attempt, batch.is_in_window);
+                reply_to_all(*batch, response, cx);
                 if attempt.is_remote() {
                     self.remote -= 1;
                     self.session(attempt.home).running -= u32::from(was_in_window);
@@ -390,11 +416,11 @@ impl<C> Coordinator<C> {
     }
 }
 
-fn reply_to_all<C>(run: Run<C>, response: Response, cx: &mut TxnContext<C>) {
+fn reply_to_all<C>(batch: InflightBatch<C>, response: Response, cx: &mut TxnContext<C>) {
     let is_refusal = matches!(response, Response::NotAttempted(_));
-    let response = if is_refusal && run.is_in_doubt { INTERRUPTED } else { response };
-    let responses = std::iter::repeat_n(response, run.callers.len());
-    for ((caller, _), response) in run.callers.into_iter().zip(responses) {
+    let response = if is_refusal && batch.is_in_doubt { INTERRUPTED } else { response };
+    let responses = std::iter::repeat_n(response, batch.callers.len());
+    for ((caller, _), response) in batch.callers.into_iter().zip(responses) {
         cx.reply(caller, response);
     }
 }

@@ -27,13 +27,13 @@ const DECIDING_MAX: usize = 2 * WINDOW_TOTAL;
 pub(crate) struct DecideGate {
     term: u64,
     /// The latest of each coordinator's partition. Its earlier sessions are closed.
-    sessions: Unordered<HashMap<PartitionId, Remote>>,
+    sessions: Unordered<HashMap<PartitionId, RemoteSession>>,
     /// How many Decides are in the log, of all sessions.
     deciding: usize,
 }
 
 #[derive(Clone, Debug, Hash)]
-struct Remote {
+struct RemoteSession {
     id: SessionId,
     /// Of the coordinator's partition.
     term: u64,
@@ -67,7 +67,8 @@ impl DecideGate {
                 let id = known.map_or(Some(SessionId::first(from)), |known| known.id.next());
                 if let Some(id) = id {
                     let deciding = self.sessions.remove(&from).map(|old| old.deciding);
-                    let remote = Remote::new(id, coordinator_term, deciding.unwrap_or_default());
+                    let remote =
+                        RemoteSession::new(id, coordinator_term, deciding.unwrap_or_default());
                     self.sessions.insert(from, remote);
                 }
                 id
@@ -103,17 +104,22 @@ impl DecideGate {
         }
     }
 
-    pub fn ruled<C>(&mut self, attempt: Attempt, ruling: DecideResult, cx: &mut TxnContext<C>) {
+    pub fn on_decide_result<C>(
+        &mut self,
+        attempt: Attempt,
+        result: DecideResult,
+        cx: &mut TxnContext<C>,
+    ) {
         let remote = self.sessions.get_mut(&attempt.coordinator());
         let proposed = remote.and_then(|remote| remote.deciding.pop_front());
         assert_eq!(proposed, Some(attempt), "Decides are applied as they were proposed");
         self.deciding -= 1;
-        self.answer(attempt, ruling, cx);
+        self.answer(attempt, result, cx);
     }
 
-    fn answer<C>(&self, attempt: Attempt, ruling: DecideResult, cx: &mut TxnContext<C>) {
+    fn answer<C>(&self, attempt: Attempt, result: DecideResult, cx: &mut TxnContext<C>) {
         let window = self.window();
-        cx.send(attempt.coordinator(), Message::Decided { attempt, ruling, window });
+        cx.send(attempt.coordinator(), Message::Decided { attempt, result, window });
     }
 
     /// For an attempt of this term that has no record. Makes sure that it never will have one,
@@ -130,7 +136,7 @@ impl DecideGate {
         true
     }
 
-    fn remote(&mut self, attempt: Attempt) -> Option<&mut Remote> {
+    fn remote(&mut self, attempt: Attempt) -> Option<&mut RemoteSession> {
         self.sessions.get_mut(&attempt.coordinator()).filter(|it| it.id == attempt.session)
     }
 
@@ -139,7 +145,7 @@ impl DecideGate {
     }
 }
 
-impl Remote {
+impl RemoteSession {
     fn new(id: SessionId, term: u64, deciding: VecDeque<Attempt>) -> Self {
         Self {
             id,
@@ -186,7 +192,7 @@ mod tests {
     fn a_serial_is_new_once_in_any_order_and_never_if_it_is_far_behind() {
         let mut window = ReplayWindow::default();
         let serials = [2, 1, 2, 1, 130, 3, 3, 2, u64::MAX, 131];
-        let news = [true, true, false, false, true, true, false, false, true, false];
-        assert_eq!(serials.map(|serial| window.is_new(serial)), news);
+        let expected = [true, true, false, false, true, true, false, false, true, false];
+        assert_eq!(serials.map(|serial| window.is_new(serial)), expected);
     }
 }

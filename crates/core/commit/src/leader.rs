@@ -7,17 +7,17 @@ use kore_model::{Instant, NodeId, PartitionId, Timestamp};
 use kore_partition::{Attempt, Decision, ApplyOutput, ApplyPosition, DecideResult, Vote, rare};
 
 use crate::coordinator::{Coordinator, Submission};
-use crate::delivery::Deliveries;
+use crate::resolver::Resolver;
 use crate::gate::DecideGate;
-use crate::voter::Voter;
+use crate::participant::ParticipantRole;
 use crate::{TxnContext, Message, BatchPlan};
 
 #[derive(Clone, Debug, Hash)]
 pub struct TxnLeader<C> {
     term: u64,
     coordinator: Coordinator<C>,
-    deliveries: Deliveries,
-    voter: Voter,
+    resolver: Resolver,
+    participant: ParticipantRole,
     gate: DecideGate,
 }
 
@@ -25,16 +25,16 @@ impl<C> TxnLeader<C> {
     /// To be made once the leader has applied an entry of its own `term`: it then has every
     /// record that an earlier leader could have made, and takes over their delivery.
     pub fn new(term: u64, cx: &mut TxnContext<C>) -> Self {
-        let mut deliveries = Deliveries::default();
+        let mut resolver = Resolver::default();
         for attempt in cx.partition.recorded() {
             rare!("a new leader took over a record");
-            deliveries.start(attempt, cx);
+            resolver.start(attempt, cx);
         }
         Self {
             term,
             coordinator: Coordinator::new(term),
-            deliveries,
-            voter: Voter::new(cx),
+            resolver,
+            participant: ParticipantRole::new(cx),
             gate: DecideGate::new(term),
         }
     }
@@ -59,8 +59,8 @@ impl<C> TxnLeader<C> {
 
     pub fn receive(&mut self, from: PartitionId, message: Message, cx: &mut TxnContext<C>) {
         match message {
-            Message::Prepare { attempt, priority, share } => {
-                self.voter.prepare(attempt, priority, share, cx);
+            Message::Prepare { attempt, priority, sub_batch } => {
+                self.participant.prepare(attempt, priority, sub_batch, cx);
             }
             // Its Prepare may have been overtaken by the abort that our predecessor sent. Nobody
             // would then free the intent until its participant asked, so answer as if it had.
@@ -71,11 +71,11 @@ impl<C> TxnLeader<C> {
             {
                 self.receive(from, Message::Inquire { attempt, position }, cx);
             }
-            Message::Vote { attempt, vote } => self.coordinator.count(attempt, from, vote, cx),
+            Message::Vote { attempt, vote } => self.coordinator.on_vote(attempt, from, vote, cx),
             Message::Resolve { attempt, position, decision } => {
-                self.voter.resolve(from, attempt, position, decision, cx);
+                self.participant.resolve(from, attempt, position, decision, cx);
             }
-            Message::Ack { attempt, ack } => self.deliveries.acknowledged(attempt, from, ack, cx),
+            Message::Ack { attempt, ack } => self.resolver.on_ack(attempt, from, ack, cx),
             Message::Inquire { attempt, position } => {
                 if let Some(decision) = self.decision(attempt, from, position, cx) {
                     rare!("an inquiry was answered");
@@ -86,34 +86,39 @@ impl<C> TxnLeader<C> {
             // An earlier leader's session would name our attempts as it named its own.
             Message::Opened { coordinator_term, .. } if coordinator_term != self.term => {}
             Message::Opened { term, session, window, .. } => {
-                self.coordinator.opened(from, term, session, window, cx);
+                self.coordinator.on_opened(from, term, session, window, cx);
             }
             Message::Decide { decide, serial, floor } => {
                 self.gate.propose(*decide, serial, floor, cx);
             }
-            Message::Decided { attempt, ruling, window } => {
-                if let Some(record) = self.coordinator.decided(attempt, ruling, window, cx) {
-                    self.deliveries.start_remote(attempt, record, cx);
+            Message::Decided { attempt, result, window } => {
+                if let Some(record) = self.coordinator.on_remote_result(attempt, result, window, cx)
+                {
+                    self.resolver.start_remote(attempt, record, cx);
                 }
             }
             Message::Reopen { attempt } => self.coordinator.reopen(attempt, cx),
-            Message::Delivered(attempts) => self.deliveries.delivered(attempts),
+            Message::AllResolved(attempts) => self.resolver.on_all_resolved(attempts),
         }
     }
 
     /// Takes what came of a command, before the next command is applied.
     pub fn observe(&mut self, output: ApplyOutput, cx: &mut TxnContext<C>) {
         match output {
-            ApplyOutput::Prepared { attempt, vote } => self.voter.prepared(attempt, vote, cx),
-            ApplyOutput::Resolved { attempt, ack } => self.voter.resolved(attempt, ack, cx),
-            ApplyOutput::Ruled { attempt, ruling } if attempt.is_remote() => {
-                self.gate.ruled(attempt, ruling, cx);
+            ApplyOutput::Prepared { attempt, vote } => {
+                self.participant.on_prepared(attempt, vote, cx)
             }
-            ApplyOutput::Ruled { attempt, ruling } => {
-                if matches!(ruling, DecideResult::Verdict(_) | DecideResult::Placing) {
-                    self.deliveries.start(attempt, cx);
+            ApplyOutput::Resolved { attempt, ack } => {
+                self.participant.on_resolved(attempt, ack, cx)
+            }
+            ApplyOutput::Decided { attempt, result } if attempt.is_remote() => {
+                self.gate.on_decide_result(attempt, result, cx);
+            }
+            ApplyOutput::Decided { attempt, result } => {
+                if matches!(result, DecideResult::Final(_) | DecideResult::AwaitingOffsets) {
+                    self.resolver.start(attempt, cx);
                 }
-                self.coordinator.ruled(attempt, ruling, cx);
+                self.coordinator.on_decide_result(attempt, result, cx);
             }
             ApplyOutput::Published { .. } | ApplyOutput::Unpublished { .. } => {}
         }
@@ -121,21 +126,21 @@ impl<C> TxnLeader<C> {
 
     pub fn tick(&mut self, cx: &mut TxnContext<C>) {
         self.coordinator.tick(cx);
-        self.deliveries.tick(cx);
-        self.voter.tick(cx);
+        self.resolver.tick(cx);
+        self.participant.tick(cx);
     }
 
     /// These partitions have new leaders, who know nothing of what the old ones were told. Waiting
     /// for reminders would do as well, but for the time.
     pub fn on_leader_changes(&mut self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
-        self.coordinator.follow_leaders(moved, cx);
-        self.deliveries.follow(moved, cx);
-        self.voter.follow(moved, cx);
+        self.coordinator.on_leader_changes(moved, cx);
+        self.resolver.on_leader_changes(moved, cx);
+        self.participant.on_leader_changes(moved, cx);
     }
 
     /// Spares a successor from delivering again what has been delivered.
     pub fn flush_forgets(&mut self, cx: &mut TxnContext<C>) {
-        self.deliveries.forget(cx);
+        self.resolver.forget(cx);
     }
 
     /// Answers every caller, pointing at `successor` where that is safe. Proposes nothing.
@@ -159,7 +164,7 @@ impl<C> TxnLeader<C> {
         if attempt.is_remote() && attempt.term == self.term {
             return self.gate.abort(attempt).then_some(Decision::Abort);
         }
-        let given_up = attempt.term == self.term && !self.coordinator.is_running(attempt);
-        (term_is_over || given_up).then_some(Decision::Abort)
+        let is_aborted = attempt.term == self.term && !self.coordinator.is_running(attempt);
+        (term_is_over || is_aborted).then_some(Decision::Abort)
     }
 }

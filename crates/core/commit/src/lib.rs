@@ -16,14 +16,14 @@
 //! nodes or of Raft, only that commands which it proposes may come out of the log.
 
 mod coordinator;
-mod delivery;
+mod resolver;
 mod gate;
 mod leader;
 mod message;
 mod plan;
-mod run;
+mod inflight;
 mod session;
-mod voter;
+mod participant;
 
 pub use leader::TxnLeader;
 pub use message::{TxnAction, TxnContext, Message};

@@ -15,7 +15,7 @@ pub enum Message {
     Prepare {
         attempt: Attempt,
         priority: Priority,
-        share: SubBatch,
+        sub_batch: SubBatch,
     },
     Vote {
         attempt: Attempt,
@@ -56,7 +56,7 @@ pub enum Message {
     /// What came of that, and how many batches the coordinator may now run at once.
     Decided {
         attempt: Attempt,
-        ruling: DecideResult,
+        result: DecideResult,
         window: u32,
     },
     /// Instead of that: the attempt is of an earlier term, so its coordinator needs a new session.
@@ -64,7 +64,7 @@ pub enum Message {
         attempt: Attempt,
     },
     /// From a remote coordinator: every participant has applied these records.
-    Delivered(Vec<Attempt>),
+    AllResolved(Vec<Attempt>),
 }
 
 /// `C` is the node's name for a caller.
@@ -72,12 +72,12 @@ pub enum Message {
 pub enum TxnAction<C> {
     /// Append this to our own log, in order, in this term or never.
     Propose(PartitionCommand),
-    /// To the leader of a partition, which may be our own. `again` hints that an earlier one went
+    /// To the leader of a partition, which may be our own. `is_resend` hints that an earlier one went
     /// unanswered, so the route may be wrong.
     Send {
         to: PartitionId,
         message: Message,
-        again: bool,
+        is_resend: bool,
     },
     Reply {
         caller: C,
@@ -104,7 +104,7 @@ impl<C> TxnContext<'_, C> {
     }
 
     pub(crate) fn send(&mut self, to: PartitionId, message: Message) {
-        self.actions.push(TxnAction::Send { to, message, again: false });
+        self.actions.push(TxnAction::Send { to, message, is_resend: false });
     }
 
     pub(crate) fn reply(&mut self, caller: C, response: Response) {
@@ -114,12 +114,12 @@ impl<C> TxnContext<'_, C> {
 
 /// When to say something again. The gaps double, so that a slow cluster is not made slower.
 #[derive(Clone, Copy, Debug, Hash)]
-pub(crate) struct Reminder {
+pub(crate) struct ResendTimer {
     at: Instant,
     gap: Duration,
 }
 
-impl Reminder {
+impl ResendTimer {
     const GAP_MIN: Duration = Duration::from_millis(100);
     const GAP_MAX: Duration = Duration::from_millis(400);
 

@@ -26,10 +26,10 @@ const REMOTE_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Clone, Debug, Hash)]
 pub struct BatchPlan {
-    shares: Bytes,
-    pub(crate) own: Portion,
+    sub_batches: Bytes,
+    pub(crate) own: SubBatchMeta,
     /// In order of their partitions.
-    pub(crate) away: SmallVec<[Portion; 2]>,
+    pub(crate) away: SmallVec<[SubBatchMeta; 2]>,
     pub(crate) id: Option<RequestIdPart>,
     has_reads: bool,
     pub(crate) read_bytes_max: usize,
@@ -39,7 +39,7 @@ pub struct BatchPlan {
 
 /// Where one partition's share is in a plan, and what it has.
 #[derive(Clone, Debug, Hash)]
-pub(crate) struct Portion {
+pub(crate) struct SubBatchMeta {
     pub partition: PartitionId,
     at: Range<u32>,
     pub has_id: bool,
@@ -75,11 +75,11 @@ impl BatchPlan {
         locate_parts(catalog, batch, &qualified, &mut parts)?;
         (0..).zip(&positions).for_each(|(number, position)| position.add(number, &mut parts));
         let id_at = batch.id.as_ref().map(|id| catalog.partition_of_id(id)).transpose()?;
-        let mut shares = Vec::with_capacity(size + (batch.parts() + 1) * FRAMING_BYTES);
-        let id = batch.id.as_ref().map(|id| id_share(id, batch, &mut shares));
+        let mut sub_batches = Vec::with_capacity(size + (batch.parts() + 1) * FRAMING_BYTES);
+        let id = batch.id.as_ref().map(|id| request_id_part(id, batch, &mut sub_batches));
         let keeps_reads = id.is_some() && !batch.reads.is_empty();
         let read_limit = limits::READ_BYTES.min(size + limits::STORED_OUTCOME_BYTES) as u32;
-        let head = SubBatchHeader { id, read_limit: keeps_reads.then_some(read_limit) };
+        let header = SubBatchHeader { id, read_limit: keeps_reads.then_some(read_limit) };
 
         let mut partitions = SmallVec::<[_; 8]>::from_iter(parts.iter().map(|(at, _)| *at));
         partitions.extend(id_at.into_iter().chain([home]));
@@ -87,18 +87,24 @@ impl BatchPlan {
         partitions.dedup();
         // Stable, for a share's parts keep the batch's order.
         parts.sort_by_key(|(at, _)| *at);
-        let mut rest = &parts[..];
-        let portions = partitions.iter().map(|&partition| {
+        let mut remaining = &parts[..];
+        let metas = partitions.iter().map(|&partition| {
             let own;
-            (own, rest) = rest.split_at(rest.partition_point(|(at, _)| *at == partition));
-            let head = SubBatchHeader { id: id.filter(|_| id_at == Some(partition)), ..head };
-            Portion::encode(partition, head, own.iter().map(|(_, part)| part), &mut shares)
+            (own, remaining) =
+                remaining.split_at(remaining.partition_point(|(at, _)| *at == partition));
+            let header = SubBatchHeader { id: id.filter(|_| id_at == Some(partition)), ..header };
+            SubBatchMeta::encode(
+                partition,
+                header,
+                own.iter().map(|(_, part)| part),
+                &mut sub_batches,
+            )
         });
         let (mut own, mut away) = (None, SmallVec::new());
-        portions.for_each(|it| if it.partition == home { own = Some(it) } else { away.push(it) });
-        let (own, read_bytes_max) = (own.expect("home has a share"), head.read_bytes_max());
+        metas.for_each(|it| if it.partition == home { own = Some(it) } else { away.push(it) });
+        let (own, read_bytes_max) = (own.expect("home has a share"), header.read_bytes_max());
         Ok(Self {
-            shares: shares.into(),
+            sub_batches: sub_batches.into(),
             own,
             away,
             id,
@@ -110,11 +116,16 @@ impl BatchPlan {
 
     /// A get that has to lock its key.
     pub fn read(home: PartitionId, key: RowKey) -> Self {
-        let (head, mut shares) = (SubBatchHeader::default(), Vec::new());
-        let own = Portion::encode(home, head, [&(0, BatchPart::Read((&key).into()))], &mut shares);
-        let (read_bytes_max, bytes) = (head.read_bytes_max(), key.bytes.len());
+        let (header, mut sub_batches) = (SubBatchHeader::default(), Vec::new());
+        let own = SubBatchMeta::encode(
+            home,
+            header,
+            [&(0, BatchPart::Read((&key).into()))],
+            &mut sub_batches,
+        );
+        let (read_bytes_max, bytes) = (header.read_bytes_max(), key.bytes.len());
         Self {
-            shares: shares.into(),
+            sub_batches: sub_batches.into(),
             own,
             away: SmallVec::new(),
             id: None,
@@ -131,15 +142,24 @@ impl BatchPlan {
             panic!("only a minted ID is looked up");
         };
         let id = Some(RequestIdPart { lifetime: IdLifetime::Lookup { created }, ..id });
-        let mut shares = Vec::new();
-        let mut bare = |portion: &Portion| {
-            let head = SubBatchHeader { id: id.filter(|_| portion.has_id), read_limit: None };
-            Portion::encode(portion.partition, head, [], &mut shares)
+        let mut sub_batches = Vec::new();
+        let mut id_only = |meta: &SubBatchMeta| {
+            let header = SubBatchHeader { id: id.filter(|_| meta.has_id), read_limit: None };
+            SubBatchMeta::encode(meta.partition, header, [], &mut sub_batches)
         };
-        let own = bare(&self.own);
-        let away = self.away.iter().filter(|portion| portion.has_id).map(bare).collect();
-        let (read_bytes_max, bytes) = (SubBatchHeader::default().read_bytes_max(), shares.len());
-        Self { shares: shares.into(), own, away, id, has_reads: false, read_bytes_max, bytes }
+        let own = id_only(&self.own);
+        let away = self.away.iter().filter(|meta| meta.has_id).map(id_only).collect();
+        let (read_bytes_max, bytes) =
+            (SubBatchHeader::default().read_bytes_max(), sub_batches.len());
+        Self {
+            sub_batches: sub_batches.into(),
+            own,
+            away,
+            id,
+            has_reads: false,
+            read_bytes_max,
+            bytes,
+        }
     }
 
     /// A group coordinator's own batch, on the [`GroupTable`]s of one partition. It is never sent
@@ -150,13 +170,18 @@ impl BatchPlan {
         let none = Qualified::new();
         let (catalog, mut parts) = (Catalog { tables, ..Catalog::new(1) }, Parts::new());
         locate_parts(&catalog, batch, &none, &mut parts).expect("it names only the groups' tables");
-        let (head, mut shares) =
+        let (header, mut sub_batches) =
             (SubBatchHeader { id: None, read_limit: Some(u32::MAX) }, Vec::new());
-        let own = Portion::encode(home, head, parts.iter().map(|(_, part)| part), &mut shares);
-        let own = Portion { adds: false, ..own };
-        let (read_bytes_max, bytes) = (head.read_bytes_max(), shares.len());
+        let own = SubBatchMeta::encode(
+            home,
+            header,
+            parts.iter().map(|(_, part)| part),
+            &mut sub_batches,
+        );
+        let own = SubBatchMeta { adds: false, ..own };
+        let (read_bytes_max, bytes) = (header.read_bytes_max(), sub_batches.len());
         Self {
-            shares: shares.into(),
+            sub_batches: sub_batches.into(),
             own,
             away: SmallVec::new(),
             id: None,
@@ -175,7 +200,7 @@ impl BatchPlan {
     }
 
     /// Whether the leader of `partition`, which is not its home, may coordinate it.
-    pub fn suits_remote(&self, partition: PartitionId) -> bool {
+    pub fn can_be_coordinated_by(&self, partition: PartitionId) -> bool {
         self.bytes <= REMOTE_BYTES_MAX
             && !self.has_reads
             && self.away.iter().any(|away| away.partition == partition)
@@ -195,23 +220,23 @@ impl BatchPlan {
         self.id.filter(|_| self.own.has_id)
     }
 
-    pub(crate) fn share(&self, portion: &Portion) -> SubBatch {
-        SubBatch::encoded(&self.shares, portion.at.start as usize..portion.at.end as usize)
+    pub(crate) fn sub_batch(&self, meta: &SubBatchMeta) -> SubBatch {
+        SubBatch::encoded(&self.sub_batches, meta.at.start as usize..meta.at.end as usize)
     }
 }
 
-impl Portion {
+impl SubBatchMeta {
     fn encode<'a>(
         partition: PartitionId,
-        head: SubBatchHeader,
+        header: SubBatchHeader,
         parts: impl IntoIterator<Item = &'a (u32, BatchPart<'a>)> + Clone,
-        shares: &mut Vec<u8>,
+        sub_batches: &mut Vec<u8>,
     ) -> Self {
         let has =
             |what: fn(&BatchPart<'a>) -> bool| parts.clone().into_iter().any(|it| what(&it.1));
         let (has_id, has_events, adds) =
-            (head.id.is_some(), has(BatchPart::is_event), has(BatchPart::adds));
-        let at = head.encode(parts, shares);
+            (header.id.is_some(), has(BatchPart::is_event), has(BatchPart::adds));
+        let at = header.encode(parts, sub_batches);
         Self { partition, at: at.start as u32..at.end as u32, has_id, has_events, adds }
     }
 }
@@ -234,8 +259,8 @@ impl OffsetCommitParts {
 
     fn add<'a>(&'a self, number: u32, parts: &mut Parts<'a>) {
         let row = |table: GroupTable| KeyRef { table: table.id(), bytes: &self.key };
-        let claim = BatchPart::Claim(row(GroupTable::Owners), &self.claim);
-        let advance = BatchPart::Advance(
+        let claim = BatchPart::CheckOwner(row(GroupTable::Owners), &self.claim);
+        let advance = BatchPart::CommitOffset(
             row(GroupTable::Offsets),
             self.advance.expected,
             self.advance.offset,
@@ -288,7 +313,7 @@ fn locate_parts<'a>(
 }
 
 /// Leaves `scratch` empty.
-fn id_share(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> RequestIdPart {
+fn request_id_part(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> RequestIdPart {
     // Without the ID or the home, which do not change what the batch does.
     let body =
         (&batch.conditions, &batch.reads, &batch.writes, &batch.events, &batch.offset_commits);

@@ -19,12 +19,12 @@ use crate::{TxnAction, TxnContext, Message};
 /// While batches wait for a home that says nothing, it is asked this often who leads it.
 const PROBE_PERIOD: Duration = Duration::from_millis(50);
 /// A queue that lasts longer than this is no backlog from a failover, but overload.
-const BACKLOG_LASTS: Duration = Duration::from_secs(3);
+const BACKLOG_DURATION_MAX: Duration = Duration::from_secs(3);
 /// Under overload, a batch that has waited this long is refused. Waiting here holds no lock, so it
 /// is long enough that a slow network alone does not look like overload.
 const OVERLOAD_WAIT_MAX: Duration = Duration::from_millis(500);
 /// Overload is over when no batch has had to wait that long for this long.
-const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
+const OVERLOAD_COOLDOWN: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Hash)]
 pub(crate) struct Session<C> {
@@ -86,7 +86,7 @@ impl<C> Session<C> {
         let (old, new) = (self.opened, Some((term, session)));
         if new >= old {
             self.opened = new;
-            self.hear(window, now);
+            self.on_home_reply(window, now);
         }
         if new > old {
             self.serial = 0;
@@ -94,7 +94,7 @@ impl<C> Session<C> {
         old.is_some() && new > old
     }
 
-    pub fn hear(&mut self, window: u32, now: Instant) {
+    pub fn on_home_reply(&mut self, window: u32, now: Instant) {
         (self.window, self.next_probe) = (window, now + 2 * PROBE_PERIOD);
     }
 
@@ -106,8 +106,12 @@ impl<C> Session<C> {
     }
 
     /// Asks home to open the session. If it is open already, the answer only says so.
-    pub fn probe(&self, term: u64, again: bool, cx: &mut TxnContext<C>) {
-        cx.actions.push(TxnAction::Send { to: self.home, message: Message::Open { term }, again });
+    pub fn probe(&self, term: u64, is_resend: bool, cx: &mut TxnContext<C>) {
+        cx.actions.push(TxnAction::Send {
+            to: self.home,
+            message: Message::Open { term },
+            is_resend,
+        });
     }
 
     /// Refuses the batches that cannot wait any longer. Returns how many there were, and their bytes.
@@ -119,20 +123,20 @@ impl<C> Session<C> {
             self.probe(term, true, cx);
         }
         let has_waited = |since: Instant| now - since > OVERLOAD_WAIT_MAX;
-        self.congested.take_if(|(_, last)| now - *last > OVERLOAD_MEMORY);
+        self.congested.take_if(|(_, last)| now - *last > OVERLOAD_COOLDOWN);
         if self.waiting.front().is_some_and(|(since, _)| has_waited(*since)) {
             self.congested.get_or_insert((now, now)).1 = now;
         }
         let is_overloaded =
-            self.congested.is_some_and(|(first, last)| last - first > BACKLOG_LASTS);
-        let must_go = |(since, it): &(Instant, Submission<C>)| {
+            self.congested.is_some_and(|(first, last)| last - first > BACKLOG_DURATION_MAX);
+        let must_refuse = |(since, it): &(Instant, Submission<C>)| {
             it.deadline <= now || (is_overloaded && has_waited(*since))
         };
-        if !self.waiting.iter().any(must_go) {
+        if !self.waiting.iter().any(must_refuse) {
             return (0, 0);
         }
         let refused;
-        (refused, self.waiting) = self.waiting.drain(..).partition(must_go);
+        (refused, self.waiting) = self.waiting.drain(..).partition(must_refuse);
         let unavailable =
             Response::NotAttempted(NotAttempted::Unavailable { partition: Some(self.home) });
         refuse(refused, |it| if it.deadline <= now { unavailable.clone() } else { BUSY }, cx)

@@ -39,23 +39,23 @@ impl ClusterMap {
     pub fn admission(
         &self,
         newcomer: ClusterMember,
-        survey: &ReplicaReports,
+        reports: &ReplicaReports,
     ) -> Result<MetadataChange, ReplacementBlocked> {
         let ClusterMember { disk, address, rack, .. } = newcomer;
         let Some(old) = self.node_at(&address) else {
             return Ok(MetadataChange::Join { disk, address, rack });
         };
-        if survey.contains_key(&old) {
+        if reports.contains_key(&old) {
             return Err(ReplacementBlocked::StillAnswers(old));
         }
         for (group, placement) in self.groups().filter(|(_, it)| it.is_held_by(old)) {
-            let condition = |node: &NodeId| survey.get(node)?.get(&group);
-            let is_complete = |node: &&NodeId| condition(node).is_some_and(|it| it.is_whole);
+            let report = |node: &NodeId| reports.get(node)?.get(&group);
+            let is_complete = |node: &&NodeId| report(node).is_some_and(|it| it.is_complete);
             let has_majority = |leader: &ReplicaReport| {
                 leader.voters.iter().filter(is_complete).count() > leader.voters.len() / 2
             };
-            let conditions = placement.holders().filter_map(|node| condition(&node));
-            if !conditions.filter(|it| it.leads).any(has_majority) {
+            let replica_reports = placement.holders().filter_map(|node| report(&node));
+            if !replica_reports.filter(|it| it.leads).any(has_majority) {
                 return Err(ReplacementBlocked::NoMajority { old, group });
             }
         }
@@ -81,7 +81,7 @@ impl ClusterMap {
         replicas: &BTreeMap<GroupId, ReplicaReport>,
     ) -> bool {
         let is_done = |it: &ReplicaReport| {
-            it.is_whole
+            it.is_complete
                 && it.voters.contains(&node)
                 && !it.voters.iter().any(|&voter| self.is_retired(voter))
         };
@@ -110,24 +110,24 @@ mod tests {
     }
 
     /// These answer, and are complete. Each group is led by the first of them that holds it.
-    fn survey(map: &ClusterMap, nodes: &[u32]) -> ReplicaReports {
-        let mut survey = ReplicaReports::new();
+    fn reports(map: &ClusterMap, nodes: &[u32]) -> ReplicaReports {
+        let mut reports = ReplicaReports::new();
         for (group, placement) in map.groups() {
             let holders = placement.holders().filter(|node| nodes.contains(&node.0));
             for (nth, node) in holders.enumerate() {
-                let condition = ReplicaReport {
+                let report = ReplicaReport {
                     is_demoted: false,
                     leads: nth == 0,
                     moves: placement.moves,
                     voters: placement.replicas.clone(),
                     has_learners: false,
-                    is_whole: true,
+                    is_complete: true,
                     requests: 0,
                 };
-                survey.entry(node).or_default().insert(group, condition);
+                reports.entry(node).or_default().insert(group, report);
             }
         }
-        survey
+        reports
     }
 
     fn apply(map: &mut ClusterMap, change: MetadataChange) -> bool {
@@ -135,7 +135,7 @@ mod tests {
     }
 
     fn admit(map: &mut ClusterMap, newcomer: ClusterMember, answering: &[u32]) {
-        let change = map.admission(newcomer, &survey(map, answering)).unwrap();
+        let change = map.admission(newcomer, &reports(map, answering)).unwrap();
         assert!(apply(map, change));
     }
 
@@ -143,17 +143,17 @@ mod tests {
     fn nobody_is_retired_while_a_group_would_lose_its_majority() {
         let map = five_nodes();
         let blocked = Err(ReplacementBlocked::NoMajority { old: NodeId(1), group: P0 });
-        assert_eq!(map.admission(disk_at(9, 1), &survey(&map, &[3, 4, 5])), blocked);
-        let mut answers = survey(&map, &[2, 3, 4, 5]);
+        assert_eq!(map.admission(disk_at(9, 1), &reports(&map, &[3, 4, 5])), blocked);
+        let mut answers = reports(&map, &[2, 3, 4, 5]);
         assert!(map.admission(disk_at(9, 1), &answers).is_ok());
-        answers.get_mut(&NodeId(3)).unwrap().get_mut(&P0).unwrap().is_whole = false;
+        answers.get_mut(&NodeId(3)).unwrap().get_mut(&P0).unwrap().is_complete = false;
         assert_eq!(map.admission(disk_at(9, 1), &answers), blocked);
     }
 
     #[test]
     fn a_member_that_answers_is_not_replaced() {
         let mut map = five_nodes();
-        let blocked = map.admission(disk_at(9, 1), &survey(&map, &[1, 2, 3, 4, 5]));
+        let blocked = map.admission(disk_at(9, 1), &reports(&map, &[1, 2, 3, 4, 5]));
         assert_eq!(blocked, Err(ReplacementBlocked::StillAnswers(NodeId(1))));
         let join =
             MetadataChange::Join { disk: DiskId(9), address: "host1:1".into(), rack: "".into() };
@@ -163,7 +163,7 @@ mod tests {
     #[test]
     fn a_replacement_that_was_overtaken_by_another_is_refused() {
         let mut map = five_nodes();
-        let late = map.admission(disk_at(9, 1), &survey(&map, &[2, 3, 4, 5])).unwrap();
+        let late = map.admission(disk_at(9, 1), &reports(&map, &[2, 3, 4, 5])).unwrap();
         admit(&mut map, disk_at(8, 2), &[1, 3, 4, 5]);
         assert!(!apply(&mut map, late) && !map.is_retired(NodeId(1)));
     }
@@ -183,11 +183,11 @@ mod tests {
     fn a_replacement_has_taken_over_once_it_votes_with_a_complete_copy() {
         let (mut map, new) = (five_nodes(), NodeId(6));
         admit(&mut map, disk_at(9, 1), &[2, 3, 4, 5]);
-        let done = survey(&map, &[6]).remove(&new).unwrap();
+        let done = reports(&map, &[6]).remove(&new).unwrap();
         assert!(map.has_taken_over(new, &done));
         assert!(!map.has_taken_over(new, &BTreeMap::new()));
         let flaws: [fn(&mut ReplicaReport); 3] = [
-            |it| it.is_whole = false,
+            |it| it.is_complete = false,
             |it| it.voters.retain(|voter| voter.0 != 6),
             |it| it.voters.push(NodeId(1)),
         ];

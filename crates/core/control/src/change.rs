@@ -127,7 +127,7 @@ impl ClusterMap {
             MetadataChange::SetNodeState { node, state } => self.set_node_state(node, state)?,
             MetadataChange::ChooseVoters(voters) => self.choose_voters(voters)?,
             MetadataChange::CreateTable { name } => {
-                let id = self.number(&name, self.catalog.tables.contains_key(&name))?;
+                let id = self.allocate_name_id(&name, self.catalog.tables.contains_key(&name))?;
                 self.catalog.tables.insert(name, TableId(id));
             }
             MetadataChange::DropTable { name } => {
@@ -189,7 +189,7 @@ impl ClusterMap {
         if !(1..=all).contains(&partitions) {
             return Err(Invalid::Malformed(format!("a stream has 1 to {all} partitions")).into());
         }
-        let id = self.number(&name, self.catalog.streams.contains_key(&name))?;
+        let id = self.allocate_name_id(&name, self.catalog.streams.contains_key(&name))?;
         // Narrow streams start at different places, or partition 0 would carry them all.
         let start = u64::from(id) * u64::from(partitions) % u64::from(all);
         let stream = StreamInfo {
@@ -203,7 +203,7 @@ impl ClusterMap {
     }
 
     /// Takes the next number for a new name.
-    fn number(&mut self, name: &Name, taken: bool) -> Result<u32, NotAttempted> {
+    fn allocate_name_id(&mut self, name: &Name, taken: bool) -> Result<u32, NotAttempted> {
         limits::check_name(name)?;
         if taken {
             return Err(Invalid::AlreadyExists(name.clone()).into());

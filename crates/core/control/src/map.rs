@@ -209,7 +209,7 @@ impl ClusterMap {
         if neighbours.len() <= 1 {
             neighbours.extend(&self.control.replicas);
         }
-        neighbours.extend(self.beside(node));
+        neighbours.extend(self.ring_neighbours(node));
         neighbours.remove(&node);
         neighbours
     }

@@ -74,7 +74,7 @@ impl ClusterMap {
         }
         let new = self.next_node();
         self.members.insert(new, member);
-        self.ring.insert(self.gap_for(new), new);
+        self.ring.insert(self.ring_position_for(new), new);
         self.place_when_ready();
         Ok(())
     }
@@ -131,7 +131,7 @@ impl ClusterMap {
                 return Err(Invalid::Malformed("only an emptied node can be retired".into()));
             }
             (NodeState::Active, NodeState::Draining | NodeState::Removing) if holds_any => {
-                self.check_spare(node)?;
+                self.check_removable(node)?;
             }
             _ => {}
         }
@@ -158,7 +158,7 @@ impl ClusterMap {
     }
 
     /// Whether the cluster can do without the node.
-    fn check_spare(&self, node: NodeId) -> Result<(), Invalid> {
+    fn check_removable(&self, node: NodeId) -> Result<(), Invalid> {
         let is_silent = |node: &NodeId| self.members[node].silent_since.is_some();
         for (group, placement) in self.groups().filter(|(_, it)| it.replicas.contains(&node)) {
             let others = || placement.replicas.iter().filter(|other| **other != node);

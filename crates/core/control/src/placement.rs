@@ -65,11 +65,11 @@ impl Placement {
 
 impl ClusterMap {
     pub(crate) fn start_move(&mut self, PlacementChange { group, after, to }: PlacementChange) {
-        let is_fit = |node: &NodeId| {
+        let is_eligible = |node: &NodeId| {
             self.members.get(node).is_some_and(ClusterMember::is_available)
                 || self.placement(group).is_some_and(|it| it.replicas.contains(node))
         };
-        if to.iter().all(is_fit)
+        if to.iter().all(is_eligible)
             && let Some(placement) = self.placement_after(group, after)
         {
             placement.move_to(to);

@@ -43,19 +43,19 @@ impl ClusterMap {
     }
 
     /// The place on the ring that is furthest from the node's rack mates, and the last of those.
-    pub(crate) fn gap_for(&self, node: NodeId) -> usize {
+    pub(crate) fn ring_position_for(&self, node: NodeId) -> usize {
         let reach = self.settings.replicas as usize;
-        let is_stranger = |other: &&NodeId| self.rack(**other) != self.rack(node);
+        let is_in_other_rack = |other: &&NodeId| self.rack(**other) != self.rack(node);
         let clearance = |&gap: &usize| {
             let onward = self.ring[gap..].iter().chain(&self.ring[..gap]);
-            let ahead = onward.clone().take(reach).take_while(is_stranger).count();
-            ahead.min(onward.rev().take(reach).take_while(is_stranger).count())
+            let ahead = onward.clone().take(reach).take_while(is_in_other_rack).count();
+            ahead.min(onward.rev().take(reach).take_while(is_in_other_rack).count())
         };
         (0..=self.ring.len()).max_by_key(clearance).unwrap_or(0)
     }
 
     /// The nodes on either side of this one.
-    pub(crate) fn beside(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
+    pub(crate) fn ring_neighbours(&self, node: NodeId) -> impl Iterator<Item = NodeId> {
         let (at, len) = (self.ring.iter().position(|other| *other == node), self.ring.len());
         at.into_iter().flat_map(move |at| [at + 1, at + len - 1]).map(move |at| self.ring[at % len])
     }

@@ -72,17 +72,17 @@ impl Fleet {
         for _ in 0..seconds {
             self.seconds += 1;
             let (now, wall) = (Instant(self.seconds * 1_000_000), Timestamp(self.seconds * 1000));
-            let survey = self.survey();
-            for change in self.planner.plan(now, wall, &self.map, &survey) {
+            let reports = self.reports();
+            for change in self.planner.plan(now, wall, &self.map, &reports) {
                 self.apply(change).unwrap();
             }
         }
         self.map.version - before
     }
 
-    fn survey(&mut self) -> ReplicaReports {
+    fn reports(&mut self) -> ReplicaReports {
         let up = self.map.nodes().map(|(node, _)| node).filter(|node| !self.down.contains(node));
-        let mut survey: ReplicaReports = up.map(|node| (node, BTreeMap::new())).collect();
+        let mut reports: ReplicaReports = up.map(|node| (node, BTreeMap::new())).collect();
         for (group, placement) in self.map.groups() {
             let mut live: Vec<_> =
                 placement.holders().filter(|it| !self.down.contains(it)).collect();
@@ -91,19 +91,19 @@ impl Fleet {
                 let leads = node == live[0] && 2 * live.len() > placement.replicas.len();
                 let requests = self.served.entry((group, node)).or_default();
                 *requests += u64::from(leads) * (self.rate)(group, self.seconds);
-                let condition = ReplicaReport {
+                let report = ReplicaReport {
                     is_demoted: self.demoted == Some(node),
                     leads,
                     moves: placement.moves,
                     voters: placement.replicas.clone(),
                     has_learners: false,
-                    is_whole: !self.slow.contains(&node),
+                    is_complete: !self.slow.contains(&node),
                     requests: *requests,
                 };
-                survey.get_mut(&node).unwrap().insert(group, condition);
+                reports.get_mut(&node).unwrap().insert(group, report);
             }
         }
-        survey
+        reports
     }
 
     fn held(&self, node: u32) -> usize {
@@ -212,7 +212,7 @@ fn no_copy_is_dropped_until_the_newcomer_has_everything() {
 }
 
 #[test]
-fn a_plan_from_an_older_placement_is_passed_over() {
+fn a_plan_from_an_older_placement_is_ignored() {
     let mut fleet = Fleet::new(5, 1);
     let to = |nodes: [u32; 3], after| {
         MetadataChange::StartMoves(vec![PlacementChange {

@@ -46,37 +46,37 @@ fn silence(map: &mut ClusterMap, node: u32) {
 }
 
 /// Every node answers, and every replica is as the map says.
-fn survey(map: &ClusterMap) -> ReplicaReports {
-    let mut survey: ReplicaReports =
+fn reports(map: &ClusterMap) -> ReplicaReports {
+    let mut reports: ReplicaReports =
         map.nodes().map(|(node, _)| (node, Default::default())).collect();
     for (group, placement) in map.groups() {
         for node in placement.holders() {
-            let condition = ReplicaReport {
+            let report = ReplicaReport {
                 is_demoted: false,
                 leads: node == placement.replicas[0],
                 moves: placement.moves,
                 voters: placement.replicas.clone(),
                 has_learners: false,
-                is_whole: true,
+                is_complete: true,
                 requests: 0,
             };
-            survey.entry(node).or_default().insert(group, condition);
+            reports.entry(node).or_default().insert(group, report);
         }
     }
-    survey
+    reports
 }
 
-fn condition(survey: &mut ReplicaReports, node: u32, group: GroupId) -> &mut ReplicaReport {
-    survey.get_mut(&NodeId(node)).unwrap().get_mut(&group).unwrap()
+fn report(reports: &mut ReplicaReports, node: u32, group: GroupId) -> &mut ReplicaReport {
+    reports.get_mut(&NodeId(node)).unwrap().get_mut(&group).unwrap()
 }
 
 /// What a new planner makes of it, at this second.
-fn plan(second: u64, map: &ClusterMap, survey: &ReplicaReports) -> Vec<MetadataChange> {
-    Planner::default().plan(Instant(0), Timestamp(second * 1000), map, survey)
+fn plan(second: u64, map: &ClusterMap, reports: &ReplicaReports) -> Vec<MetadataChange> {
+    Planner::default().plan(Instant(0), Timestamp(second * 1000), map, reports)
 }
 
-fn moves(second: u64, map: &ClusterMap, survey: &ReplicaReports) -> Vec<GroupId> {
-    let started = plan(second, map, survey).into_iter().flat_map(|change| match change {
+fn moves(second: u64, map: &ClusterMap, reports: &ReplicaReports) -> Vec<GroupId> {
+    let started = plan(second, map, reports).into_iter().flat_map(|change| match change {
         MetadataChange::StartMoves(moves) => moves,
         _ => Vec::new(),
     });
@@ -87,19 +87,19 @@ fn moves(second: u64, map: &ClusterMap, survey: &ReplicaReports) -> Vec<GroupId>
 fn finishes_move(tamper: impl FnOnce(&mut ReplicaReports)) -> bool {
     let mut map = cluster(5);
     start_move(&mut map, &[2, 3, 4]);
-    let mut survey = survey(&map);
-    tamper(&mut survey);
-    plan(0, &map, &survey).contains(&MetadataChange::FinishMoves(vec![(P0, 1)]))
+    let mut reports = reports(&map);
+    tamper(&mut reports);
+    plan(0, &map, &reports).contains(&MetadataChange::FinishMoves(vec![(P0, 1)]))
 }
 
 #[test]
 fn a_move_is_finished_only_when_every_replica_needs_nobody_else() {
     assert!(finishes_move(|_| {}));
-    assert!(!finishes_move(|it| condition(it, 4, P0).is_whole = false));
-    assert!(!finishes_move(|it| condition(it, 4, P0).moves = 0));
-    assert!(!finishes_move(|it| condition(it, 4, P0).voters = nodes(&[1, 2, 3])));
-    assert!(!finishes_move(|it| condition(it, 4, P0).has_learners = true));
-    assert!(!finishes_move(|it| condition(it, 2, P0).leads = false));
+    assert!(!finishes_move(|it| report(it, 4, P0).is_complete = false));
+    assert!(!finishes_move(|it| report(it, 4, P0).moves = 0));
+    assert!(!finishes_move(|it| report(it, 4, P0).voters = nodes(&[1, 2, 3])));
+    assert!(!finishes_move(|it| report(it, 4, P0).has_learners = true));
+    assert!(!finishes_move(|it| report(it, 2, P0).leads = false));
     assert!(!finishes_move(|it| _ = it.remove(&NodeId(4))));
 }
 
@@ -108,10 +108,10 @@ fn a_group_with_no_leader_is_not_moved() {
     let mut map = cluster(6);
     set(&mut map, 2, NodeState::Draining).unwrap();
     for group in [P0, GroupId::Control] {
-        let mut survey = survey(&map);
-        assert!(moves(0, &map, &survey).contains(&group));
-        condition(&mut survey, 1, group).leads = false;
-        assert!(!moves(0, &map, &survey).contains(&group));
+        let mut reports = reports(&map);
+        assert!(moves(0, &map, &reports).contains(&group));
+        report(&mut reports, 1, group).leads = false;
+        assert!(!moves(0, &map, &reports).contains(&group));
     }
 }
 
@@ -119,19 +119,19 @@ fn a_group_with_no_leader_is_not_moved() {
 fn no_partition_is_moved_to_fewer_replicas() {
     let mut map = cluster(3);
     silence(&mut map, 3);
-    let mut survey = survey(&map);
-    survey.remove(&NodeId(3));
-    assert_eq!(moves(REPLACE_AFTER, &map, &survey), []);
+    let mut reports = reports(&map);
+    reports.remove(&NodeId(3));
+    assert_eq!(moves(REPLACE_AFTER, &map, &reports), []);
 }
 
 #[test]
 fn a_new_planner_counts_a_silence_from_the_time_in_the_map() {
     let mut map = cluster(6);
     silence(&mut map, 3);
-    let mut survey = survey(&map);
-    survey.remove(&NodeId(3));
-    assert_eq!(moves(REPLACE_AFTER - 1, &map, &survey), []);
-    assert!(moves(REPLACE_AFTER, &map, &survey).contains(&P0));
+    let mut reports = reports(&map);
+    reports.remove(&NodeId(3));
+    assert_eq!(moves(REPLACE_AFTER - 1, &map, &reports), []);
+    assert!(moves(REPLACE_AFTER, &map, &reports).contains(&P0));
 }
 
 #[test]
@@ -139,10 +139,10 @@ fn nothing_is_rebalanced_while_a_holder_does_not_answer() {
     let mut map = cluster(9);
     start_move(&mut map, &[1, 3, 5]);
     apply(&mut map, MetadataChange::FinishMoves(vec![(P0, 1)])).unwrap();
-    let mut survey = survey(&map);
-    assert_eq!(moves(0, &map, &survey), [P0]);
-    survey.remove(&NodeId(8));
-    assert_eq!(moves(0, &map, &survey), []);
+    let mut reports = reports(&map);
+    assert_eq!(moves(0, &map, &reports), [P0]);
+    reports.remove(&NodeId(8));
+    assert_eq!(moves(0, &map, &reports), []);
 }
 
 /// No order of the ring keeps the large rack's nodes apart.
@@ -160,9 +160,9 @@ fn a_partition_spans_racks_of_unequal_size() {
 #[test]
 fn a_quick_restart_leaves_the_map_alone() {
     let map = cluster(3);
-    let mut survey = survey(&map);
-    survey.remove(&NodeId(3));
-    assert_eq!(plan(0, &map, &survey), []);
+    let mut reports = reports(&map);
+    reports.remove(&NodeId(3));
+    assert_eq!(plan(0, &map, &reports), []);
 }
 
 #[test]
@@ -171,9 +171,9 @@ fn voters_that_an_operator_chose_are_left_alone() {
     apply(&mut map, MetadataChange::ChooseVoters(nodes(&[1, 2, 3]))).unwrap();
     let arrived = MetadataChange::FinishMoves(vec![(GroupId::Control, map.control.moves)]);
     apply(&mut map, arrived).unwrap();
-    assert_eq!(moves(0, &map, &survey(&map)), []);
+    assert_eq!(moves(0, &map, &reports(&map)), []);
     apply(&mut map, MetadataChange::ChooseVoters(Vec::new())).unwrap();
-    assert_eq!(moves(0, &map, &survey(&map)), [GroupId::Control]);
+    assert_eq!(moves(0, &map, &reports(&map)), [GroupId::Control]);
 }
 
 #[test]
@@ -209,7 +209,7 @@ fn a_node_that_holds_a_replica_is_not_retired() {
     set(&mut map, 1, NodeState::Removing).unwrap();
     assert!(set(&mut map, 1, NodeState::Retired).is_err());
     let is_retirement = |it: &MetadataChange| matches!(it, MetadataChange::SetNodeState { .. });
-    assert!(!plan(0, &map, &survey(&map)).iter().any(is_retirement));
+    assert!(!plan(0, &map, &reports(&map)).iter().any(is_retirement));
 }
 
 #[test]

@@ -85,7 +85,7 @@ impl Job {
     /// that. Any other job stays as it is.
     pub fn coordinated_by(mut self, partition: Option<PartitionId>) -> Self {
         if let (JobBody::Batch(plan), Some(partition)) = (&self.work, partition)
-            && plan.suits_remote(partition)
+            && plan.can_be_coordinated_by(partition)
         {
             self.group = partition.into();
         }

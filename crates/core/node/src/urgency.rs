@@ -25,7 +25,7 @@ impl Envelope {
             PeerMessage::Txn(txn) => match txn.message {
                 // The caller has had its answer, but the keys stay locked until this arrives.
                 Message::Resolve { decision: Decision::Commit(None), .. } => Urgency::Soon,
-                Message::Ack { ack: Ack::Settled, .. } | Message::Delivered(_) => Urgency::Later,
+                Message::Ack { ack: Ack::Resolved, .. } | Message::AllResolved(_) => Urgency::Later,
                 _ => Urgency::Now,
             },
             _ => Urgency::Now,

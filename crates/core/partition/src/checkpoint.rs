@@ -17,34 +17,34 @@ use kore_model::{Offset, PartitionId, StreamId, TableId};
 use serde::{Deserialize, Serialize};
 
 use crate::intent::{Intent, Intents};
-use crate::locks::{Lock, Locks, Mode, Target};
-use crate::request_ids::UnsavedId;
-use crate::table::{Expiry, RowRef, Table, Unsaved};
+use crate::locks::{Lock, Locks, LockMode, LockTarget};
+use crate::request_ids::RequestIdDelta;
+use crate::table::{Expiry, RowRef, Table, TableDelta};
 use crate::{Attempt, Collection, Partition, ApplyPosition, TxnRecord, TimeBounds, Unordered};
 
 /// A block is closed once it is this large. So only a large item makes it outgrow its room.
-const BLOCK_BYTES: usize = BLOCK_ROOM - (4 << 10);
+const BLOCK_BYTES: usize = BLOCK_CAPACITY - (4 << 10);
 /// Small enough for the allocator to use again for other things.
-const BLOCK_ROOM: usize = 64 << 10;
+const BLOCK_CAPACITY: usize = 64 << 10;
 
 #[derive(Debug, Serialize, Deserialize)]
 enum Item<'a> {
     Row(TableId, #[serde(borrow)] RowRef<'a>),
     Tombstone(TableId, #[serde(with = "serde_bytes")] &'a [u8]),
-    RequestId(UnsavedId),
+    RequestId(RequestIdDelta),
     Intent(Attempt, Intent),
-    Claim(Target, Attempt, Mode),
+    Lock(LockTarget, Attempt, LockMode),
     TxnRecord(Attempt, TxnRecord),
-    Seal(Seal),
+    End(CheckpointEnd),
     Expired(TableId, Expiry),
     Membership(#[serde(with = "serde_bytes")] &'a [u8]),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-struct Seal {
+struct CheckpointEnd {
     index: u64,
     term: u64,
-    stamp: TimeBounds,
+    time_bounds: TimeBounds,
     position: ApplyPosition,
     tables: BTreeSet<TableId>,
     next_offsets: BTreeMap<StreamId, Offset>,
@@ -72,7 +72,7 @@ impl CheckpointSlice {
     /// Returns the item's size.
     fn push(&mut self, item: &Item) -> usize {
         if self.blocks.last().is_none_or(|block| block.len() >= BLOCK_BYTES) {
-            self.blocks.push(Vec::with_capacity(BLOCK_ROOM));
+            self.blocks.push(Vec::with_capacity(BLOCK_CAPACITY));
         }
         let block = self.blocks.last_mut().expect("there is a block with room");
         let before = block.len();
@@ -84,13 +84,13 @@ impl CheckpointSlice {
 impl Partition {
     /// Makes the next checkpoint a whole one, which needs no earlier blocks.
     pub fn start_full_checkpoint(&mut self) {
-        self.tables.values_mut().for_each(Table::unsave);
-        self.request_ids.unsave();
+        self.tables.values_mut().for_each(Table::mark_all_dirty);
+        self.request_ids.mark_all_dirty();
     }
 
     /// How many changes the next seal must wait for.
     pub fn dirty_count(&self) -> usize {
-        self.tables.values().map(Table::unsaved).sum::<usize>() + self.request_ids.unsaved()
+        self.tables.values().map(Table::dirty_count).sum::<usize>() + self.request_ids.dirty_count()
     }
 
     /// The next slice, of about `budget` bytes. To be called between entries.
@@ -105,9 +105,9 @@ impl Partition {
             if has_room {
                 table.save(|change| {
                     has_room = push(match change {
-                        Unsaved::Expired(last) => Item::Expired(id, last),
-                        Unsaved::Tombstone(key) => Item::Tombstone(id, key),
-                        Unsaved::Row(row) => Item::Row(id, row),
+                        TableDelta::Expired(last) => Item::Expired(id, last),
+                        TableDelta::Tombstone(key) => Item::Tombstone(id, key),
+                        TableDelta::Row(row) => Item::Row(id, row),
                     });
                     has_room
                 });
@@ -120,20 +120,22 @@ impl Partition {
             });
         }
         if has_room {
-            self.seal(&mut slice);
+            self.push_end(&mut slice);
         }
         slice
     }
 
-    fn seal(&self, slice: &mut CheckpointSlice) {
-        let intents = self.intents.all.sorted().map(|(by, it)| Item::Intent(by, it.clone()));
-        let claims = self.locks.claims().map(|(target, by, mode)| Item::Claim(target, by, mode));
+    fn push_end(&self, slice: &mut CheckpointSlice) {
+        let intents =
+            self.intents.all.sorted().map(|(attempt, it)| Item::Intent(attempt, it.clone()));
+        let locks =
+            self.locks.entries().map(|(target, attempt, mode)| Item::Lock(target, attempt, mode));
         let records =
             self.records.sorted().map(|(attempt, it)| Item::TxnRecord(attempt, it.clone()));
-        let seal = Item::Seal(Seal {
+        let end = Item::End(CheckpointEnd {
             index: self.index,
             term: self.term,
-            stamp: self.stamp,
+            time_bounds: self.time_bounds,
             position: self.position,
             tables: self.tables.keys().copied().collect(),
             next_offsets: self.next_offsets.clone(),
@@ -142,7 +144,7 @@ impl Partition {
         if !self.membership.is_empty() {
             slice.push(&Item::Membership(&self.membership));
         }
-        intents.chain(claims).chain(records).chain([seal]).for_each(|item| _ = slice.push(&item));
+        intents.chain(locks).chain(records).chain([end]).for_each(|item| _ = slice.push(&item));
         slice.is_complete = true;
     }
 }
@@ -163,23 +165,23 @@ impl CheckpointLoader {
         while !block.is_empty() {
             let item;
             (item, block) = postcard::take_from_bytes(block)?;
-            self.is_complete = matches!(item, Item::Seal(_));
+            self.is_complete = matches!(item, Item::End(_));
             let tables = &mut self.partition.tables;
             match item {
                 Item::Row(table, row) => tables.entry(table).or_default().load(row),
-                Item::Tombstone(table, key) => tables.entry(table).or_default().unload(key),
-                Item::Expired(table, last) => tables.entry(table).or_default().unload_expired(last),
+                Item::Tombstone(table, key) => tables.entry(table).or_default().load_tombstone(key),
+                Item::Expired(table, last) => tables.entry(table).or_default().load_expired(last),
                 Item::RequestId(change) => self.partition.request_ids.load(change),
                 Item::Intent(attempt, _) if self.intents.get(attempt).is_some() => {
                     return Err(postcard::Error::DeserializeBadEncoding);
                 }
                 Item::Intent(attempt, intent) => self.intents.put(attempt, intent),
-                Item::Claim(target, attempt, mode) => {
+                Item::Lock(target, attempt, mode) => {
                     self.locks.enqueue(attempt, Lock { target, mode })
                 }
                 Item::TxnRecord(attempt, record) => _ = self.records.insert(attempt, record),
                 Item::Membership(entry) => self.partition.set_membership(entry),
-                Item::Seal(seal) => self.seal(seal),
+                Item::End(end) => self.load_end(end),
             }
         }
         Ok(())
@@ -195,14 +197,14 @@ impl CheckpointLoader {
         self.is_complete.then_some(self.partition)
     }
 
-    fn seal(&mut self, seal: Seal) {
+    fn load_end(&mut self, end: CheckpointEnd) {
         let partition = &mut self.partition;
         let mut tables = take(&mut partition.tables);
-        let kept = seal.tables.into_iter().map(|id| (id, tables.remove(&id).unwrap_or_default()));
+        let kept = end.tables.into_iter().map(|id| (id, tables.remove(&id).unwrap_or_default()));
         partition.tables = kept.collect();
-        (partition.index, partition.term) = (seal.index, seal.term);
-        (partition.stamp, partition.position) = (seal.stamp, seal.position);
-        (partition.next_offsets, partition.dropped) = (seal.next_offsets, seal.dropped);
+        (partition.index, partition.term) = (end.index, end.term);
+        (partition.time_bounds, partition.position) = (end.time_bounds, end.position);
+        (partition.next_offsets, partition.dropped) = (end.next_offsets, end.dropped);
         partition.intents = take(&mut self.intents);
         partition.locks = take(&mut self.locks);
         partition.records = take(&mut self.records);

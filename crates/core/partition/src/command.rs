@@ -98,11 +98,11 @@ pub struct ApplyPosition(pub u64);
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum PartitionCommand<S = SubBatch> {
     /// Away from home: lock a share, check it and vote.
-    Prepare { attempt: Attempt, priority: Priority, share: S },
+    Prepare { attempt: Attempt, priority: Priority, sub_batch: S },
     /// At home: the one command that decides a batch.
     Decide(Decide<S>),
     /// At home: the events away from home have these offsets, so the batch's keys may open.
-    Complete { attempt: Attempt, placed: PartResults },
+    Complete { attempt: Attempt, offsets: PartResults },
     /// Away from home: settle the intent made at `position`. An attempt that can never commit is
     /// aborted with none, wherever its intent was made.
     Resolve { attempt: Attempt, position: Option<ApplyPosition>, decision: Decision },
@@ -118,9 +118,9 @@ pub enum PartitionCommand<S = SubBatch> {
 pub struct Decide<S = SubBatch> {
     pub attempt: Attempt,
     pub priority: Priority,
-    pub share: S,
+    pub sub_batch: S,
     /// What the votes came to.
-    pub tally: Result<PartResults, AbortReason>,
+    pub votes: Result<PartResults, AbortReason>,
     /// Those that hold an intent for the attempt.
     pub participants: Participants,
 }
@@ -131,7 +131,7 @@ pub enum Decision {
     Abort,
     /// Committed: apply the share, but keep what it put or deleted closed, and its ID too, for
     /// events on other partitions may not have their offsets yet.
-    Place,
+    AssignOffsets,
     /// Committed: apply the share and release it. The ID's partition gets the receipt to keep.
     Commit(Option<Receipt>),
     /// To the ID's partition: keep this answer, and drop the rest.

@@ -4,11 +4,11 @@ use bytes::Bytes;
 use kore_model::Timestamp;
 
 use crate::output::Outputs;
-use crate::share::ShareRef;
+use crate::sub_batch::SubBatchRef;
 use crate::{PartitionCommand, Decide, ApplyOutput, Partition, TimeBounds, epoch};
 
 /// Fixed, so that it can be filled in last.
-const STAMP_BYTES: usize = 16;
+const TIME_BOUNDS_BYTES: usize = 16;
 /// Enough for a common command, less its share.
 const COMMAND_BYTES: usize = 64;
 
@@ -18,14 +18,14 @@ pub struct EntryBuilder(Vec<u8>);
 
 impl EntryBuilder {
     pub fn new(first: &PartitionCommand) -> Self {
-        let mut draft = Self(Vec::with_capacity(STAMP_BYTES + room_for(first)));
-        draft.0.extend([0; STAMP_BYTES]);
-        draft.push(first);
-        draft
+        let mut builder = Self(Vec::with_capacity(TIME_BOUNDS_BYTES + estimated_bytes(first)));
+        builder.0.extend([0; TIME_BOUNDS_BYTES]);
+        builder.push(first);
+        builder
     }
 
     pub fn push(&mut self, command: &PartitionCommand) {
-        self.0.reserve(room_for(command));
+        self.0.reserve(estimated_bytes(command));
         crate::encode(command, &mut self.0);
     }
 
@@ -34,8 +34,8 @@ impl EntryBuilder {
     }
 
     pub fn finish(mut self, TimeBounds { earliest, latest }: TimeBounds) -> Vec<u8> {
-        let stamp = u128::from(latest.0) << 64 | u128::from(earliest.0);
-        self.0[..STAMP_BYTES].copy_from_slice(&stamp.to_le_bytes());
+        let time_bounds = u128::from(latest.0) << 64 | u128::from(earliest.0);
+        self.0[..TIME_BOUNDS_BYTES].copy_from_slice(&time_bounds.to_le_bytes());
         self.0
     }
 }
@@ -58,12 +58,13 @@ impl Partition {
         entry: &Bytes,
         mut observe: impl FnMut(ApplyOutput, &Self),
     ) -> postcard::Result<()> {
-        let (stamp, mut rest) =
+        let (time_bounds, mut rest) =
             entry.split_first_chunk().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
-        let stamp = u128::from_le_bytes(*stamp);
-        let (earliest, latest) = (Timestamp(stamp as u64), Timestamp((stamp >> 64) as u64));
-        let earliest = earliest.max(self.stamp.earliest);
-        self.stamp = TimeBounds { earliest, latest: latest.max(earliest) };
+        let time_bounds = u128::from_le_bytes(*time_bounds);
+        let (earliest, latest) =
+            (Timestamp(time_bounds as u64), Timestamp((time_bounds >> 64) as u64));
+        let earliest = earliest.max(self.time_bounds.earliest);
+        self.time_bounds = TimeBounds { earliest, latest: latest.max(earliest) };
         self.apply_empty(term);
         let mut out = Outputs::new();
         while !rest.is_empty() {
@@ -82,17 +83,17 @@ impl Partition {
     ) -> postcard::Result<&'a [u8]> {
         let (command, rest) = postcard::take_from_bytes::<PartitionCommand<&[u8]>>(commands)?;
         match command {
-            PartitionCommand::Prepare { attempt, priority, share } => {
-                let vote = self.prepare(attempt, priority, &ShareRef::open(share, entry)?);
+            PartitionCommand::Prepare { attempt, priority, sub_batch } => {
+                let vote = self.prepare(attempt, priority, &SubBatchRef::open(sub_batch, entry)?);
                 out.push(ApplyOutput::Prepared { attempt, vote });
             }
-            PartitionCommand::Decide(decide @ Decide { attempt, share, .. }) => {
-                let ruling = self.decide(decide, &ShareRef::open(share, entry)?, out);
-                out.push(ApplyOutput::Ruled { attempt, ruling });
+            PartitionCommand::Decide(decide @ Decide { attempt, sub_batch, .. }) => {
+                let result = self.decide(decide, &SubBatchRef::open(sub_batch, entry)?, out);
+                out.push(ApplyOutput::Decided { attempt, result });
             }
-            PartitionCommand::Complete { attempt, placed } => {
-                let ruling = self.complete(attempt, placed);
-                out.extend(ruling.map(|ruling| ApplyOutput::Ruled { attempt, ruling }));
+            PartitionCommand::Complete { attempt, offsets } => {
+                let result = self.complete(attempt, offsets);
+                out.extend(result.map(|result| ApplyOutput::Decided { attempt, result }));
             }
             PartitionCommand::Resolve { attempt, position, decision } => {
                 let ack = self.resolve(attempt, position, decision, out);
@@ -104,15 +105,15 @@ impl Partition {
             PartitionCommand::Expire => self.expire(),
             PartitionCommand::Drop(collection) => self.drop_collection(collection, out),
         }
-        self.wake(out);
+        self.wake_queued(out);
         Ok(rest)
     }
 }
 
-fn room_for(command: &PartitionCommand) -> usize {
+fn estimated_bytes(command: &PartitionCommand) -> usize {
     match command {
-        PartitionCommand::Prepare { share, .. }
-        | PartitionCommand::Decide(Decide { share, .. }) => COMMAND_BYTES + share.len(),
+        PartitionCommand::Prepare { sub_batch, .. }
+        | PartitionCommand::Decide(Decide { sub_batch, .. }) => COMMAND_BYTES + sub_batch.len(),
         _ => COMMAND_BYTES,
     }
 }

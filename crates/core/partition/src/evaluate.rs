@@ -1,7 +1,7 @@
 //! Judging a share that has its locks, and performing one that has committed.
 //!
 //! Whatever could make a share fail is found by [`Partition::evaluate`]. While its locks are
-//! held, [`Partition::perform`] then has nothing left to refuse.
+//! held, [`Partition::apply_sub_batch`] then has nothing left to refuse.
 
 use bytes::Bytes;
 use derive_more::From;
@@ -10,16 +10,16 @@ use kore_model::{
     limits,
 };
 
-use crate::locks::{Mode, Target};
+use crate::locks::{LockMode, LockTarget};
 use crate::output::Outputs;
 use crate::part::{ChangeRef, ExpectRef};
-use crate::results::Yield;
-use crate::share::ShareRef;
+use crate::results::PartResult;
+use crate::sub_batch::SubBatchRef;
 use crate::table::RowRef;
 use crate::{Attempt, IdLifetime, KeyRef, BatchPart, Partition, Duplicate, PartResults, rare};
 
 #[derive(Debug, From)]
-pub(crate) enum Obstacle {
+pub(crate) enum EvalError {
     Rejection(AbortReason),
     Duplicate(Duplicate),
     /// The answer depends on how undecided batches end.
@@ -31,24 +31,24 @@ impl Partition {
     pub(crate) fn evaluate(
         &mut self,
         attempt: Attempt,
-        share: &ShareRef,
-    ) -> Result<PartResults, Obstacle> {
-        if let Some(repeat) = share.id.and_then(|id| self.repeat(&id)) {
-            return Err(repeat.into());
+        sub_batch: &SubBatchRef,
+    ) -> Result<PartResults, EvalError> {
+        if let Some(duplicate) = sub_batch.id.and_then(|id| self.duplicate(&id)) {
+            return Err(duplicate.into());
         }
         // Only here, under the ID's lock, is it known that no earlier copy is about to commit.
-        if share.id.is_some_and(|id| matches!(id.lifetime, IdLifetime::Lookup { .. })) {
+        if sub_batch.id.is_some_and(|id| matches!(id.lifetime, IdLifetime::Lookup { .. })) {
             return Err(Duplicate::FromFuture.into());
         }
         if !self.dropped.is_empty()
-            && share.parts().any(|(_, part)| self.dropped.contains(&part.collection()))
+            && sub_batch.parts().any(|(_, part)| self.dropped.contains(&part.collection()))
         {
             rare!("a batch met a dropped table or stream");
             return Err(AbortReason::Dropped.into());
         }
-        self.expire_for(share)?;
+        self.expire_for(sub_batch)?;
         let (mut results, mut read_bytes) = (PartResults::default(), 0);
-        for (number, part) in share.parts() {
+        for (number, part) in sub_batch.parts() {
             let failed = |found| AbortReason::ConditionFailed { condition: number, found };
             match part {
                 BatchPart::Expect(key, expect) => self.check(key, expect).map_err(failed)?,
@@ -58,34 +58,38 @@ impl Partition {
                 BatchPart::Read(key) => {
                     let row = self.read(key);
                     read_bytes += row.as_ref().map_or(0, |row| row.value.len());
-                    if read_bytes > share.read_bytes_max {
+                    if read_bytes > sub_batch.read_bytes_max {
                         return Err(AbortReason::ReadsTooLarge.into());
                     }
-                    results.push(number, Yield::Read(row.map(Box::new)));
+                    results.push(number, PartResult::Read(row.map(Box::new)));
                 }
                 BatchPart::Write(key, change) => {
                     let written = match change {
                         ChangeRef::Add(add) => self.evaluate_add(attempt, number, key, &add)?,
                         _ => WriteResult::Version(self.next_version()),
                     };
-                    results.push(number, Yield::Write(written));
+                    results.push(number, PartResult::Write(written));
                 }
-                BatchPart::Claim(key, claim)
-                    if self.check(key, ExpectRef::Value(claim)).is_err() =>
+                BatchPart::CheckOwner(key, owner)
+                    if self.check(key, ExpectRef::Value(owner)).is_err() =>
                 {
                     rare!("a replaced member was fenced");
                     return Err(AbortReason::Fenced { index: number }.into());
                 }
-                BatchPart::Advance(key, Some(from), _) if self.saved(key) != from => {
+                BatchPart::CommitOffset(key, Some(from), _)
+                    if self.committed_offset(key) != from =>
+                {
                     rare!("a position had moved");
-                    return Err(
-                        AbortReason::OffsetMoved { index: number, found: self.saved(key) }.into()
-                    );
+                    return Err(AbortReason::OffsetMoved {
+                        index: number,
+                        found: self.committed_offset(key),
+                    }
+                    .into());
                 }
                 BatchPart::NextOffset(..)
                 | BatchPart::Event(..)
-                | BatchPart::Claim(..)
-                | BatchPart::Advance(..) => {}
+                | BatchPart::CheckOwner(..)
+                | BatchPart::CommitOffset(..) => {}
             }
         }
         Ok(results)
@@ -112,11 +116,11 @@ impl Partition {
         write: u32,
         key: KeyRef,
         add: &Add,
-    ) -> Result<WriteResult, Obstacle> {
+    ) -> Result<WriteResult, EvalError> {
         let current = self.counter(key).ok_or(AbortReason::NotACounter { write })?;
         if !add.is_bounded() && self.could_overflow(attempt, key, current, add.delta) {
             rare!("pending adds could overflow");
-            return Err(Obstacle::Conflict);
+            return Err(EvalError::Conflict);
         }
         let value =
             current.checked_add(add.delta).ok_or(AbortReason::Overflow { write, current })?;
@@ -131,10 +135,12 @@ impl Partition {
 
     /// Whether other adds are pending on the key, and some of them with ours would overflow it.
     fn could_overflow(&self, attempt: Attempt, key: KeyRef, current: i64, delta: i64) -> bool {
-        let queue = self.locks.queue(Target::row(key)).iter();
+        let queue = self.locks.queue(LockTarget::row(key)).iter();
         let mut pending = queue
-            .filter(|(other, _)| *other != attempt && self.standing_vote(*other).is_some())
-            .filter_map(|(_, mode)| if let Mode::Add(delta) = mode { Some(*delta) } else { None })
+            .filter(|(other, _)| *other != attempt && self.pending_vote(*other).is_some())
+            .filter_map(
+                |(_, mode)| if let LockMode::Add(delta) = mode { Some(*delta) } else { None },
+            )
             .peekable();
         pending.peek().is_some()
             && (pending.filter(|other| other.signum() == delta.signum()).chain([delta]))
@@ -148,25 +154,25 @@ impl Partition {
     }
 
     /// A group that has saved no position is at the start.
-    fn saved(&self, key: KeyRef) -> Offset {
+    fn committed_offset(&self, key: KeyRef) -> Offset {
         self.row(key)
             .and_then(|row| CommittedOffset::decode(row.value).valid_offset())
             .unwrap_or_default()
     }
 
     fn next_version(&mut self) -> Version {
-        Version(self.advance().0)
+        Version(self.next_position().0)
     }
 
     /// Writes the share as `evaluated`, publishes its events and returns their offsets.
-    pub(crate) fn perform(
+    pub(crate) fn apply_sub_batch(
         &mut self,
-        share: &ShareRef,
+        sub_batch: &SubBatchRef,
         evaluated: &PartResults,
         out: &mut Outputs,
     ) -> PartResults {
-        let (mut writes, mut placed) = (evaluated.writes(), PartResults::default());
-        for (number, part) in share.parts() {
+        let (mut writes, mut offsets) = (evaluated.writes(), PartResults::default());
+        for (number, part) in sub_batch.parts() {
             match part {
                 BatchPart::Write(key, change) => {
                     let version = match writes.next().expect("each write was evaluated") {
@@ -178,27 +184,27 @@ impl Partition {
                     self.write(key, change, version);
                 }
                 BatchPart::Event(stream, partition, event) => {
-                    let offset = self.publish(stream, event.keep(share.within), out);
-                    placed.push(number, Yield::Event(EventOffset { partition, offset }));
+                    let offset = self.publish(stream, event.to_shared(sub_batch.buffer), out);
+                    offsets.push(number, PartResult::Event(EventOffset { partition, offset }));
                 }
-                BatchPart::Advance(key, _, to) => {
-                    let value = &CommittedOffset::at(self.saved(key).max(to)).encode();
+                BatchPart::CommitOffset(key, _, to) => {
+                    let value = &CommittedOffset::at(self.committed_offset(key).max(to)).encode();
                     let version = self.next_version();
                     self.write(key, ChangeRef::Put { value, ttl: None }, version);
                 }
                 BatchPart::Expect(..)
                 | BatchPart::NextOffset(..)
                 | BatchPart::Read(_)
-                | BatchPart::Claim(..) => {}
+                | BatchPart::CheckOwner(..) => {}
             }
         }
-        placed
+        offsets
     }
 
     fn write(&mut self, key: KeyRef, change: ChangeRef, version: Version) {
         let sum;
         let (value, expires) = match change {
-            ChangeRef::Put { value, ttl } => (value, ttl.map(|ttl| self.stamp.latest + ttl)),
+            ChangeRef::Put { value, ttl } => (value, ttl.map(|ttl| self.time_bounds.latest + ttl)),
             ChangeRef::Add(add) => {
                 let value = self.counter(key).and_then(|current| current.checked_add(add.delta));
                 sum = value.expect("the add was evaluated").to_string();

@@ -6,10 +6,10 @@
 
 use kore_model::Timestamp;
 
-use crate::evaluate::Obstacle;
-use crate::locks::Target;
+use crate::evaluate::EvalError;
+use crate::locks::LockTarget;
 use crate::part::ChangeRef;
-use crate::share::ShareRef;
+use crate::sub_batch::SubBatchRef;
 use crate::table::Table;
 use crate::{KeyRef, BatchPart, Partition, rare};
 
@@ -28,26 +28,26 @@ impl Partition {
 
     /// A locked row stays, since a vote may rest on it.
     pub(crate) fn expire(&mut self) {
-        let (now, mut most) = (self.stamp.earliest, EXPIRED_MAX);
-        self.request_ids.expire(now, most);
+        let (now, mut limit) = (self.time_bounds.earliest, EXPIRED_MAX);
+        self.request_ids.expire(now, limit);
         for (&table, rows) in &mut self.tables {
-            most -= rows.expire(now, most, |bytes| self.locks.is_free(KeyRef { table, bytes }));
+            limit -= rows.expire(now, limit, |bytes| self.locks.is_free(KeyRef { table, bytes }));
         }
     }
 
     /// Deletes the expired rows that a share is about to be judged by. If another batch has voted
     /// on one, the share must be tried again once that batch is resolved.
-    pub(crate) fn expire_for(&mut self, share: &ShareRef) -> Result<(), Obstacle> {
-        let now = self.stamp.earliest;
-        for (_, part) in share.parts() {
+    pub(crate) fn expire_for(&mut self, sub_batch: &SubBatchRef) -> Result<(), EvalError> {
+        let now = self.time_bounds.earliest;
+        for (_, part) in sub_batch.parts() {
             let Some(key) = row_observed(&part) else { continue };
             if !self.tables.get(&key.table).is_some_and(|rows| rows.is_expired(key.bytes, now)) {
                 continue;
             }
-            let mut holders = self.locks.queue(Target::row(key)).iter();
-            if holders.any(|(holder, _)| self.standing_vote(*holder).is_some()) {
+            let mut holders = self.locks.queue(LockTarget::row(key)).iter();
+            if holders.any(|(holder, _)| self.pending_vote(*holder).is_some()) {
                 rare!("a batch gave way to an expiry");
-                return Err(Obstacle::Conflict);
+                return Err(EvalError::Conflict);
             }
             self.tables.get_mut(&key.table).expect("it has the row").delete(key.bytes);
         }
@@ -60,8 +60,8 @@ fn row_observed<'a>(part: &BatchPart<'a>) -> Option<KeyRef<'a>> {
     match *part {
         BatchPart::Expect(key, _)
         | BatchPart::Read(key)
-        | BatchPart::Claim(key, _)
-        | BatchPart::Advance(key, ..)
+        | BatchPart::CheckOwner(key, _)
+        | BatchPart::CommitOffset(key, ..)
         | BatchPart::Write(key, ChangeRef::Add(_)) => Some(key),
         BatchPart::Write(..) | BatchPart::NextOffset(..) | BatchPart::Event(..) => None,
     }

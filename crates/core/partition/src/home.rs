@@ -7,109 +7,110 @@ use std::mem::take;
 
 use kore_model::{AbortReason, FinalOutcome};
 
-use crate::evaluate::Obstacle;
-use crate::intent::{Intent, Turn};
+use crate::evaluate::EvalError;
+use crate::intent::{Intent, WaitDie};
 use crate::output::Outputs;
-use crate::record::Phase;
-use crate::share::ShareRef;
+use crate::txn_record::Phase;
+use crate::sub_batch::SubBatchRef;
 use crate::{Attempt, Decide, Participants, Partition, TxnRecord, PartResults, DecideResult};
 
 impl Partition {
     pub(crate) fn decide(
         &mut self,
         decide: Decide<&[u8]>,
-        share: &ShareRef,
+        sub_batch: &SubBatchRef,
         out: &mut Outputs,
     ) -> DecideResult {
-        let Decide { attempt, priority, tally, participants, .. } = decide;
+        let Decide { attempt, priority, votes, participants, .. } = decide;
         // Once a later term has begun, home may already have called this attempt aborted.
         if attempt.term != self.term {
             return DecideResult::Conflict;
         }
         // Ahead of the tally, for a retry of a committed batch fails its own conditions.
-        if let Some(repeat) = share.id.and_then(|id| self.repeat(&id)) {
+        if let Some(duplicate) = sub_batch.id.and_then(|id| self.duplicate(&id)) {
             self.release(attempt);
-            return DecideResult::Duplicate(repeat);
+            return DecideResult::Duplicate(duplicate);
         }
-        match self.turn(attempt, priority, share) {
-            Turn::Go => {}
-            Turn::Die => return DecideResult::Conflict,
+        match self.wait_die(attempt, priority, sub_batch) {
+            WaitDie::Proceed => {}
+            WaitDie::Die => return DecideResult::Conflict,
             // Queueing takes a second Decide, and a remote coordinator sends only one.
-            Turn::Wait if attempt.is_remote() => return DecideResult::Conflict,
-            Turn::Wait => {
-                let intent = self.enqueue(attempt, priority, share);
+            WaitDie::Wait if attempt.is_remote() => return DecideResult::Conflict,
+            WaitDie::Wait => {
+                let intent = self.enqueue(attempt, priority, sub_batch);
                 self.intents.put(attempt, intent);
                 return DecideResult::Queued;
             }
         }
-        let judged = tally.map_err(Obstacle::Rejection).and_then(|away| {
-            let own = self.evaluate(attempt, share)?;
-            if own.read_bytes() + away.read_bytes() > share.read_bytes_max {
+        let evaluated = votes.map_err(EvalError::Rejection).and_then(|away| {
+            let own = self.evaluate(attempt, sub_batch)?;
+            if own.read_bytes() + away.read_bytes() > sub_batch.read_bytes_max {
                 return Err(AbortReason::ReadsTooLarge.into());
             }
             Ok((own, away))
         });
-        let verdict = match judged {
+        let verdict = match evaluated {
             Ok((mut own, away)) => {
-                let placed = self.perform(share, &own, out);
+                let offsets = self.apply_sub_batch(sub_batch, &own, out);
                 if participants.iter().any(|participant| participant.has_events) {
                     let intent = match self.intents.take(attempt) {
                         // A reservation has a position that a late abort could still name.
-                        Some(reserved) => Intent { position: self.advance(), ..reserved },
-                        None => self.enqueue(attempt, priority, share),
+                        Some(reserved) => Intent { position: self.next_position(), ..reserved },
+                        None => self.enqueue(attempt, priority, sub_batch),
                     };
-                    self.keep_closed(attempt, intent, PartResults::default());
-                    own.merge(&placed);
+                    self.hold_write_locks(attempt, intent, PartResults::default());
+                    own.merge(&offsets);
                     own.merge(&away);
-                    let record = TxnRecord { participants, phase: Phase::Placing(own.into()) };
+                    let record =
+                        TxnRecord { participants, phase: Phase::AwaitingOffsets(own.into()) };
                     self.records.insert(attempt, record);
-                    return DecideResult::Placing;
+                    return DecideResult::AwaitingOffsets;
                 }
-                Ok(PartResults::receipt(&[&own, &placed, &away]))
+                Ok(PartResults::receipt(&[&own, &offsets, &away]))
             }
-            Err(Obstacle::Rejection(rejection)) => Err(rejection),
-            Err(Obstacle::Duplicate(repeat)) => {
+            Err(EvalError::Rejection(rejection)) => Err(rejection),
+            Err(EvalError::Duplicate(duplicate)) => {
                 self.release(attempt);
-                return DecideResult::Duplicate(repeat);
+                return DecideResult::Duplicate(duplicate);
             }
-            Err(Obstacle::Conflict) => {
+            Err(EvalError::Conflict) => {
                 self.release(attempt);
                 return DecideResult::Conflict;
             }
         };
         self.release(attempt);
         // A rejection is kept too, or a copy still on its way could commit after it.
-        if let Some(id) = &share.id {
-            self.request_ids.remember(id, &verdict, self.stamp);
+        if let Some(id) = &sub_batch.id {
+            self.request_ids.remember(id, &verdict, self.time_bounds);
         }
-        self.keep_record(attempt, participants, verdict)
+        self.record_outcome(attempt, participants, verdict)
     }
 
     /// Does nothing the second time.
     pub(crate) fn complete(
         &mut self,
         attempt: Attempt,
-        placed: PartResults,
+        offsets: PartResults,
     ) -> Option<DecideResult> {
         let record = self.records.get_mut(&attempt)?;
-        let Phase::Placing(results) = &mut record.phase else { return None };
-        let verdict = Ok(PartResults::receipt(&[results, &placed]));
+        let Phase::AwaitingOffsets(results) = &mut record.phase else { return None };
+        let verdict = Ok(PartResults::receipt(&[results, &offsets]));
         let participants = take(&mut record.participants);
         let intent = self.intents.take(attempt).expect("home's share was kept closed");
-        self.settle(attempt, &intent.share.open(), Some(&verdict));
-        Some(self.keep_record(attempt, participants, verdict))
+        self.finish_intent(attempt, &intent.sub_batch.open(), Some(&verdict));
+        Some(self.record_outcome(attempt, participants, verdict))
     }
 
-    fn keep_record(
+    fn record_outcome(
         &mut self,
         attempt: Attempt,
         participants: Participants,
         verdict: FinalOutcome,
     ) -> DecideResult {
-        let record = TxnRecord::settling(participants, &verdict);
+        let record = TxnRecord::resolving(participants, &verdict);
         if !record.participants.is_empty() {
             self.records.insert(attempt, record);
         }
-        DecideResult::Verdict(verdict)
+        DecideResult::Final(verdict)
     }
 }

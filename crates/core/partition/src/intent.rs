@@ -11,9 +11,9 @@ use hashbrown::HashMap;
 use kore_model::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use crate::locks::{Lock, Mode};
+use crate::locks::{Lock, LockMode};
 use crate::output::Outputs;
-use crate::share::ShareRef;
+use crate::sub_batch::SubBatchRef;
 use crate::{
     Attempt, ApplyOutput, Partition, ApplyPosition, Priority, PartResults, DecideResult, SubBatch,
     Unordered, Vote, rare,
@@ -23,7 +23,7 @@ use crate::{
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Intents {
     pub all: Unordered<HashMap<Attempt, Intent>>,
-    /// Those that are [`State::Queued`]. Nearly always there are none, and nothing need be woken.
+    /// Those that are [`IntentState::Queued`]. Nearly always there are none, and nothing need be woken.
     queued: BTreeSet<Attempt>,
 }
 
@@ -32,12 +32,12 @@ pub(crate) struct Intent {
     pub position: ApplyPosition,
     pub since: Timestamp,
     pub priority: Priority,
-    pub share: SubBatch,
-    pub state: State,
+    pub sub_batch: SubBatch,
+    pub state: IntentState,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum State {
+pub(crate) enum IntentState {
     /// Behind younger batches, for at least one lock.
     Queued,
     /// At home: out of the queue, and waiting for its Decide to come again.
@@ -45,13 +45,13 @@ pub(crate) enum State {
     /// Has voted so, and holds what the vote promises.
     Voted(Vote),
     /// Applied, with these offsets. It holds only what must stay closed.
-    Placed(PartResults),
+    Applied(PartResults),
 }
 
 /// What a share may do about the locks that it needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Turn {
-    Go,
+pub(crate) enum WaitDie {
+    Proceed,
     Wait,
     Die,
 }
@@ -62,7 +62,7 @@ impl Intents {
     }
 
     pub fn put(&mut self, attempt: Attempt, intent: Intent) {
-        if matches!(intent.state, State::Queued) {
+        if matches!(intent.state, IntentState::Queued) {
             self.queued.insert(attempt);
         }
         let old = self.all.insert(attempt, intent);
@@ -76,18 +76,23 @@ impl Intents {
 }
 
 impl Partition {
-    pub(crate) fn turn(&self, attempt: Attempt, priority: Priority, share: &ShareRef) -> Turn {
-        let mut turn = Turn::Go;
-        for lock in share.locks() {
+    pub(crate) fn wait_die(
+        &self,
+        attempt: Attempt,
+        priority: Priority,
+        sub_batch: &SubBatchRef,
+    ) -> WaitDie {
+        let mut action = WaitDie::Proceed;
+        for lock in sub_batch.locks() {
             for blocker in self.locks.blockers(attempt, lock) {
                 // An equal is an earlier attempt of the same batch, already given up.
                 if self.intents.all[&blocker].priority < priority {
-                    return Turn::Die;
+                    return WaitDie::Die;
                 }
-                turn = Turn::Wait;
+                action = WaitDie::Wait;
             }
         }
-        turn
+        action
     }
 
     /// Makes an intent, at the back of each of its queues.
@@ -95,42 +100,55 @@ impl Partition {
         &mut self,
         attempt: Attempt,
         priority: Priority,
-        share: &ShareRef,
+        sub_batch: &SubBatchRef,
     ) -> Intent {
-        share.locks().for_each(|lock| self.locks.enqueue(attempt, lock));
-        let (position, since) = (self.advance(), self.stamp.earliest);
-        Intent { position, since, priority, share: share.keep(), state: State::Queued }
+        sub_batch.locks().for_each(|lock| self.locks.enqueue(attempt, lock));
+        let (position, since) = (self.next_position(), self.time_bounds.earliest);
+        Intent {
+            position,
+            since,
+            priority,
+            sub_batch: sub_batch.to_shared(),
+            state: IntentState::Queued,
+        }
     }
 
     /// Once the share is applied, opens all but what it put or deleted, and its ID.
-    pub(crate) fn keep_closed(&mut self, attempt: Attempt, intent: Intent, placed: PartResults) {
-        let locks = intent.share.open().locks();
-        self.unlock(attempt, locks.filter(|lock| lock.mode != Mode::Replace));
-        self.intents.put(attempt, Intent { state: State::Placed(placed), ..intent });
+    pub(crate) fn hold_write_locks(
+        &mut self,
+        attempt: Attempt,
+        intent: Intent,
+        offsets: PartResults,
+    ) {
+        let locks = intent.sub_batch.open().locks();
+        self.unlock(attempt, locks.filter(|lock| lock.mode != LockMode::Replace));
+        self.intents.put(attempt, Intent { state: IntentState::Applied(offsets), ..intent });
     }
 
     pub(crate) fn release(&mut self, attempt: Attempt) {
         if let Some(intent) = self.intents.take(attempt) {
-            self.unlock(attempt, intent.share.open().locks());
+            self.unlock(attempt, intent.sub_batch.open().locks());
         }
     }
 
-    pub(crate) fn unlock(&mut self, by: Attempt, locks: impl IntoIterator<Item = Lock>) {
+    pub(crate) fn unlock(&mut self, attempt: Attempt, locks: impl IntoIterator<Item = Lock>) {
         for lock in locks {
-            self.locks.release(by, lock);
+            self.locks.release(attempt, lock);
             if self.has_queue() {
                 let left = self.locks.queue(lock.target).iter().map(|(other, _)| *other);
-                self.stirred.extend(left.filter(|other| self.intents.queued.contains(other)));
+                self.wake_candidates
+                    .extend(left.filter(|other| self.intents.queued.contains(other)));
             }
         }
     }
 
     /// Lets the queued go on if the last command made way for them.
-    pub(crate) fn wake(&mut self, out: &mut Outputs) {
-        while let Some(attempt) = self.stirred.pop_first() {
+    pub(crate) fn wake_queued(&mut self, out: &mut Outputs) {
+        while let Some(attempt) = self.wake_candidates.pop_first() {
             let is_clear = |intent: &&Intent| {
-                intent.state == State::Queued
-                    && self.turn(attempt, intent.priority, &intent.share.open()) == Turn::Go
+                intent.state == IntentState::Queued
+                    && self.wait_die(attempt, intent.priority, &intent.sub_batch.open())
+                        == WaitDie::Proceed
             };
             if self.intents.get(attempt).filter(is_clear).is_none() {
                 continue;
@@ -138,26 +156,31 @@ impl Partition {
             let intent = self.intents.take(attempt).expect("it is there");
             if attempt.home == self.id {
                 rare!("a queued home entry got its locks");
-                self.intents.put(attempt, Intent { state: State::Reserved, ..intent });
-                out.push(ApplyOutput::Ruled { attempt, ruling: DecideResult::Reserved });
+                self.intents.put(attempt, Intent { state: IntentState::Reserved, ..intent });
+                out.push(ApplyOutput::Decided { attempt, result: DecideResult::Reserved });
             } else {
                 rare!("a queued prepare got its locks");
-                let vote = self.vote(attempt, intent.clone(), &intent.share.open());
+                let vote = self.vote(attempt, intent.clone(), &intent.sub_batch.open());
                 out.push(ApplyOutput::Prepared { attempt, vote: Some(vote) });
             }
         }
     }
 
     /// The intents made by `position` that wait for word from their home.
-    pub fn unsettled(&self, by: ApplyPosition) -> impl Iterator<Item = (Attempt, ApplyPosition)> {
+    pub fn unresolved_intents(
+        &self,
+        up_to: ApplyPosition,
+    ) -> impl Iterator<Item = (Attempt, ApplyPosition)> {
         // Home's own closed share is opened by its record's Complete, not by a Resolve.
-        let by_record = |attempt: &Attempt, intent: &Intent| {
-            attempt.home == self.id && matches!(intent.state, State::Placed(_))
+        let is_completed_by_record = |attempt: &Attempt, intent: &Intent| {
+            attempt.home == self.id && matches!(intent.state, IntentState::Applied(_))
         };
         self.intents
             .all
             .sorted()
-            .filter(move |(attempt, intent)| intent.position <= by && !by_record(attempt, intent))
+            .filter(move |(attempt, intent)| {
+                intent.position <= up_to && !is_completed_by_record(attempt, intent)
+            })
             .map(|(attempt, intent)| (attempt, intent.position))
     }
 

@@ -13,15 +13,15 @@ mod expiry;
 mod home;
 mod intent;
 mod locks;
-mod lookup;
+mod local_read;
 mod output;
 mod part;
 mod participant;
 mod partition;
-mod record;
+mod txn_record;
 mod request_ids;
 mod results;
-mod share;
+mod sub_batch;
 mod table;
 mod unordered;
 
@@ -32,14 +32,14 @@ pub use command::{
 pub use entry::EntryBuilder;
 pub use epoch::{epoch, first_term};
 pub use kore_model::Collection;
-pub use lookup::LocalRead;
+pub use local_read::LocalRead;
 pub use output::{Ack, ApplyOutput, DecideResult, Vote};
 pub use part::{KeyRef, BatchPart, RowKey};
 pub use partition::{PartitionStats, Partition};
-pub use record::{Participant, Participants, TxnRecord};
+pub use txn_record::{Participant, Participants, TxnRecord};
 pub use request_ids::Duplicate;
 pub use results::PartResults;
-pub use share::{SubBatchHeader, IdLifetime, RequestIdPart, SubBatch};
+pub use sub_batch::{SubBatchHeader, IdLifetime, RequestIdPart, SubBatch};
 pub use unordered::Unordered;
 
 fn encode(value: &impl serde::Serialize, out: &mut Vec<u8>) {

@@ -17,10 +17,10 @@ use crate::{Attempt, RequestIdPart, KeyRef, BatchPart, Unordered};
 
 /// The hash of what is locked. A collision only makes two batches take turns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Target(u64);
+pub(crate) struct LockTarget(u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) enum Mode {
+pub(crate) enum LockMode {
     /// Conditions and reads.
     Read,
     /// Unbounded adds and appends, which cannot make each other fail.
@@ -34,8 +34,8 @@ pub(crate) enum Mode {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Lock {
-    pub target: Target,
-    pub mode: Mode,
+    pub target: LockTarget,
+    pub mode: LockMode,
 }
 
 /// A target, a mode and the delta of an add.
@@ -43,12 +43,12 @@ pub(crate) type PackedLock = [u8; 17];
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Locks {
-    queues: Unordered<HashMap<Target, Queue>>,
+    queues: Unordered<HashMap<LockTarget, Queue>>,
 }
 
-type Queue = SmallVec<[(Attempt, Mode); 1]>;
+type Queue = SmallVec<[(Attempt, LockMode); 1]>;
 
-impl Target {
+impl LockTarget {
     pub fn row(key: KeyRef) -> Self {
         Self(xxh3_64_with_seed(key.bytes, key.table.0.into()))
     }
@@ -68,33 +68,36 @@ impl Lock {
         let mut locks = SmallVec::<[_; 4]>::from_iter(id.map(Self::of_id));
         locks.extend(parts.map(Self::of_part));
         locks.sort_unstable_by_key(|lock| (lock.target, Reverse(lock.mode)));
-        locks.dedup_by(|it, kept| it == kept || *kept == Self { mode: Mode::Replace, ..*it });
+        locks.dedup_by(|it, kept| it == kept || *kept == Self { mode: LockMode::Replace, ..*it });
         locks
     }
 
     pub fn of_id(id: RequestIdPart) -> Self {
-        Self { target: Target(xxh3_64_with_seed(&id.digest, u64::MAX)), mode: Mode::Replace }
+        Self {
+            target: LockTarget(xxh3_64_with_seed(&id.digest, u64::MAX)),
+            mode: LockMode::Replace,
+        }
     }
 
     fn of_part(part: &BatchPart) -> Self {
         let (target, mode) = match *part {
-            BatchPart::Expect(key, _) | BatchPart::Read(key) | BatchPart::Claim(key, _) => {
-                (Target::row(key), Mode::Read)
+            BatchPart::Expect(key, _) | BatchPart::Read(key) | BatchPart::CheckOwner(key, _) => {
+                (LockTarget::row(key), LockMode::Read)
             }
-            BatchPart::NextOffset(stream, _) => (Target::stream(stream), Mode::Read),
-            BatchPart::Write(key, change) => (Target::row(key), Mode::of(change)),
-            BatchPart::Advance(key, ..) => (Target::row(key), Mode::Replace),
-            BatchPart::Event(stream, ..) => (Target::stream(stream), Mode::Add(0)),
+            BatchPart::NextOffset(stream, _) => (LockTarget::stream(stream), LockMode::Read),
+            BatchPart::Write(key, change) => (LockTarget::row(key), LockMode::of(change)),
+            BatchPart::CommitOffset(key, ..) => (LockTarget::row(key), LockMode::Replace),
+            BatchPart::Event(stream, ..) => (LockTarget::stream(stream), LockMode::Add(0)),
         };
         Self { target, mode }
     }
 
     pub fn pack(self) -> PackedLock {
         let (mode, delta) = match self.mode {
-            Mode::Read => (0, 0),
-            Mode::Add(delta) => (1, delta),
-            Mode::Update => (2, 0),
-            Mode::Replace => (3, 0),
+            LockMode::Read => (0, 0),
+            LockMode::Add(delta) => (1, delta),
+            LockMode::Update => (2, 0),
+            LockMode::Replace => (3, 0),
         };
         let mut packed = [mode; _];
         packed[..8].copy_from_slice(&self.target.0.to_le_bytes());
@@ -105,21 +108,21 @@ impl Lock {
     pub fn unpack(packed: &PackedLock) -> Self {
         let word = |at: usize| *packed[at..].first_chunk().expect("it is within the lock");
         let mode = match packed[8] {
-            0 => Mode::Read,
-            1 => Mode::Add(i64::from_le_bytes(word(9))),
-            2 => Mode::Update,
-            _ => Mode::Replace,
+            0 => LockMode::Read,
+            1 => LockMode::Add(i64::from_le_bytes(word(9))),
+            2 => LockMode::Update,
+            _ => LockMode::Replace,
         };
-        Self { target: Target(u64::from_le_bytes(word(0))), mode }
+        Self { target: LockTarget(u64::from_le_bytes(word(0))), mode }
     }
 }
 
-impl Mode {
+impl LockMode {
     fn of(change: ChangeRef) -> Self {
         match change {
-            ChangeRef::Put { .. } | ChangeRef::Delete => Mode::Replace,
-            ChangeRef::Add(add) if add.is_bounded() => Mode::Update,
-            ChangeRef::Add(add) => Mode::Add(add.delta),
+            ChangeRef::Put { .. } | ChangeRef::Delete => LockMode::Replace,
+            ChangeRef::Add(add) if add.is_bounded() => LockMode::Update,
+            ChangeRef::Add(add) => LockMode::Add(add.delta),
         }
     }
 
@@ -134,10 +137,10 @@ impl Locks {
     }
 
     pub fn is_free(&self, key: KeyRef) -> bool {
-        self.is_empty() || self.queue(Target::row(key)).is_empty()
+        self.is_empty() || self.queue(LockTarget::row(key)).is_empty()
     }
 
-    pub fn queue(&self, target: Target) -> &[(Attempt, Mode)] {
+    pub fn queue(&self, target: LockTarget) -> &[(Attempt, LockMode)] {
         self.queues.get(&target).map_or(&[], |queue| queue)
     }
 
@@ -152,18 +155,20 @@ impl Locks {
     }
 
     /// Every queue, each in its order.
-    pub fn claims(&self) -> impl Iterator<Item = (Target, Attempt, Mode)> {
+    pub fn entries(&self) -> impl Iterator<Item = (LockTarget, Attempt, LockMode)> {
         let queues = self.queues.sorted();
-        queues.flat_map(|(target, queue)| queue.iter().map(move |&(by, mode)| (target, by, mode)))
+        queues.flat_map(|(target, queue)| {
+            queue.iter().map(move |&(attempt, mode)| (target, attempt, mode))
+        })
     }
 
     pub fn release(&mut self, attempt: Attempt, lock: Lock) {
         if let Entry::Occupied(mut queue) = self.queues.entry(lock.target) {
-            if queue.get().iter().all(|claim| *claim == (attempt, lock.mode)) {
+            if queue.get().iter().all(|entry| *entry == (attempt, lock.mode)) {
                 queue.remove();
                 self.queues.trim();
             } else {
-                queue.get_mut().retain(|claim| *claim != (attempt, lock.mode));
+                queue.get_mut().retain(|entry| *entry != (attempt, lock.mode));
             }
         }
     }

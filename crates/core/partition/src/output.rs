@@ -17,9 +17,9 @@ pub enum ApplyOutput {
         vote: Option<Vote>,
     },
     /// Of a Decide or a Complete.
-    Ruled {
+    Decided {
         attempt: Attempt,
-        ruling: DecideResult,
+        result: DecideResult,
     },
     /// Of a Resolve. Nobody waits to hear of an abort.
     Resolved {
@@ -52,9 +52,9 @@ pub enum Vote {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum DecideResult {
     /// Final. There is a record if any participant must be told.
-    Verdict(FinalOutcome),
+    Final(FinalOutcome),
     /// Committed, with a record, but events away from home need offsets before the reply.
-    Placing,
+    AwaitingOffsets,
     /// The command did nothing, as the request ID settles the matter.
     Duplicate(Duplicate),
     /// The command did nothing, as an older batch is in the way.
@@ -68,7 +68,7 @@ pub enum DecideResult {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Ack {
     /// The share's events have these offsets.
-    Placed(PartResults),
+    OffsetsAssigned(PartResults),
     /// The intent is gone for good.
-    Settled,
+    Resolved,
 }

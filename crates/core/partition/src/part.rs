@@ -19,9 +19,9 @@ pub enum BatchPart<'a> {
     Write(KeyRef<'a>, ChangeRef<'a>),
     Event(StreamId, StreamPartition, EventRef<'a>),
     /// The row must hold this claim of a group's member.
-    Claim(KeyRef<'a>, #[serde(with = "serde_bytes")] &'a [u8]),
+    CheckOwner(KeyRef<'a>, #[serde(with = "serde_bytes")] &'a [u8]),
     /// Moves the position in the row, from one offset or from any, to another.
-    Advance(KeyRef<'a>, Option<Offset>, Offset),
+    CommitOffset(KeyRef<'a>, Option<Offset>, Offset),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -82,8 +82,8 @@ impl BatchPart<'_> {
             Self::Expect(key, _)
             | Self::Read(key)
             | Self::Write(key, _)
-            | Self::Claim(key, _)
-            | Self::Advance(key, ..) => Collection::Table(key.table),
+            | Self::CheckOwner(key, _)
+            | Self::CommitOffset(key, ..) => Collection::Table(key.table),
             Self::NextOffset(stream, _) | Self::Event(stream, ..) => Collection::Stream(stream),
         }
     }
@@ -91,8 +91,8 @@ impl BatchPart<'_> {
 
 impl EventRef<'_> {
     /// The event as slices of the bytes that it was read from.
-    pub(crate) fn keep(&self, within: &Bytes) -> Event {
-        let keep = |field: Field| field.map(|field| within.slice_ref(field));
+    pub(crate) fn to_shared(&self, buffer: &Bytes) -> Event {
+        let keep = |field: Field| field.map(|field| buffer.slice_ref(field));
         let header = |&(name, value): &(&str, _)| Header { name: name.into(), value: keep(value) };
         let headers = self.headers.iter().map(header).collect();
         Event { key: keep(self.key), value: keep(self.value), headers, created: self.created }

@@ -2,11 +2,11 @@
 
 use kore_model::FinalOutcome;
 
-use crate::evaluate::Obstacle;
-use crate::intent::{Intent, State, Turn};
+use crate::evaluate::EvalError;
+use crate::intent::{Intent, IntentState, WaitDie};
 use crate::locks::Lock;
 use crate::output::Outputs;
-use crate::share::ShareRef;
+use crate::sub_batch::SubBatchRef;
 use crate::{
     Ack, Attempt, Decision, Partition, ApplyPosition, Priority, PartResults, SubBatch, Vote, epoch,
     rare,
@@ -14,67 +14,72 @@ use crate::{
 
 impl Partition {
     /// The vote that the attempt's intent stands for, if it has voted and is not yet applied.
-    pub fn standing_vote(&self, attempt: Attempt) -> Option<&Vote> {
+    pub fn pending_vote(&self, attempt: Attempt) -> Option<&Vote> {
         match &self.intents.get(attempt)?.state {
-            State::Voted(vote) => Some(vote),
+            IntentState::Voted(vote) => Some(vote),
             _ => None,
         }
     }
 
     /// The position of the attempt's intent, if its share is applied and its keys are still closed.
-    pub fn placed_at(&self, attempt: Attempt) -> Option<ApplyPosition> {
+    pub fn applied_intent_position(&self, attempt: Attempt) -> Option<ApplyPosition> {
         let intent = self.intents.get(attempt)?;
-        matches!(intent.state, State::Placed(_)).then_some(intent.position)
+        matches!(intent.state, IntentState::Applied(_)).then_some(intent.position)
     }
 
     pub(crate) fn prepare(
         &mut self,
         attempt: Attempt,
         priority: Priority,
-        share: &ShareRef,
+        sub_batch: &SubBatchRef,
     ) -> Option<Vote> {
         if self.has_intent(attempt) {
-            return self.standing_vote(attempt).cloned();
+            return self.pending_vote(attempt).cloned();
         }
-        if let Some(repeat) = share.id.and_then(|id| self.repeat(&id)) {
-            return Some(Vote::Duplicate(repeat));
+        if let Some(duplicate) = sub_batch.id.and_then(|id| self.duplicate(&id)) {
+            return Some(Vote::Duplicate(duplicate));
         }
-        let turn = self.turn(attempt, priority, share);
-        if turn == Turn::Die {
+        let action = self.wait_die(attempt, priority, sub_batch);
+        if action == WaitDie::Die {
             return Some(Vote::Conflict);
         }
-        let intent = self.enqueue(attempt, priority, share);
-        if turn == Turn::Wait {
+        let intent = self.enqueue(attempt, priority, sub_batch);
+        if action == WaitDie::Wait {
             self.intents.put(attempt, intent);
             return None;
         }
-        Some(self.vote(attempt, intent, share))
+        Some(self.vote(attempt, intent, sub_batch))
     }
 
     /// Judges an intent that has its locks, and keeps as much of it as the vote needs.
-    pub(crate) fn vote(&mut self, attempt: Attempt, mut intent: Intent, share: &ShareRef) -> Vote {
+    pub(crate) fn vote(
+        &mut self,
+        attempt: Attempt,
+        mut intent: Intent,
+        sub_batch: &SubBatchRef,
+    ) -> Vote {
         let position = intent.position;
-        let vote = match self.evaluate(attempt, share) {
+        let vote = match self.evaluate(attempt, sub_batch) {
             Ok(results) => Vote::Yes { position, results },
-            Err(Obstacle::Rejection(rejection)) => {
-                Vote::No { position: share.id.map(|_| position), rejection }
+            Err(EvalError::Rejection(rejection)) => {
+                Vote::No { position: sub_batch.id.map(|_| position), rejection }
             }
-            Err(Obstacle::Duplicate(repeat)) => Vote::Duplicate(repeat),
-            Err(Obstacle::Conflict) => Vote::Conflict,
+            Err(EvalError::Duplicate(duplicate)) => Vote::Duplicate(duplicate),
+            Err(EvalError::Conflict) => Vote::Conflict,
         };
         match vote {
             Vote::Yes { .. } => {}
             Vote::No { position: Some(_), .. } => {
-                let id = share.id.map(Lock::of_id);
-                self.unlock(attempt, share.locks().filter(|&lock| Some(lock) != id));
-                intent.share = SubBatch::id_alone(share.id);
+                let id = sub_batch.id.map(Lock::of_id);
+                self.unlock(attempt, sub_batch.locks().filter(|&lock| Some(lock) != id));
+                intent.sub_batch = SubBatch::id_only(sub_batch.id);
             }
             _ => {
-                self.unlock(attempt, share.locks());
+                self.unlock(attempt, sub_batch.locks());
                 return vote;
             }
         }
-        intent.state = State::Voted(vote.clone());
+        intent.state = IntentState::Voted(vote.clone());
         self.intents.put(attempt, intent);
         vote
     }
@@ -91,18 +96,18 @@ impl Partition {
         if self.intents.get(attempt).map(|intent| intent.position).filter(ours).is_none() {
             rare!("a resolve found its intent gone");
             return match decision {
-                Decision::Commit(_) | Decision::Reject(_) => Some(Ack::Settled),
+                Decision::Commit(_) | Decision::Reject(_) => Some(Ack::Resolved),
                 // This is a late copy, and home has logged the offsets and ignores the answer. Or
                 // else a trusted disk lost entries, and home would keep the batch's keys locked.
-                Decision::Place => Some(Ack::Placed(PartResults::default())),
+                Decision::AssignOffsets => Some(Ack::OffsetsAssigned(PartResults::default())),
                 Decision::Abort => None,
             };
         }
         let intent = self.intents.take(attempt).expect("it is there");
-        let share = &intent.share.open();
+        let sub_batch = &intent.sub_batch.open();
         match decision {
             Decision::Abort => {
-                if matches!(intent.state, State::Placed(_)) {
+                if matches!(intent.state, IntentState::Applied(_)) {
                     // Only a trusted disk can do that. Nothing here can tell whether one was.
                     rare!("a home had lost the record of a committed batch");
                     tracing::error!(
@@ -111,51 +116,58 @@ impl Partition {
                         self.id
                     );
                 }
-                self.unlock(attempt, share.locks());
+                self.unlock(attempt, sub_batch.locks());
                 None
             }
             // The entry that gave the intent its locks was lost, and with it our vote.
-            _ if matches!(intent.state, State::Queued) && epoch(self.term) > 0 => {
-                self.unlock(attempt, share.locks());
+            _ if matches!(intent.state, IntentState::Queued) && epoch(self.term) > 0 => {
+                self.unlock(attempt, sub_batch.locks());
                 self.resolve(attempt, position, decision, out)
             }
-            Decision::Place => {
-                let placed = self.apply_intent(&intent.state, share, out);
-                self.keep_closed(attempt, intent.clone(), placed.clone());
-                Some(Ack::Placed(placed))
+            Decision::AssignOffsets => {
+                let offsets = self.apply_intent(&intent.state, sub_batch, out);
+                self.hold_write_locks(attempt, intent.clone(), offsets.clone());
+                Some(Ack::OffsetsAssigned(offsets))
             }
             Decision::Commit(receipt) => {
-                self.apply_intent(&intent.state, share, out);
-                self.settle(attempt, share, receipt.map(Ok).as_ref());
-                Some(Ack::Settled)
+                self.apply_intent(&intent.state, sub_batch, out);
+                self.finish_intent(attempt, sub_batch, receipt.map(Ok).as_ref());
+                Some(Ack::Resolved)
             }
             Decision::Reject(rejection) => {
-                self.settle(attempt, share, Some(&Err(rejection)));
-                Some(Ack::Settled)
+                self.finish_intent(attempt, sub_batch, Some(&Err(rejection)));
+                Some(Ack::Resolved)
             }
         }
     }
 
     /// Applies an intent's share unless that has been done, and returns its offsets.
-    fn apply_intent(&mut self, state: &State, share: &ShareRef, out: &mut Outputs) -> PartResults {
+    fn apply_intent(
+        &mut self,
+        state: &IntentState,
+        sub_batch: &SubBatchRef,
+        out: &mut Outputs,
+    ) -> PartResults {
         match state {
-            State::Voted(Vote::Yes { results, .. }) => self.perform(share, results, out),
-            State::Placed(placed) => placed.clone(),
+            IntentState::Voted(Vote::Yes { results, .. }) => {
+                self.apply_sub_batch(sub_batch, results, out)
+            }
+            IntentState::Applied(offsets) => offsets.clone(),
             _ => panic!("a batch committed without our vote: {state:?}"),
         }
     }
 
     /// Unlocks the share, and keeps the verdict if it has the request ID.
-    pub(crate) fn settle(
+    pub(crate) fn finish_intent(
         &mut self,
         attempt: Attempt,
-        share: &ShareRef,
+        sub_batch: &SubBatchRef,
         verdict: Option<&FinalOutcome>,
     ) {
-        self.unlock(attempt, share.locks());
-        if let Some(id) = &share.id {
+        self.unlock(attempt, sub_batch.locks());
+        if let Some(id) = &sub_batch.id {
             let verdict = verdict.expect("the ID's partition is told the verdict");
-            self.request_ids.remember(id, verdict, self.stamp);
+            self.request_ids.remember(id, verdict, self.time_bounds);
         }
     }
 }
@@ -165,7 +177,7 @@ mod tests {
     use kore_model::{PartitionId, TableId, Timestamp};
 
     use super::*;
-    use crate::locks::Target;
+    use crate::locks::LockTarget;
     use crate::part::ExpectRef;
     use crate::{SubBatchHeader, IdLifetime, RequestIdPart, KeyRef, BatchPart};
 
@@ -175,15 +187,15 @@ mod tests {
         let lifetime = IdLifetime::Minted { created: Timestamp(0) };
         let id = RequestIdPart { digest: [0; 16], fingerprint: [0; 8], lifetime };
         let key = KeyRef { table: TableId(1), bytes: &0xfc68_cca3_6bd4_aac8_u64.to_le_bytes() };
-        assert_eq!(Target::row(key), Lock::of_id(id).target);
-        let head = SubBatchHeader { id: Some(id), read_limit: None };
-        let share = SubBatch::new(head, &[(0, BatchPart::Expect(key, ExpectRef::Present))]);
+        assert_eq!(LockTarget::row(key), Lock::of_id(id).target);
+        let header = SubBatchHeader { id: Some(id), read_limit: None };
+        let sub_batch = SubBatch::new(header, &[(0, BatchPart::Expect(key, ExpectRef::Present))]);
 
         let mut partition = Partition::new(PartitionId(1), Default::default());
         let attempt =
             Attempt { home: PartitionId(0), term: 1, session: crate::SessionId::HOME, sequence: 1 };
         let priority = Priority { arrived: Timestamp(0), first: attempt };
-        let vote = partition.prepare(attempt, priority, &share.open());
+        let vote = partition.prepare(attempt, priority, &sub_batch.open());
         assert!(matches!(vote, Some(Vote::No { .. })));
         partition.resolve(attempt, None, Decision::Abort, &mut Outputs::new());
         assert!(partition.locks.is_empty());

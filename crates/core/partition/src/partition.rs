@@ -23,7 +23,7 @@ pub struct Partition {
     pub(crate) index: u64,
     pub(crate) term: u64,
     /// Of the entry being applied, but `earliest` never goes back.
-    pub(crate) stamp: TimeBounds,
+    pub(crate) time_bounds: TimeBounds,
     /// The last one given out, as a position or as a version.
     pub(crate) position: ApplyPosition,
     pub(crate) tables: BTreeMap<TableId, Table>,
@@ -33,7 +33,7 @@ pub struct Partition {
     pub(crate) intents: Intents,
     pub(crate) locks: Locks,
     /// Queued intents that the current command may have made way for.
-    pub(crate) stirred: BTreeSet<Attempt>,
+    pub(crate) wake_candidates: BTreeSet<Attempt>,
     pub(crate) records: Unordered<HashMap<Attempt, TxnRecord>>,
     /// See [`Self::membership`].
     pub(crate) membership: Vec<u8>,
@@ -57,7 +57,7 @@ impl Partition {
             id,
             index: 0,
             term: 0,
-            stamp: TimeBounds::default(),
+            time_bounds: TimeBounds::default(),
             position: ApplyPosition::default(),
             tables: BTreeMap::new(),
             next_offsets: BTreeMap::new(),
@@ -65,7 +65,7 @@ impl Partition {
             request_ids: RequestIds::new(id_window),
             intents: Intents::default(),
             locks: Locks::default(),
-            stirred: BTreeSet::new(),
+            wake_candidates: BTreeSet::new(),
             records: Unordered::default(),
             membership: Vec::new(),
         }
@@ -118,8 +118,8 @@ impl Partition {
     }
 
     /// Why a batch under this ID must not run. An answer stays true on any replica, however late.
-    pub fn repeat(&self, id: &RequestIdPart) -> Option<Duplicate> {
-        self.request_ids.repeat(id, self.stamp.earliest)
+    pub fn duplicate(&self, id: &RequestIdPart) -> Option<Duplicate> {
+        self.request_ids.duplicate(id, self.time_bounds.earliest)
     }
 
     /// The tables and streams that hold something here.
@@ -144,7 +144,7 @@ impl Partition {
         }
     }
 
-    pub(crate) fn advance(&mut self) -> ApplyPosition {
+    pub(crate) fn next_position(&mut self) -> ApplyPosition {
         self.position.0 += 1;
         self.position
     }
@@ -164,15 +164,17 @@ impl Partition {
     pub(crate) fn publish(&mut self, to: StreamId, event: Event, out: &mut Outputs) -> Offset {
         let next = self.next_offsets.entry(to).or_default();
         let offset = std::mem::replace(next, Offset(next.0 + 1));
-        let time = self.stamp.earliest;
+        let time = self.time_bounds.earliest;
         out.push(ApplyOutput::Published { stream: to, offset, time, event });
         offset
     }
 
     pub(crate) fn drop_collection(&mut self, collection: Collection, out: &mut Outputs) {
         self.dropped.insert(collection);
-        let mut shares = self.intents.all.values().map(|intent| intent.share.open());
-        if shares.any(|share| share.parts().any(|(_, part)| part.collection() == collection)) {
+        let mut sub_batches = self.intents.all.values().map(|intent| intent.sub_batch.open());
+        if sub_batches
+            .any(|sub_batch| sub_batch.parts().any(|(_, part)| part.collection() == collection))
+        {
             rare!("a drop waited for intents");
             return;
         }

@@ -18,7 +18,7 @@ use smallvec::SmallVec;
 
 use crate::{IdLifetime, RequestIdPart, TimeBounds, Unordered};
 
-const COHORT_MILLIS: u64 = 250;
+const BUCKET_MILLIS: u64 = 250;
 /// Enough for the verdict of a batch of a few parts.
 const INLINE_BYTES: usize = 24;
 
@@ -38,78 +38,78 @@ pub enum Duplicate {
 #[derive(Clone, Debug)]
 pub(crate) struct RequestIds {
     window: Duration,
-    cohorts: Unordered<HashMap<Due, Cohort>>,
+    buckets: Unordered<HashMap<BucketKey, TimeBucket>>,
     /// Of all cohorts, in order.
-    dues: BTreeSet<Due>,
+    keys: BTreeSet<BucketKey>,
     /// A chosen ID has no age to find its cohort by.
-    chosen: HashMap<Digest, Due>,
+    chosen: HashMap<Digest, BucketKey>,
     hasher: DefaultHashBuilder,
     len: usize,
     bytes: usize,
     /// Cohorts with answers that no checkpoint has.
-    grown: BTreeSet<Due>,
+    dirty: BTreeSet<BucketKey>,
     /// Cohorts that a checkpoint has, and that have since expired.
-    tombstones: Vec<Due>,
+    tombstones: Vec<BucketKey>,
 }
 
 type Digest = [u8; 16];
 
 /// Names a cohort by the earliest time at which it may go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Due(Timestamp);
+pub(crate) struct BucketKey(Timestamp);
 
 #[derive(Clone, Debug, Default)]
-struct Cohort {
+struct TimeBucket {
     /// Later than its name says if an ID was run late, for that too gets a whole window.
     until: Timestamp,
-    answers: Vec<Answer>,
+    outcomes: Vec<StoredOutcome>,
     index: HashTable<u32>,
     /// How many of the answers a checkpoint has.
     saved: usize,
 }
 
 #[derive(Clone, Debug, Hash, Serialize, Deserialize)]
-pub(crate) struct Answer {
+pub(crate) struct StoredOutcome {
     #[serde(with = "serde_bytes")]
     digest: Digest,
     #[serde(with = "serde_bytes")]
     fingerprint: [u8; 8],
-    verdict: Packed,
+    verdict: PackedOutcome,
 }
 
 /// A verdict, encoded.
-type Packed = SmallVec<[u8; INLINE_BYTES]>;
+type PackedOutcome = SmallVec<[u8; INLINE_BYTES]>;
 
 /// What a checkpoint lacks.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) enum UnsavedId {
-    Tombstone(Due),
-    Answer { due: Due, until: Timestamp, is_chosen: bool, answer: Answer },
+pub(crate) enum RequestIdDelta {
+    Tombstone(BucketKey),
+    Outcome { key: BucketKey, until: Timestamp, is_chosen: bool, stored: StoredOutcome },
 }
 
-impl Answer {
+impl StoredOutcome {
     fn bytes(&self) -> usize {
         size_of::<Self>() + self.verdict.len().saturating_sub(self.verdict.inline_size())
     }
 }
 
-impl Due {
+impl BucketKey {
     fn after(time: Timestamp) -> Self {
-        Self(Timestamp((time.0 - time.0 % COHORT_MILLIS).saturating_add(COHORT_MILLIS)))
+        Self(Timestamp((time.0 - time.0 % BUCKET_MILLIS).saturating_add(BUCKET_MILLIS)))
     }
 }
 
 impl Hash for RequestIds {
     /// The rest is for finding and saving them.
     fn hash<H: Hasher>(&self, state: &mut H) {
-        self.cohorts.sorted().for_each(|(due, it)| (due, it.until, &it.answers).hash(state));
+        self.buckets.sorted().for_each(|(key, it)| (key, it.until, &it.outcomes).hash(state));
     }
 }
 
 impl RequestIds {
     pub fn new(window: Duration) -> Self {
-        let (cohorts, dues, chosen, hasher, grown, tombstones) = Default::default();
-        Self { window, cohorts, dues, chosen, hasher, len: 0, bytes: 0, grown, tombstones }
+        let (buckets, keys, chosen, hasher, dirty, tombstones) = Default::default();
+        Self { window, buckets, keys, chosen, hasher, len: 0, bytes: 0, dirty, tombstones }
     }
 
     pub fn len(&self) -> usize {
@@ -120,10 +120,10 @@ impl RequestIds {
         self.bytes
     }
 
-    pub fn repeat(&self, id: &RequestIdPart, now: Timestamp) -> Option<Duplicate> {
-        match (self.answer(id), id.lifetime) {
-            (Some(answer), _) if answer.fingerprint == id.fingerprint => {
-                let verdict = postcard::from_bytes(&answer.verdict).expect("we encoded it");
+    pub fn duplicate(&self, id: &RequestIdPart, now: Timestamp) -> Option<Duplicate> {
+        match (self.find(id), id.lifetime) {
+            (Some(stored), _) if stored.fingerprint == id.fingerprint => {
+                let verdict = postcard::from_bytes(&stored.verdict).expect("we encoded it");
                 Some(Duplicate::Answered(verdict))
             }
             (Some(_), _) => Some(Duplicate::Reused),
@@ -136,146 +136,156 @@ impl RequestIds {
         }
     }
 
-    pub fn remember(&mut self, id: &RequestIdPart, verdict: &FinalOutcome, stamp: TimeBounds) {
-        assert!(self.answer(id).is_none(), "a request ID gets one verdict");
-        let (due, until, is_chosen) = match id.lifetime {
+    pub fn remember(
+        &mut self,
+        id: &RequestIdPart,
+        verdict: &FinalOutcome,
+        time_bounds: TimeBounds,
+    ) {
+        assert!(self.find(id).is_none(), "a request ID gets one verdict");
+        let (key, until, is_chosen) = match id.lifetime {
             IdLifetime::Minted { created } | IdLifetime::Lookup { created } => {
-                (Due::after(created + self.window), stamp.latest + self.window, false)
+                (BucketKey::after(created + self.window), time_bounds.latest + self.window, false)
             }
-            IdLifetime::Chosen { keep } => (Due::after(stamp.latest + keep), stamp.latest, true),
+            IdLifetime::Chosen { keep } => {
+                (BucketKey::after(time_bounds.latest + keep), time_bounds.latest, true)
+            }
         };
         let verdict = pack(verdict);
-        let answer = Answer { digest: id.digest, fingerprint: id.fingerprint, verdict };
-        let cohort = self.insert(due, until, is_chosen, answer);
-        if cohort.saved + 1 == cohort.answers.len() {
-            self.grown.insert(due);
+        let stored = StoredOutcome { digest: id.digest, fingerprint: id.fingerprint, verdict };
+        let bucket = self.insert(key, until, is_chosen, stored);
+        if bucket.saved + 1 == bucket.outcomes.len() {
+            self.dirty.insert(key);
         }
     }
 
     /// The first cohort whose time has come.
-    pub fn expired(&self, now: Timestamp) -> Option<Due> {
-        self.dues.range(..=Due(now)).copied().find(|due| self.cohorts[due].until < now)
+    pub fn expired(&self, now: Timestamp) -> Option<BucketKey> {
+        self.keys.range(..=BucketKey(now)).copied().find(|key| self.buckets[key].until < now)
     }
 
     /// Forgets whole cohorts, until `budget` IDs are gone.
     pub fn expire(&mut self, now: Timestamp, budget: usize) {
         let enough = self.len.saturating_sub(budget);
         while self.len > enough
-            && let Some(due) = self.expired(now)
+            && let Some(key) = self.expired(now)
         {
-            self.grown.remove(&due);
-            if self.remove(due).is_some_and(|cohort| cohort.saved > 0) {
-                self.tombstones.push(due);
+            self.dirty.remove(&key);
+            if self.remove(key).is_some_and(|bucket| bucket.saved > 0) {
+                self.tombstones.push(key);
             }
         }
     }
 
     /// The next checkpoint starts from nothing.
-    pub fn unsave(&mut self) {
+    pub fn mark_all_dirty(&mut self) {
         self.tombstones.clear();
-        self.grown = self.dues.clone();
-        self.cohorts.values_mut().for_each(|cohort| cohort.saved = 0);
+        self.dirty = self.keys.clone();
+        self.buckets.values_mut().for_each(|bucket| bucket.saved = 0);
     }
 
-    pub fn unsaved(&self) -> usize {
-        let grown = self.grown.iter().map(|due| &self.cohorts[due]);
-        self.tombstones.len() + grown.map(|it| it.answers.len() - it.saved).sum::<usize>()
+    pub fn dirty_count(&self) -> usize {
+        let dirty = self.dirty.iter().map(|key| &self.buckets[key]);
+        self.tombstones.len() + dirty.map(|it| it.outcomes.len() - it.saved).sum::<usize>()
     }
 
     /// Gives `save` one change after another, until it returns false or none is left.
-    pub fn save(&mut self, mut save: impl FnMut(UnsavedId) -> bool) {
+    pub fn save(&mut self, mut save: impl FnMut(RequestIdDelta) -> bool) {
         let mut has_room = true;
-        while has_room && let Some(due) = self.tombstones.pop() {
-            has_room = save(UnsavedId::Tombstone(due));
+        while has_room && let Some(key) = self.tombstones.pop() {
+            has_room = save(RequestIdDelta::Tombstone(key));
         }
-        while has_room && let Some(&due) = self.grown.first() {
-            let cohort = self.cohorts.get_mut(&due).expect("a grown cohort exists");
-            while has_room && let Some(answer) = cohort.answers.get(cohort.saved).cloned() {
-                let is_chosen = self.chosen.contains_key(&answer.digest);
-                has_room = save(UnsavedId::Answer { due, until: cohort.until, is_chosen, answer });
-                cohort.saved += 1;
+        while has_room && let Some(&key) = self.dirty.first() {
+            let bucket = self.buckets.get_mut(&key).expect("a grown cohort exists");
+            while has_room && let Some(stored) = bucket.outcomes.get(bucket.saved).cloned() {
+                let is_chosen = self.chosen.contains_key(&stored.digest);
+                has_room =
+                    save(RequestIdDelta::Outcome { key, until: bucket.until, is_chosen, stored });
+                bucket.saved += 1;
             }
-            if cohort.saved == cohort.answers.len() {
-                self.grown.pop_first();
+            if bucket.saved == bucket.outcomes.len() {
+                self.dirty.pop_first();
             }
         }
     }
 
-    pub fn load(&mut self, change: UnsavedId) {
+    pub fn load(&mut self, change: RequestIdDelta) {
         match change {
-            UnsavedId::Tombstone(due) => drop(self.remove(due)),
-            UnsavedId::Answer { due, until, is_chosen, answer } => {
-                self.insert(due, until, is_chosen, answer).saved += 1;
+            RequestIdDelta::Tombstone(key) => drop(self.remove(key)),
+            RequestIdDelta::Outcome { key, until, is_chosen, stored } => {
+                self.insert(key, until, is_chosen, stored).saved += 1;
             }
         }
     }
 
-    fn answer(&self, id: &RequestIdPart) -> Option<&Answer> {
-        let due = match id.lifetime {
+    fn find(&self, id: &RequestIdPart) -> Option<&StoredOutcome> {
+        let key = match id.lifetime {
             IdLifetime::Minted { created } | IdLifetime::Lookup { created } => {
-                Due::after(created + self.window)
+                BucketKey::after(created + self.window)
             }
             IdLifetime::Chosen { .. } => *self.chosen.get(&id.digest)?,
         };
-        let Cohort { answers, index, .. } = self.cohorts.get(&due)?;
-        let is_it = |&at: &u32| answers[at as usize].digest == id.digest;
-        index.find(self.hasher.hash_one(id.digest), is_it).map(|&at| &answers[at as usize])
+        let TimeBucket { outcomes, index, .. } = self.buckets.get(&key)?;
+        let is_match = |&at: &u32| outcomes[at as usize].digest == id.digest;
+        index.find(self.hasher.hash_one(id.digest), is_match).map(|&at| &outcomes[at as usize])
     }
 
     fn insert(
         &mut self,
-        due: Due,
+        key: BucketKey,
         until: Timestamp,
         is_chosen: bool,
-        answer: Answer,
-    ) -> &mut Cohort {
+        stored: StoredOutcome,
+    ) -> &mut TimeBucket {
         self.len += 1;
-        self.bytes += answer.bytes();
-        self.chosen.extend(is_chosen.then_some((answer.digest, due)));
-        if !self.cohorts.contains_key(&due) {
-            self.found(due);
+        self.bytes += stored.bytes();
+        self.chosen.extend(is_chosen.then_some((stored.digest, key)));
+        if !self.buckets.contains_key(&key) {
+            self.create_bucket(key);
         }
-        let cohort = self.cohorts.get_mut(&due).expect("it has been founded");
-        let Cohort { answers, index, .. } = cohort;
+        let bucket = self.buckets.get_mut(&key).expect("it has been founded");
+        let TimeBucket { outcomes, index, .. } = bucket;
         // Doubling would leave a quarter of all this memory unused.
-        if answers.len() == answers.capacity() {
-            answers.reserve_exact(answers.len() / 4 + 2);
+        if outcomes.len() == outcomes.capacity() {
+            outcomes.reserve_exact(outcomes.len() / 4 + 2);
         }
-        answers.push(answer);
-        let hash = |&at: &u32| self.hasher.hash_one(answers[at as usize].digest);
-        let at = answers.len() as u32 - 1;
+        outcomes.push(stored);
+        let hash = |&at: &u32| self.hasher.hash_one(outcomes[at as usize].digest);
+        let at = outcomes.len() as u32 - 1;
         index.insert_unique(hash(&at), at, hash);
-        cohort.until = cohort.until.max(until);
-        cohort
+        bucket.until = bucket.until.max(until);
+        bucket
     }
 
     /// Expects about as many IDs as the cohort before had, so that it seldom has to grow.
-    fn found(&mut self, due: Due) {
-        let before = Due(Timestamp(due.0.0.saturating_sub(COHORT_MILLIS)));
-        let expected = self.cohorts.get(&before).map_or(0, |it| it.answers.len() * 9 / 8);
-        let (answers, index) = (Vec::with_capacity(expected), HashTable::with_capacity(expected));
-        self.cohorts.insert(due, Cohort { answers, index, ..Cohort::default() });
-        self.dues.insert(due);
+    fn create_bucket(&mut self, key: BucketKey) {
+        let before = BucketKey(Timestamp(key.0.0.saturating_sub(BUCKET_MILLIS)));
+        let expected = self.buckets.get(&before).map_or(0, |it| it.outcomes.len() * 9 / 8);
+        let (outcomes, index) = (Vec::with_capacity(expected), HashTable::with_capacity(expected));
+        self.buckets.insert(key, TimeBucket { outcomes, index, ..TimeBucket::default() });
+        self.keys.insert(key);
     }
 
-    fn remove(&mut self, due: Due) -> Option<Cohort> {
-        self.dues.remove(&due);
-        let cohort = self.cohorts.remove(&due)?;
-        self.len -= cohort.answers.len();
-        self.bytes -= cohort.answers.iter().map(Answer::bytes).sum::<usize>();
+    fn remove(&mut self, key: BucketKey) -> Option<TimeBucket> {
+        self.keys.remove(&key);
+        let bucket = self.buckets.remove(&key)?;
+        self.len -= bucket.outcomes.len();
+        self.bytes -= bucket.outcomes.iter().map(StoredOutcome::bytes).sum::<usize>();
         if !self.chosen.is_empty() {
-            cohort.answers.iter().for_each(|answer| _ = self.chosen.remove(&answer.digest));
+            bucket.outcomes.iter().for_each(|stored| _ = self.chosen.remove(&stored.digest));
             self.chosen.shrink_to(4 * self.chosen.len());
         }
-        Some(cohort)
+        Some(bucket)
     }
 }
 
 /// With no room to spare, for it is kept as long as its ID.
-fn pack(verdict: &FinalOutcome) -> Packed {
+fn pack(verdict: &FinalOutcome) -> PackedOutcome {
     let mut inline = [0; INLINE_BYTES];
     match postcard::to_slice(verdict, &mut inline).map(|packed| packed.len()) {
-        Ok(len) => Packed::from_buf_and_len(inline, len),
-        Err(_) => Packed::from_slice(&postcard::to_stdvec(verdict).expect("memory has no limit")),
+        Ok(len) => PackedOutcome::from_buf_and_len(inline, len),
+        Err(_) => {
+            PackedOutcome::from_slice(&postcard::to_stdvec(verdict).expect("memory has no limit"))
+        }
     }
 }

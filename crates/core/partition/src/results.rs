@@ -6,10 +6,10 @@ use smallvec::SmallVec;
 
 /// The results of some of a batch's parts, each with its number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct PartResults(SmallVec<[(u32, Yield); 2]>);
+pub struct PartResults(SmallVec<[(u32, PartResult); 2]>);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) enum Yield {
+pub(crate) enum PartResult {
     Read(Option<Box<Row>>),
     Write(WriteResult),
     Event(EventOffset),
@@ -22,18 +22,20 @@ impl PartResults {
 
     pub fn read_bytes(&self) -> usize {
         let bytes = self.0.iter().map(|(_, result)| match result {
-            Yield::Read(Some(row)) => row.value.len(),
+            PartResult::Read(Some(row)) => row.value.len(),
             _ => 0,
         });
         bytes.sum()
     }
 
-    pub(crate) fn push(&mut self, number: u32, result: Yield) {
+    pub(crate) fn push(&mut self, number: u32, result: PartResult) {
         self.0.push((number, result));
     }
 
     pub(crate) fn writes(&self) -> impl Iterator<Item = WriteResult> {
-        self.0.iter().filter_map(|(_, it)| if let Yield::Write(it) = it { Some(*it) } else { None })
+        self.0
+            .iter()
+            .filter_map(|(_, it)| if let PartResult::Write(it) = it { Some(*it) } else { None })
     }
 
     /// `all` has the result of each of the batch's parts, once.
@@ -44,9 +46,9 @@ impl PartResults {
         let mut receipt = Receipt::default();
         for (_, result) in results {
             match result {
-                Yield::Read(row) => receipt.reads.push(row.as_deref().cloned()),
-                Yield::Write(written) => receipt.writes.push(*written),
-                Yield::Event(placed) => receipt.events.push(*placed),
+                PartResult::Read(row) => receipt.reads.push(row.as_deref().cloned()),
+                PartResult::Write(written) => receipt.writes.push(*written),
+                PartResult::Event(offset) => receipt.events.push(*offset),
             }
         }
         receipt

@@ -22,7 +22,7 @@ enum Step {
     Delete { key: u8 },
     Expire { after_ms: u64 },
     Save { budget: usize },
-    StartAfresh,
+    StartFullCheckpoint,
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -33,7 +33,7 @@ fn step() -> impl Strategy<Value = Step> {
         3 => (0..KEYS).prop_map(|key| Step::Delete { key }),
         2 => (0..900u64).prop_map(|after_ms| Step::Expire { after_ms }),
         5 => prop_oneof![1..200usize, Just(1 << 20)].prop_map(|budget| Step::Save { budget }),
-        1 => Just(Step::StartAfresh),
+        1 => Just(Step::StartFullCheckpoint),
     ]
 }
 
@@ -43,13 +43,14 @@ fn row_key(key: u8) -> RowKey {
 
 fn write(sequence: u64, key: u8, change: Mutation, id: RequestIdPart) -> PartitionCommand {
     let attempt = Attempt { home: ID, term: 1, session: kore_partition::SessionId::HOME, sequence };
-    let (head, key) = (SubBatchHeader { id: Some(id), read_limit: None }, row_key(key));
-    let share = SubBatch::new(head, &[(0, BatchPart::Write((&key).into(), (&change).into()))]);
+    let (header, key) = (SubBatchHeader { id: Some(id), read_limit: None }, row_key(key));
+    let sub_batch =
+        SubBatch::new(header, &[(0, BatchPart::Write((&key).into(), (&change).into()))]);
     PartitionCommand::Decide(Decide {
         attempt,
         priority: Priority { arrived: Timestamp(0), first: attempt },
-        share,
-        tally: Ok(PartResults::default()),
+        sub_batch,
+        votes: Ok(PartResults::default()),
         participants: Participants::new(),
     })
 }
@@ -63,7 +64,7 @@ fn value(partition: &Partition, key: u8) -> Option<Bytes> {
 
 proptest! {
     #[test]
-    fn a_checkpoint_loads_as_the_state_at_its_seal(steps in prop::collection::vec(step(), 0..150)) {
+    fn a_checkpoint_loads_as_the_state_at_its_end(steps in prop::collection::vec(step(), 0..150)) {
         let mut partition = Partition::new(ID, WINDOW);
         let (mut blocks, mut ids, mut lasting) = (Vec::new(), Vec::new(), BTreeMap::new());
         let mut now = Timestamp(1000);
@@ -81,7 +82,7 @@ proptest! {
             let command = match step {
                 Step::Put { key, len, ttl, chosen } => {
                     let (value, id) = (Bytes::from(vec![sequence as u8; len]), id(chosen));
-                    if partition.repeat(&id).is_none() {
+                    if partition.duplicate(&id).is_none() {
                         lasting.insert(key, (!ttl).then(|| Some(value.clone())));
                     }
                     write(sequence, key, Mutation::Put { value, ttl: ttl.then_some(WINDOW) }, id)
@@ -94,7 +95,7 @@ proptest! {
                     now.0 += after_ms;
                     PartitionCommand::Expire
                 }
-                Step::StartAfresh => {
+                Step::StartFullCheckpoint => {
                     partition.start_full_checkpoint();
                     blocks.clear();
                     continue;
@@ -109,7 +110,7 @@ proptest! {
                     if let Some(loaded) = loaded {
                         prop_assert_eq!(loaded.stats(), partition.stats());
                         prop_assert!((0..KEYS).all(|key| value(&loaded, key) == value(&partition, key)));
-                        prop_assert!(ids.iter().all(|id| loaded.repeat(id) == partition.repeat(id)));
+                        prop_assert!(ids.iter().all(|id| loaded.duplicate(id) == partition.duplicate(id)));
                         // It goes on from the same blocks, as after a restart.
                         partition = loaded;
                     }

@@ -58,15 +58,15 @@ pub fn assess(map: &ClusterMap, answers: &[StatusAnswer], now: Timestamp) -> Hea
             fate: ReplacementStatus::of(*node, map, now),
         }]);
     }
-    let survey = Survey::new(map, statuses);
-    findings.add(survey.broken_links());
+    let index = StatusIndex::new(map, statuses);
+    findings.add(index.broken_links());
     for (group, placement) in map.groups() {
         let is_draining = |node: &NodeId| map.members[node].state != NodeState::Active;
         let draining =
             placement.holders().filter(is_draining).map(|node| ProblemCause::Draining { node });
-        findings.add_for(group, survey.causes(group, placement).into_iter().chain(draining));
+        findings.add_for(group, index.causes(group, placement).into_iter().chain(draining));
     }
-    Health { problems: findings.into_problems(), leaders: survey.leaders }
+    Health { problems: findings.into_problems(), leaders: index.leaders }
 }
 
 /// The problems that one node can see without asking any other.
@@ -85,7 +85,7 @@ pub fn own_problems(map: &ClusterMap, status: &NodeStatus) -> Vec<Problem> {
         };
         let missing: Vec<_> = replica.voters.iter().copied().filter(is_out).collect();
         let leads = replica.leader == Some(node);
-        if replica.leader.is_none() && blocks(&missing, &replica.voters) {
+        if replica.leader.is_none() && lacks_majority(&missing, &replica.voters) {
             causes.push(ProblemCause::NoMajority { missing });
         } else if replica.leader.is_none() || (leads && !replica.serving) {
             causes.push(ProblemCause::NoLeader);
@@ -160,7 +160,7 @@ fn takes_part(status: &NodeStatus, replica: &ReplicaStatus) -> bool {
 }
 
 /// Whether the voters have no majority without those who are missing.
-fn blocks(missing: &[NodeId], voters: &[NodeId]) -> bool {
+fn lacks_majority(missing: &[NodeId], voters: &[NodeId]) -> bool {
     2 * missing.len() >= voters.len()
 }
 
@@ -199,7 +199,7 @@ impl Findings {
 }
 
 /// The answers of the nodes that gave one, arranged by group.
-struct Survey<'a> {
+struct StatusIndex<'a> {
     map: &'a ClusterMap,
     statuses: BTreeMap<NodeId, &'a NodeStatus>,
     replicas: BTreeMap<(GroupId, NodeId), &'a ReplicaStatus>,
@@ -208,7 +208,7 @@ struct Survey<'a> {
     is_redundant: bool,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> StatusIndex<'a> {
     fn new(map: &'a ClusterMap, statuses: BTreeMap<NodeId, &'a NodeStatus>) -> Self {
         let mut replicas = BTreeMap::new();
         for (&node, status) in &statuses {
@@ -274,7 +274,9 @@ impl<'a> Survey<'a> {
             causes.extend(cause);
         }
         match leader {
-            _ if blocks(&missing, voters) => causes.push(ProblemCause::NoMajority { missing }),
+            _ if lacks_majority(&missing, voters) => {
+                causes.push(ProblemCause::NoMajority { missing })
+            }
             Some(leader) if leader.serving => {
                 causes.extend(has_stuck_intent(leader).then_some(ProblemCause::Undecided));
             }

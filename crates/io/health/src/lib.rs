@@ -10,12 +10,12 @@
 
 mod assess;
 mod clocks;
-mod fate;
+mod replacement;
 mod problem;
 mod tracker;
 
 pub use assess::{Health, StatusAnswer, assess, leaders, own_problems};
 pub use clocks::ClockOffset;
-pub use fate::ReplacementStatus;
+pub use replacement::ReplacementStatus;
 pub use problem::{ProblemCause, AffectedGroups, Problem, nodes};
 pub use tracker::{ProblemChange, ProblemTracker};

@@ -11,7 +11,7 @@ use crate::{ProblemCause, Problem};
 /// planned change of leader is not reported as an outage.
 #[derive(Debug, Default)]
 pub struct ProblemTracker {
-    open: BTreeMap<ProblemCause, Open>,
+    open: BTreeMap<ProblemCause, OpenProblem>,
 }
 
 /// The beginning or the end of a problem.
@@ -26,7 +26,7 @@ pub enum ProblemChange {
 }
 
 #[derive(Debug)]
-struct Open {
+struct OpenProblem {
     widest: Problem,
     since: Instant,
     is_reported: bool,
@@ -38,12 +38,12 @@ impl ProblemTracker {
         let (mut before, mut changes) = (std::mem::take(&mut self.open), Vec::new());
         for problem in problems {
             let open = match before.remove(&problem.cause) {
-                None => Open { widest: problem, since: now, is_reported: false },
-                Some(Open { widest, since, is_reported }) => {
+                None => OpenProblem { widest: problem, since: now, is_reported: false },
+                Some(OpenProblem { widest, since, is_reported }) => {
                     changes.extend((!is_reported).then(|| ProblemChange::Began(problem.clone())));
                     let widest =
                         std::cmp::max_by_key(widest, problem, |it| it.groups.partitions.len());
-                    Open { widest, since, is_reported: true }
+                    OpenProblem { widest, since, is_reported: true }
                 }
             };
             self.open.insert(open.widest.cause.clone(), open);

@@ -125,7 +125,7 @@ impl NodeStatus {
             leads: replica.leader == Some(self.node),
             moves: replica.moves,
             has_learners: !replica.learners.is_empty(),
-            is_whole: replica.is_whole(),
+            is_complete: replica.is_whole(),
             is_demoted: self.slowness.is_some(),
             requests: replica.requests,
             voters: replica.voters,

@@ -22,25 +22,25 @@ const ROUNDS_PER_CHECKPOINT: usize = 1024;
 
 pub struct Cluster {
     rounds: usize,
-    seats: Vec<Seat>,
+    leaders: Vec<PartitionLeader>,
     followers: [Vec<Partition>; 2],
     actions: Vec<TxnAction<()>>,
     /// For the hot partition, and for the others.
-    mail: [Vec<u8>; 2],
+    inboxes: [Vec<u8>; 2],
     hot: PartitionId,
 }
 
-struct Seat {
+struct PartitionLeader {
     partition: Partition,
     leader: TxnLeader<()>,
-    draft: Option<EntryBuilder>,
+    builder: Option<EntryBuilder>,
 }
 
 /// One round's work for some of the leaders.
 #[derive(Default)]
 struct Work {
     plans: Vec<BatchPlan>,
-    letters: Vec<u8>,
+    messages: Vec<u8>,
     entries: Vec<(PartitionId, Bytes)>,
     ticks: Vec<PartitionId>,
 }
@@ -49,14 +49,14 @@ impl Cluster {
     pub fn new() -> Self {
         let partitions = || (0..PARTITIONS).map(|id| open(PartitionId(id)));
         let (now, mut actions) = (Instant::default(), Vec::new());
-        let seat = |partition| {
+        let leader = |partition| {
             let cx = &mut TxnContext { now, partition: &partition, actions: &mut actions };
-            Seat { leader: TxnLeader::new(TERM, cx), partition, draft: None }
+            PartitionLeader { leader: TxnLeader::new(TERM, cx), partition, builder: None }
         };
-        let seats = partitions().map(seat).collect();
+        let leaders = partitions().map(leader).collect();
         let followers = [partitions().collect(), partitions().collect()];
-        let (mail, hot) = (Default::default(), hot_partition());
-        Self { rounds: 0, seats, followers, actions, mail, hot }
+        let (inboxes, hot) = (Default::default(), hot_partition());
+        Self { rounds: 0, leaders, followers, actions, inboxes, hot }
     }
 
     pub fn time(&self) -> Timestamp {
@@ -65,8 +65,8 @@ impl Cluster {
 
     pub fn round(&mut self, batches: Vec<Batch>, accounts: &mut Accounts) {
         self.rounds += 1;
-        let mut work = take(&mut self.mail).map(|letters| Work { letters, ..Work::default() });
-        self.mail = work.each_ref().map(|work| Vec::with_capacity(2 * work.letters.len()));
+        let mut work = take(&mut self.inboxes).map(|messages| Work { messages, ..Work::default() });
+        self.inboxes = work.each_ref().map(|work| Vec::with_capacity(2 * work.messages.len()));
         let hot = self.hot;
         let side = |id| usize::from(id != hot);
         accounts.charge(Account::Planning, || {
@@ -75,9 +75,10 @@ impl Cluster {
                 work[side(plan.home())].plans.push(plan);
             }
         });
-        let stamp = TimeBounds { earliest: self.time(), latest: self.time() };
-        for (id, seat) in (0..).map(PartitionId).zip(&mut self.seats) {
-            let entry = seat.draft.take().map(|draft| (id, draft.finish(stamp).into()));
+        let time_bounds = TimeBounds { earliest: self.time(), latest: self.time() };
+        for (id, leader) in (0..).map(PartitionId).zip(&mut self.leaders) {
+            let entry =
+                leader.builder.take().map(|builder| (id, builder.finish(time_bounds).into()));
             work[side(id)].entries.extend(entry);
             let ticks = (self.rounds + id.0 as usize).is_multiple_of(ROUNDS_PER_TICK);
             work[side(id)].ticks.extend(ticks.then_some(id));
@@ -95,7 +96,8 @@ impl Cluster {
         }
         let due = self.rounds % ROUNDS_PER_CHECKPOINT;
         let followers = self.followers.iter_mut().filter_map(|replicas| replicas.get_mut(due));
-        let replicas = followers.chain(self.seats.get_mut(due).map(|seat| &mut seat.partition));
+        let replicas =
+            followers.chain(self.leaders.get_mut(due).map(|leader| &mut leader.partition));
         for partition in replicas {
             accounts.charge(Account::Checkpoints, || {
                 while !partition.checkpoint_slice(256 << 10).is_complete {}
@@ -103,20 +105,20 @@ impl Cluster {
         }
     }
 
-    fn lead(&mut self, Work { plans, letters, entries, ticks }: Work) {
+    fn lead(&mut self, Work { plans, messages, entries, ticks }: Work) {
         let (time, now) = (self.time(), self.now());
         for plan in plans {
             self.act(plan.home(), |leader, cx| leader.submit((), plan, time, now + TIMEOUT, cx));
         }
-        let mut unread = &letters[..];
+        let mut unread = &messages[..];
         while !unread.is_empty() {
             let (from, to, message): (PartitionId, PartitionId, Message);
             ((from, to, message), unread) = postcard::take_from_bytes(unread).expect("we wrote it");
             self.act(to, |leader, cx| leader.receive(from, message, cx));
         }
         for (id, entry) in entries {
-            let (Seat { partition, leader, .. }, actions) =
-                (&mut self.seats[id.0 as usize], &mut self.actions);
+            let (PartitionLeader { partition, leader, .. }, actions) =
+                (&mut self.leaders[id.0 as usize], &mut self.actions);
             let observe = |output, partition: &Partition| {
                 leader.observe(output, &mut TxnContext { now, partition, actions });
             };
@@ -135,7 +137,8 @@ impl Cluster {
     }
 
     fn act(&mut self, id: PartitionId, deed: impl FnOnce(&mut TxnLeader<()>, &mut TxnContext<()>)) {
-        let (now, Seat { partition, leader, .. }) = (self.now(), &mut self.seats[id.0 as usize]);
+        let (now, PartitionLeader { partition, leader, .. }) =
+            (self.now(), &mut self.leaders[id.0 as usize]);
         deed(leader, &mut TxnContext { now, partition, actions: &mut self.actions });
         self.carry_out(id);
     }
@@ -143,13 +146,13 @@ impl Cluster {
     fn carry_out(&mut self, from: PartitionId) {
         for action in self.actions.drain(..) {
             match action {
-                TxnAction::Propose(command) => match &mut self.seats[from.0 as usize].draft {
-                    Some(draft) => draft.push(&command),
+                TxnAction::Propose(command) => match &mut self.leaders[from.0 as usize].builder {
+                    Some(builder) => builder.push(&command),
                     none => *none = Some(EntryBuilder::new(&command)),
                 },
                 TxnAction::Send { to, message, .. } => {
-                    let mail = &mut self.mail[usize::from(to != self.hot)];
-                    postcard::to_io(&(from, to, &message), mail).expect("memory has no limit");
+                    let inboxes = &mut self.inboxes[usize::from(to != self.hot)];
+                    postcard::to_io(&(from, to, &message), inboxes).expect("memory has no limit");
                 }
                 TxnAction::Refuse { late, .. } => panic!("the votes of {late} are late"),
                 TxnAction::Reply { response, .. } => {

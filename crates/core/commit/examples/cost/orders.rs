@@ -38,11 +38,11 @@ impl Orders {
     }
 
     pub fn next(&mut self, now: Timestamp) -> Batch {
-        let (seat, visits) = (self.updates % OPEN_ORDERS, self.updates / OPEN_ORDERS);
-        let (order, state) = ((visits + seat) / 4, (visits + seat) % 4);
+        let (leader, visits) = (self.updates % OPEN_ORDERS, self.updates / OPEN_ORDERS);
+        let (order, state) = ((visits + leader) / 4, (visits + leader) % 4);
         self.updates += 1;
         let claim = Key::new("orders", format!("claim/{:034}", self.updates));
-        let status = Key::new("orders", format!("order/{seat:010}/{order:07}"));
+        let status = Key::new("orders", format!("order/{leader:010}/{order:07}"));
         let expect = if state == 0 || visits == 0 { Expect::Absent } else { Expect::Present };
         let is_hot = self.rng.random_bool(HOT);
         let rank = if is_hot { 0 } else { self.rng.sample(self.merchants) as u32 };

@@ -21,13 +21,13 @@ pub type Caller = usize;
 
 /// A partition's leader, or the one before, which has not heard that it was replaced.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Seat {
+pub enum LeaderId {
     Leader(PartitionId),
     Deposed(PartitionId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub struct Letter {
+pub struct Envelope {
     pub from: PartitionId,
     pub to: PartitionId,
     pub message: Message,
@@ -35,8 +35,8 @@ pub struct Letter {
 
 /// All that leaves the leaders.
 #[derive(Clone, Debug)]
-pub enum News {
-    Sent(Letter),
+pub enum ClusterOutput {
+    Sent(Envelope),
     Replied(Caller, Response),
     Published(PartitionId, Offset, Event),
 }
@@ -53,53 +53,62 @@ pub struct Replica {
 pub struct Cluster {
     pub now: Duration,
     /// Shared, because the model checker copies a cluster for every step.
-    pub seats: BTreeMap<Seat, Arc<Replica>>,
-    pub news: Vec<News>,
+    pub leaders: BTreeMap<LeaderId, Arc<Replica>>,
+    pub outputs: Vec<ClusterOutput>,
 }
 
 impl Cluster {
     pub fn new() -> Self {
-        let mut cluster = Self { now: Duration::ZERO, seats: BTreeMap::new(), news: Vec::new() };
+        let mut cluster =
+            Self { now: Duration::ZERO, leaders: BTreeMap::new(), outputs: Vec::new() };
         partitions().for_each(|id| cluster.open_term(Partition::new(id, ID_WINDOW)));
         cluster
     }
 
     pub fn leader(&self, partition: PartitionId) -> &Replica {
-        &self.seats[&Seat::Leader(partition)]
+        &self.leaders[&LeaderId::Leader(partition)]
     }
 
     pub fn time(&self) -> Timestamp {
         Timestamp::default() + self.now
     }
 
-    pub fn submit(&mut self, seat: Seat, caller: Caller, plan: BatchPlan, timeout: Duration) {
+    pub fn submit(
+        &mut self,
+        leader_id: LeaderId,
+        caller: Caller,
+        plan: BatchPlan,
+        timeout: Duration,
+    ) {
         let arrived = self.time();
-        self.act(seat, |leader, cx| leader.submit(caller, plan, arrived, cx.now + timeout, cx));
+        self.act(leader_id, |leader, cx| {
+            leader.submit(caller, plan, arrived, cx.now + timeout, cx)
+        });
     }
 
-    pub fn deliver(&mut self, seat: Seat, letter: Letter) {
-        self.act(seat, |leader, cx| leader.receive(letter.from, letter.message, cx));
+    pub fn deliver(&mut self, leader_id: LeaderId, envelope: Envelope) {
+        self.act(leader_id, |leader, cx| leader.receive(envelope.from, envelope.message, cx));
     }
 
-    pub fn tick(&mut self, seat: Seat) {
-        self.act(seat, TxnLeader::tick);
+    pub fn tick(&mut self, leader_id: LeaderId) {
+        self.act(leader_id, TxnLeader::tick);
     }
 
     pub fn propose(&mut self, partition: PartitionId, command: PartitionCommand) {
-        self.replica(Seat::Leader(partition)).tail.push_back(command);
+        self.replica(LeaderId::Leader(partition)).tail.push_back(command);
     }
 
     /// Commits and applies the next command, if there is one.
     pub fn commit(&mut self, partition: PartitionId) -> Option<PartitionCommand> {
-        let seat = Seat::Leader(partition);
+        let leader_id = LeaderId::Leader(partition);
         let command = self.leader(partition).tail.front()?.clone();
-        self.replica(seat).tail.pop_front();
-        let stamp = self.stamp();
-        let outputs = apply(&mut self.replica(seat).partition, &command, stamp);
-        self.check_placed(&self.leader(partition).partition, &command);
+        self.replica(leader_id).tail.pop_front();
+        let time_bounds = self.time_bounds();
+        let outputs = apply(&mut self.replica(leader_id).partition, &command, time_bounds);
+        self.check_offsets_assigned(&self.leader(partition).partition, &command);
         for output in outputs {
             self.publish(partition, &output);
-            self.act(seat, |leader, cx| leader.observe(output, cx));
+            self.act(leader_id, |leader, cx| leader.observe(output, cx));
         }
         Some(command)
     }
@@ -107,33 +116,34 @@ impl Cluster {
     /// Begins a new term, whose leader has the first `kept` commands of the tail. The old leader
     /// lives on, and sees none of them commit.
     pub fn elect(&mut self, partition: PartitionId, kept: usize) {
-        let old = Arc::clone(&self.seats[&Seat::Leader(partition)]);
+        let old = Arc::clone(&self.leaders[&LeaderId::Leader(partition)]);
         let mut state = old.partition.clone();
         for command in old.tail.iter().take(kept) {
-            let outputs = apply(&mut state, command, self.stamp());
-            self.check_placed(&state, command);
+            let outputs = apply(&mut state, command, self.time_bounds());
+            self.check_offsets_assigned(&state, command);
             outputs.iter().for_each(|output| self.publish(partition, output));
         }
-        self.seats.insert(Seat::Deposed(partition), old);
+        self.leaders.insert(LeaderId::Deposed(partition), old);
         self.open_term(state);
     }
 
     /// The deposed leader hears of the new term.
     pub fn resign(&mut self, partition: PartitionId) {
-        self.act(Seat::Deposed(partition), |leader, cx| leader.clone().resign(None, cx));
-        self.seats.remove(&Seat::Deposed(partition));
+        self.act(LeaderId::Deposed(partition), |leader, cx| leader.clone().resign(None, cx));
+        self.leaders.remove(&LeaderId::Deposed(partition));
     }
 
     /// A participant that has lost its intent answers a Place with no offsets, which another
     /// participant's offsets would hide. That is harmless only once home has logged its Complete.
-    fn check_placed(&self, participant: &Partition, applied: &PartitionCommand) {
-        if let PartitionCommand::Resolve { attempt, position, decision: Decision::Place } = applied
+    fn check_offsets_assigned(&self, participant: &Partition, applied: &PartitionCommand) {
+        if let PartitionCommand::Resolve { attempt, position, decision: Decision::AssignOffsets } =
+            applied
         {
             let record = self.leader(attempt.home).partition.record(*attempt);
-            let placed = participant.placed_at(*attempt);
-            let is_placed = placed.is_some_and(|at| position.is_none_or(|named| named == at));
-            let is_awaited = record.is_some_and(|record| record.is_placing());
-            assert!(is_placed || !is_awaited, "{attempt} was placed with no intent");
+            let offsets = participant.applied_intent_position(*attempt);
+            let is_applied = offsets.is_some_and(|at| position.is_none_or(|named| named == at));
+            let is_awaited = record.is_some_and(|record| record.is_awaiting_offsets());
+            assert!(is_applied || !is_awaited, "{attempt} was placed with no intent");
         }
     }
 
@@ -146,35 +156,36 @@ impl Cluster {
             &mut TxnContext { now, partition: &partition, actions: &mut actions },
         );
         let replica = Replica { partition, tail: VecDeque::new(), leader };
-        self.seats.insert(Seat::Leader(id), Arc::new(replica));
-        self.carry_out(Seat::Leader(id), actions);
+        self.leaders.insert(LeaderId::Leader(id), Arc::new(replica));
+        self.execute(LeaderId::Leader(id), actions);
     }
 
     fn act(
         &mut self,
-        seat: Seat,
-        deed: impl FnOnce(&mut TxnLeader<Caller>, &mut TxnContext<Caller>),
+        leader_id: LeaderId,
+        call: impl FnOnce(&mut TxnLeader<Caller>, &mut TxnContext<Caller>),
     ) {
         let (now, mut actions) = (self.instant(), Vec::new());
-        let Replica { partition, leader, .. } = self.replica(seat);
-        deed(leader, &mut TxnContext { now, partition, actions: &mut actions });
-        self.carry_out(seat, actions);
+        let Replica { partition, leader, .. } = self.replica(leader_id);
+        call(leader, &mut TxnContext { now, partition, actions: &mut actions });
+        self.execute(leader_id, actions);
     }
 
-    fn carry_out(&mut self, seat: Seat, actions: Vec<TxnAction<Caller>>) {
-        let (Seat::Leader(from) | Seat::Deposed(from)) = seat;
+    fn execute(&mut self, leader_id: LeaderId, actions: Vec<TxnAction<Caller>>) {
+        let (LeaderId::Leader(from) | LeaderId::Deposed(from)) = leader_id;
         for action in actions {
             match action {
-                TxnAction::Propose(command) => self.replica(seat).tail.push_back(command),
+                TxnAction::Propose(command) => self.replica(leader_id).tail.push_back(command),
                 TxnAction::Send { to, message, .. } => {
-                    self.news.push(News::Sent(Letter { from, to, message }));
+                    self.outputs.push(ClusterOutput::Sent(Envelope { from, to, message }));
                 }
                 TxnAction::Refuse { caller, late } => {
                     let refusal = kore_model::NotAttempted::Unavailable { partition: Some(late) };
-                    self.news.push(News::Replied(caller, Response::NotAttempted(refusal)));
+                    self.outputs
+                        .push(ClusterOutput::Replied(caller, Response::NotAttempted(refusal)));
                 }
                 TxnAction::Reply { caller, response } => {
-                    self.news.push(News::Replied(caller, response));
+                    self.outputs.push(ClusterOutput::Replied(caller, response));
                 }
             }
         }
@@ -182,15 +193,15 @@ impl Cluster {
 
     fn publish(&mut self, partition: PartitionId, output: &ApplyOutput) {
         if let ApplyOutput::Published { offset, event, .. } = output {
-            self.news.push(News::Published(partition, *offset, event.clone()));
+            self.outputs.push(ClusterOutput::Published(partition, *offset, event.clone()));
         }
     }
 
-    fn replica(&mut self, seat: Seat) -> &mut Replica {
-        Arc::make_mut(self.seats.get_mut(&seat).expect("somebody has the seat"))
+    fn replica(&mut self, leader_id: LeaderId) -> &mut Replica {
+        Arc::make_mut(self.leaders.get_mut(&leader_id).expect("somebody has the seat"))
     }
 
-    fn stamp(&self) -> TimeBounds {
+    fn time_bounds(&self) -> TimeBounds {
         TimeBounds { earliest: self.time(), latest: self.time() }
     }
 
@@ -206,21 +217,21 @@ pub fn partitions() -> impl Iterator<Item = PartitionId> {
 fn apply(
     partition: &mut Partition,
     command: &PartitionCommand,
-    stamp: TimeBounds,
+    time_bounds: TimeBounds,
 ) -> Vec<ApplyOutput> {
     // A partition puts up with these for the sake of disks that forget. None does here.
     match command {
         PartitionCommand::Resolve { attempt, position, decision: Decision::Abort } => {
-            let placed = partition.placed_at(*attempt);
-            let is_hit = placed.is_some_and(|at| position.is_none_or(|named| named == at));
+            let offsets = partition.applied_intent_position(*attempt);
+            let is_hit = offsets.is_some_and(|at| position.is_none_or(|named| named == at));
             assert!(!is_hit, "{attempt} had committed");
         }
-        PartitionCommand::Complete { attempt, placed } => {
-            assert_ne!(*placed, PartResults::default(), "{attempt} was completed with no offsets");
+        PartitionCommand::Complete { attempt, offsets } => {
+            assert_ne!(*offsets, PartResults::default(), "{attempt} was completed with no offsets");
         }
         _ => {}
     }
-    let (entry, mut outputs) = (EntryBuilder::new(command).finish(stamp).into(), Vec::new());
+    let (entry, mut outputs) = (EntryBuilder::new(command).finish(time_bounds).into(), Vec::new());
     partition.apply(partition.term(), &entry, |output, _| outputs.push(output)).unwrap();
     outputs
 }

@@ -3,9 +3,9 @@
 //! `UPDATE_GOLDENFILES=1 cargo test -p kore-commit` writes the stories' expected output afresh.
 
 mod cluster;
-mod crowding;
+mod capacity;
 mod model;
 mod notation;
 mod story;
 
-test_each_file::test_each_path! { in "crates/core/commit/tests/stories" as stories => story::tell }
+test_each_file::test_each_path! { in "crates/core/commit/tests/stories" as stories => story::run_story }

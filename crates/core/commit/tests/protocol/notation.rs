@@ -31,14 +31,14 @@ pub fn batch(text: &str) -> Result<Batch> {
 }
 
 /// The partition that a word ends in.
-pub fn place(word: &str) -> Result<PartitionId> {
+pub fn partition_of(word: &str) -> Result<PartitionId> {
     let (_, partition) = word.split_once('@').ok_or(format!("`{word}` names no partition"))?;
     Ok(PartitionId(partition.parse()?))
 }
 
 /// The word, behind a number that takes it to its partition.
 pub fn routed(word: &str) -> Result<Bytes> {
-    let partition = place(word)?;
+    let partition = partition_of(word)?;
     let mut keys = (0..100).map(|number| Bytes::from(format!("{number}/{word}")));
     Ok(keys.find(|key| CATALOG.partition_of_key(key) == partition).ok_or("no such partition")?)
 }
@@ -49,7 +49,7 @@ pub fn row_key(word: &str) -> Result<RowKey> {
 
 fn with_part(mut batch: Batch, part: &str) -> Result<Batch> {
     let key = |word| routed(word).map(|bytes| Key::new("table", bytes));
-    let stream_partition = |word| place(word).map(|partition| StreamPartition(partition.0));
+    let stream_partition = |word| partition_of(word).map(|partition| StreamPartition(partition.0));
     Ok(match *part.split_whitespace().collect::<Vec<_>>() {
         ["if", word, "absent"] => batch.expect(key(word)?, Expect::Absent),
         ["if", word, "present"] => batch.expect(key(word)?, Expect::Present),

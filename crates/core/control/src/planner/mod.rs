@@ -5,7 +5,7 @@
 //! It may be wrong, late or one of two: its amendments say what they were planned from.
 
 mod leaders;
-mod outlook;
+mod view;
 mod replicas;
 mod voters;
 
@@ -14,12 +14,12 @@ use std::time::Duration;
 
 use kore_model::{Instant, NodeId, Timestamp};
 
-use self::leaders::Leaders;
-use self::outlook::Outlook;
+use self::leaders::LeaderBalancer;
+use self::view::PlannerView;
 use crate::{MetadataChange, ClusterMap, GroupId, NodeState};
 
 /// Silence goes in the map after this long, so that a quick restart leaves the map alone.
-const NOTICE: Duration = Duration::from_secs(3);
+const SILENCE_THRESHOLD: Duration = Duration::from_secs(3);
 
 /// The replicas of each node that answered.
 pub type ReplicaReports = BTreeMap<NodeId, BTreeMap<GroupId, ReplicaReport>>;
@@ -33,7 +33,7 @@ pub struct ReplicaReport {
     pub voters: Vec<NodeId>,
     pub has_learners: bool,
     /// It takes part, and has all of the group's state and history on its own disk.
-    pub is_whole: bool,
+    pub is_complete: bool,
     /// Its node is much slower than its peers, and hands over whatever it is given to lead.
     pub is_demoted: bool,
     /// The requests that it has served as leader. The count may start again.
@@ -44,7 +44,7 @@ pub struct ReplicaReport {
 pub struct Planner {
     /// Since when each node has missed every survey.
     absent: BTreeMap<NodeId, Instant>,
-    leaders: Leaders,
+    leaders: LeaderBalancer,
 }
 
 impl Planner {
@@ -54,26 +54,26 @@ impl Planner {
         now: Instant,
         wall: Timestamp,
         map: &ClusterMap,
-        survey: &ReplicaReports,
+        reports: &ReplicaReports,
     ) -> Vec<MetadataChange> {
-        let mut changes = self.record_liveness(now, wall, map, survey);
-        let outlook = Outlook::new(map, survey, |node| self.is_dead(node, now, wall, map));
+        let mut changes = self.record_liveness(now, wall, map, reports);
+        let view = PlannerView::new(map, reports, |node| self.is_dead(node, now, wall, map));
 
         let moving = map.groups().filter(|(_, placement)| !placement.leaving.is_empty());
-        let arrived = moving.filter(|(group, _)| outlook.has_arrived(*group));
+        let arrived = moving.filter(|(group, _)| view.is_move_complete(*group));
         let finished: Vec<_> = arrived.map(|(group, it)| (group, it.moves)).collect();
         changes.extend((!finished.is_empty()).then_some(MetadataChange::FinishMoves(finished)));
 
-        let mut moves = replicas::plan(&outlook);
-        self.leaders.measure(now, &outlook);
+        let mut moves = replicas::plan(&view);
+        self.leaders.measure(now, &view);
         if moves.is_empty() {
-            moves = self.leaders.plan(now, &outlook);
+            moves = self.leaders.plan(now, &view);
         }
-        moves.extend(voters::plan(&outlook));
+        moves.extend(voters::plan(&view));
         changes.extend((!moves.is_empty()).then_some(MetadataChange::StartMoves(moves)));
 
         for (node, member) in map.nodes() {
-            if member.state == NodeState::Removing && !outlook.holders.contains(&node) {
+            if member.state == NodeState::Removing && !view.holders.contains(&node) {
                 changes.push(MetadataChange::SetNodeState { node, state: NodeState::Retired });
             }
         }
@@ -94,17 +94,19 @@ impl Planner {
         now: Instant,
         wall: Timestamp,
         map: &ClusterMap,
-        survey: &ReplicaReports,
+        reports: &ReplicaReports,
     ) -> Vec<MetadataChange> {
-        self.absent.retain(|node, _| !survey.contains_key(node) && !map.is_retired(*node));
+        self.absent.retain(|node, _| !reports.contains_key(node) && !map.is_retired(*node));
         let mut changes = Vec::new();
         for (node, member) in map.nodes() {
-            if survey.contains_key(&node) {
+            if reports.contains_key(&node) {
                 changes.extend(member.silent_since.map(|_| (node, None)));
                 continue;
             }
             let absence = now - *self.absent.entry(node).or_insert(now);
-            if member.silent_since.is_none() && absence >= NOTICE.min(map.settings.replace_after) {
+            if member.silent_since.is_none()
+                && absence >= SILENCE_THRESHOLD.min(map.settings.replace_after)
+            {
                 let since = Timestamp(wall.0.saturating_sub(absence.as_millis() as u64));
                 changes.push((node, Some(since)));
             }

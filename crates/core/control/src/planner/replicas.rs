@@ -8,83 +8,84 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use kore_model::NodeId;
 
-use super::outlook::Outlook;
+use super::view::PlannerView;
 use crate::{GroupId, PlacementChange, Placement};
 
 /// The replicas that a node may have on their way to it. It paces their bytes itself.
-const ARRIVALS_MAX: usize = 32;
+const INCOMING_MAX: usize = 32;
 /// Nodes count as even when they differ by no more than this many replicas, or this part of the
 /// mean.
-const SLACK_MIN: usize = 2;
-const SLACK_PART: usize = 12;
+const TOLERANCE_MIN: usize = 2;
+const TOLERANCE_DIVISOR: usize = 12;
 
-struct Mover<'a> {
-    outlook: &'a Outlook<'a>,
+struct ReplicaBalancer<'a> {
+    view: &'a PlannerView<'a>,
     copysets: Vec<Vec<NodeId>>,
     /// Of the available nodes, as it will be after the moves so far.
-    shares: BTreeMap<NodeId, Share>,
+    loads: BTreeMap<NodeId, NodeLoad>,
     moves: BTreeMap<GroupId, PlacementChange>,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Share {
+struct NodeLoad {
     replicas: usize,
     leads: usize,
-    arrivals: usize,
+    incoming: usize,
 }
 
-pub(super) fn plan(outlook: &Outlook) -> Vec<PlacementChange> {
-    let Outlook { map, available, .. } = outlook;
+pub(super) fn plan(view: &PlannerView) -> Vec<PlacementChange> {
+    let PlannerView { map, available, .. } = view;
     let size = available.len().min(map.settings.replicas as usize);
-    let mut mover = Mover::new(outlook, map.copysets(available, size));
+    let mut balancer = ReplicaBalancer::new(view, map.copysets(available, size));
     // No partition is ever left with fewer replicas.
     let partitions = || {
         let groups = map.groups().filter(|(group, _)| *group != GroupId::Control);
         groups.filter(|(_, placement)| placement.replicas.len() <= size)
     };
 
-    let must_move = |it: &Placement| it.replicas.iter().any(|&node| outlook.is_unwanted(node));
+    let must_move = |it: &Placement| it.replicas.iter().any(|&node| view.must_be_vacated(node));
     let mut urgent: Vec<_> = partitions().filter(|(_, it)| must_move(it)).collect();
-    urgent.retain(|&(group, _)| outlook.is_led(group));
-    urgent.sort_by_key(|&(group, _)| outlook.copies(group));
-    urgent.iter().for_each(|&(group, _)| mover.move_to_nearest(group));
+    urgent.retain(|&(group, _)| view.has_leader(group));
+    urgent.sort_by_key(|&(group, _)| view.copies(group));
+    urgent.iter().for_each(|&(group, _)| balancer.move_to_nearest(group));
 
-    if urgent.is_empty() && outlook.is_calm() {
+    if urgent.is_empty() && view.all_holders_answer() {
         let sorted = |nodes: &Vec<NodeId>| nodes.iter().copied().collect::<BTreeSet<_>>();
-        let copysets: BTreeSet<_> = mover.copysets.iter().map(sorted).collect();
-        let at_rest = partitions().filter(|&(group, _)| outlook.is_at_rest(group));
-        let (placed, strays): (Vec<_>, Vec<_>) =
-            at_rest.partition(|(_, it)| copysets.contains(&sorted(&it.replicas)));
-        strays.iter().for_each(|&(group, _)| mover.move_to_lightest(group));
-        mover.even_out(placed.into_iter().map(|(group, _)| group));
+        let copysets: BTreeSet<_> = balancer.copysets.iter().map(sorted).collect();
+        let stable = partitions().filter(|&(group, _)| view.is_stable(group));
+        let (placed, misplaced): (Vec<_>, Vec<_>) =
+            stable.partition(|(_, it)| copysets.contains(&sorted(&it.replicas)));
+        misplaced.iter().for_each(|&(group, _)| balancer.move_to_lightest(group));
+        balancer.even_out(placed.into_iter().map(|(group, _)| group));
     }
-    mover.moves.into_values().collect()
+    balancer.moves.into_values().collect()
 }
 
-impl<'a> Mover<'a> {
-    fn new(outlook: &'a Outlook, copysets: Vec<Vec<NodeId>>) -> Self {
-        let shares = outlook.available.iter().map(|&node| (node, Share::default())).collect();
-        let mut mover = Self { outlook, copysets, shares, moves: BTreeMap::new() };
-        for (group, placement) in outlook.map.groups().filter(|it| it.0 != GroupId::Control) {
-            placement.replicas.iter().for_each(|&node| mover.count(node, |it| it.replicas += 1));
-            mover.count(placement.replicas[0], |it| it.leads += 1);
-            outlook.newcomers(group).for_each(|node| mover.count(node, |it| it.arrivals += 1));
+impl<'a> ReplicaBalancer<'a> {
+    fn new(view: &'a PlannerView, copysets: Vec<Vec<NodeId>>) -> Self {
+        let loads = view.available.iter().map(|&node| (node, NodeLoad::default())).collect();
+        let mut balancer = Self { view, copysets, loads, moves: BTreeMap::new() };
+        for (group, placement) in view.map.groups().filter(|it| it.0 != GroupId::Control) {
+            placement.replicas.iter().for_each(|&node| balancer.count(node, |it| it.replicas += 1));
+            balancer.count(placement.replicas[0], |it| it.leads += 1);
+            view.newcomers(group).for_each(|node| balancer.count(node, |it| it.incoming += 1));
         }
-        mover
+        balancer
     }
 
     /// To the copyset that needs the fewest new copies.
     fn move_to_nearest(&mut self, group: GroupId) {
-        let from = &self.outlook.placement(group).replicas;
-        let cost = |to: &&Vec<NodeId>| (apart(to, from).count(), self.weight(to, from));
+        let from = &self.view.placement(group).replicas;
+        let cost = |to: &&Vec<NodeId>| (difference(to, from).count(), self.weight(to, from));
         let nearest = self.copysets.iter().min_by_key(cost).cloned();
         nearest.into_iter().for_each(|to| _ = self.start(group, to));
     }
 
     /// To the copyset that leaves the nodes most even, unless a nearer one does almost as well.
     fn move_to_lightest(&mut self, group: GroupId) {
-        let (from, slack) = (&self.outlook.placement(group).replicas, self.slack());
-        let cost = |to: &&Vec<NodeId>| self.weight(to, &[]) + slack * apart(to, from).count();
+        let (from, tolerance) = (&self.view.placement(group).replicas, self.tolerance());
+        let cost =
+            |to: &&Vec<NodeId>| self.weight(to, &[]) + tolerance * difference(to, from).count();
         let lightest = self.copysets.iter().min_by_key(cost).cloned();
         lightest.into_iter().for_each(|to| _ = self.start(group, to));
     }
@@ -93,21 +94,21 @@ impl<'a> Mover<'a> {
     fn even_out(&mut self, groups: impl Iterator<Item = GroupId>) {
         let mut sources = BTreeMap::<Vec<NodeId>, Vec<GroupId>>::new();
         for group in groups {
-            let mut nodes = self.outlook.placement(group).replicas.clone();
+            let mut nodes = self.view.placement(group).replicas.clone();
             nodes.sort_unstable();
             sources.entry(nodes).or_default().push(group);
         }
-        let slack = self.slack();
-        let counts = || self.shares.values().map(|share| share.replicas);
-        let ample = counts().min().unwrap_or(0) + slack;
-        sources.retain(|nodes, _| nodes.iter().any(|node| self.shares[node].replicas > ample));
+        let tolerance = self.tolerance();
+        let counts = || self.loads.values().map(|load| load.replicas);
+        let threshold = counts().min().unwrap_or(0) + tolerance;
+        sources.retain(|nodes, _| nodes.iter().any(|node| self.loads[node].replicas > threshold));
         while let Some(from) = sources.keys().max_by_key(|it| self.weight(it, &[])).cloned() {
             let gain = |to: &Vec<NodeId>| {
-                let eased = self.weight(&from, to).saturating_sub(self.weight(to, &from));
-                eased.checked_div(apart(to, &from).count()).unwrap_or(0)
+                let relief = self.weight(&from, to).saturating_sub(self.weight(to, &from));
+                relief.checked_div(difference(to, &from).count()).unwrap_or(0)
             };
-            let worthy = self.copysets.iter().filter(|to| gain(to) > slack);
-            let best = worthy.min_by_key(|to| Reverse(gain(to))).cloned();
+            let candidates = self.copysets.iter().filter(|to| gain(to) > tolerance);
+            let best = candidates.min_by_key(|to| Reverse(gain(to))).cloned();
             let group = sources.get_mut(&from).and_then(Vec::pop);
             if !group.zip(best).is_some_and(|(group, to)| self.start(group, to)) {
                 sources.remove(&from);
@@ -117,12 +118,12 @@ impl<'a> Mover<'a> {
 
     /// Returns false if a newcomer has too much on its way already.
     fn start(&mut self, group: GroupId, mut to: Vec<NodeId>) -> bool {
-        let Placement { replicas: from, moves, .. } = self.outlook.placement(group);
-        if apart(&to, from).any(|node| self.shares[&node].arrivals >= ARRIVALS_MAX) {
+        let Placement { replicas: from, moves, .. } = self.view.placement(group);
+        if difference(&to, from).any(|node| self.loads[&node].incoming >= INCOMING_MAX) {
             return false;
         }
-        to.sort_by_key(|node| (*node != from[0], self.shares[node].leads));
-        apart(&to, from).for_each(|node| self.count(node, |it| it.arrivals += 1));
+        to.sort_by_key(|node| (*node != from[0], self.loads[node].leads));
+        difference(&to, from).for_each(|node| self.count(node, |it| it.incoming += 1));
         from.iter().for_each(|&node| self.count(node, |it| it.replicas -= 1));
         to.iter().for_each(|&node| self.count(node, |it| it.replicas += 1));
         self.count(from[0], |it| it.leads -= 1);
@@ -133,19 +134,19 @@ impl<'a> Mover<'a> {
 
     /// The replicas on those of `nodes` that are not among `others`.
     fn weight(&self, nodes: &[NodeId], others: &[NodeId]) -> usize {
-        apart(nodes, others).map(|node| self.shares[&node].replicas).sum()
+        difference(nodes, others).map(|node| self.loads[&node].replicas).sum()
     }
 
-    fn slack(&self) -> usize {
-        let replicas: usize = self.shares.values().map(|share| share.replicas).sum();
-        SLACK_MIN.max(replicas / self.shares.len().max(1) / SLACK_PART)
+    fn tolerance(&self) -> usize {
+        let replicas: usize = self.loads.values().map(|load| load.replicas).sum();
+        TOLERANCE_MIN.max(replicas / self.loads.len().max(1) / TOLERANCE_DIVISOR)
     }
 
-    fn count(&mut self, node: NodeId, change: impl FnOnce(&mut Share)) {
-        self.shares.entry(node).and_modify(change);
+    fn count(&mut self, node: NodeId, change: impl FnOnce(&mut NodeLoad)) {
+        self.loads.entry(node).and_modify(change);
     }
 }
 
-fn apart(nodes: &[NodeId], others: &[NodeId]) -> impl Iterator<Item = NodeId> {
+fn difference(nodes: &[NodeId], others: &[NodeId]) -> impl Iterator<Item = NodeId> {
     nodes.iter().copied().filter(move |node| !others.contains(node))
 }

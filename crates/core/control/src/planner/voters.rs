@@ -3,34 +3,34 @@
 
 use kore_model::NodeId;
 
-use super::outlook::Outlook;
+use super::view::PlannerView;
 use crate::{GroupId, PlacementChange, NodeState};
 
-pub(super) fn plan(outlook: &Outlook) -> Option<PlacementChange> {
-    let (map, group) = (outlook.map, GroupId::Control);
+pub(super) fn plan(view: &PlannerView) -> Option<PlacementChange> {
+    let (map, group) = (view.map, GroupId::Control);
     let present = &map.control.replicas;
     let mut to = present.clone();
-    to.retain(|&node| !outlook.is_unwanted(node));
+    to.retain(|&node| !view.must_be_vacated(node));
     let is_forced = to.len() < present.len();
-    let is_free = !map.voters_are_chosen && outlook.is_calm() && outlook.is_at_rest(group);
-    if !(is_forced && outlook.is_led(group) || is_free) {
+    let is_free = !map.voters_are_chosen && view.all_holders_answer() && view.is_stable(group);
+    if !(is_forced && view.has_leader(group) || is_free) {
         return None;
     }
 
     let active = map.nodes().filter(|(_, member)| member.state == NodeState::Active).count();
     let size = match present.len() {
         5 if active < 5 => 3,
-        _ if is_free && outlook.available.len() >= 5 => 5,
-        _ if is_free && outlook.available.len() >= 3 => present.len().max(3),
+        _ if is_free && view.available.len() >= 5 => 5,
+        _ if is_free && view.available.len() >= 3 => present.len().max(3),
         size => size,
     };
-    let is_silent = |node: NodeId| !outlook.available.contains(&node);
+    let is_silent = |node: NodeId| !view.available.contains(&node);
     let most_dispensable = |voters: &[NodeId]| {
         let nth = 0..voters.len();
         nth.max_by_key(|&nth| (is_silent(voters[nth]), map.rack_mates(voters[nth], voters)))
     };
     let best_spare = |voters: &[NodeId]| {
-        let spare = outlook.available.iter().copied().filter(|node| !voters.contains(node));
+        let spare = view.available.iter().copied().filter(|node| !voters.contains(node));
         spare.min_by_key(|&node| map.rack_mates(node, voters))
     };
     while to.len() > size {

@@ -247,11 +247,11 @@ fn run_action(
 ) {
     match action {
         TxnAction::Propose(command) => entries.push(&command, cx.now.instant),
-        TxnAction::Send { to, message, again } => {
+        TxnAction::Send { to, message, is_resend } => {
             let node = match message {
                 _ if to == from => Some(cx.id()),
-                Message::Inquire { .. } if again => routes.choose_for_inquire(to, cx),
-                _ => routes.choose(to, again, cx),
+                Message::Inquire { .. } if is_resend => routes.choose_for_inquire(to, cx),
+                _ => routes.choose(to, is_resend, cx),
             };
             let txn = TxnMessage { from, origin: cx.id(), relayed: false, message };
             if let Some(detour) = routes.detour(to).filter(|&detour| Some(detour) != node) {

@@ -18,14 +18,14 @@ pub(super) struct Expiries {
     /// With a gap for each row that went early, but never at the front.
     queue: VecDeque<(Expiry, Option<KeyHash>)>,
     gaps: usize,
-    overtaken: BTreeMap<Expiry, KeyHash>,
+    out_of_order: BTreeMap<Expiry, KeyHash>,
 }
 
 impl Expiries {
     pub fn insert(&mut self, expiry: Expiry, hash: KeyHash) {
         while let Some(&(later, hash)) = self.queue.back().filter(|(last, _)| *last >= expiry) {
             self.queue.pop_back();
-            self.overtaken.extend(hash.map(|hash| (later, hash)));
+            self.out_of_order.extend(hash.map(|hash| (later, hash)));
             self.gaps -= usize::from(hash.is_none());
         }
         // Doubling would leave a quarter of this memory unused.
@@ -38,7 +38,7 @@ impl Expiries {
     pub fn remove(&mut self, expiry: Expiry) {
         if self.queue.front().is_some_and(|(first, _)| *first == expiry) {
             self.queue.pop_front();
-        } else if self.overtaken.remove(&expiry).is_none()
+        } else if self.out_of_order.remove(&expiry).is_none()
             && let Ok(at) = self.queue.binary_search_by_key(&expiry, |(other, _)| *other)
             && self.queue[at].1.take().is_some()
         {
@@ -59,14 +59,14 @@ impl Expiries {
 
     pub fn first(&self) -> Option<Expiry> {
         let queued = self.queue.front().map(|(expiry, _)| expiry);
-        queued.into_iter().chain(self.overtaken.keys().next()).min().copied()
+        queued.into_iter().chain(self.out_of_order.keys().next()).min().copied()
     }
 
     /// Those whose time has come by `now`, oldest first.
     pub fn due(&self, now: Timestamp) -> impl Iterator<Item = (Expiry, KeyHash)> {
         let queued = self.queue.iter().take_while(move |((time, _), _)| *time <= now);
         let queued = queued.filter_map(|&(expiry, hash)| Some((expiry, hash?)));
-        let overtaken = self.overtaken.range(..=(now, Version(u64::MAX)));
-        queued.merge_by(overtaken.map(|(&expiry, &hash)| (expiry, hash)), |a, b| a.0 < b.0)
+        let out_of_order = self.out_of_order.range(..=(now, Version(u64::MAX)));
+        queued.merge_by(out_of_order.map(|(&expiry, &hash)| (expiry, hash)), |a, b| a.0 < b.0)
     }
 }

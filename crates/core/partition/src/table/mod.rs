@@ -4,7 +4,7 @@
 mod expiries;
 mod page;
 mod row;
-mod shelves;
+mod store;
 #[cfg(test)]
 mod tests;
 
@@ -17,14 +17,14 @@ use kore_model::{Row, Timestamp};
 use self::expiries::Expiries;
 pub(crate) use self::expiries::Expiry;
 pub(crate) use self::row::RowRef;
-use self::shelves::{Place, Shelves};
+use self::store::{SlotId, RowStore};
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Table {
-    index: HashTable<Found>,
+    index: HashTable<IndexEntry>,
     /// Seeded at random against crafted keys, so the order of `index` must never show.
     hasher: DefaultHashBuilder,
-    shelves: Shelves,
+    store: RowStore,
     expiries: Expiries,
     tombstones: Tombstones,
 }
@@ -33,7 +33,7 @@ pub(crate) struct Table {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct KeyHash(u32);
 
-type Found = (KeyHash, Place);
+type IndexEntry = (KeyHash, SlotId);
 
 /// Keys that a checkpoint has, and that have since been deleted.
 #[derive(Clone, Debug, Default)]
@@ -45,7 +45,7 @@ struct Tombstones {
 }
 
 /// What a checkpoint lacks.
-pub(crate) enum Unsaved<'a> {
+pub(crate) enum TableDelta<'a> {
     Expired(Expiry),
     Tombstone(&'a [u8]),
     Row(RowRef<'a>),
@@ -64,7 +64,7 @@ impl KeyHash {
 impl Hash for Table {
     /// The rest is for finding and saving the rows.
     fn hash<H: Hasher>(&self, state: &mut H) {
-        let mut rows: Vec<_> = self.index.iter().map(|it| self.shelves.get(it.1)).collect();
+        let mut rows: Vec<_> = self.index.iter().map(|it| self.store.get(it.1)).collect();
         rows.sort_unstable_by_key(|row| row.version);
         rows.hash(state);
     }
@@ -77,45 +77,45 @@ impl Table {
 
     /// Of the rows alone, which is about what a whole checkpoint of them takes.
     pub fn bytes(&self) -> usize {
-        self.shelves.bytes()
+        self.store.bytes()
     }
 
     pub fn get(&self, key: &[u8]) -> Option<RowRef<'_>> {
-        self.find(key).map(|(_, place)| self.shelves.get(place))
+        self.find(key).map(|(_, slot_id)| self.store.get(slot_id))
     }
 
     pub fn read(&self, key: &[u8]) -> Option<Row> {
-        self.find(key).map(|(_, place)| self.shelves.read(place))
+        self.find(key).map(|(_, slot_id)| self.store.read(slot_id))
     }
 
     pub fn put(&mut self, row: RowRef) {
         self.insert(row);
-        self.tidy();
+        self.compact();
     }
 
     /// Puts a row that comes from a checkpoint.
     pub fn load(&mut self, row: RowRef) {
-        let place = self.insert(row);
-        self.shelves.mark_saved(place);
-        self.tidy();
+        let slot_id = self.insert(row);
+        self.store.mark_saved(slot_id);
+        self.compact();
     }
 
     pub fn delete(&mut self, key: &[u8]) {
-        self.find(key).into_iter().for_each(|found| self.bury(found));
-        self.tidy();
+        self.find(key).into_iter().for_each(|entry| self.remove_with_tombstone(entry));
+        self.compact();
     }
 
     /// Deletes a row that a checkpoint says is gone, and so leaves no tombstone.
-    pub fn unload(&mut self, key: &[u8]) {
-        self.find(key).into_iter().for_each(|found| self.remove(found));
-        self.tidy();
+    pub fn load_tombstone(&mut self, key: &[u8]) {
+        self.find(key).into_iter().for_each(|entry| self.remove(entry));
+        self.compact();
     }
 
     /// Likewise, all rows with this expiry or an earlier one.
-    pub fn unload_expired(&mut self, last: Expiry) {
+    pub fn load_expired(&mut self, last: Expiry) {
         let expired = self.expired(last.0, |_| true).take_while(|&(expiry, _)| expiry <= last);
-        expired.collect::<Vec<_>>().into_iter().for_each(|(_, found)| self.remove(found));
-        self.tidy();
+        expired.collect::<Vec<_>>().into_iter().for_each(|(_, entry)| self.remove(entry));
+        self.compact();
     }
 
     /// Whether the key has a row whose time has come. It costs no lookup unless some row's has.
@@ -125,117 +125,123 @@ impl Table {
     }
 
     /// Whether [`Self::expire`] would delete anything.
-    pub fn has_expired(&self, now: Timestamp, may_go: impl Fn(&[u8]) -> bool) -> bool {
-        self.expired(now, may_go).next().is_some()
+    pub fn has_expired(&self, now: Timestamp, may_expire: impl Fn(&[u8]) -> bool) -> bool {
+        self.expired(now, may_expire).next().is_some()
     }
 
-    /// Deletes rows whose time has come and that `may_go`, oldest first. Returns how many.
-    pub fn expire(&mut self, now: Timestamp, most: usize, may_go: impl Fn(&[u8]) -> bool) -> usize {
-        let expired: Vec<_> = self.expired(now, may_go).take(most).collect();
-        for &(expiry, found @ (_, place)) in &expired {
+    /// Deletes rows whose time has come and that `may_expire`, oldest first. Returns how many.
+    pub fn expire(
+        &mut self,
+        now: Timestamp,
+        limit: usize,
+        may_expire: impl Fn(&[u8]) -> bool,
+    ) -> usize {
+        let expired: Vec<_> = self.expired(now, may_expire).take(limit).collect();
+        for &(expiry, entry @ (_, slot_id)) in &expired {
             // As a rule a checkpoint has the very row, and no older one is left.
-            if !self.shelves.is_dirty(place) && self.expiries.first() == Some(expiry) {
+            if !self.store.is_dirty(slot_id) && self.expiries.first() == Some(expiry) {
                 self.tombstones.expired = Some(expiry);
-                self.remove(found);
+                self.remove(entry);
             } else {
-                self.bury(found);
+                self.remove_with_tombstone(entry);
             }
         }
-        self.tidy();
+        self.compact();
         expired.len()
     }
 
     /// The next checkpoint starts from nothing.
-    pub fn unsave(&mut self) {
+    pub fn mark_all_dirty(&mut self) {
         self.tombstones = Tombstones::default();
-        self.shelves.unsave();
+        self.store.mark_all_dirty();
     }
 
-    pub fn unsaved(&self) -> usize {
+    pub fn dirty_count(&self) -> usize {
         let Tombstones { starts, expired, .. } = &self.tombstones;
-        starts.len() + usize::from(expired.is_some()) + self.shelves.dirty()
+        starts.len() + usize::from(expired.is_some()) + self.store.dirty()
     }
 
     /// Gives `save` one change after another, until it returns false or none is left. Tombstones
     /// go first, as a key may have been put again since.
-    pub fn save(&mut self, mut save: impl FnMut(Unsaved) -> bool) {
+    pub fn save(&mut self, mut save: impl FnMut(TableDelta) -> bool) {
         let Tombstones { keys, starts, expired } = &mut self.tombstones;
-        let mut has_room = expired.take().is_none_or(|last| save(Unsaved::Expired(last)));
+        let mut has_room = expired.take().is_none_or(|last| save(TableDelta::Expired(last)));
         while has_room && let Some(start) = starts.pop() {
-            has_room = save(Unsaved::Tombstone(&keys[start..]));
+            has_room = save(TableDelta::Tombstone(&keys[start..]));
             keys.truncate(start);
         }
         if starts.is_empty() {
             self.tombstones = Tombstones::default();
         }
-        while has_room && let Some(place) = self.shelves.next_dirty() {
-            has_room = save(Unsaved::Row(self.shelves.get(place)));
-            self.shelves.mark_saved(place);
+        while has_room && let Some(slot_id) = self.store.next_dirty() {
+            has_room = save(TableDelta::Row(self.store.get(slot_id)));
+            self.store.mark_saved(slot_id);
         }
     }
 
-    fn find(&self, key: &[u8]) -> Option<Found> {
+    fn find(&self, key: &[u8]) -> Option<IndexEntry> {
         let hash = KeyHash::of(key, &self.hasher);
-        self.index.find(hash.wide(), |it| it.0 == hash && self.shelves.key(it.1) == key).copied()
+        self.index.find(hash.wide(), |it| it.0 == hash && self.store.key(it.1) == key).copied()
     }
 
     fn expired(
         &self,
         now: Timestamp,
-        may_go: impl Fn(&[u8]) -> bool,
-    ) -> impl Iterator<Item = (Expiry, Found)> {
+        may_expire: impl Fn(&[u8]) -> bool,
+    ) -> impl Iterator<Item = (Expiry, IndexEntry)> {
         let rows = self.expiries.due(now).map(|(expiry @ (_, version), hash)| {
-            let is_it = |it: &Found| it.0 == hash && self.shelves.get(it.1).version == version;
-            (expiry, *self.index.find(hash.wide(), is_it).expect("an expiry has a row"))
+            let is_match =
+                |it: &IndexEntry| it.0 == hash && self.store.get(it.1).version == version;
+            (expiry, *self.index.find(hash.wide(), is_match).expect("an expiry has a row"))
         });
-        rows.filter(move |(_, (_, place))| may_go(self.shelves.key(*place)))
+        rows.filter(move |(_, (_, slot_id))| may_expire(self.store.key(*slot_id)))
     }
 
-    fn insert(&mut self, row: RowRef) -> Place {
+    fn insert(&mut self, row: RowRef) -> SlotId {
         let hash = KeyHash::of(row.key, &self.hasher);
-        let is_it = |it: &Found| it.0 == hash && self.shelves.key(it.1) == row.key;
-        let place = match self.index.entry(hash.wide(), is_it, |(hash, _)| hash.wide()) {
+        let is_match = |it: &IndexEntry| it.0 == hash && self.store.key(it.1) == row.key;
+        let slot_id = match self.index.entry(hash.wide(), is_match, |(hash, _)| hash.wide()) {
             Entry::Occupied(entry) => {
-                let (_, place) = entry.into_mut();
-                if let Some(expiry) = self.shelves.get(*place).expiry() {
+                let (_, slot_id) = entry.into_mut();
+                if let Some(expiry) = self.store.get(*slot_id).expiry() {
                     self.expiries.remove(expiry);
                 }
-                *place = self.shelves.replace(*place, row);
-                *place
+                *slot_id = self.store.replace(*slot_id, row);
+                *slot_id
             }
-            Entry::Vacant(entry) => entry.insert((hash, self.shelves.insert(row))).get().1,
+            Entry::Vacant(entry) => entry.insert((hash, self.store.insert(row))).get().1,
         };
         if let Some(expiry) = row.expiry() {
             self.expiries.insert(expiry, hash);
         }
-        place
+        slot_id
     }
 
     /// Removes a row, and leaves a tombstone if a checkpoint has its key.
-    fn bury(&mut self, found @ (_, place): Found) {
-        if self.shelves.is_saved(place) {
+    fn remove_with_tombstone(&mut self, entry @ (_, slot_id): IndexEntry) {
+        if self.store.is_saved(slot_id) {
             self.tombstones.starts.push(self.tombstones.keys.len());
-            self.tombstones.keys.extend_from_slice(self.shelves.key(place));
+            self.tombstones.keys.extend_from_slice(self.store.key(slot_id));
         }
-        self.remove(found);
+        self.remove(entry);
     }
 
-    fn remove(&mut self, found @ (hash, place): Found) {
-        self.index.find_entry(hash.wide(), |it| *it == found).expect("it was found").remove();
-        if let Some(expiry) = self.shelves.get(place).expiry() {
+    fn remove(&mut self, entry @ (hash, slot_id): IndexEntry) {
+        self.index.find_entry(hash.wide(), |it| *it == entry).expect("it was found").remove();
+        if let Some(expiry) = self.store.get(slot_id).expiry() {
             self.expiries.remove(expiry);
         }
-        self.shelves.remove(place);
+        self.store.remove(slot_id);
         if self.index.len() < self.index.capacity() / 8 {
             self.index.shrink_to(2 * self.index.len(), |(hash, _)| hash.wide());
         }
     }
 
-    fn tidy(&mut self) {
-        self.shelves.tidy(|key, from, to| {
+    fn compact(&mut self) {
+        self.store.compact(|key, from, to| {
             let hash = KeyHash::of(key, &self.hasher);
-            let found = self.index.find_mut(hash.wide(), |it| *it == (hash, from));
-            found.expect("the moved row is in the index").1 = to;
+            let entry = self.index.find_mut(hash.wide(), |it| *it == (hash, from));
+            entry.expect("the moved row is in the index").1 = to;
         });
     }
 }

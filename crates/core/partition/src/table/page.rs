@@ -13,7 +13,7 @@ const SMALL_BYTES: usize = 4 << 10;
 
 /// The size of a page's slots, or `None` for large rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Class(Option<u16>);
+pub(super) struct SlotSize(Option<u16>);
 
 /// Its masks have a bit for each slot.
 #[derive(Clone, Debug)]
@@ -32,7 +32,7 @@ enum Slots {
     Large(Vec<Bytes>),
 }
 
-impl Class {
+impl SlotSize {
     /// Slots are multiples of 8 bytes up to 2 KiB, and of 16 above that.
     pub fn of(packed_len: usize) -> Self {
         let step = if packed_len <= 2 << 10 { 8 } else { 16 };
@@ -48,24 +48,24 @@ impl Class {
 
 impl Page {
     /// Most classes stay small, so the first page of each grows with its rows.
-    pub fn new(class: Class, is_first: bool) -> Self {
-        let room = if is_first { 0 } else { class.slots() as usize };
-        let slots = class.0.map_or(Slots::Large(Vec::new()), |slot_bytes| {
+    pub fn new(slot_size: SlotSize, is_first: bool) -> Self {
+        let room = if is_first { 0 } else { slot_size.slots() as usize };
+        let slots = slot_size.0.map_or(Slots::Large(Vec::new()), |slot_bytes| {
             let bytes = Vec::with_capacity(room * usize::from(slot_bytes));
             Slots::Small { slot_bytes, bytes }
         });
         Self { slots, used: 0, dirty: 0, saved: 0 }
     }
 
-    pub fn class(&self) -> Class {
+    pub fn slot_size(&self) -> SlotSize {
         match self.slots {
-            Slots::Small { slot_bytes, .. } => Class(Some(slot_bytes)),
-            Slots::Large(_) => Class(None),
+            Slots::Small { slot_bytes, .. } => SlotSize(Some(slot_bytes)),
+            Slots::Large(_) => SlotSize(None),
         }
     }
 
     pub fn is_full(&self) -> bool {
-        self.used.count_ones() == self.class().slots()
+        self.used.count_ones() == self.slot_size().slots()
     }
 
     /// The row, and whatever pads it.
@@ -89,7 +89,7 @@ impl Page {
     }
 
     pub fn write(&mut self, slot: usize, row: RowRef) {
-        let slots = self.class().slots() as usize;
+        let slots = self.slot_size().slots() as usize;
         match &mut self.slots {
             Slots::Small { slot_bytes, bytes } => {
                 let size = usize::from(*slot_bytes);
@@ -111,7 +111,7 @@ impl Page {
     }
 
     /// Takes over a row of another page of its class, with its marks.
-    pub fn adopt(&mut self, slot: usize, other: &Self, from: usize) {
+    pub fn move_from(&mut self, slot: usize, other: &Self, from: usize) {
         match (&mut self.slots, &other.slots) {
             (Slots::Large(ours), Slots::Large(rows)) => *grown_to(ours, slot) = rows[from].clone(),
             _ => self.write(slot, RowRef::unpack(other.slot(from))),

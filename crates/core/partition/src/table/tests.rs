@@ -18,12 +18,12 @@ enum Step {
     Delete,
     /// The keys are locked.
     Expire {
-        most: usize,
+        limit: usize,
     },
     Save {
-        most: usize,
+        limit: usize,
     },
-    Unsave,
+    MarkAllDirty,
 }
 
 /// Each is for every `n`th key of a range.
@@ -32,15 +32,15 @@ fn steps() -> impl Strategy<Value = Vec<(Step, u16, u16, usize)>> {
     let step = prop_oneof![
         6 => (len, prop::option::of(0..8u64)).prop_map(|(len, ttl)| Step::Put { len, ttl }),
         4 => Just(Step::Delete),
-        3 => (0..400usize).prop_map(|most| Step::Expire { most }),
-        3 => (1..600usize).prop_map(|most| Step::Save { most }),
-        1 => Just(Step::Unsave),
+        3 => (0..400usize).prop_map(|limit| Step::Expire { limit }),
+        3 => (1..600usize).prop_map(|limit| Step::Save { limit }),
+        1 => Just(Step::MarkAllDirty),
     ];
     prop::collection::vec((step, 0..300u16, 0..300u16, 1..4usize), 0..40)
 }
 
 fn rows(table: &Table) -> Rows {
-    let keys = table.index.iter().map(|&(_, place)| table.shelves.get(place).key);
+    let keys = table.index.iter().map(|&(_, slot_id)| table.store.get(slot_id).key);
     keys.map(|key| (key.to_vec(), table.read(key).unwrap())).collect()
 }
 
@@ -62,35 +62,35 @@ proptest! {
                     table.delete(&key);
                     map.remove(&key);
                 },
-                Step::Expire { most } => {
-                    let may_go = |key: &[u8]| keys.binary_search(&key.to_vec()).is_err();
-                    let mut due: Vec<_> = (map.iter().filter(|(key, _)| may_go(key)))
+                Step::Expire { limit } => {
+                    let may_expire = |key: &[u8]| keys.binary_search(&key.to_vec()).is_err();
+                    let mut due: Vec<_> = (map.iter().filter(|(key, _)| may_expire(key)))
                         .filter_map(|(key, row)| Some((row.expires?, row.version, key.clone())))
                         .filter(|(time, ..)| *time <= now)
                         .collect();
                     due.sort();
-                    prop_assert_eq!(table.has_expired(now, may_go), !due.is_empty());
-                    prop_assert_eq!(table.expire(now, most, may_go), due.len().min(most));
-                    due.iter().take(most).for_each(|(.., key)| drop(map.remove(key)));
+                    prop_assert_eq!(table.has_expired(now, may_expire), !due.is_empty());
+                    prop_assert_eq!(table.expire(now, limit, may_expire), due.len().min(limit));
+                    due.iter().take(limit).for_each(|(.., key)| drop(map.remove(key)));
                 }
-                Step::Save { mut most } => table.save(|change| {
+                Step::Save { mut limit } => table.save(|change| {
                     match change {
-                        Unsaved::Expired(last) => loaded.unload_expired(last),
-                        Unsaved::Tombstone(key) => loaded.unload(key),
-                        Unsaved::Row(row) => loaded.load(row),
+                        TableDelta::Expired(last) => loaded.load_expired(last),
+                        TableDelta::Tombstone(key) => loaded.load_tombstone(key),
+                        TableDelta::Row(row) => loaded.load(row),
                     }
-                    most -= 1;
-                    most > 0
+                    limit -= 1;
+                    limit > 0
                 }),
-                Step::Unsave => {
-                    table.unsave();
+                Step::MarkAllDirty => {
+                    table.mark_all_dirty();
                     loaded = Table::default();
                 }
             }
             prop_assert!(rows(&table) == map);
-            prop_assert!(table.unsaved() > 0 || rows(&loaded) == map);
-            prop_assert!(table.unsaved() > 0 || loaded.bytes() == table.bytes());
-            prop_assert_eq!(loaded.unsaved(), 0);
+            prop_assert!(table.dirty_count() > 0 || rows(&loaded) == map);
+            prop_assert!(table.dirty_count() > 0 || loaded.bytes() == table.bytes());
+            prop_assert_eq!(loaded.dirty_count(), 0);
         }
     }
 }

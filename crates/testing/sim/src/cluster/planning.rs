@@ -91,7 +91,7 @@ impl Cluster {
             leads: replica.leader == Some(node),
             moves: replica.moves,
             has_learners: !replica.learners.is_empty(),
-            is_whole: replica.waiting_for.is_empty()
+            is_complete: replica.waiting_for.is_empty()
                 && !replica.restoring
                 && !replica.group.partition().is_some_and(|it| short.contains(&it)),
             // As if the load were heavy enough to be worth balancing.

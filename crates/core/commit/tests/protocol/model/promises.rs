@@ -12,7 +12,7 @@ use kore_partition::{LocalRead, RowKey};
 
 use super::Scenario;
 use super::world::{Step, World};
-use crate::cluster::{Seat, partitions};
+use crate::cluster::{LeaderId, partitions};
 use crate::notation::{CATALOG, STREAM, TABLE};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -33,7 +33,7 @@ pub enum Promise {
     /// Verdicts, values and the order of events are those of running the batches one at a time.
     Serializable,
     /// Where there is no fault. The oldest batch is the first that is sent to partition 0.
-    TheOldestNeverGivesWay,
+    TheOldestNeverAborts,
     /// Where there is no fault, all batches finish before any could time out.
     NoWaitsInACycle,
 }
@@ -41,22 +41,22 @@ pub enum Promise {
 /// How a run ended, but for versions, which depend on how many attempts were made.
 #[derive(PartialEq, Eq, Hash)]
 pub struct Outcome {
-    verdicts: Vec<Option<Gist>>,
+    verdicts: Vec<Option<ReceiptSummary>>,
     values: Vec<Option<Bytes>>,
     streams: BTreeMap<PartitionId, Vec<Event>>,
 }
 
 /// What a committed batch read, and where its events went.
-type Gist = (Vec<Option<Bytes>>, Vec<EventOffset>);
+type ReceiptSummary = (Vec<Option<Bytes>>, Vec<EventOffset>);
 
 pub fn is_all_or_none(scenario: &Scenario, world: &World) -> bool {
-    let is_whole = |batch| !shows(world, batch) || !lacks(world, batch);
-    scenario.batches.iter().all(is_whole)
+    let is_atomic = |batch| !shows(world, batch) || !lacks(world, batch);
+    scenario.batches.iter().all(is_atomic)
 }
 
 pub fn heal(scenario: &Scenario, world: &mut World) {
-    partitions().for_each(|partition| world.dismiss(partition));
-    let took = run_out(scenario, world);
+    partitions().for_each(|partition| world.resign_deposed(partition));
+    let took = run_to_completion(scenario, world);
     world.require(Promise::NoWaitsInACycle, world.faults > 0 || took < WITHOUT_TIMEOUTS);
     for (number, batch) in scenario.batches.iter().enumerate() {
         let was_refused = world.callers[number].unrefused == 0;
@@ -66,7 +66,7 @@ pub fn heal(scenario: &Scenario, world: &mut World) {
     for batch in 0..scenario.batches.len() {
         world.submit(scenario, batch, scenario.home(batch), None);
     }
-    run_out(scenario, world);
+    run_to_completion(scenario, world);
     let outcome = outcome(scenario, world);
     world.require(Promise::NothingIsLeftStuck, outcome.is_some());
     world.require(Promise::Serializable, outcome.is_some_and(|it| scenario.serial.contains(&it)));
@@ -86,14 +86,14 @@ fn run_one_more(scenario: &Scenario, world: &World) -> impl Iterator<Item = Worl
     unsent.map(|batch| {
         let mut world = world.clone();
         world.submit(scenario, batch, scenario.home(batch), None);
-        run_out(scenario, &mut world);
+        run_to_completion(scenario, &mut world);
         world
     })
 }
 
 /// Delivers, commits and ticks until all is done. Returns when the last caller was answered.
-fn run_out(scenario: &Scenario, world: &mut World) -> Duration {
-    let seats: Vec<_> = partitions().map(Seat::Leader).collect();
+fn run_to_completion(scenario: &Scenario, world: &mut World) -> Duration {
+    let leaders: Vec<_> = partitions().map(LeaderId::Leader).collect();
     let (mut elapsed, mut answered) = (Duration::ZERO, None);
     while elapsed < HEALING_MAX {
         while let Some(step) = world.steps().into_iter().find(|step| *step != Step::Heal) {
@@ -101,12 +101,12 @@ fn run_out(scenario: &Scenario, world: &mut World) -> Duration {
         }
         if world.callers.iter().all(|caller| caller.unanswered == 0) {
             let answered = *answered.get_or_insert(elapsed);
-            let mut censuses = partitions().map(|it| world.cluster.leader(it).partition.stats());
-            if censuses.all(|census| census.intents + census.records == 0) {
+            let mut all_stats = partitions().map(|it| world.cluster.leader(it).partition.stats());
+            if all_stats.all(|stats| stats.intents + stats.records == 0) {
                 return answered;
             }
         }
-        world.pause(&seats, TICK);
+        world.pause(&leaders, TICK);
         elapsed += TICK;
     }
     world.require(Promise::NothingIsLeftStuck, false);
@@ -115,11 +115,11 @@ fn run_out(scenario: &Scenario, world: &mut World) -> Duration {
 
 /// `None` if a batch has no verdict.
 fn outcome(scenario: &Scenario, world: &World) -> Option<Outcome> {
-    let gist = |verdict: &FinalOutcome| {
+    let summarize = |verdict: &FinalOutcome| {
         let receipt = verdict.clone().ok()?;
         Some((receipt.reads.into_iter().map(value).collect(), receipt.events))
     };
-    let verdicts = world.callers.iter().map(|caller| caller.verdict.as_ref().map(gist));
+    let verdicts = world.callers.iter().map(|caller| caller.verdict.as_ref().map(summarize));
     let writes = scenario.batches.iter().flat_map(|batch| &batch.writes);
     let values = writes.map(|write| get(world, &write.key).map(value));
     let (verdicts, values) = (verdicts.collect::<Option<_>>()?, values.collect::<Option<_>>()?);

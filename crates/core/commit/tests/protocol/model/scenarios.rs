@@ -29,7 +29,7 @@ fn one_batch_on_three_partitions() {
 }
 
 #[test]
-fn one_batch_in_a_hurry() {
+fn one_batch_with_a_short_deadline() {
     Scenario::new(2, 2)
         .send(0, 0, "put order@1 paid, emit paid@1")
         .timeout(Duration::from_millis(100))

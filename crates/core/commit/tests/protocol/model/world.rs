@@ -11,7 +11,7 @@ use kore_partition::Unordered;
 
 use super::Scenario;
 use super::promises::{self, Promise};
-use crate::cluster::{Cluster, Letter, News, Seat, partitions};
+use crate::cluster::{Cluster, Envelope, ClusterOutput, LeaderId, partitions};
 
 /// Twice the first brings reminders and inquiries. Twice the second ends a coordinator's patience.
 const PAUSES: [Duration; 2] = [Duration::from_millis(100), Duration::from_millis(300)];
@@ -19,28 +19,28 @@ const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Step {
-    Deliver(Letter),
+    Deliver(Envelope),
     Commit(PartitionId),
     /// From a state of rest: no more faults, and run to the end.
     Heal,
 
-    Lose(Letter),
+    Lose(Envelope),
     /// Delivers it, and keeps a copy in flight.
-    Repeat(Letter),
-    DeliverToDeposed(Letter),
+    Repeat(Envelope),
+    DeliverToDeposed(Envelope),
     /// The new leader has this many of the commands that had not committed.
     Elect(PartitionId, usize),
     /// The leader's timers go off twice, this far apart.
-    Pause(Seat, Duration),
+    Pause(LeaderId, Duration),
     Retry(usize),
 }
 
 #[derive(Clone, Debug)]
 pub struct World {
     pub cluster: Cluster,
-    pub network: Unordered<Vec<Letter>>,
+    pub network: Unordered<Vec<Envelope>>,
     /// What each batch's callers know.
-    pub callers: Vec<Knowledge>,
+    pub callers: Vec<CallerState>,
     pub streams: BTreeMap<PartitionId, Vec<Event>>,
     /// The log that commits only by a step. The others commit as soon as they are asked.
     pub slow: Option<PartitionId>,
@@ -50,7 +50,7 @@ pub struct World {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
-pub struct Knowledge {
+pub struct CallerState {
     pub unanswered: usize,
     pub unrefused: usize,
     pub verdict: Option<FinalOutcome>,
@@ -61,7 +61,7 @@ impl World {
         Self {
             cluster: Cluster::new(),
             network: Unordered::default(),
-            callers: vec![Knowledge::default(); scenario.batches.len()],
+            callers: vec![CallerState::default(); scenario.batches.len()],
             streams: BTreeMap::new(),
             slow: None,
             faults: 0,
@@ -79,14 +79,14 @@ impl World {
 
     pub fn possible_faults(&self, scenario: &Scenario) -> Vec<Step> {
         let mut faults: Vec<_> = (0..scenario.batches.len()).map(Step::Retry).collect();
-        for letter in self.network.iter() {
-            faults.extend([Step::Lose(letter.clone()), Step::Repeat(letter.clone())]);
-            if self.cluster.seats.contains_key(&Seat::Deposed(letter.to)) {
-                faults.push(Step::DeliverToDeposed(letter.clone()));
+        for envelope in self.network.iter() {
+            faults.extend([Step::Lose(envelope.clone()), Step::Repeat(envelope.clone())]);
+            if self.cluster.leaders.contains_key(&LeaderId::Deposed(envelope.to)) {
+                faults.push(Step::DeliverToDeposed(envelope.clone()));
             }
         }
-        for &seat in self.cluster.seats.keys() {
-            faults.extend(PAUSES.map(|pause| Step::Pause(seat, pause)));
+        for &leader_id in self.cluster.leaders.keys() {
+            faults.extend(PAUSES.map(|pause| Step::Pause(leader_id, pause)));
         }
         for id in partitions().take(scenario.partitions) {
             faults.extend((0..=self.uncommitted(id)).map(|kept| Step::Elect(id, kept)));
@@ -97,26 +97,26 @@ impl World {
     pub fn take(&mut self, scenario: &Scenario, step: Step) {
         self.faults += u8::from(!matches!(step, Step::Deliver(_) | Step::Commit(_) | Step::Heal));
         match step {
-            Step::Deliver(letter) => {
-                self.unsend(&letter);
-                self.cluster.deliver(Seat::Leader(letter.to), letter);
+            Step::Deliver(envelope) => {
+                self.remove_from_network(&envelope);
+                self.cluster.deliver(LeaderId::Leader(envelope.to), envelope);
             }
             Step::Commit(partition) => drop(self.cluster.commit(partition)),
             Step::Heal => promises::heal(scenario, self),
-            Step::Lose(letter) => self.unsend(&letter),
-            Step::Repeat(letter) => self.cluster.deliver(Seat::Leader(letter.to), letter),
-            Step::DeliverToDeposed(letter) => {
-                self.unsend(&letter);
-                self.cluster.deliver(Seat::Deposed(letter.to), letter);
+            Step::Lose(envelope) => self.remove_from_network(&envelope),
+            Step::Repeat(envelope) => self.cluster.deliver(LeaderId::Leader(envelope.to), envelope),
+            Step::DeliverToDeposed(envelope) => {
+                self.remove_from_network(&envelope);
+                self.cluster.deliver(LeaderId::Deposed(envelope.to), envelope);
             }
             Step::Elect(partition, kept) => {
-                self.dismiss(partition);
+                self.resign_deposed(partition);
                 self.cluster.elect(partition, kept);
             }
-            Step::Pause(seat, pause) => (0..2).for_each(|_| self.pause(&[seat], pause)),
+            Step::Pause(leader_id, pause) => (0..2).for_each(|_| self.pause(&[leader_id], pause)),
             Step::Retry(batch) => self.submit(scenario, batch, scenario.home(batch), None),
         }
-        self.listen();
+        self.drain_outputs();
     }
 
     pub fn submit(
@@ -130,33 +130,35 @@ impl World {
         self.callers[batch].unrefused += 1;
         let plan = scenario.plan(batch, home);
         let coordinator = scenario.coordinators[batch].unwrap_or(home);
-        self.cluster.submit(Seat::Leader(coordinator), batch, plan, timeout.unwrap_or(TIMEOUT));
-        self.listen();
+        self.cluster.submit(LeaderId::Leader(coordinator), batch, plan, timeout.unwrap_or(TIMEOUT));
+        self.drain_outputs();
     }
 
     /// Has the partition's deposed leader resign, if it has one.
-    pub fn dismiss(&mut self, partition: PartitionId) {
-        if self.cluster.seats.contains_key(&Seat::Deposed(partition)) {
+    pub fn resign_deposed(&mut self, partition: PartitionId) {
+        if self.cluster.leaders.contains_key(&LeaderId::Deposed(partition)) {
             self.cluster.resign(partition);
-            self.listen();
+            self.drain_outputs();
         }
     }
 
-    pub fn pause(&mut self, seats: &[Seat], span: Duration) {
+    pub fn pause(&mut self, leaders: &[LeaderId], span: Duration) {
         self.cluster.now += span;
-        seats.iter().for_each(|&seat| self.cluster.tick(seat));
-        self.listen();
+        leaders.iter().for_each(|&leader_id| self.cluster.tick(leader_id));
+        self.drain_outputs();
     }
 
     /// A vote that would change nothing now never will, and only multiplies the states.
     pub fn drop_idle_votes(&mut self) {
-        let is_idle = |letter: &Letter| {
-            let mut seats = [Seat::Leader(letter.to), Seat::Deposed(letter.to)].into_iter();
-            seats.all(|seat| {
-                let Some(before) = self.cluster.seats.get(&seat) else { return true };
+        let is_idle = |envelope: &Envelope| {
+            let mut leaders =
+                [LeaderId::Leader(envelope.to), LeaderId::Deposed(envelope.to)].into_iter();
+            leaders.all(|leader_id| {
+                let Some(before) = self.cluster.leaders.get(&leader_id) else { return true };
                 let mut cluster = self.cluster.clone();
-                cluster.deliver(seat, letter.clone());
-                cluster.news.is_empty() && fingerprint(before) == fingerprint(&cluster.seats[&seat])
+                cluster.deliver(leader_id, envelope.clone());
+                cluster.outputs.is_empty()
+                    && fingerprint(before) == fingerprint(&cluster.leaders[&leader_id])
             })
         };
         self.network.retain(|it| !(matches!(it.message, Message::Vote { .. }) && is_idle(it)));
@@ -170,20 +172,20 @@ impl World {
         self.cluster.leader(partition).tail.len()
     }
 
-    fn unsend(&mut self, letter: &Letter) {
-        let at = self.network.iter().position(|it| it == letter).expect("it is in flight");
+    fn remove_from_network(&mut self, envelope: &Envelope) {
+        let at = self.network.iter().position(|it| it == envelope).expect("it is in flight");
         self.network.remove(at);
     }
 
-    fn listen(&mut self) {
+    fn drain_outputs(&mut self) {
         for partition in partitions().filter(|&it| Some(it) != self.slow) {
             while self.cluster.commit(partition).is_some() {}
         }
-        for news in take(&mut self.cluster.news) {
-            match news {
-                News::Sent(letter) => self.post(letter),
-                News::Replied(batch, response) => self.answer(batch, response),
-                News::Published(partition, offset, event) => {
+        for output in take(&mut self.cluster.outputs) {
+            match output {
+                ClusterOutput::Sent(envelope) => self.send(envelope),
+                ClusterOutput::Replied(batch, response) => self.answer(batch, response),
+                ClusterOutput::Published(partition, offset, event) => {
                     let stream = self.streams.entry(partition).or_default();
                     let is_next = offset.0 == stream.len() as u64 && !stream.contains(&event);
                     stream.push(event);
@@ -193,13 +195,13 @@ impl World {
         }
     }
 
-    fn post(&mut self, letter: Letter) {
-        if let Message::Prepare { attempt, priority, .. } = letter.message {
+    fn send(&mut self, envelope: Envelope) {
+        if let Message::Prepare { attempt, priority, .. } = envelope.message {
             let first = priority.first;
             let is_oldest = (first.home.0, first.sequence) == (0, 1) && self.faults == 0;
-            self.require(Promise::TheOldestNeverGivesWay, !is_oldest || attempt == first);
+            self.require(Promise::TheOldestNeverAborts, !is_oldest || attempt == first);
         }
-        self.network.push(letter);
+        self.network.push(envelope);
     }
 
     fn answer(&mut self, batch: usize, response: Response) {
@@ -216,7 +218,7 @@ impl World {
 impl Hash for World {
     fn hash<H: Hasher>(&self, state: &mut H) {
         let Self { cluster, network, callers, streams, slow, faults, is_healed, broken } = self;
-        (cluster.now, &cluster.seats, network, callers, streams).hash(state);
+        (cluster.now, &cluster.leaders, network, callers, streams).hash(state);
         (slow, faults, is_healed, broken).hash(state);
     }
 }

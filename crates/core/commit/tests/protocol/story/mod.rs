@@ -3,7 +3,7 @@
 //! Every step prints what the world sees: replies and events. `deliver`, `drop` and `commit`
 //! also print what they moved.
 
-mod prose;
+mod format;
 mod reads;
 mod step;
 
@@ -17,22 +17,22 @@ use kore_model::{Batch, GeneratedId, PartitionId, RequestId};
 use kore_partition::{Collection, PartitionCommand};
 
 use self::reads::Read;
-use self::step::{Step, Who};
-use crate::cluster::{Caller, Cluster, Letter, News, Seat, partitions};
+use self::step::{Step, LeaderName};
+use crate::cluster::{Caller, Cluster, Envelope, ClusterOutput, LeaderId, partitions};
 use crate::notation::{self, Result, STREAM, TABLE};
 
 const TICK: Duration = Duration::from_millis(10);
 const TIMEOUT: Duration = Duration::from_secs(5);
 const SETTLING_STEPS_MAX: usize = 1000;
 
-pub fn tell(path: &Path) {
+pub fn run_story(path: &Path) {
     goldenscript::run(&mut Story::new(), path).expect("the story is well formed");
 }
 
 struct Story {
     cluster: Cluster,
-    in_flight: Vec<Letter>,
-    ever_sent: Vec<Letter>,
+    in_flight: Vec<Envelope>,
+    ever_sent: Vec<Envelope>,
     held: Vec<String>,
     stalled: BTreeSet<PartitionId>,
     batches: BTreeMap<String, Batch>,
@@ -47,7 +47,7 @@ impl goldenscript::Runner for Story {
 
     fn run(&mut self, step: &Step, _: &goldenscript::Context) -> Result<String> {
         self.step(step)?;
-        self.listen();
+        self.drain_outputs();
         Ok(take(&mut self.lines).join("\n"))
     }
 }
@@ -79,42 +79,45 @@ impl Story {
             }
             Step::Get(words) => words.iter().try_for_each(|word| self.read(word))?,
             Step::Deliver { pattern, to } => {
-                for letter in self.pick(pattern)? {
-                    self.lines.push(letter.to_string());
-                    self.cluster.deliver(to.map_or(Seat::Leader(letter.to), |to| to.0), letter);
-                    self.listen();
+                for envelope in self.pick(pattern)? {
+                    self.lines.push(envelope.to_string());
+                    self.cluster
+                        .deliver(to.map_or(LeaderId::Leader(envelope.to), |to| to.0), envelope);
+                    self.drain_outputs();
                 }
             }
             Step::Drop(pattern) => {
                 let lost = self.pick(pattern)?;
-                self.lines.extend(lost.iter().map(|letter| format!("{letter} is lost")));
+                self.lines.extend(lost.iter().map(|envelope| format!("{envelope} is lost")));
             }
             Step::Repeat(pattern) => {
-                let first = self.ever_sent.iter().find(|letter| letter.matches(pattern));
+                let first = self.ever_sent.iter().find(|envelope| envelope.matches(pattern));
                 self.in_flight.push(first.ok_or("no such message was ever sent")?.clone());
             }
             Step::Hold(patterns) => self.held.extend_from_slice(patterns),
-            Step::Stall(who) => drop(self.stalled.insert(who.partition())),
+            Step::Stall(leader) => drop(self.stalled.insert(leader.partition())),
             Step::Heal => (self.held, self.stalled) = Default::default(),
-            Step::Commit(who) => {
-                while let Some(command) = self.cluster.commit(who.partition()) {
-                    self.lines.push(format!("{who} logs {}", prose::command(&command)));
-                    self.listen();
+            Step::Commit(leader) => {
+                while let Some(command) = self.cluster.commit(leader.partition()) {
+                    self.lines.push(format!("{leader} logs {}", format::command(&command)));
+                    self.drain_outputs();
                 }
             }
-            Step::Elect { who, keep } => self.cluster.elect(who.partition(), *keep),
-            Step::Resign(who) => self.cluster.resign(who.partition()),
-            Step::Kill(who) => drop(self.cluster.seats.remove(&Seat::Deposed(who.partition()))),
-            Step::Forward(who) => {
-                for command in self.cluster.seats[&who.0].tail.clone() {
-                    self.cluster.propose(who.partition(), command);
+            Step::Elect { leader, keep } => self.cluster.elect(leader.partition(), *keep),
+            Step::Resign(leader) => self.cluster.resign(leader.partition()),
+            Step::Kill(leader) => {
+                drop(self.cluster.leaders.remove(&LeaderId::Deposed(leader.partition())))
+            }
+            Step::Forward(leader) => {
+                for command in self.cluster.leaders[&leader.0].tail.clone() {
+                    self.cluster.propose(leader.partition(), command);
                 }
             }
-            Step::DropTable(who) => self.drop_collection(*who, Collection::Table(TABLE)),
-            Step::DropStream(who) => self.drop_collection(*who, Collection::Stream(STREAM)),
+            Step::DropTable(leader) => self.drop_collection(*leader, Collection::Table(TABLE)),
+            Step::DropStream(leader) => self.drop_collection(*leader, Collection::Stream(STREAM)),
             Step::Settle => self.settle(),
             Step::Wait(span) => self.wait((*span).into()),
-            Step::Census => self.lines.push(prose::census(&self.cluster)),
+            Step::Stats => self.lines.push(format::stats(&self.cluster)),
         }
         Ok(())
     }
@@ -127,7 +130,13 @@ impl Story {
         ))
     }
 
-    fn submit(&mut self, name: &str, to: Who, via: Option<Who>, timeout: Duration) -> Result<()> {
+    fn submit(
+        &mut self,
+        name: &str,
+        to: LeaderName,
+        via: Option<LeaderName>,
+        timeout: Duration,
+    ) -> Result<()> {
         let batch = self.batches.get(name).ok_or("no such batch")?;
         let batch = Batch { home: Some(to.partition()), ..batch.clone() };
         let plan = BatchPlan::new(&notation::CATALOG, &batch)?;
@@ -142,12 +151,12 @@ impl Story {
         self.callers.len() - 1
     }
 
-    fn drop_collection(&mut self, who: Who, collection: Collection) {
-        self.cluster.propose(who.partition(), PartitionCommand::Drop(collection));
+    fn drop_collection(&mut self, leader: LeaderName, collection: Collection) {
+        self.cluster.propose(leader.partition(), PartitionCommand::Drop(collection));
     }
 
     /// Takes the matching messages out of the network, held or not.
-    fn pick(&mut self, pattern: &str) -> Result<Vec<Letter>> {
+    fn pick(&mut self, pattern: &str) -> Result<Vec<Envelope>> {
         let picked: Vec<_> = self.in_flight.extract_if(.., |it| it.matches(pattern)).collect();
         if picked.is_empty() {
             return Err(format!("no `{pattern}` is in flight").into());
@@ -160,7 +169,7 @@ impl Story {
             if !(self.commit_one() || self.deliver_one()) {
                 return;
             }
-            self.listen();
+            self.drain_outputs();
         }
         panic!("the cluster never comes to rest");
     }
@@ -171,10 +180,11 @@ impl Story {
     }
 
     fn deliver_one(&mut self) -> bool {
-        let is_free = |letter: &Letter| !self.held.iter().any(|pattern| letter.matches(pattern));
+        let is_free =
+            |envelope: &Envelope| !self.held.iter().any(|pattern| envelope.matches(pattern));
         let Some(first) = self.in_flight.iter().position(is_free) else { return false };
-        let letter = self.in_flight.remove(first);
-        self.cluster.deliver(Seat::Leader(letter.to), letter);
+        let envelope = self.in_flight.remove(first);
+        self.cluster.deliver(LeaderId::Leader(envelope.to), envelope);
         true
     }
 
@@ -183,32 +193,32 @@ impl Story {
         self.settle();
         while self.cluster.now < until {
             self.cluster.now += TICK;
-            for seat in self.cluster.seats.keys().copied().collect::<Vec<_>>() {
-                self.cluster.tick(seat);
+            for leader_id in self.cluster.leaders.keys().copied().collect::<Vec<_>>() {
+                self.cluster.tick(leader_id);
             }
             for partition in partitions() {
                 if self.cluster.leader(partition).partition.has_expired(self.cluster.time()) {
                     self.cluster.propose(partition, PartitionCommand::Expire);
                 }
             }
-            self.listen();
+            self.drain_outputs();
             self.settle();
         }
     }
 
     /// Posts what the leaders have sent, and prints what the world has seen.
-    fn listen(&mut self) {
-        for news in take(&mut self.cluster.news) {
-            match news {
-                News::Sent(letter) => {
-                    self.ever_sent.push(letter.clone());
-                    self.in_flight.push(letter);
+    fn drain_outputs(&mut self) {
+        for output in take(&mut self.cluster.outputs) {
+            match output {
+                ClusterOutput::Sent(envelope) => {
+                    self.ever_sent.push(envelope.clone());
+                    self.in_flight.push(envelope);
                 }
-                News::Replied(caller, response) => {
+                ClusterOutput::Replied(caller, response) => {
                     let name = &self.callers[caller];
-                    self.lines.push(format!("{name} {}", prose::response(&response)));
+                    self.lines.push(format!("{name} {}", format::response(&response)));
                 }
-                News::Published(partition, offset, event) => {
+                ClusterOutput::Published(partition, offset, event) => {
                     let value = event.value.unwrap_or_default();
                     self.lines
                         .push(format!("p{partition} offset {offset}: {}", value.escape_ascii()));

@@ -6,8 +6,8 @@ use kore_commit::BatchPlan;
 use kore_model::{PartitionId, Response};
 use kore_partition::{LocalRead, ApplyPosition, RowKey};
 
-use super::{Story, TIMEOUT, prose};
-use crate::cluster::Seat;
+use super::{Story, TIMEOUT, format};
+use crate::cluster::LeaderId;
 use crate::notation::{self, Result, STREAM};
 
 pub(super) struct Read {
@@ -20,7 +20,7 @@ pub(super) struct Read {
 
 impl Story {
     pub(super) fn read(&mut self, word: &str) -> Result<()> {
-        let partition = notation::place(word)?;
+        let partition = notation::partition_of(word)?;
         let key = (!word.starts_with("end@")).then_some(notation::row_key(word)?);
         let began = self.cluster.leader(partition).partition.position();
         if let Some(waiting) = self.serve(Read { word: word.into(), partition, key, began }) {
@@ -43,12 +43,12 @@ impl Story {
         };
         let said = match lookup {
             LocalRead::Wait => return Some(read),
-            LocalRead::Found(response) => prose::response(&response),
+            LocalRead::Found(response) => format::response(&response),
             LocalRead::Dropped => "was dropped".into(),
             LocalRead::Lock => {
                 let plan = BatchPlan::read(read.partition, read.key.expect("only a get locks"));
                 let caller = self.caller(read.word.clone());
-                self.cluster.submit(Seat::Leader(read.partition), caller, plan, TIMEOUT);
+                self.cluster.submit(LeaderId::Leader(read.partition), caller, plan, TIMEOUT);
                 "takes a lock".into()
             }
         };

@@ -9,7 +9,7 @@ use std::str::FromStr;
 use humantime::Duration;
 use kore_model::PartitionId;
 
-use crate::cluster::Seat;
+use crate::cluster::LeaderId;
 
 #[derive(goldenscript::Command)]
 pub enum Step {
@@ -17,11 +17,11 @@ pub enum Step {
     /// its request ID.
     Send {
         name: String,
-        to: Who,
+        to: LeaderName,
         parts: String,
         /// Where the minted ID is remembered, if not at home.
         #[arg(key)]
-        id: Option<Who>,
+        id: Option<LeaderName>,
         /// An ID of the caller's choosing instead, such as `invoice@2`, and how long to `keep` it.
         #[arg(key)]
         chosen: Option<String>,
@@ -31,16 +31,16 @@ pub enum Step {
         timeout: Option<Duration>,
         /// The leader that is to coordinate it instead.
         #[arg(key)]
-        via: Option<Who>,
+        via: Option<LeaderName>,
     },
     /// Sends another copy. Its reply is printed with a prime: `r1'`.
     Retry {
         name: String,
-        to: Who,
+        to: LeaderName,
         #[arg(key)]
         timeout: Option<Duration>,
         #[arg(key)]
-        via: Option<Who>,
+        via: Option<LeaderName>,
     },
     /// Reads keys, or with `end@1` the stream's end offset. One that waits is answered later.
     Get(Vec<String>),
@@ -49,7 +49,7 @@ pub enum Step {
     Deliver {
         pattern: String,
         #[arg(key)]
-        to: Option<Who>,
+        to: Option<LeaderName>,
     },
     Drop(String),
     /// Puts the first such message that was ever sent back in the network.
@@ -57,58 +57,58 @@ pub enum Step {
     /// Keeps such messages in the network until `heal`.
     Hold(Vec<String>),
     /// Takes a partition's majority away until `heal`.
-    Stall(Who),
+    Stall(LeaderName),
     Heal,
 
     /// Commits all that a leader has proposed.
-    Commit(Who),
+    Commit(LeaderName),
     /// Begins a new term. Of the commands that had not committed, the first `keep` survive.
     Elect {
-        who: Who,
+        leader: LeaderName,
         #[arg(key, optional)]
         keep: usize,
     },
     /// Tells a deposed leader of the new term.
-    Resign(Who),
+    Resign(LeaderName),
     /// Ends a deposed leader without a word.
-    Kill(Who),
+    Kill(LeaderName),
     /// Hands a deposed leader's proposals to its successor, as a Raft library likes to.
-    Forward(Who),
-    DropTable(Who),
-    DropStream(Who),
+    Forward(LeaderName),
+    DropTable(LeaderName),
+    DropStream(LeaderName),
 
     /// Commits and delivers all that is not stalled or held. No time passes.
     Settle,
     /// Lets time pass, and settles as it does.
     Wait(Duration),
     /// Counts the intents and records.
-    Census,
+    Stats,
 }
 
 /// `p0` is the leader of partition 0, and `old-p0` the one that it deposed.
 #[derive(Clone, Copy)]
-pub struct Who(pub Seat);
+pub struct LeaderName(pub LeaderId);
 
-impl Who {
+impl LeaderName {
     pub fn partition(self) -> PartitionId {
-        let (Seat::Leader(partition) | Seat::Deposed(partition)) = self.0;
+        let (LeaderId::Leader(partition) | LeaderId::Deposed(partition)) = self.0;
         partition
     }
 }
 
-impl FromStr for Who {
+impl FromStr for LeaderName {
     type Err = Box<dyn Error>;
 
     fn from_str(word: &str) -> Result<Self, Self::Err> {
         match word.split_once('p') {
-            Some(("", number)) => Ok(Self(Seat::Leader(PartitionId(number.parse()?)))),
-            Some(("old-", number)) => Ok(Self(Seat::Deposed(PartitionId(number.parse()?)))),
+            Some(("", number)) => Ok(Self(LeaderId::Leader(PartitionId(number.parse()?)))),
+            Some(("old-", number)) => Ok(Self(LeaderId::Deposed(PartitionId(number.parse()?)))),
             _ => Err(format!("`{word}` is no leader").into()),
         }
     }
 }
 
-impl fmt::Display for Who {
+impl fmt::Display for LeaderName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "p{}", self.partition())
     }

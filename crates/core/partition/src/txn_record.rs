@@ -28,21 +28,21 @@ pub struct TxnRecord {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum Phase {
     /// Committed, with every result but the offsets of events away from home.
-    Placing(Box<PartResults>),
+    AwaitingOffsets(Box<PartResults>),
     /// The verdict is kept only if a participant has the request ID to store it under.
-    Settling(Option<Box<FinalOutcome>>),
+    Resolving(Option<Box<FinalOutcome>>),
 }
 
 impl TxnRecord {
     /// It has no participants if nobody need be told.
-    pub fn settling(mut participants: Participants, verdict: &FinalOutcome) -> Self {
+    pub fn resolving(mut participants: Participants, verdict: &FinalOutcome) -> Self {
         participants.retain(|participant| verdict.is_ok() || participant.has_id);
         let kept = participants.iter().any(|participant| participant.has_id);
-        Self { participants, phase: Phase::Settling(kept.then(|| verdict.clone().into())) }
+        Self { participants, phase: Phase::Resolving(kept.then(|| verdict.clone().into())) }
     }
 
-    pub fn is_placing(&self) -> bool {
-        matches!(self.phase, Phase::Placing(_))
+    pub fn is_awaiting_offsets(&self) -> bool {
+        matches!(self.phase, Phase::AwaitingOffsets(_))
     }
 
     /// What to do with the intent at `position` of `partition`, or `None` to keep it for now.
@@ -52,8 +52,8 @@ impl TxnRecord {
             return Some(Decision::Abort);
         };
         match &self.phase {
-            Phase::Placing(_) => participant.has_events.then_some(Decision::Place),
-            Phase::Settling(verdict) => Some(match verdict.as_deref() {
+            Phase::AwaitingOffsets(_) => participant.has_events.then_some(Decision::AssignOffsets),
+            Phase::Resolving(verdict) => Some(match verdict.as_deref() {
                 Some(Err(rejection)) => Decision::Reject(rejection.clone()),
                 Some(Ok(receipt)) if participant.has_id => Decision::Commit(Some(receipt.clone())),
                 _ => Decision::Commit(None),

@@ -15,23 +15,23 @@ use kore_partition::{
 use smallvec::SmallVec;
 
 use crate::coordinator::{BUSY, INTERRUPTED};
-use crate::message::Reminder;
-use crate::plan::Portion;
+use crate::message::ResendTimer;
+use crate::plan::SubBatchMeta;
 use crate::{TxnAction, TxnContext, Message, BatchPlan};
 
 /// How long an attempt may hold keys on some partitions while it waits for another. It grows
 /// with each such failure, so that a slow cluster still commits.
-const PATIENCE: Duration = Duration::from_millis(500);
+const VOTE_TIMEOUT: Duration = Duration::from_millis(500);
 /// Most conflicts are with a batch that is a moment from done, so the first retries do not rest.
 const EAGER_RETRIES: u32 = 2;
 /// A remote coordinator sends a batch home after this many conflicts, for only there can it queue.
 const REMOTE_CONFLICTS_MAX: u32 = 5;
 /// How long a remote coordinator waits for the result of a Decide, either of which may be lost.
 const DECIDE_TIMEOUT: Duration = Duration::from_secs(1);
-const REST_MAX: Duration = Duration::from_millis(40);
+const BACKOFF_MAX: Duration = Duration::from_millis(40);
 
 #[derive(Clone, Debug, Hash)]
-pub(crate) struct Run<C> {
+pub(crate) struct InflightBatch<C> {
     pub plan: BatchPlan,
     /// With their deadlines. A retry of a batch in flight joins it.
     pub callers: SmallVec<[(C, Instant); 1]>,
@@ -55,11 +55,11 @@ pub(crate) struct Run<C> {
 
 #[derive(Clone, Debug, Hash)]
 enum Stage {
-    Resting {
+    Backoff {
         until: Instant,
     },
     Voting {
-        reminder: Reminder,
+        resend_timer: ResendTimer,
         until: Instant,
     },
     /// The Decide is in the log.
@@ -73,23 +73,23 @@ enum Stage {
         until: Instant,
     },
     /// Committed, and waiting for the offsets of events away from home.
-    Placing,
+    AwaitingOffsets,
 }
 
 /// What the coordinator is to do with a run.
 #[must_use]
-pub(crate) enum Next {
+pub(crate) enum NextStep {
     Continue,
     /// Its attempt has been given up, and it needs a new one now.
     Retry,
     /// It has met conflict after conflict, and will want a new attempt in a while.
-    Rest,
+    BackOff,
     /// Its Decide is for its session to send to home.
     Send(Box<Decide>),
     Answer(Response),
 }
 
-impl<C> Run<C> {
+impl<C> InflightBatch<C> {
     pub fn new(plan: BatchPlan, priority: Priority, caller: C, deadline: Instant) -> Self {
         Self {
             plan,
@@ -97,7 +97,7 @@ impl<C> Run<C> {
             attempt: priority.first,
             read_bytes: 0,
             priority,
-            stage: Stage::Resting { until: Instant::default() },
+            stage: Stage::Backoff { until: Instant::default() },
             votes: SmallVec::new(),
             is_in_doubt: false,
             is_in_window: priority.first.is_remote(),
@@ -109,7 +109,7 @@ impl<C> Run<C> {
 
     /// Whether its Decide has committed, or may.
     pub fn is_irrevocable(&self) -> bool {
-        matches!(self.stage, Stage::Deciding | Stage::Sent { .. } | Stage::Placing)
+        matches!(self.stage, Stage::Deciding | Stage::Sent { .. } | Stage::AwaitingOffsets)
     }
 
     /// Whether it has met another batch's lock, and can still be given up.
@@ -128,8 +128,8 @@ impl<C> Run<C> {
         matches!(self.stage, Stage::Sent { .. })
     }
 
-    pub fn is_resting(&self) -> bool {
-        matches!(self.stage, Stage::Resting { .. })
+    pub fn is_backing_off(&self) -> bool {
+        matches!(self.stage, Stage::Backoff { .. })
     }
 
     pub fn begin(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
@@ -139,41 +139,41 @@ impl<C> Run<C> {
         }
         self.votes.clear();
         self.votes.resize_with(self.plan.away.len(), || None);
-        let (reminder, until) = (Reminder::new(cx.now), cx.now + self.patience());
-        self.stage = Stage::Voting { reminder, until };
-        self.ask(false, cx);
+        let (resend_timer, until) = (ResendTimer::new(cx.now), cx.now + self.vote_timeout());
+        self.stage = Stage::Voting { resend_timer, until };
+        self.send_prepares(false, cx);
     }
 
     /// What a vote has read is held here and goes into our log, so it must fit in `room`.
-    pub fn count(
+    pub fn on_vote(
         &mut self,
         from: PartitionId,
         mut vote: Vote,
         room: usize,
         cx: &mut TxnContext<C>,
-    ) -> Next {
-        let patience = self.patience();
-        let Stage::Voting { until, .. } = &mut self.stage else { return Next::Continue };
-        let voter = self.plan.away.binary_search_by_key(&from, |away| away.partition);
-        let Some(voter) = voter.ok().filter(|&at| self.votes[at].is_none()) else {
-            return Next::Continue;
+    ) -> NextStep {
+        let vote_timeout = self.vote_timeout();
+        let Stage::Voting { until, .. } = &mut self.stage else { return NextStep::Continue };
+        let index = self.plan.away.binary_search_by_key(&from, |away| away.partition);
+        let Some(index) = index.ok().filter(|&at| self.votes[at].is_none()) else {
+            return NextStep::Continue;
         };
         if let Vote::Yes { position, ref results } = vote {
             let read = results.read_bytes();
             if self.read_bytes + read > self.plan.read_bytes_max {
-                let position = self.plan.away[voter].has_id.then_some(position);
+                let position = self.plan.away[index].has_id.then_some(position);
                 vote = Vote::No { position, rejection: AbortReason::ReadsTooLarge };
             } else if read > room {
-                self.give_up(cx);
-                return Next::Answer(BUSY);
+                self.abort_attempt(cx);
+                return NextStep::Answer(BUSY);
             } else {
                 self.read_bytes += read;
             }
         }
-        let slot = &mut self.votes[voter];
+        let slot = &mut self.votes[index];
         match vote {
-            Vote::Conflict => return self.conflict(cx),
-            Vote::Duplicate(repeat) => return self.repeated(repeat, cx),
+            Vote::Conflict => return self.on_conflict(cx),
+            Vote::Duplicate(duplicate) => return self.on_duplicate(duplicate, cx),
             Vote::Yes { .. } | Vote::No { .. } => *slot = Some(vote),
         }
         // Even a No waits for the rest: the request ID's vote may yet outrank it.
@@ -181,91 +181,91 @@ impl<C> Run<C> {
             self.suspect = None;
             if self.attempt.is_remote() {
                 self.stage = Stage::Sent { until: cx.now + DECIDE_TIMEOUT };
-                return Next::Send(self.decide().into());
+                return NextStep::Send(self.build_decide().into());
             }
             self.propose(cx);
         } else if self.suspect.take().is_some() {
-            *until = cx.now + patience;
-            self.ask(false, cx);
+            *until = cx.now + vote_timeout;
+            self.send_prepares(false, cx);
         }
-        Next::Continue
+        NextStep::Continue
     }
 
-    pub fn ruled(&mut self, ruling: DecideResult, cx: &mut TxnContext<C>) -> Next {
-        match (std::mem::replace(&mut self.stage, Stage::Placing), ruling) {
-            (_, DecideResult::Verdict(verdict)) => {
+    pub fn on_decide_result(&mut self, result: DecideResult, cx: &mut TxnContext<C>) -> NextStep {
+        match (std::mem::replace(&mut self.stage, Stage::AwaitingOffsets), result) {
+            (_, DecideResult::Final(verdict)) => {
                 if verdict.is_err() {
                     self.abort_away(|has_id| !has_id, cx);
                 }
-                return Next::Answer(Response::Final(verdict));
+                return NextStep::Answer(Response::Final(verdict));
             }
-            (_, DecideResult::Duplicate(repeat)) => return self.repeated(repeat, cx),
-            (_, DecideResult::Conflict) => return self.conflict(cx),
-            (_, DecideResult::Placing) => {}
+            (_, DecideResult::Duplicate(duplicate)) => return self.on_duplicate(duplicate, cx),
+            (_, DecideResult::Conflict) => return self.on_conflict(cx),
+            (_, DecideResult::AwaitingOffsets) => {}
             (Stage::Deciding, DecideResult::Queued) => {
-                self.stage = Stage::Queued { until: cx.now + self.patience() };
+                self.stage = Stage::Queued { until: cx.now + self.vote_timeout() };
             }
             (Stage::Queued { .. }, DecideResult::Reserved) => self.propose(cx),
             (stage, DecideResult::Queued | DecideResult::Reserved) => self.stage = stage,
         }
-        Next::Continue
+        NextStep::Continue
     }
 
-    pub fn tick(&mut self, cx: &mut TxnContext<C>) -> Next {
+    pub fn tick(&mut self, cx: &mut TxnContext<C>) -> NextStep {
         let holds_keys_elsewhere = self.suspect.is_none() && self.plan.away.len() > 1;
         match &self.stage {
-            Stage::Resting { until } if cx.now >= *until => return Next::Retry,
+            Stage::Backoff { until } if cx.now >= *until => return NextStep::Retry,
             Stage::Sent { until } if cx.now >= *until => {
                 rare!("a remote Decide got no answer");
-                return Next::Answer(INTERRUPTED);
+                return NextStep::Answer(INTERRUPTED);
             }
             Stage::Voting { until, .. } if cx.now >= *until && holds_keys_elsewhere => {
                 rare!("a vote did not come in time");
-                (self.suspect, self.timeouts) = (self.unheard(), self.timeouts + 1);
-                self.give_up(cx);
-                return Next::Retry;
+                (self.suspect, self.timeouts) = (self.missing_vote(), self.timeouts + 1);
+                self.abort_attempt(cx);
+                return NextStep::Retry;
             }
             Stage::Queued { until, .. } if cx.now >= *until && !self.plan.away.is_empty() => {
                 rare!("a home entry queued for too long");
                 self.timeouts += 1;
-                self.give_up(cx);
-                self.stage = Stage::Resting { until: cx.now + REST_MAX };
+                self.abort_attempt(cx);
+                self.stage = Stage::Backoff { until: cx.now + BACKOFF_MAX };
             }
             _ => {}
         }
-        if let Stage::Voting { reminder, .. } = &mut self.stage
-            && reminder.is_due(cx.now)
+        if let Stage::Voting { resend_timer, .. } = &mut self.stage
+            && resend_timer.is_due(cx.now)
         {
-            self.ask(true, cx);
+            self.send_prepares(true, cx);
         }
-        Next::Continue
+        NextStep::Continue
     }
 
     /// Its home has a new leader, who will decide no attempt of an earlier term. If the last one may
     /// have committed, the next is a retry like a caller's, which the request ID makes safe.
-    pub fn end_session(&mut self, cx: &mut TxnContext<C>) -> Next {
+    pub fn end_session(&mut self, cx: &mut TxnContext<C>) -> NextStep {
         if !self.is_irrevocable() {
-            self.give_up(cx);
-            return Next::Retry;
+            self.abort_attempt(cx);
+            return NextStep::Retry;
         }
         self.is_in_doubt = true;
         match self.plan.id.map(|id| id.lifetime) {
-            Some(IdLifetime::Minted { .. } | IdLifetime::Lookup { .. }) => Next::Retry,
+            Some(IdLifetime::Minted { .. } | IdLifetime::Lookup { .. }) => NextStep::Retry,
             // A chosen ID may have been kept for less time than this took.
-            Some(IdLifetime::Chosen { .. }) | None => Next::Answer(INTERRUPTED),
+            Some(IdLifetime::Chosen { .. }) | None => NextStep::Answer(INTERRUPTED),
         }
     }
 
     /// Asks again for those of its missing votes that are to come from `moved`.
-    pub fn ask_anew(&self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
+    pub fn resend_prepares_to(&self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
         if let Stage::Voting { .. } = self.stage {
-            self.ask_some(|partition| moved.contains(&partition), false, cx);
+            self.send_prepares_where(|partition| moved.contains(&partition), false, cx);
         }
     }
 
     /// Why it has not committed yet.
-    pub fn hindrance(&self) -> NotAttempted {
-        match self.unheard().filter(|_| self.conflicts == 0 || self.suspect.is_some()) {
+    pub fn blocked_reason(&self) -> NotAttempted {
+        match self.missing_vote().filter(|_| self.conflicts == 0 || self.suspect.is_some()) {
             Some(partition) => NotAttempted::Unavailable { partition: Some(partition) },
             None => NotAttempted::Contended,
         }
@@ -274,122 +274,129 @@ impl<C> Run<C> {
     /// A partition whose vote it has waited too long for.
     pub fn overdue(&self, now: Instant) -> Option<PartitionId> {
         let Stage::Voting { until, .. } = self.stage else { return None };
-        if now >= until { self.unheard() } else { self.suspect }
+        if now >= until { self.missing_vote() } else { self.suspect }
     }
 
     /// Frees what the attempt holds. Should a message be lost, the intent's inquiry does it.
-    pub fn give_up(&self, cx: &mut TxnContext<C>) {
+    pub fn abort_attempt(&self, cx: &mut TxnContext<C>) {
         if matches!(self.stage, Stage::Queued { .. }) {
-            cx.send(self.plan.home(), self.abort());
+            cx.send(self.plan.home(), self.abort_message());
         }
-        if !self.is_resting() {
+        if !self.is_backing_off() {
             self.abort_away(|_| true, cx);
         }
     }
 
-    fn ask(&self, again: bool, cx: &mut TxnContext<C>) {
-        self.ask_some(|_| true, again, cx);
+    fn send_prepares(&self, is_resend: bool, cx: &mut TxnContext<C>) {
+        self.send_prepares_where(|_| true, is_resend, cx);
     }
 
-    fn ask_some(&self, chosen: impl Fn(PartitionId) -> bool, again: bool, cx: &mut TxnContext<C>) {
+    fn send_prepares_where(
+        &self,
+        is_selected: impl Fn(PartitionId) -> bool,
+        is_resend: bool,
+        cx: &mut TxnContext<C>,
+    ) {
         for (away, vote) in self.plan.away.iter().zip(&self.votes) {
             let is_asked = self.suspect.is_none_or(|suspect| suspect == away.partition);
-            if vote.is_none() && is_asked && chosen(away.partition) {
+            if vote.is_none() && is_asked && is_selected(away.partition) {
                 let (attempt, priority) = (self.attempt, self.priority);
-                let message = Message::Prepare { attempt, priority, share: self.plan.share(away) };
-                cx.actions.push(TxnAction::Send { to: away.partition, message, again });
+                let message =
+                    Message::Prepare { attempt, priority, sub_batch: self.plan.sub_batch(away) };
+                cx.actions.push(TxnAction::Send { to: away.partition, message, is_resend });
             }
         }
     }
 
     fn propose(&mut self, cx: &mut TxnContext<C>) {
-        cx.propose(PartitionCommand::Decide(self.decide()));
+        cx.propose(PartitionCommand::Decide(self.build_decide()));
         self.stage = Stage::Deciding;
     }
 
     /// Those that hold an intent, by their votes.
     pub fn participants(&self) -> Participants {
-        let voters = self.plan.away.iter().zip(self.votes.iter().flatten());
-        let participant = |(&Portion { partition, has_id, has_events, .. }, vote): (_, &Vote)| {
-            let position = match *vote {
-                Vote::Yes { position, .. } => position,
-                Vote::No { position, .. } => position?,
-                Vote::Duplicate(_) | Vote::Conflict => unreachable!("these end the voting"),
+        let voted = self.plan.away.iter().zip(self.votes.iter().flatten());
+        let participant =
+            |(&SubBatchMeta { partition, has_id, has_events, .. }, vote): (_, &Vote)| {
+                let position = match *vote {
+                    Vote::Yes { position, .. } => position,
+                    Vote::No { position, .. } => position?,
+                    Vote::Duplicate(_) | Vote::Conflict => unreachable!("these end the voting"),
+                };
+                Some(Participant { partition, position, has_id, has_events })
             };
-            Some(Participant { partition, position, has_id, has_events })
-        };
-        voters.filter_map(participant).collect()
+        voted.filter_map(participant).collect()
     }
 
     /// What the votes come to.
-    fn decide(&self) -> Decide {
-        let (mut results, mut refusal) = (PartResults::default(), None);
+    fn build_decide(&self) -> Decide {
+        let (mut results, mut first_rejection) = (PartResults::default(), None);
         for vote in self.votes.iter().flatten() {
             match vote {
                 Vote::Yes { results: theirs, .. } => results.merge(theirs),
-                Vote::No { rejection, .. } => _ = refusal.get_or_insert(rejection),
+                Vote::No { rejection, .. } => _ = first_rejection.get_or_insert(rejection),
                 Vote::Duplicate(_) | Vote::Conflict => unreachable!("these end the voting"),
             }
         }
-        let (tally, share) = match refusal {
-            None => (Ok(results), self.plan.share(&self.plan.own)),
-            Some(rejection) => (Err(rejection.clone()), SubBatch::id_alone(self.plan.id_at_home())),
+        let (combined, sub_batch) = match first_rejection {
+            None => (Ok(results), self.plan.sub_batch(&self.plan.own)),
+            Some(rejection) => (Err(rejection.clone()), SubBatch::id_only(self.plan.id_at_home())),
         };
         let (attempt, priority) = (self.attempt, self.priority);
-        Decide { attempt, priority, share, tally, participants: self.participants() }
+        Decide { attempt, priority, sub_batch, votes: combined, participants: self.participants() }
     }
 
     /// Never reported to the caller as a failed condition, for the batch in the way may abort.
-    fn conflict(&mut self, cx: &mut TxnContext<C>) -> Next {
+    fn on_conflict(&mut self, cx: &mut TxnContext<C>) -> NextStep {
         self.abort_away(|_| true, cx);
         self.conflicts += 1;
         if self.attempt.is_remote() && self.conflicts == REMOTE_CONFLICTS_MAX {
-            return Next::Answer(send_home(self.plan.home()));
+            return NextStep::Answer(redirect_to_home(self.plan.home()));
         }
         let Some(doublings) = self.conflicts.checked_sub(EAGER_RETRIES + 1) else {
-            return Next::Retry;
+            return NextStep::Retry;
         };
-        let rest = Duration::from_millis(1 << doublings.min(10)).min(REST_MAX);
-        self.stage = Stage::Resting { until: cx.now + rest };
-        Next::Rest
+        let backoff = Duration::from_millis(1 << doublings.min(10)).min(BACKOFF_MAX);
+        self.stage = Stage::Backoff { until: cx.now + backoff };
+        NextStep::BackOff
     }
 
-    fn repeated(&self, repeat: Duplicate, cx: &mut TxnContext<C>) -> Next {
+    fn on_duplicate(&self, duplicate: Duplicate, cx: &mut TxnContext<C>) -> NextStep {
         rare!("the log recognised a repeated request ID");
         self.abort_away(|_| true, cx);
-        Next::Answer(answer_to(repeat))
+        NextStep::Answer(response_to_duplicate(duplicate))
     }
 
-    fn abort_away(&self, chosen: impl Fn(bool) -> bool, cx: &mut TxnContext<C>) {
-        for away in self.plan.away.iter().filter(|away| chosen(away.has_id)) {
-            cx.send(away.partition, self.abort());
+    fn abort_away(&self, is_selected: impl Fn(bool) -> bool, cx: &mut TxnContext<C>) {
+        for away in self.plan.away.iter().filter(|away| is_selected(away.has_id)) {
+            cx.send(away.partition, self.abort_message());
         }
     }
 
-    fn abort(&self) -> Message {
+    fn abort_message(&self) -> Message {
         Message::Resolve { attempt: self.attempt, position: None, decision: Decision::Abort }
     }
 
     /// A partition that has been asked, and has not voted.
-    fn unheard(&self) -> Option<PartitionId> {
+    fn missing_vote(&self) -> Option<PartitionId> {
         let Stage::Voting { .. } = self.stage else { return None };
-        let silent = self.plan.away.iter().zip(&self.votes).find(|(_, vote)| vote.is_none());
-        self.suspect.or(silent.map(|(away, _)| away.partition))
+        let missing = self.plan.away.iter().zip(&self.votes).find(|(_, vote)| vote.is_none());
+        self.suspect.or(missing.map(|(away, _)| away.partition))
     }
 
-    fn patience(&self) -> Duration {
-        PATIENCE * (1 << self.timeouts.min(4))
+    fn vote_timeout(&self) -> Duration {
+        VOTE_TIMEOUT * (1 << self.timeouts.min(4))
     }
 }
 
 /// Tells the caller of a remote coordinator to send the batch to its home instead.
-pub(crate) fn send_home(home: PartitionId) -> Response {
+pub(crate) fn redirect_to_home(home: PartitionId) -> Response {
     rare!("a remote coordinator sent a batch home");
     Response::NotAttempted(NotAttempted::NotLeader { partition: Some(home), leader: None })
 }
 
-pub(crate) fn answer_to(repeat: Duplicate) -> Response {
-    match repeat {
+pub(crate) fn response_to_duplicate(duplicate: Duplicate) -> Response {
+    match duplicate {
         Duplicate::Answered(verdict) => Response::Final(verdict),
         Duplicate::Reused => Response::NotAttempted(Invalid::IdReused.into()),
         Duplicate::FromFuture => Response::NotAttempted(Invalid::IdFromFuture.into()),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use kore_commit::BatchPlan;
 use kore_model::{GeneratedId, PartitionId, RequestId, Response};
 
-use crate::cluster::{Caller, Cluster, News, Seat};
+use crate::cluster::{Caller, Cluster, ClusterOutput, LeaderId};
 use crate::notation::{self, CATALOG};
 
 const HOME: PartitionId = PartitionId(0);
@@ -13,7 +13,7 @@ const HOME: PartitionId = PartitionId(0);
 /// Nothing is ever delivered to p1.
 #[test]
 fn batches_that_wait_for_a_silent_partition_leave_room_for_the_rest() {
-    crowd_in(Cluster::new(), "put order@1 paid, emit paid@0");
+    fill_with_stuck_batches(Cluster::new(), "put order@1 paid, emit paid@0");
 }
 
 /// The key is held for a batch whose home, p1, is never heard from again.
@@ -21,10 +21,12 @@ fn batches_that_wait_for_a_silent_partition_leave_room_for_the_rest() {
 fn batches_that_wait_for_a_locked_key_leave_room_for_the_rest() {
     let mut cluster = Cluster::new();
     submit(&mut cluster, PartitionId(1), 0, "put order@0 paid, emit paid@1");
-    let Some(News::Sent(prepare)) = cluster.news.pop() else { panic!("it sent no Prepare") };
-    cluster.deliver(Seat::Leader(HOME), prepare);
+    let Some(ClusterOutput::Sent(prepare)) = cluster.outputs.pop() else {
+        panic!("it sent no Prepare")
+    };
+    cluster.deliver(LeaderId::Leader(HOME), prepare);
     cluster.commit(HOME);
-    crowd_in(cluster, "put order@0 cancelled");
+    fill_with_stuck_batches(cluster, "put order@0 cancelled");
 }
 
 /// p1 coordinates for p0, and 1,000 batches a second need p2, to which nothing is ever delivered.
@@ -35,20 +37,24 @@ fn remote_batches_that_wait_for_a_silent_partition_leave_room_for_the_rest() {
     let mut send = |cluster: &mut Cluster, parts: &str| {
         let caller = callers.next().expect("they never run out");
         let plan = plan(cluster, HOME, caller, &parts.replace('#', &caller.to_string()));
-        cluster.submit(Seat::Leader(coordinator), caller, plan, Duration::from_secs(5));
+        cluster.submit(LeaderId::Leader(coordinator), caller, plan, Duration::from_secs(5));
         caller
     };
     for _ in 0..40 {
         (0..100).for_each(|_| _ = send(&mut cluster, "put a#@1 x, put b#@2 x, emit paid@0"));
         cluster.now += Duration::from_millis(100);
-        cluster.tick(Seat::Leader(coordinator));
+        cluster.tick(LeaderId::Leader(coordinator));
 
-        let (sound, mut answer) = (send(&mut cluster, "put c#@1 x, emit paid@0"), None);
-        while !cluster.news.is_empty() {
-            for news in std::mem::take(&mut cluster.news) {
-                match news {
-                    News::Sent(it) if it.to != silent => cluster.deliver(Seat::Leader(it.to), it),
-                    News::Replied(caller, response) if caller == sound => answer = Some(response),
+        let (unblocked, mut answer) = (send(&mut cluster, "put c#@1 x, emit paid@0"), None);
+        while !cluster.outputs.is_empty() {
+            for output in std::mem::take(&mut cluster.outputs) {
+                match output {
+                    ClusterOutput::Sent(it) if it.to != silent => {
+                        cluster.deliver(LeaderId::Leader(it.to), it)
+                    }
+                    ClusterOutput::Replied(caller, response) if caller == unblocked => {
+                        answer = Some(response)
+                    }
                     _ => {}
                 }
             }
@@ -59,26 +65,29 @@ fn remote_batches_that_wait_for_a_silent_partition_leave_room_for_the_rest() {
 }
 
 /// 5,000 batches a second that cannot finish, and now and then one that can.
-fn crowd_in(mut cluster: Cluster, stuck: &str) {
+fn fill_with_stuck_batches(mut cluster: Cluster, stuck: &str) {
     let mut callers = 1..;
     for _ in 0..30 {
         callers.by_ref().take(500).for_each(|caller| submit(&mut cluster, HOME, caller, stuck));
         while cluster.commit(HOME).is_some() {}
         cluster.now += Duration::from_millis(100);
-        cluster.tick(Seat::Leader(HOME));
+        cluster.tick(LeaderId::Leader(HOME));
         while cluster.commit(HOME).is_some() {}
-        cluster.news.clear();
+        cluster.outputs.clear();
 
         submit(&mut cluster, HOME, callers.next().expect("they never run out"), "emit other@0");
         cluster.commit(HOME);
-        let last = cluster.news.pop();
-        assert!(matches!(last, Some(News::Replied(_, Response::Final(Ok(_))))), "{last:?}");
+        let last = cluster.outputs.pop();
+        assert!(
+            matches!(last, Some(ClusterOutput::Replied(_, Response::Final(Ok(_))))),
+            "{last:?}"
+        );
     }
 }
 
 fn submit(cluster: &mut Cluster, home: PartitionId, caller: Caller, parts: &str) {
     let plan = plan(cluster, home, caller, parts);
-    cluster.submit(Seat::Leader(home), caller, plan, Duration::from_secs(5));
+    cluster.submit(LeaderId::Leader(home), caller, plan, Duration::from_secs(5));
 }
 
 fn plan(cluster: &Cluster, home: PartitionId, caller: Caller, parts: &str) -> BatchPlan {

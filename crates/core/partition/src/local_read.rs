@@ -6,7 +6,7 @@
 
 use kore_model::{Offset, Row, StreamId};
 
-use crate::locks::{Mode, Target};
+use crate::locks::{LockMode, LockTarget};
 use crate::{Collection, KeyRef, Partition, ApplyPosition, RowKey};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,8 +27,8 @@ impl Partition {
         if self.dropped.contains(&Collection::Table(key.table)) {
             return LocalRead::Dropped;
         }
-        for (position, mode) in self.pending_writes(Target::row(key)) {
-            if matches!(mode, Mode::Add(_)) {
+        for (position, mode) in self.pending_writes(LockTarget::row(key)) {
+            if matches!(mode, LockMode::Add(_)) {
                 return LocalRead::Lock;
             } else if position <= began {
                 return LocalRead::Wait;
@@ -40,7 +40,8 @@ impl Partition {
     pub fn end_offset(&self, stream: StreamId, began: ApplyPosition) -> LocalRead<Offset> {
         if self.dropped.contains(&Collection::Stream(stream)) {
             LocalRead::Dropped
-        } else if self.pending_writes(Target::stream(stream)).any(|(staged, _)| staged <= began) {
+        } else if self.pending_writes(LockTarget::stream(stream)).any(|(staged, _)| staged <= began)
+        {
             LocalRead::Wait
         } else {
             LocalRead::Found(self.next_offset(stream))
@@ -48,10 +49,15 @@ impl Partition {
     }
 
     /// The writes to `target` that have been voted for, and not yet applied.
-    fn pending_writes(&self, target: Target) -> impl Iterator<Item = (ApplyPosition, Mode)> {
+    fn pending_writes(
+        &self,
+        target: LockTarget,
+    ) -> impl Iterator<Item = (ApplyPosition, LockMode)> {
         let queue = self.locks.queue(target).iter();
         queue
-            .filter(|(attempt, mode)| *mode != Mode::Read && self.standing_vote(*attempt).is_some())
+            .filter(|(attempt, mode)| {
+                *mode != LockMode::Read && self.pending_vote(*attempt).is_some()
+            })
             .map(|(attempt, mode)| (self.intents.all[attempt].position, *mode))
     }
 }

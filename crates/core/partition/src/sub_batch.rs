@@ -57,14 +57,14 @@ pub enum IdLifetime {
 }
 
 /// A share that has been opened, borrowed from wherever it is.
-pub(crate) struct ShareRef<'a> {
+pub(crate) struct SubBatchRef<'a> {
     pub id: Option<RequestIdPart>,
     pub read_bytes_max: usize,
     locks: &'a [PackedLock],
     parts: &'a [u8],
     bytes: &'a [u8],
     /// What `bytes` is a slice of.
-    pub within: &'a Bytes,
+    pub buffer: &'a Bytes,
 }
 
 impl SubBatchHeader {
@@ -89,9 +89,9 @@ impl SubBatchHeader {
 }
 
 impl SubBatch {
-    pub fn new(head: SubBatchHeader, parts: &[(u32, BatchPart)]) -> Self {
+    pub fn new(header: SubBatchHeader, parts: &[(u32, BatchPart)]) -> Self {
         let mut bytes = Vec::new();
-        head.encode(parts, &mut bytes);
+        header.encode(parts, &mut bytes);
         Self(bytes.into())
     }
 
@@ -101,7 +101,7 @@ impl SubBatch {
     }
 
     /// All that a rejected batch writes.
-    pub fn id_alone(id: Option<RequestIdPart>) -> Self {
+    pub fn id_only(id: Option<RequestIdPart>) -> Self {
         Self::new(SubBatchHeader { id, read_limit: None }, &[])
     }
 
@@ -109,26 +109,26 @@ impl SubBatch {
         self.0.len()
     }
 
-    pub(crate) fn open(&self) -> ShareRef<'_> {
-        ShareRef::open(&self.0, &self.0).expect("a share is sound")
+    pub(crate) fn open(&self) -> SubBatchRef<'_> {
+        SubBatchRef::open(&self.0, &self.0).expect("a share is sound")
     }
 }
 
 impl<'de> Deserialize<'de> for SubBatch {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let bytes = Bytes::deserialize(deserializer)?;
-        ShareRef::open(&bytes, &bytes).and_then(|it| it.check()).map_err(de::Error::custom)?;
+        SubBatchRef::open(&bytes, &bytes).and_then(|it| it.check()).map_err(de::Error::custom)?;
         Ok(Self(bytes))
     }
 }
 
-impl<'a> ShareRef<'a> {
-    pub fn open(bytes: &'a [u8], within: &'a Bytes) -> postcard::Result<Self> {
-        let ((head, locks), rest) = postcard::take_from_bytes::<(SubBatchHeader, usize)>(bytes)?;
+impl<'a> SubBatchRef<'a> {
+    pub fn open(bytes: &'a [u8], buffer: &'a Bytes) -> postcard::Result<Self> {
+        let ((header, locks), rest) = postcard::take_from_bytes::<(SubBatchHeader, usize)>(bytes)?;
         let locks =
             rest.as_chunks().0.get(..locks).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
-        let (id, read_bytes_max) = (head.id, head.read_bytes_max());
-        Ok(Self { id, read_bytes_max, locks, parts: &rest[size_of_val(locks)..], bytes, within })
+        let (id, read_bytes_max) = (header.id, header.read_bytes_max());
+        Ok(Self { id, read_bytes_max, locks, parts: &rest[size_of_val(locks)..], bytes, buffer })
     }
 
     pub fn locks(&self) -> impl Iterator<Item = Lock> + use<'a> {
@@ -153,8 +153,8 @@ impl<'a> ShareRef<'a> {
     }
 
     /// Copies nothing, and so keeps all that the share lies within.
-    pub fn keep(&self) -> SubBatch {
-        SubBatch(self.within.slice_ref(self.bytes))
+    pub fn to_shared(&self) -> SubBatch {
+        SubBatch(self.buffer.slice_ref(self.bytes))
     }
 }
 
@@ -163,10 +163,11 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_share_that_makes_no_sense_is_turned_away_as_it_arrives() {
-        let sound = SubBatch::id_alone(None);
-        let arrive = |share: &SubBatch| postcard::from_bytes(&postcard::to_stdvec(share).unwrap());
-        assert_eq!(arrive(&sound), Ok(sound.clone()));
-        assert!(arrive(&SubBatch([&sound.0[..], &[0, 99]].concat().into())).is_err());
+    fn a_malformed_sub_batch_fails_to_deserialize() {
+        let valid = SubBatch::id_only(None);
+        let arrive =
+            |sub_batch: &SubBatch| postcard::from_bytes(&postcard::to_stdvec(sub_batch).unwrap());
+        assert_eq!(arrive(&valid), Ok(valid.clone()));
+        assert!(arrive(&SubBatch([&valid.0[..], &[0, 99]].concat().into())).is_err());
     }
 }

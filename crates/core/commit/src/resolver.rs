@@ -15,7 +15,7 @@ use kore_model::{Instant, PartitionId};
 use kore_partition::{Ack, Attempt, PartitionCommand, TxnRecord, PartResults, Unordered, rare};
 use smallvec::SmallVec;
 
-use crate::message::Reminder;
+use crate::message::ResendTimer;
 use crate::{TxnAction, TxnContext, Message};
 
 /// Finished records are forgotten together this often, rather than by a command each.
@@ -25,7 +25,7 @@ const FORGET_PERIOD: Duration = Duration::from_millis(100);
 const TAKEOVER_PERIOD: Duration = Duration::from_millis(1500);
 
 #[derive(Clone, Debug, Default, Hash)]
-pub(crate) struct Deliveries {
+pub(crate) struct Resolver {
     rounds: Unordered<HashMap<Attempt, Round>>,
     finished: Vec<Attempt>,
     next_forget: Instant,
@@ -36,15 +36,15 @@ pub(crate) struct Deliveries {
 
 #[derive(Clone, Debug, Hash)]
 struct Round {
-    unheard: SmallVec<[PartitionId; 4]>,
+    unacknowledged: SmallVec<[PartitionId; 4]>,
     /// The offsets so far, in a round that places events.
-    placed: Option<Box<PartResults>>,
-    reminder: Reminder,
+    offsets: Option<Box<PartResults>>,
+    resend_timer: ResendTimer,
     /// A remote coordinator's copy of the record.
     copy: Option<TxnRecord>,
 }
 
-impl Deliveries {
+impl Resolver {
     /// Starts the round that the attempt's record calls for, if it has a record.
     pub fn start<C>(&mut self, attempt: Attempt, cx: &mut TxnContext<C>) {
         let Some(record) = cx.partition.record(attempt) else { return };
@@ -60,11 +60,11 @@ impl Deliveries {
     }
 
     /// At home: a remote coordinator has had every acknowledgement of these records.
-    pub fn delivered(&mut self, attempts: Vec<Attempt>) {
+    pub fn on_all_resolved(&mut self, attempts: Vec<Attempt>) {
         self.finished.extend(attempts.into_iter().filter(|attempt| attempt.is_remote()));
     }
 
-    pub fn acknowledged<C>(
+    pub fn on_ack<C>(
         &mut self,
         attempt: Attempt,
         from: PartitionId,
@@ -72,18 +72,21 @@ impl Deliveries {
         cx: &mut TxnContext<C>,
     ) {
         let Some(round) = self.rounds.get_mut(&attempt) else { return };
-        let Some(place) = round.unheard.iter().position(|&partition| partition == from) else {
+        let Some(index) = round.unacknowledged.iter().position(|&partition| partition == from)
+        else {
             return;
         };
-        match (&mut round.placed, ack) {
-            (Some(placed), Ack::Placed(offsets)) => placed.merge(&offsets),
-            (None, Ack::Settled) => {}
+        match (&mut round.offsets, ack) {
+            (Some(collected), Ack::OffsetsAssigned(offsets)) => collected.merge(&offsets),
+            (None, Ack::Resolved) => {}
             _ => return rare!("an acknowledgement came from another round"),
         }
-        round.unheard.swap_remove(place);
-        if round.unheard.is_empty() {
-            match self.rounds.remove(&attempt).and_then(|round| round.placed) {
-                Some(placed) => cx.propose(PartitionCommand::Complete { attempt, placed: *placed }),
+        round.unacknowledged.swap_remove(index);
+        if round.unacknowledged.is_empty() {
+            match self.rounds.remove(&attempt).and_then(|round| round.offsets) {
+                Some(offsets) => {
+                    cx.propose(PartitionCommand::Complete { attempt, offsets: *offsets })
+                }
                 None => self.finished.push(attempt),
             }
         }
@@ -91,17 +94,17 @@ impl Deliveries {
 
     pub fn tick<C>(&mut self, cx: &mut TxnContext<C>) {
         let now = cx.now;
-        self.repeat(|round| round.reminder.is_due(now), true, cx);
+        self.resend(|round| round.resend_timer.is_due(now), true, cx);
         if now >= self.next_forget {
             self.forget(cx);
         }
         if now >= self.next_takeover {
-            self.take_over(cx);
+            self.take_over_remote_records(cx);
         }
     }
 
-    pub fn follow<C>(&mut self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
-        self.repeat(|round| round.unheard.iter().any(|it| moved.contains(it)), false, cx);
+    pub fn on_leader_changes<C>(&mut self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
+        self.resend(|round| round.unacknowledged.iter().any(|it| moved.contains(it)), false, cx);
     }
 
     pub fn forget<C>(&mut self, cx: &mut TxnContext<C>) {
@@ -115,39 +118,39 @@ impl Deliveries {
                 if home == cx.partition.id() {
                     cx.propose(PartitionCommand::Forget(attempts));
                 } else {
-                    cx.send(home, Message::Delivered(attempts));
+                    cx.send(home, Message::AllResolved(attempts));
                 }
             }
         }
     }
 
-    fn take_over<C>(&mut self, cx: &mut TxnContext<C>) {
+    fn take_over_remote_records<C>(&mut self, cx: &mut TxnContext<C>) {
         let earlier = take(&mut self.remote);
         self.remote.extend(cx.partition.recorded_in_any_order().filter(|it| it.is_remote()));
-        let is_left = |it: &Attempt| earlier.contains(it) && !self.rounds.contains_key(it);
-        let mut left: Vec<_> = self.remote.iter().copied().filter(is_left).collect();
-        left.sort_unstable();
-        for attempt in left {
+        let is_abandoned = |it: &Attempt| earlier.contains(it) && !self.rounds.contains_key(it);
+        let mut abandoned: Vec<_> = self.remote.iter().copied().filter(is_abandoned).collect();
+        abandoned.sort_unstable();
+        for attempt in abandoned {
             rare!("home took over a remote coordinator's record");
             self.start(attempt, cx);
         }
         self.next_takeover = cx.now + TAKEOVER_PERIOD;
     }
 
-    fn repeat<C>(
+    fn resend<C>(
         &mut self,
         is_due: impl Fn(&mut Round) -> bool,
-        again: bool,
+        is_resend: bool,
         cx: &mut TxnContext<C>,
     ) {
         let rounds = self.rounds.iter_mut();
         let mut due: Vec<_> =
-            rounds.filter_map(|(&by, round)| is_due(round).then_some(by)).collect();
+            rounds.filter_map(|(&attempt, round)| is_due(round).then_some(attempt)).collect();
         due.sort_unstable();
         for attempt in due {
             let round = &self.rounds[&attempt];
             if let Some(record) = round.copy.as_ref().or(cx.partition.record(attempt)) {
-                round.send(attempt, record, again, cx);
+                round.send(attempt, record, is_resend, cx);
             } else {
                 assert!(attempt.is_remote(), "only a second deliverer can end a record early");
                 self.rounds.remove(&attempt);
@@ -158,24 +161,30 @@ impl Deliveries {
 
 impl Round {
     fn new(record: &TxnRecord, now: Instant) -> Self {
-        let placing = record.is_placing();
-        let concerned = record.participants.iter().filter(|p| p.has_events || !placing);
+        let is_awaiting_offsets = record.is_awaiting_offsets();
+        let concerned = record.participants.iter().filter(|p| p.has_events || !is_awaiting_offsets);
         Self {
-            unheard: concerned.map(|participant| participant.partition).collect(),
-            placed: placing.then(Box::default),
-            reminder: Reminder::new(now),
+            unacknowledged: concerned.map(|participant| participant.partition).collect(),
+            offsets: is_awaiting_offsets.then(Box::default),
+            resend_timer: ResendTimer::new(now),
             copy: None,
         }
     }
 
-    fn send<C>(&self, attempt: Attempt, record: &TxnRecord, again: bool, cx: &mut TxnContext<C>) {
+    fn send<C>(
+        &self,
+        attempt: Attempt,
+        record: &TxnRecord,
+        is_resend: bool,
+        cx: &mut TxnContext<C>,
+    ) {
         for participant in &record.participants {
             let (to, position) = (participant.partition, participant.position);
-            if self.unheard.contains(&to)
+            if self.unacknowledged.contains(&to)
                 && let Some(decision) = record.decision(to, position)
             {
                 let message = Message::Resolve { attempt, position: Some(position), decision };
-                cx.actions.push(TxnAction::Send { to, message, again });
+                cx.actions.push(TxnAction::Send { to, message, is_resend });
             }
         }
     }

@@ -6,36 +6,36 @@ use kore_commit::Message;
 use kore_model::{FoundState, Receipt, NotAttempted, AbortReason, Response, Row, WriteResult};
 use kore_partition::{Ack, PartitionCommand, Decision, DecideResult, Vote};
 
-use crate::cluster::{Cluster, Letter, partitions};
+use crate::cluster::{Cluster, Envelope, partitions};
 
-impl Letter {
+impl Envelope {
     pub(super) fn matches(&self, pattern: &str) -> bool {
         self.to_string().contains(pattern)
     }
 }
 
-impl fmt::Display for Letter {
+impl fmt::Display for Envelope {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "p{} → p{} ", self.from, self.to)?;
         let (what, attempt) = match &self.message {
             Message::Prepare { attempt, .. } => ("prepare", attempt),
             Message::Vote { attempt, vote: Vote::Yes { .. } } => ("vote yes", attempt),
             Message::Vote { attempt, vote: Vote::No { .. } } => ("vote no", attempt),
-            Message::Vote { attempt, vote: Vote::Duplicate(_) } => ("vote repeat", attempt),
+            Message::Vote { attempt, vote: Vote::Duplicate(_) } => ("vote duplicate", attempt),
             Message::Vote { attempt, vote: Vote::Conflict } => ("vote conflict", attempt),
             Message::Resolve { attempt, decision, .. } => (resolve(decision), attempt),
-            Message::Ack { attempt, ack: Ack::Placed(_) } => ("ack placed", attempt),
-            Message::Ack { attempt, ack: Ack::Settled } => ("ack settled", attempt),
+            Message::Ack { attempt, ack: Ack::OffsetsAssigned(_) } => ("ack assigned", attempt),
+            Message::Ack { attempt, ack: Ack::Resolved } => ("ack resolved", attempt),
             Message::Inquire { attempt, .. } => ("inquire", attempt),
             Message::Decide { decide, .. } => ("decide", &decide.attempt),
-            Message::Decided { attempt, ruling: DecideResult::Conflict, .. } => {
+            Message::Decided { attempt, result: DecideResult::Conflict, .. } => {
                 ("result conflict", attempt)
             }
             Message::Decided { attempt, .. } => ("result", attempt),
             Message::Reopen { attempt } => ("reopen", attempt),
             Message::Open { .. } => return f.write_str("open session"),
             Message::Opened { .. } => return f.write_str("session opened"),
-            Message::Delivered(attempts) => return write!(f, "delivered {}", list(attempts)),
+            Message::AllResolved(attempts) => return write!(f, "all-resolved {}", list(attempts)),
         };
         write!(f, "{what} {attempt}")
     }
@@ -78,11 +78,11 @@ pub fn response(response: &Response) -> String {
     }
 }
 
-pub fn census(cluster: &Cluster) -> String {
+pub fn stats(cluster: &Cluster) -> String {
     let mut held = Vec::new();
     for partition in partitions() {
-        let census = cluster.leader(partition).partition.stats();
-        let counts = [("intents", census.intents), ("records", census.records)];
+        let stats = cluster.leader(partition).partition.stats();
+        let counts = [("intents", stats.intents), ("records", stats.records)];
         let some = counts.into_iter().filter(|(_, count)| *count > 0);
         held.extend(some.map(|(what, count)| format!("p{partition} {what}={count}")));
     }
@@ -92,7 +92,7 @@ pub fn census(cluster: &Cluster) -> String {
 fn resolve(decision: &Decision) -> &'static str {
     match decision {
         Decision::Abort => "abort",
-        Decision::Place => "place",
+        Decision::AssignOffsets => "assign",
         Decision::Commit(_) => "commit",
         Decision::Reject(_) => "reject",
     }

@@ -23,24 +23,24 @@ const INQUIRY_PERIOD: Duration = Duration::from_millis(100);
 const REMOTE_INQUIRY_PERIODS: usize = 5;
 
 #[derive(Clone, Debug, Hash)]
-pub(crate) struct Voter {
+pub(crate) struct ParticipantRole {
     /// In the log and not yet applied. A repeat of either is dropped, to spare a slow log.
     preparing: Unordered<HashSet<Attempt>>,
     /// With the partition that sent the Resolve, and is owed the acknowledgement.
     resolving: Unordered<HashMap<Attempt, PartitionId>>,
     next_inquiry: Instant,
     /// The partition's positions at the last few rounds of inquiries, the latest first.
-    old: [ApplyPosition; REMOTE_INQUIRY_PERIODS],
+    past_positions: [ApplyPosition; REMOTE_INQUIRY_PERIODS],
 }
 
-impl Voter {
+impl ParticipantRole {
     pub fn new<C>(cx: &TxnContext<C>) -> Self {
         let (preparing, resolving) = Default::default();
         Self {
             preparing,
             resolving,
             next_inquiry: cx.now,
-            old: [cx.partition.position(); REMOTE_INQUIRY_PERIODS],
+            past_positions: [cx.partition.position(); REMOTE_INQUIRY_PERIODS],
         }
     }
 
@@ -48,18 +48,18 @@ impl Voter {
         &mut self,
         attempt: Attempt,
         priority: Priority,
-        share: SubBatch,
+        sub_batch: SubBatch,
         cx: &mut TxnContext<C>,
     ) {
-        if let Some(vote) = cx.partition.standing_vote(attempt) {
+        if let Some(vote) = cx.partition.pending_vote(attempt) {
             rare!("a vote was repeated");
             cx.send(attempt.coordinator(), Message::Vote { attempt, vote: vote.clone() });
         } else if !cx.partition.has_intent(attempt) && self.preparing.insert(attempt) {
-            cx.propose(PartitionCommand::Prepare { attempt, priority, share });
+            cx.propose(PartitionCommand::Prepare { attempt, priority, sub_batch });
         }
     }
 
-    pub fn prepared<C>(&mut self, attempt: Attempt, vote: Option<Vote>, cx: &mut TxnContext<C>) {
+    pub fn on_prepared<C>(&mut self, attempt: Attempt, vote: Option<Vote>, cx: &mut TxnContext<C>) {
         self.preparing.remove(&attempt);
         // It may have met its own first try, which a former leader of its home or of its coordinator's
         // partition left behind.
@@ -92,14 +92,14 @@ impl Voter {
         }
     }
 
-    pub fn resolved<C>(&mut self, attempt: Attempt, ack: Option<Ack>, cx: &mut TxnContext<C>) {
+    pub fn on_resolved<C>(&mut self, attempt: Attempt, ack: Option<Ack>, cx: &mut TxnContext<C>) {
         let sender = self.resolving.remove(&attempt);
         if let Some(ack) = ack {
             cx.send(sender.unwrap_or(attempt.home), Message::Ack { attempt, ack });
         }
     }
 
-    pub fn follow<C>(&self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
+    pub fn on_leader_changes<C>(&self, moved: &BTreeSet<PartitionId>, cx: &mut TxnContext<C>) {
         self.inquire(
             |attempt| moved.contains(&attempt.home) || moved.contains(&attempt.coordinator()),
             cx,
@@ -110,21 +110,23 @@ impl Voter {
         if cx.now < self.next_inquiry {
             return;
         }
-        for (attempt, position) in cx.partition.unsettled(self.old[0]) {
-            let is_due = !attempt.is_remote() || position <= self.old[REMOTE_INQUIRY_PERIODS - 1];
+        for (attempt, position) in cx.partition.unresolved_intents(self.past_positions[0]) {
+            let is_due =
+                !attempt.is_remote() || position <= self.past_positions[REMOTE_INQUIRY_PERIODS - 1];
             if is_due && !self.resolving.contains_key(&attempt) {
                 let message = Message::Inquire { attempt, position };
-                cx.actions.push(TxnAction::Send { to: attempt.home, message, again: true });
+                cx.actions.push(TxnAction::Send { to: attempt.home, message, is_resend: true });
             }
         }
-        self.old.rotate_right(1);
-        (self.next_inquiry, self.old[0]) = (cx.now + INQUIRY_PERIOD, cx.partition.position());
+        self.past_positions.rotate_right(1);
+        (self.next_inquiry, self.past_positions[0]) =
+            (cx.now + INQUIRY_PERIOD, cx.partition.position());
     }
 
     /// Asks about some intents now, however young they are.
-    fn inquire<C>(&self, chosen: impl Fn(Attempt) -> bool, cx: &mut TxnContext<C>) {
-        for (attempt, position) in cx.partition.unsettled(cx.partition.position()) {
-            if chosen(attempt) && !self.resolving.contains_key(&attempt) {
+    fn inquire<C>(&self, is_selected: impl Fn(Attempt) -> bool, cx: &mut TxnContext<C>) {
+        for (attempt, position) in cx.partition.unresolved_intents(cx.partition.position()) {
+            if is_selected(attempt) && !self.resolving.contains_key(&attempt) {
                 cx.send(attempt.home, Message::Inquire { attempt, position });
             }
         }

@@ -1,0 +1,226 @@
+//! Where a table's rows lie: on a shelf of pages for each class of size.
+//!
+//! A general allocator rounds a row up by as much as a quarter, and keeps the holes that deletes
+//! leave. A shelf rounds by a few bytes. Its next rows fill its holes, so while rows come as fast
+//! as they go none is ever moved. If holes pile up, a page is emptied into them and freed. So its
+//! memory follows the number of rows, down as well as up.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use kore_model::Row;
+use slab::Slab;
+
+use super::RowRef;
+use super::page::{SlotSize, Page, SLOTS_MAX};
+
+/// A shelf may have a page's worth of holes, and one for so many rows, up to a limit.
+const ROWS_PER_FREE_SLOT: usize = 64;
+const FREE_SLOTS_MAX: usize = 4096;
+
+/// A page's number and a slot in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct SlotId(u32);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct RowStore {
+    pages: Slab<Page>,
+    classes: BTreeMap<SlotSize, SizeClass>,
+    /// Shelves that may have too many holes.
+    fragmented: Vec<SlotSize>,
+    bytes: usize,
+    dirty: usize,
+    /// The page at which the last save stopped.
+    save_cursor: usize,
+}
+
+#[derive(Clone, Debug, Default)]
+struct SizeClass {
+    /// The pages that have holes. Rows go to the front, and it is the back that is emptied.
+    partial_pages: VecDeque<u32>,
+    rows: usize,
+    free_slots: usize,
+}
+
+impl SlotId {
+    fn new(page: usize, slot: usize) -> Self {
+        Self((page * SLOTS_MAX as usize + slot).try_into().expect("a table fits in memory"))
+    }
+
+    fn split(self) -> (usize, usize) {
+        ((self.0 / SLOTS_MAX) as usize, (self.0 % SLOTS_MAX) as usize)
+    }
+}
+
+impl SizeClass {
+    fn is_fragmented(&self, slot_size: SlotSize) -> bool {
+        self.free_slots
+            > slot_size.slots() as usize + (self.rows / ROWS_PER_FREE_SLOT).min(FREE_SLOTS_MAX)
+    }
+
+    /// Uses up the first hole, and returns its page and slot.
+    fn take_free_slot(&mut self, pages: &Slab<Page>, slot_size: SlotSize) -> (usize, usize) {
+        let number = self.partial_pages[0] as usize;
+        let used = pages[number].used;
+        if used.count_ones() + 1 == slot_size.slots() {
+            self.partial_pages.pop_front();
+        }
+        self.free_slots -= 1;
+        (number, used.trailing_ones() as usize)
+    }
+}
+
+impl RowStore {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// How many rows have changed since they were last saved.
+    pub fn dirty(&self) -> usize {
+        self.dirty
+    }
+
+    pub fn get(&self, slot_id: SlotId) -> RowRef<'_> {
+        let (page, slot) = slot_id.split();
+        RowRef::unpack(self.pages[page].slot(slot))
+    }
+
+    pub fn key(&self, slot_id: SlotId) -> &[u8] {
+        let (page, slot) = slot_id.split();
+        RowRef::unpack_key(self.pages[page].slot(slot))
+    }
+
+    pub fn read(&self, slot_id: SlotId) -> Row {
+        let (page, slot) = slot_id.split();
+        self.pages[page].read(slot)
+    }
+
+    pub fn insert(&mut self, row: RowRef) -> SlotId {
+        let slot_size = SlotSize::of(row.packed_len());
+        let class = self.classes.entry(slot_size).or_default();
+        if class.free_slots == 0 {
+            class
+                .partial_pages
+                .push_back(self.pages.insert(Page::new(slot_size, class.rows == 0)) as u32);
+            class.free_slots = slot_size.slots() as usize;
+        }
+        class.rows += 1;
+        let (page, slot) = class.take_free_slot(&self.pages, slot_size);
+        self.write(page, slot, row);
+        SlotId::new(page, slot)
+    }
+
+    /// Puts a row in place of one with its key, or elsewhere if it does not fit there.
+    pub fn replace(&mut self, old: SlotId, row: RowRef) -> SlotId {
+        let (page, slot) = old.split();
+        if self.pages[page].slot_size() == SlotSize::of(row.packed_len()) {
+            self.bytes -= self.pages[page].slot(slot).len();
+            self.write(page, slot, row);
+            return old;
+        }
+        let saved = self.is_saved(old);
+        self.remove(old);
+        let slot_id = self.insert(row);
+        let (page, slot) = slot_id.split();
+        self.pages[page].saved |= u64::from(saved) << slot;
+        slot_id
+    }
+
+    /// No other row moves until [`Self::compact`].
+    pub fn remove(&mut self, slot_id: SlotId) {
+        let (number, slot) = slot_id.split();
+        let page = &mut self.pages[number];
+        let slot_size = page.slot_size();
+        let class = self.classes.get_mut(&slot_size).expect("a page is on a shelf");
+        if page.is_full() {
+            class.partial_pages.push_front(number as u32);
+        }
+        self.bytes -= page.slot(slot).len();
+        self.dirty -= (page.dirty >> slot & 1) as usize;
+        page.clear(slot);
+        (class.rows, class.free_slots) = (class.rows - 1, class.free_slots + 1);
+        if page.used == 0 {
+            self.pages.remove(number);
+            class.partial_pages.retain(|&other| other as usize != number);
+            class.free_slots -= slot_size.slots() as usize;
+        }
+        if class.rows == 0 {
+            self.classes.remove(&slot_size);
+        } else if class.is_fragmented(slot_size) && self.fragmented.last() != Some(&slot_size) {
+            self.fragmented.push(slot_size);
+        }
+    }
+
+    /// Empties pages until no shelf has too many holes. `moved` is told of each row: its key,
+    /// where it was and where it is.
+    pub fn compact(&mut self, mut moved: impl FnMut(&[u8], SlotId, SlotId)) {
+        while let Some(slot_size) = self.fragmented.pop() {
+            let Some(class) = self.classes.get_mut(&slot_size) else { continue };
+            while class.is_fragmented(slot_size) {
+                let number =
+                    class.partial_pages.pop_back().expect("the holes are somewhere") as usize;
+                let old = self.pages.remove(number);
+                class.free_slots -= (slot_size.slots() - old.used.count_ones()) as usize;
+                for from in set_bits(old.used) {
+                    let (page, slot) = class.take_free_slot(&self.pages, slot_size);
+                    self.pages[page].move_from(slot, &old, from);
+                    let key = RowRef::unpack_key(old.slot(from));
+                    moved(key, SlotId::new(number, from), SlotId::new(page, slot));
+                }
+            }
+        }
+    }
+
+    /// Whether a checkpoint has the row's key.
+    pub fn is_saved(&self, slot_id: SlotId) -> bool {
+        let (page, slot) = slot_id.split();
+        self.pages[page].saved >> slot & 1 == 1
+    }
+
+    pub fn is_dirty(&self, slot_id: SlotId) -> bool {
+        let (page, slot) = slot_id.split();
+        self.pages[page].dirty >> slot & 1 == 1
+    }
+
+    /// Notes that a checkpoint has the row as it is.
+    pub fn mark_saved(&mut self, slot_id: SlotId) {
+        let (page, slot) = slot_id.split();
+        let page = &mut self.pages[page];
+        self.dirty -= (page.dirty >> slot & 1) as usize;
+        page.dirty &= !(1 << slot);
+        page.saved |= 1 << slot;
+    }
+
+    pub fn mark_all_dirty(&mut self) {
+        self.pages.iter_mut().for_each(|(_, page)| (page.dirty, page.saved) = (page.used, 0));
+        self.dirty = self.classes.values().map(|class| class.rows).sum();
+    }
+
+    /// A row that has changed since it was last saved.
+    pub fn next_dirty(&mut self) -> Option<SlotId> {
+        while self.dirty > 0 {
+            if let Some(slot) =
+                self.pages.get(self.save_cursor).and_then(|it| set_bits(it.dirty).next())
+            {
+                return Some(SlotId::new(self.save_cursor, slot));
+            }
+            self.save_cursor = (self.save_cursor + 1) % self.pages.capacity();
+        }
+        None
+    }
+
+    fn write(&mut self, page: usize, slot: usize, row: RowRef) {
+        let page = &mut self.pages[page];
+        page.write(slot, row);
+        self.bytes += page.slot(slot).len();
+        self.dirty += (!page.dirty >> slot & 1) as usize;
+        page.dirty |= 1 << slot;
+    }
+}
+
+fn set_bits(mut mask: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lowest = mask.trailing_zeros() as usize;
+        mask &= mask.checked_sub(1)?;
+        Some(lowest)
+    })
+}
