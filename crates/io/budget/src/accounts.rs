@@ -21,7 +21,7 @@ pub struct Accounts<T> {
     limit: usize,
     holders: Slab<Holder<T>>,
     /// The small holders and the large ones.
-    classes: [Class; 2],
+    classes: [HolderClass; 2],
     evicted_bytes: usize,
 }
 
@@ -30,15 +30,15 @@ struct Holder<T> {
     /// `None` once it has been evicted.
     owner: Option<T>,
     bytes: usize,
-    progressed: Duration,
-    is_arriving: bool,
+    last_progress: Duration,
+    is_receiving: bool,
 }
 
 #[derive(Debug, Default)]
-struct Class {
+struct HolderClass {
     bytes: usize,
     /// Stalest first.
-    order: BTreeSet<(Duration, usize)>,
+    by_progress: BTreeSet<(Duration, usize)>,
 }
 
 impl<T> Accounts<T> {
@@ -51,8 +51,13 @@ impl<T> Accounts<T> {
     }
 
     pub fn open(&mut self, owner: T) -> usize {
-        let progressed = Duration::ZERO;
-        self.holders.insert(Holder { owner: Some(owner), bytes: 0, progressed, is_arriving: false })
+        let last_progress = Duration::ZERO;
+        self.holders.insert(Holder {
+            owner: Some(owner),
+            bytes: 0,
+            last_progress,
+            is_receiving: false,
+        })
     }
 
     /// Resizes a holder, which has made progress. Returns who is evicted to make room for it.
@@ -60,7 +65,7 @@ impl<T> Accounts<T> {
         &mut self,
         key: usize,
         bytes: usize,
-        is_arriving: bool,
+        is_receiving: bool,
         now: Duration,
     ) -> Result<Vec<T>, BudgetExceeded> {
         let holder = &self.holders[key];
@@ -68,25 +73,25 @@ impl<T> Accounts<T> {
         if holder.owner.is_none() || bytes > self.limit || held > self.limit + self.limit / 2 {
             return Err(BudgetExceeded);
         }
-        self.unlist(key);
+        self.remove_from_class(key);
         let mut evicted = Vec::new();
         while self.live_bytes() + bytes > self.limit {
             let fuller =
                 self.classes.iter().max_by_key(|class| class.bytes).expect("there are two");
-            let &(_, stalest) = fuller.order.first().expect("others hold the excess");
+            let &(_, stalest) = fuller.by_progress.first().expect("others hold the excess");
             evicted.push(self.evict(stalest));
         }
         let holder = &mut self.holders[key];
-        (holder.bytes, holder.progressed, holder.is_arriving) = (bytes, now, is_arriving);
+        (holder.bytes, holder.last_progress, holder.is_receiving) = (bytes, now, is_receiving);
         let class = &mut self.classes[usize::from(bytes > SMALL_BYTES)];
         class.bytes += bytes;
-        class.order.insert((now, key));
+        class.by_progress.insert((now, key));
         Ok(evicted)
     }
 
     pub fn close(&mut self, key: usize) {
         match self.holders[key].owner {
-            Some(_) => self.unlist(key),
+            Some(_) => self.remove_from_class(key),
             None => self.evicted_bytes -= self.holders[key].bytes,
         }
         self.holders.remove(key);
@@ -94,9 +99,10 @@ impl<T> Accounts<T> {
 
     /// Evicts the senders that have stalled in the middle of a request.
     pub fn expire(&mut self, now: Duration) -> Vec<T> {
-        let is_old = |&&(progressed, _): &&(Duration, usize)| progressed + STALL_TIMEOUT <= now;
-        let old = self.classes.iter().flat_map(|class| class.order.iter().take_while(is_old));
-        let stalled = old.map(|&(_, key)| key).filter(|&key| self.holders[key].is_arriving);
+        let is_old =
+            |&&(last_progress, _): &&(Duration, usize)| last_progress + STALL_TIMEOUT <= now;
+        let old = self.classes.iter().flat_map(|class| class.by_progress.iter().take_while(is_old));
+        let stalled = old.map(|&(_, key)| key).filter(|&key| self.holders[key].is_receiving);
         stalled.collect::<Vec<_>>().into_iter().map(|key| self.evict(key)).collect()
     }
 
@@ -105,15 +111,15 @@ impl<T> Accounts<T> {
     }
 
     fn evict(&mut self, key: usize) -> T {
-        self.unlist(key);
+        self.remove_from_class(key);
         self.evicted_bytes += self.holders[key].bytes;
         self.holders[key].owner.take().expect("only live holders are listed")
     }
 
-    fn unlist(&mut self, key: usize) {
-        let Holder { bytes, progressed, .. } = self.holders[key];
+    fn remove_from_class(&mut self, key: usize) {
+        let Holder { bytes, last_progress, .. } = self.holders[key];
         let class = &mut self.classes[usize::from(bytes > SMALL_BYTES)];
-        class.order.remove(&(progressed, key));
+        class.by_progress.remove(&(last_progress, key));
         class.bytes -= bytes;
     }
 }
@@ -151,8 +157,8 @@ mod tests {
     fn only_a_sender_that_has_stalled_is_timed_out() {
         let mut accounts = Accounts::new(MIB);
         let [stalled, slow, reader] = [0, 1, 2].map(|owner| accounts.open(owner));
-        for (key, is_arriving) in [(stalled, true), (slow, true), (reader, false)] {
-            accounts.set(key, 100, is_arriving, Duration::ZERO).unwrap();
+        for (key, is_receiving) in [(stalled, true), (slow, true), (reader, false)] {
+            accounts.set(key, 100, is_receiving, Duration::ZERO).unwrap();
         }
         accounts.set(slow, 100, true, STALL_TIMEOUT / 2).unwrap();
         assert!(accounts.expire(STALL_TIMEOUT / 2).is_empty());

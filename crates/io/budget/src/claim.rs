@@ -46,16 +46,16 @@ pub struct MemoryClaim {
     key: Option<usize>,
     bytes: usize,
     /// How much of an arriving request had come at its last progress, in steps.
-    steps: Option<usize>,
+    progress_steps: Option<usize>,
 }
 
 /// Counts against the budget until the connection drops it.
-struct Counted {
+struct TrackedBytes {
     bytes: Bytes,
     _claim: MemoryClaim,
 }
 
-impl AsRef<[u8]> for Counted {
+impl AsRef<[u8]> for TrackedBytes {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }
@@ -73,7 +73,7 @@ impl MemoryBudget {
             evictor: evictor.clone(),
             key: None,
             bytes: 0,
-            steps: None,
+            progress_steps: None,
         }
     }
 
@@ -141,7 +141,7 @@ impl MemoryClaim {
         }
         let mut claim = self.sibling();
         claim.set(bytes.len())?;
-        Ok(Bytes::from_owner(Counted { bytes, _claim: claim }))
+        Ok(Bytes::from_owner(TrackedBytes { bytes, _claim: claim }))
     }
 
     /// Resizes the claim, which counts as progress. It is never timed out.
@@ -160,27 +160,31 @@ impl MemoryClaim {
         buffer_bytes: usize,
         received: usize,
     ) -> Result<(), BudgetExceeded> {
-        let steps = Some(received / PROGRESS_BYTES);
-        if (buffer_bytes, steps) == (self.bytes, self.steps) {
+        let progress_steps = Some(received / PROGRESS_BYTES);
+        if (buffer_bytes, progress_steps) == (self.bytes, self.progress_steps) {
             return Ok(());
         }
-        self.update(buffer_bytes, steps)
+        self.update(buffer_bytes, progress_steps)
     }
 
     pub fn clear(&mut self) {
         if let Some(key) = self.key.take() {
             self.budget.0.accounts.lock().close(key);
-            (self.bytes, self.steps) = (0, None);
+            (self.bytes, self.progress_steps) = (0, None);
         }
     }
 
-    fn update(&mut self, bytes: usize, steps: Option<usize>) -> Result<(), BudgetExceeded> {
+    fn update(
+        &mut self,
+        bytes: usize,
+        progress_steps: Option<usize>,
+    ) -> Result<(), BudgetExceeded> {
         let now = self.budget.0.origin.elapsed();
         let mut accounts = self.budget.0.accounts.lock();
         let key = *self.key.get_or_insert_with(|| accounts.open(self.evictor.clone()));
-        let evicted = accounts.set(key, bytes, steps.is_some(), now)?;
+        let evicted = accounts.set(key, bytes, progress_steps.is_some(), now)?;
         drop(accounts);
-        (self.bytes, self.steps) = (bytes, steps);
+        (self.bytes, self.progress_steps) = (bytes, progress_steps);
         self.budget.evict(&evicted);
         Ok(())
     }

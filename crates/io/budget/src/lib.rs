@@ -20,7 +20,7 @@ pub const PROGRESS_BYTES: usize = 16 << 10;
 
 /// Each budget is this fraction of the memory limit. The two, with what they have evicted and not
 /// yet freed, then fit in the 15% of the limit that data may not take.
-const SHARES: u64 = 32;
+const LIMIT_DIVISOR: u64 = 32;
 /// Room for the largest native message.
 const BUDGET_BYTES_MIN: usize = 24 << 20;
 const BUDGET_BYTES_MAX: usize = 512 << 20;
@@ -44,20 +44,20 @@ pub struct ConnectionSlot {
 
 impl ClientMemory {
     pub fn new(limit: u64) -> Self {
-        let budget = || MemoryBudget::new(share(limit, BUDGET_BYTES_MIN, BUDGET_BYTES_MAX));
+        let budget = || MemoryBudget::new(fraction_of(limit, BUDGET_BYTES_MIN, BUDGET_BYTES_MAX));
         Self { requests: budget(), responses: budget(), limit, connections: Arc::default() }
     }
 
     /// The size for some other pool of clients' memory.
-    pub fn pool_bytes(&self, least: usize, most: usize) -> usize {
-        share(self.limit, least, most)
+    pub fn pool_bytes(&self, min: usize, max: usize) -> usize {
+        fraction_of(self.limit, min, max)
     }
 
     /// For a connection that has buffers even when it is idle. `None` if there are too many.
     pub fn connection_slot(&self) -> Option<ConnectionSlot> {
-        let most = CONNECTIONS_MIN.max((self.limit / LIMIT_PER_CONNECTION) as usize);
+        let max = CONNECTIONS_MIN.max((self.limit / LIMIT_PER_CONNECTION) as usize);
         let slot = ConnectionSlot { _count: self.connections.clone() };
-        (Arc::strong_count(&self.connections) <= most).then_some(slot)
+        (Arc::strong_count(&self.connections) <= max).then_some(slot)
     }
 
     /// The bytes that are claimed now.
@@ -71,6 +71,6 @@ impl ClientMemory {
     }
 }
 
-fn share(limit: u64, least: usize, most: usize) -> usize {
-    (limit / SHARES).clamp(least as u64, most as u64) as usize
+fn fraction_of(limit: u64, min: usize, max: usize) -> usize {
+    (limit / LIMIT_DIVISOR).clamp(min as u64, max as u64) as usize
 }

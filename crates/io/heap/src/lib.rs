@@ -22,35 +22,35 @@ use std::time::{Duration, Instant};
 use rustix::param::page_size;
 use rustix::time::{ClockId, clock_gettime};
 
-use self::page_policy::{BLOCK_BYTES, Thrift};
+use self::page_policy::{BLOCK_BYTES, PagePolicy};
 pub use self::thread_cache::{Allocator, with_thread_cache};
 
 /// With a lower limit, a reserve would be too much of it.
 const LIMIT_MIN: u64 = 2 << 30;
 /// Percentages of the limit, both short of that at which a node refuses work.
-const CRAMPED: u64 = 70;
-const ROOMY: u64 = 60;
+const SMALL_PAGES_ABOVE_PERCENT: u64 = 70;
+const HUGE_PAGES_BELOW_PERCENT: u64 = 60;
 /// The allocator may want a fresh block for each of three sizes at nearly the same time.
 const BLOCKS_AHEAD: usize = 3;
-const PAUSE: Duration = Duration::from_millis(100);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// A process is busy while it uses half a core, and for this long after.
-const LULL: Duration = Duration::from_secs(3);
+const IDLE_AFTER: Duration = Duration::from_secs(3);
 /// A touch takes milliseconds, and a process uses up memory only as fast as it works.
-const CPU_PER_TOUCH: Duration = Duration::from_millis(400);
-const GIVING_PERIOD: Duration = Duration::from_secs(1);
+const CPU_PER_PREFAULT: Duration = Duration::from_millis(400);
+const PURGE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Call it first of all.
 pub fn use_small_pages() {
-    Thrift::Strict.adopt();
+    PagePolicy::SmallPages.apply();
 }
 
 /// For a process that expects to keep several cores busy, and to stay within `limit` bytes. Only the
 /// first call counts.
 pub fn start_prefaulter(limit: u64) -> io::Result<()> {
-    static HAS_WARMER: AtomicBool = AtomicBool::new(false);
-    if limit >= LIMIT_MIN && !HAS_WARMER.swap(true, Relaxed) {
-        Thrift::Lax.adopt();
-        Builder::new().name("kore-warmer".into()).spawn(move || warm(limit))?;
+    static IS_STARTED: AtomicBool = AtomicBool::new(false);
+    if limit >= LIMIT_MIN && !IS_STARTED.swap(true, Relaxed) {
+        PagePolicy::HugePages.apply();
+        Builder::new().name("kore-prefault".into()).spawn(move || run_prefaulter(limit))?;
     }
     Ok(())
 }
@@ -60,36 +60,45 @@ pub fn resident_bytes() -> Option<u64> {
     Some(statm.split(' ').nth(1)?.parse::<u64>().ok()? * page_size() as u64)
 }
 
-fn warm(limit: u64) {
-    let (mut thrift, mut cpu) = (Thrift::Lax, process_cpu());
-    let mut touched_at = Duration::ZERO;
-    let (mut busy_until, mut next_giving) = (Instant::now(), Instant::now());
+fn run_prefaulter(limit: u64) {
+    let (mut policy, mut cpu) = (PagePolicy::HugePages, process_cpu());
+    let mut cpu_at_last_prefault = Duration::ZERO;
+    let (mut busy_until, mut next_purge) = (Instant::now(), Instant::now());
     loop {
         let (now, before) = (Instant::now(), std::mem::replace(&mut cpu, process_cpu()));
-        if cpu - before > PAUSE / 2 {
-            busy_until = now + LULL;
+        if cpu - before > CHECK_INTERVAL / 2 {
+            busy_until = now + IDLE_AFTER;
         }
-        let roomy = limit / 100 * if thrift == Thrift::Lax { CRAMPED } else { ROOMY };
-        let due = if resident_bytes() < Some(roomy) { Thrift::Lax } else { Thrift::Strict };
-        if std::mem::replace(&mut thrift, due) != due {
-            thrift.adopt();
+        let threshold = limit / 100
+            * if policy == PagePolicy::HugePages {
+                SMALL_PAGES_ABOVE_PERCENT
+            } else {
+                HUGE_PAGES_BELOW_PERCENT
+            };
+        let wanted = if resident_bytes() < Some(threshold) {
+            PagePolicy::HugePages
+        } else {
+            PagePolicy::SmallPages
+        };
+        if std::mem::replace(&mut policy, wanted) != wanted {
+            policy.apply();
         }
-        if thrift == Thrift::Lax && now < busy_until {
-            if cpu - touched_at >= CPU_PER_TOUCH {
-                touched_at = cpu;
-                touch_ahead();
+        if policy == PagePolicy::HugePages && now < busy_until {
+            if cpu - cpu_at_last_prefault >= CPU_PER_PREFAULT {
+                cpu_at_last_prefault = cpu;
+                prefault();
             }
-        } else if now >= next_giving {
-            next_giving = now + GIVING_PERIOD;
-            page_policy::give_back();
+        } else if now >= next_purge {
+            next_purge = now + PURGE_INTERVAL;
+            page_policy::purge();
         }
-        sleep(PAUSE);
+        sleep(CHECK_INTERVAL);
     }
 }
 
 /// The allocator offers what it has had before it takes more, so only the last block can be cold.
 /// The others are free again by the time that it is touched.
-fn touch_ahead() {
+fn prefault() {
     for mut block in [BLOCK_BYTES; BLOCKS_AHEAD].map(Vec::<u8>::with_capacity) {
         block.spare_capacity_mut().iter_mut().step_by(page_size()).for_each(|it| _ = it.write(0));
         black_box(block);

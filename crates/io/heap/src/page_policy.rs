@@ -15,21 +15,21 @@ const PURGE_DELAY_MILLIS: mi_option_t = 15;
 const PURGE_KIB_MIN: mi_option_t = 44;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Thrift {
+pub enum PagePolicy {
     /// Small pages, each given back within a second of falling free.
-    Strict,
-    /// Huge pages, given back only whole, and only by [`give_back`].
-    Lax,
+    SmallPages,
+    /// Huge pages, given back only whole, and only by [`purge`].
+    HugePages,
 }
 
-impl Thrift {
+impl PagePolicy {
     /// If the kernel declines, the process is only slower.
-    pub fn adopt(self) {
+    pub fn apply(self) {
         let (delay, kib) = match self {
-            Self::Strict => (1000, 0),
-            Self::Lax => (c_long::from(i32::MAX), 2048),
+            Self::SmallPages => (1000, 0),
+            Self::HugePages => (c_long::from(i32::MAX), 2048),
         };
-        _ = disable_transparent_huge_pages(self == Self::Strict);
+        _ = disable_transparent_huge_pages(self == Self::SmallPages);
         // SAFETY: each stores one word, and other threads do as well with the old value as the new.
         unsafe {
             mi_option_set(PURGE_DELAY_MILLIS, delay);
@@ -38,7 +38,7 @@ impl Thrift {
     }
 }
 
-pub fn give_back() {
+pub fn purge() {
     // SAFETY: it may be called at any time, from any thread.
     unsafe { mi_collect(true) }
 }

@@ -14,40 +14,42 @@ use std::ptr;
 use mimalloc::MiMalloc;
 
 /// Small sizes are rounded up to a multiple of this, and aligned to it.
-const GRAIN: usize = 16;
+const SIZE_STEP: usize = 16;
 const SMALL_BYTES: usize = 2048;
-const SHELF_BYTES: usize = 32 << 10;
-const SHELF_BLOCKS: usize = 128;
+const LIST_BYTES_MAX: usize = 32 << 10;
+const LIST_BLOCKS_MAX: usize = 128;
 
 /// mimalloc, with shelves on the threads that [ask](with_shelves) for them.
 pub struct Allocator;
 
-struct Shelf {
+struct FreeList {
     /// Each block begins with the address of the next.
-    top: Cell<*mut u8>,
-    room: Cell<usize>,
+    head: Cell<*mut u8>,
+    spare_slots: Cell<usize>,
 }
 
 thread_local! {
     /// By size, in grains.
-    static SHELVES: [Shelf; SMALL_BYTES / GRAIN + 1] =
-        const { [const { Shelf { top: Cell::new(ptr::null_mut()), room: Cell::new(0) } }; _] };
+    static THREAD_CACHE: [FreeList; SMALL_BYTES / SIZE_STEP + 1] =
+        const { [const { FreeList { head: Cell::new(ptr::null_mut()), spare_slots: Cell::new(0) } }; _] };
 }
 
 /// Does a busy thread's work.
 pub fn with_thread_cache<T>(work: impl FnOnce() -> T) -> T {
-    SHELVES.with(|shelves| {
-        let sized = || (0..).step_by(GRAIN).zip(shelves).skip(1);
-        sized().for_each(|(size, shelf)| shelf.room.set(SHELF_BLOCKS.min(SHELF_BYTES / size)));
+    THREAD_CACHE.with(|lists| {
+        let sized = || (0..).step_by(SIZE_STEP).zip(lists).skip(1);
+        sized().for_each(|(size, list)| {
+            list.spare_slots.set(LIST_BLOCKS_MAX.min(LIST_BYTES_MAX / size))
+        });
         let outcome = work();
-        for (size, Shelf { top, room }) in sized() {
-            while !top.get().is_null() {
+        for (size, FreeList { head, spare_slots }) in sized() {
+            while !head.get().is_null() {
                 // It is taken off the shelf, and then finds no room there.
                 let block = Vec::<u8>::with_capacity(size);
-                room.set(0);
+                spare_slots.set(0);
                 drop(black_box(block));
             }
-            room.set(0);
+            spare_slots.set(0);
         }
         outcome
     })
@@ -55,8 +57,10 @@ pub fn with_thread_cache<T>(work: impl FnOnce() -> T) -> T {
 
 /// What we ask mimalloc for in place of `layout`, if that is small.
 fn rounded(layout: Layout) -> Option<Layout> {
-    let is_small = layout.size() <= SMALL_BYTES && layout.align() <= GRAIN;
-    is_small.then(|| Layout::from_size_align(layout.size().next_multiple_of(GRAIN), GRAIN).ok())?
+    let is_small = layout.size() <= SMALL_BYTES && layout.align() <= SIZE_STEP;
+    is_small.then(|| {
+        Layout::from_size_align(layout.size().next_multiple_of(SIZE_STEP), SIZE_STEP).ok()
+    })?
 }
 
 // SAFETY: a small block always comes from mimalloc with its rounded layout, and goes back with it.
@@ -66,13 +70,13 @@ unsafe impl GlobalAlloc for Allocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let Some(small) = rounded(layout) else { return unsafe { MiMalloc.alloc(layout) } };
-        SHELVES.with(|shelves| {
-            let Shelf { top, room } = &shelves[small.size() / GRAIN];
-            if top.get().is_null() {
+        THREAD_CACHE.with(|lists| {
+            let FreeList { head, spare_slots } = &lists[small.size() / SIZE_STEP];
+            if head.get().is_null() {
                 return unsafe { MiMalloc.alloc(small) };
             }
-            room.set(room.get() + 1);
-            top.replace(unsafe { top.get().cast::<*mut u8>().read() })
+            spare_slots.set(spare_slots.get() + 1);
+            head.replace(unsafe { head.get().cast::<*mut u8>().read() })
         })
     }
 
@@ -81,13 +85,13 @@ unsafe impl GlobalAlloc for Allocator {
         let Some(small) = rounded(layout) else {
             return unsafe { MiMalloc.dealloc(block, layout) };
         };
-        SHELVES.with(|shelves| {
-            let Shelf { top, room } = &shelves[small.size() / GRAIN];
-            if room.get() == 0 {
+        THREAD_CACHE.with(|lists| {
+            let FreeList { head, spare_slots } = &lists[small.size() / SIZE_STEP];
+            if spare_slots.get() == 0 {
                 return unsafe { MiMalloc.dealloc(block, small) };
             }
-            room.set(room.get() - 1);
-            unsafe { block.cast::<*mut u8>().write(top.replace(block)) }
+            spare_slots.set(spare_slots.get() - 1);
+            unsafe { block.cast::<*mut u8>().write(head.replace(block)) }
         });
     }
 
@@ -131,7 +135,7 @@ mod tests {
             let again = [vec![3_u8; 81], vec![4_u8; 96]];
             assert_eq!(again.each_ref().map(Vec::as_ptr), addresses);
         });
-        assert!(SHELVES.with(|shelves| shelves.iter().all(|shelf| shelf.top.get().is_null())));
+        assert!(THREAD_CACHE.with(|lists| lists.iter().all(|list| list.head.get().is_null())));
     }
 
     #[test]

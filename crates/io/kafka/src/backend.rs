@@ -73,20 +73,20 @@ pub trait BrokerBackend: Send + Sync + 'static {
     fn groups(&self) -> impl Future<Output = Option<Vec<GroupSummary>>> + Send;
 
     /// From the first offset that this node's replica has not dropped, to its end.
-    fn retained_offsets(&self, place: &TopicPartition) -> Range<Offset>;
+    fn retained_offsets(&self, topic_partition: &TopicPartition) -> Range<Offset>;
 
     /// Like the start of [`Self::retained_offsets`], but if this replica lacks those events, it first learns
     /// from the others how many of them have been dropped.
     fn earliest(
         &self,
-        place: &TopicPartition,
+        topic_partition: &TopicPartition,
     ) -> impl Future<Output = Result<Offset, NotAttempted>> + Send;
 
     /// An offset from `from` on, before which this replica's index shows every event's timestamp to
     /// be older than `timestamp`.
     fn skip_older(
         &self,
-        place: &TopicPartition,
+        topic_partition: &TopicPartition,
         from: Offset,
         timestamp: Timestamp,
     ) -> impl Future<Output = Offset> + Send;
@@ -94,7 +94,7 @@ pub trait BrokerBackend: Send + Sync + 'static {
     /// From this node's replica. The page has at least one record batch, if there is any.
     fn read(
         &self,
-        place: &TopicPartition,
+        topic_partition: &TopicPartition,
         from: Start,
         max_bytes: usize,
     ) -> impl Future<Output = Result<Page, NotAttempted>> + Send;
@@ -104,7 +104,7 @@ pub trait BrokerBackend: Send + Sync + 'static {
         &self,
         bell: &Self::Watcher,
         nth: usize,
-        place: &TopicPartition,
+        topic_partition: &TopicPartition,
         from: Offset,
     ) -> Option<Page>;
 

@@ -13,7 +13,7 @@ use kafka_protocol::messages::describe_configs_response::*;
 use kore_control::ClusterMap;
 use kore_model::{Retention, limits};
 
-use crate::error::Failure;
+use crate::error::KafkaError;
 use crate::topic_partition::{Topic, text};
 use crate::{Broker, BrokerBackend, topics};
 
@@ -35,7 +35,8 @@ impl<H: BrokerBackend> Broker<H> {
         let resources = request.resources.iter();
         let resources =
             resources.unique_by(|it| (it.resource_type, &it.resource_name)).collect_vec();
-        let map = self.map_that(|map| resources.iter().all(|it| describe(map, it).is_ok())).await;
+        let map =
+            self.map_satisfying(|map| resources.iter().all(|it| describe(map, it).is_ok())).await;
         let result = |resource: &DescribeConfigsResource| {
             let allowed = match resource.resource_type {
                 TOPIC => self.authorize_describe(&resource.resource_name),
@@ -53,7 +54,10 @@ impl<H: BrokerBackend> Broker<H> {
     }
 }
 
-pub fn retention(map: &ClusterMap, configs: &[CreatableTopicConfig]) -> Result<Retention, Failure> {
+pub fn retention(
+    map: &ClusterMap,
+    configs: &[CreatableTopicConfig],
+) -> Result<Retention, KafkaError> {
     let mut retention = Retention::default();
     for config in configs {
         let (name, value) = (config.name.as_str(), config.value.as_deref().unwrap_or_default());
@@ -77,7 +81,7 @@ pub fn retention(map: &ClusterMap, configs: &[CreatableTopicConfig]) -> Result<R
                     _ => String::new(),
                 };
                 let why = format!("a Kore stream cannot have {name:.100}={value:.100}{reason}");
-                return Err(Failure::new(Code::InvalidConfig, why));
+                return Err(KafkaError::new(Code::InvalidConfig, why));
             }
         }
     }
@@ -86,7 +90,7 @@ pub fn retention(map: &ClusterMap, configs: &[CreatableTopicConfig]) -> Result<R
 
 /// How many replicas have a write on their disks before it is acknowledged.
 fn majority(map: &ClusterMap) -> u64 {
-    topics::copies(map) as u64 / 2 + 1
+    topics::replication_factor(map) as u64 / 2 + 1
 }
 
 fn describe(

@@ -16,12 +16,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::task::{JoinError, JoinHandle};
 use tracing::{debug, warn};
 
-use crate::error::Hangup;
-use crate::fetch::Session;
-use crate::frame::Frames;
-use crate::produce::Relays;
-use crate::request::{self, Body, Head, Request};
-use crate::response::Response;
+use crate::error::CloseReason;
+use crate::fetch::FetchSession;
+use crate::frame::RequestFrames;
+use crate::produce::ProduceOrder;
+use crate::request::{self, RequestBody, RequestHead, KafkaRequest};
+use crate::response::EncodedResponse;
 use crate::{Broker, BrokerBackend};
 
 /// Beyond this, the connection is not read.
@@ -31,7 +31,7 @@ const UNCOUNTED_MAX: usize = 8;
 const SMALL_BYTES: usize = 16 << 10;
 
 /// `None` if the producer wants no answer. A response counts as its request did until it is sent.
-type Produced = Result<Option<(Response, MemoryClaim)>, Hangup>;
+type ProduceResult = Result<Option<(EncodedResponse, MemoryClaim)>, CloseReason>;
 
 struct Connection<H: BrokerBackend, W> {
     broker: Arc<Broker<H>>,
@@ -40,9 +40,9 @@ struct Connection<H: BrokerBackend, W> {
     /// For the response that is being sent.
     unsent: MemoryClaim,
     /// Each is a task, so that it lets go of what others need though its client stops reading.
-    producing: FuturesOrdered<JoinHandle<Produced>>,
-    relays: Relays,
-    session: Session<H>,
+    producing: FuturesOrdered<JoinHandle<ProduceResult>>,
+    produce_order: ProduceOrder,
+    session: FetchSession<H>,
 }
 
 impl<H: BrokerBackend> Broker<H> {
@@ -57,16 +57,16 @@ impl<H: BrokerBackend> Broker<H> {
             return debug!(%caller, "turned away a Kafka connection, as there are too many");
         };
         let evictor = Evictor::default();
-        let frames = Frames::new(incoming, self.memory.requests.claim(&evictor));
+        let frames = RequestFrames::new(incoming, self.memory.requests.claim(&evictor));
         let unsent = self.memory.responses.claim(&evictor);
-        let (producing, relays, session) = Default::default();
+        let (producing, produce_order, session) = Default::default();
         let connection = Connection {
             broker: self,
             caller: caller.ip(),
             outgoing,
             unsent,
             producing,
-            relays,
+            produce_order,
             session,
         };
         let served = tokio::select! {
@@ -76,7 +76,7 @@ impl<H: BrokerBackend> Broker<H> {
         };
         match served {
             Ok(()) => {}
-            Err(Hangup::Io(error)) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
+            Err(CloseReason::Io(error)) if matches!(error.kind(), BrokenPipe | ConnectionReset) => {
                 debug!(%caller, %error, "lost a Kafka connection");
             }
             Err(why) => warn!(%caller, %why, "closed a Kafka connection"),
@@ -85,7 +85,10 @@ impl<H: BrokerBackend> Broker<H> {
 }
 
 impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
-    async fn run(mut self, mut frames: Frames<impl AsyncRead + Unpin>) -> Result<(), Hangup> {
+    async fn run(
+        mut self,
+        mut frames: RequestFrames<impl AsyncRead + Unpin>,
+    ) -> Result<(), CloseReason> {
         loop {
             let has_room = self.producing.len() < PRODUCING_MAX;
             tokio::select! {
@@ -93,62 +96,92 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
                 frame = frames.next(), if has_room => {
                     let Some((frame, mut claim)) = frame? else { return self.drain().await };
                     let frame_bytes = frame.len();
-                    let request = Request::decode(frame)?;
+                    let request = KafkaRequest::decode(frame)?;
                     let bytes = request.bytes.max(claim.bytes());
                     if bytes > SMALL_BYTES || self.producing.len() >= UNCOUNTED_MAX {
                         claim.set(bytes)?;
                     }
                     // Only now, or the wait would count as the sender's stall.
-                    self.broker.host.throttle(frame_bytes).await;
+                    self.broker.backend.throttle(frame_bytes).await;
                     self.handle(request, claim).await?;
                 }
             }
         }
     }
 
-    async fn handle(&mut self, request: Request, claim: MemoryClaim) -> Result<(), Hangup> {
-        let Request { head, body, .. } = request;
-        if !matches!(body, Body::Produce(_)) {
+    async fn handle(
+        &mut self,
+        request: KafkaRequest,
+        claim: MemoryClaim,
+    ) -> Result<(), CloseReason> {
+        let KafkaRequest { head, body, .. } = request;
+        if !matches!(body, RequestBody::Produce(_)) {
             self.drain().await?;
         }
         let (broker, head) = (&self.broker, &head);
         let response = match body {
-            Body::Produce(it) => return self.produce(head.clone(), it, claim).await,
-            Body::ApiVersions => api_versions(head),
-            Body::InitProducerId(it) => {
-                Response::new(head, &broker.issuer.issue(broker.host.id(), broker.host.now(), it))
+            RequestBody::Produce(it) => return self.produce(head.clone(), it, claim).await,
+            RequestBody::ApiVersions => api_versions(head),
+            RequestBody::InitProducerId(it) => EncodedResponse::new(
+                head,
+                &broker.producer_ids.issue(broker.backend.id(), broker.backend.now(), it),
+            ),
+            RequestBody::Fetch(it) => self.session.fetch(broker, head, it, claim).await,
+            RequestBody::ListOffsets(it) => {
+                EncodedResponse::new(head, &broker.list_offsets(it).await)
             }
-            Body::Fetch(it) => self.session.fetch(broker, head, it, claim).await,
-            Body::ListOffsets(it) => Response::new(head, &broker.list_offsets(it).await),
-            Body::Metadata(it) => Response::new(head, &broker.metadata(head, it).await),
-            Body::CreateTopics(it) => Response::new(head, &broker.create_topics(it).await),
-            Body::DeleteTopics(it) => Response::new(head, &broker.delete_topics(it).await),
-            Body::DescribeConfigs(it) => Response::new(head, &broker.describe_configs(it).await),
-            Body::FindCoordinator(it) => {
-                Response::new(head, &broker.find_coordinator(head, it).await)
+            RequestBody::Metadata(it) => {
+                EncodedResponse::new(head, &broker.metadata(head, it).await)
             }
-            Body::JoinGroup(it) => {
-                Response::new(head, &broker.join_group(head, self.caller, it).await)
+            RequestBody::CreateTopics(it) => {
+                EncodedResponse::new(head, &broker.create_topics(it).await)
             }
-            Body::SyncGroup(it) => Response::new(head, &broker.sync_group(it).await),
-            Body::Heartbeat(it) => Response::new(head, &broker.heartbeat(it).await),
-            Body::LeaveGroup(it) => Response::new(head, &broker.leave_group(head, it).await),
-            Body::OffsetCommit(it) => Response::new(head, &broker.offset_commit(it).await),
-            Body::OffsetFetch(it) => Response::new(head, &broker.offset_fetch(head, it).await),
-            Body::OffsetDelete(it) => Response::new(head, &broker.offset_delete(it).await),
-            Body::ListGroups(it) => Response::new(head, &broker.list_groups(it).await),
-            Body::DescribeGroups(it) => {
-                Response::new(head, &broker.describe_groups(head, it).await)
+            RequestBody::DeleteTopics(it) => {
+                EncodedResponse::new(head, &broker.delete_topics(it).await)
             }
-            Body::DeleteGroups(it) => Response::new(head, &broker.delete_groups(it).await),
+            RequestBody::DescribeConfigs(it) => {
+                EncodedResponse::new(head, &broker.describe_configs(it).await)
+            }
+            RequestBody::FindCoordinator(it) => {
+                EncodedResponse::new(head, &broker.find_coordinator(head, it).await)
+            }
+            RequestBody::JoinGroup(it) => {
+                EncodedResponse::new(head, &broker.join_group(head, self.caller, it).await)
+            }
+            RequestBody::SyncGroup(it) => EncodedResponse::new(head, &broker.sync_group(it).await),
+            RequestBody::Heartbeat(it) => EncodedResponse::new(head, &broker.heartbeat(it).await),
+            RequestBody::LeaveGroup(it) => {
+                EncodedResponse::new(head, &broker.leave_group(head, it).await)
+            }
+            RequestBody::OffsetCommit(it) => {
+                EncodedResponse::new(head, &broker.offset_commit(it).await)
+            }
+            RequestBody::OffsetFetch(it) => {
+                EncodedResponse::new(head, &broker.offset_fetch(head, it).await)
+            }
+            RequestBody::OffsetDelete(it) => {
+                EncodedResponse::new(head, &broker.offset_delete(it).await)
+            }
+            RequestBody::ListGroups(it) => {
+                EncodedResponse::new(head, &broker.list_groups(it).await)
+            }
+            RequestBody::DescribeGroups(it) => {
+                EncodedResponse::new(head, &broker.describe_groups(head, it).await)
+            }
+            RequestBody::DeleteGroups(it) => {
+                EncodedResponse::new(head, &broker.delete_groups(it).await)
+            }
             // The connection has logged in already, or needs no login.
-            Body::SaslHandshake(_) => {
+            RequestBody::SaslHandshake(_) => {
                 let code = Code::IllegalSaslState.code();
-                Response::new(head, &SaslHandshakeResponse::default().with_error_code(code))
+                EncodedResponse::new(head, &SaslHandshakeResponse::default().with_error_code(code))
             }
-            Body::SaslAuthenticate(_) => {
+            RequestBody::SaslAuthenticate(_) => {
                 let code = Code::IllegalSaslState.code();
-                Response::new(head, &SaslAuthenticateResponse::default().with_error_code(code))
+                EncodedResponse::new(
+                    head,
+                    &SaslAuthenticateResponse::default().with_error_code(code),
+                )
             }
         };
         response?.send(&mut self.outgoing, &mut self.unsent).await
@@ -156,36 +189,39 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
 
     async fn produce(
         &mut self,
-        head: Head,
+        head: RequestHead,
         it: ProduceRequest,
         claim: MemoryClaim,
-    ) -> Result<(), Hangup> {
+    ) -> Result<(), CloseReason> {
         let wants_answer = it.acks != 0;
-        let map = self.broker.map_with(it.topic_data.iter().map(|topic| &topic.name)).await;
-        let answer = self.broker.produce(&map, it, &mut self.relays);
+        let map = self.broker.map_with_topics(it.topic_data.iter().map(|topic| &topic.name)).await;
+        let answer = self.broker.produce(&map, it, &mut self.produce_order);
         self.producing.push_back(tokio::spawn(async move {
             let answer = answer.await;
             let mut results = answer.responses.iter().flat_map(|topic| &topic.partition_responses);
             if wants_answer {
-                Ok(Some((Response::new(&head, &answer)?, claim)))
+                Ok(Some((EncodedResponse::new(&head, &answer)?, claim)))
             } else if results.all(|result| result.error_code == 0) {
                 Ok(None)
             } else {
                 // There is no other way to make it look up its leaders again.
-                Err(Hangup::Unheard)
+                Err(CloseReason::UnackedProduceFailed)
             }
         }));
         Ok(())
     }
 
-    async fn acknowledge(&mut self, produced: Result<Produced, JoinError>) -> Result<(), Hangup> {
+    async fn acknowledge(
+        &mut self,
+        produced: Result<ProduceResult, JoinError>,
+    ) -> Result<(), CloseReason> {
         let Some((response, _claim)) = produced.expect("a panic ends the process")? else {
             return Ok(());
         };
         response.send(&mut self.outgoing, &mut self.unsent).await
     }
 
-    async fn drain(&mut self) -> Result<(), Hangup> {
+    async fn drain(&mut self) -> Result<(), CloseReason> {
         while let Some(produced) = self.producing.next().await {
             self.acknowledge(produced).await?;
         }
@@ -194,11 +230,11 @@ impl<H: BrokerBackend, W: AsyncWrite + Unpin> Connection<H, W> {
 }
 
 /// A version that is too new is answered in the oldest, which every client can read.
-pub fn api_versions(head: &Head) -> Result<Response, Hangup> {
+pub fn api_versions(head: &RequestHead) -> Result<EncodedResponse, CloseReason> {
     let answer = request::api_versions();
     if request::is_served(head.key, head.version) {
-        return Response::new(head, &answer);
+        return EncodedResponse::new(head, &answer);
     }
     let answer = answer.with_error_code(Code::UnsupportedVersion.code());
-    Response::new(&Head { version: 0, ..head.clone() }, &answer)
+    EncodedResponse::new(&RequestHead { version: 0, ..head.clone() }, &answer)
 }

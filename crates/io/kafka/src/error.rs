@@ -9,7 +9,7 @@ use thiserror::Error;
 
 /// Why a connection is closed.
 #[derive(Debug, Error)]
-pub enum Hangup {
+pub enum CloseReason {
     #[error(transparent)]
     Io(#[from] io::Error),
     #[error("a request claims to have {0} bytes")]
@@ -19,27 +19,27 @@ pub enum Hangup {
     #[error("a message is malformed, or has too many parts: {0}")]
     Codec(#[from] anyhow::Error),
     #[error("it stalled, or clients are taking too much of this node's memory")]
-    NoRoom,
+    MemoryExhausted,
     #[error("the client stalled in the middle of a message")]
     Stalled,
     #[error("a producer that wants no answers was refused")]
-    Unheard,
+    UnackedProduceFailed,
 }
 
-impl From<kore_budget::BudgetExceeded> for Hangup {
+impl From<kore_budget::BudgetExceeded> for CloseReason {
     fn from(_: kore_budget::BudgetExceeded) -> Self {
-        Self::NoRoom
+        Self::MemoryExhausted
     }
 }
 
 /// What a client is told. It retries or gives up by the code alone.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Failure {
+pub struct KafkaError {
     pub code: Code,
     why: Option<String>,
 }
 
-impl Failure {
+impl KafkaError {
     pub fn new(code: Code, why: impl ToString) -> Self {
         Self { code, why: Some(why.to_string()) }
     }
@@ -51,7 +51,7 @@ impl Failure {
     }
 
     /// For a response that is not the success that was hoped for.
-    pub fn instead(response: Response) -> Self {
+    pub fn from_response(response: Response) -> Self {
         match response {
             Response::NotAttempted(refusal) => refusal.into(),
             Response::Final(Err(AbortReason::Dropped)) => Code::UnknownTopicOrPartition.into(),
@@ -61,20 +61,21 @@ impl Failure {
     }
 
     /// As a response's two fields.
-    pub fn fields<T>(result: &Result<T, Self>) -> (i16, Option<StrBytes>) {
-        let fields = |failure: &Self| (failure.code.code(), failure.why.clone().map(Into::into));
-        result.as_ref().err().map_or((0, None), fields)
+    pub fn code_and_message<T>(result: &Result<T, Self>) -> (i16, Option<StrBytes>) {
+        let code_and_message =
+            |error: &Self| (error.code.code(), error.why.clone().map(Into::into));
+        result.as_ref().err().map_or((0, None), code_and_message)
     }
 }
 
-impl From<Code> for Failure {
+impl From<Code> for KafkaError {
     fn from(code: Code) -> Self {
         Self { code, why: None }
     }
 }
 
 /// To Kafka's clients too, each of these codes means that nothing was written.
-impl From<NotAttempted> for Failure {
+impl From<NotAttempted> for KafkaError {
     fn from(refusal: NotAttempted) -> Self {
         let code = match &refusal {
             NotAttempted::NotLeader { .. } | NotAttempted::Unavailable { .. } => {
@@ -99,7 +100,7 @@ impl From<NotAttempted> for Failure {
     }
 }
 
-impl From<Invalid> for Failure {
+impl From<Invalid> for KafkaError {
     fn from(invalid: Invalid) -> Self {
         NotAttempted::from(invalid).into()
     }

@@ -15,13 +15,13 @@ use tokio::time::Instant;
 use crate::{Broker, BrokerBackend};
 
 /// However many clients ask, other nodes are asked no more often than this.
-const HEARSAY_LASTS: Duration = Duration::from_millis(500);
+const CACHE_TTL: Duration = Duration::from_millis(500);
 
 pub type Leaders = BTreeMap<PartitionId, NodeId>;
 
 /// What other nodes have said, and when. It is locked while they are asked.
 #[derive(Default)]
-pub struct Hearsay(Mutex<BTreeMap<PartitionId, (Instant, Option<NodeId>)>>);
+pub struct LeaderCache(Mutex<BTreeMap<PartitionId, (Instant, Option<NodeId>)>>);
 
 impl<H: BrokerBackend> Broker<H> {
     /// A partition is left out if it has no leader, or if no client could reach that.
@@ -30,63 +30,63 @@ impl<H: BrokerBackend> Broker<H> {
         map: &ClusterMap,
         partitions: BTreeSet<PartitionId>,
     ) -> Leaders {
-        let here = self.host.id();
-        let beliefs = self.host.leaders_known_to(here).await.unwrap_or_default();
-        let is_cut_off = beliefs.iter().all(|belief| belief.leader.is_none());
-        let (mut leaders, mut foreign) = (Leaders::new(), BTreeSet::new());
+        let here = self.backend.id();
+        let known = self.backend.leaders_known_to(here).await.unwrap_or_default();
+        let is_cut_off = known.iter().all(|it| it.leader.is_none());
+        let (mut leaders, mut remote) = (Leaders::new(), BTreeSet::new());
         for partition in partitions {
             let Some(placement) = map.placement(partition.into()) else { continue };
             if !placement.is_held_by(here) {
-                foreign.insert(partition);
+                remote.insert(partition);
                 continue;
             }
             // Told only that there is no leader, a client might never ask anybody else.
-            let other = || replicas(map, partition).find(|&node| is_cut_off && node != here);
-            leaders.extend(self.host.leader(partition).or_else(other).map(|it| (partition, it)));
+            let other = || live_replicas(map, partition).find(|&node| is_cut_off && node != here);
+            leaders.extend(self.backend.leader(partition).or_else(other).map(|it| (partition, it)));
         }
-        if !foreign.is_empty() {
-            leaders.extend(self.hear_of(map, foreign).await);
+        if !remote.is_empty() {
+            leaders.extend(self.remote_leaders(map, remote).await);
         }
         leaders.retain(|_, node| map.members.get(node).is_some_and(|it| it.kafka.is_some()));
         leaders
     }
 
-    async fn hear_of(&self, map: &ClusterMap, partitions: BTreeSet<PartitionId>) -> Leaders {
-        let mut heard = self.hearsay.0.lock().await;
-        heard.retain(|_, (when, _)| when.elapsed() < HEARSAY_LASTS);
-        let unheard = partitions.iter().copied().filter(|it| !heard.contains_key(it)).collect();
-        let news = self.survey(map, &unheard).await;
+    async fn remote_leaders(&self, map: &ClusterMap, partitions: BTreeSet<PartitionId>) -> Leaders {
+        let mut cache = self.leader_cache.0.lock().await;
+        cache.retain(|_, (when, _)| when.elapsed() < CACHE_TTL);
+        let uncached = partitions.iter().copied().filter(|it| !cache.contains_key(it)).collect();
+        let fetched = self.ask_replicas(map, &uncached).await;
         let now = Instant::now();
-        heard.extend(unheard.into_iter().map(|it| (it, (now, news.get(&it).copied()))));
-        partitions.into_iter().filter_map(|it| Some((it, heard[&it].1?))).collect()
+        cache.extend(uncached.into_iter().map(|it| (it, (now, fetched.get(&it).copied()))));
+        partitions.into_iter().filter_map(|it| Some((it, cache[&it].1?))).collect()
     }
 
     /// Asks a few nodes that have a replica of every partition between them, and then others in
     /// place of those that could not say.
-    async fn survey(&self, map: &ClusterMap, partitions: &BTreeSet<PartitionId>) -> Leaders {
+    async fn ask_replicas(&self, map: &ClusterMap, partitions: &BTreeSet<PartitionId>) -> Leaders {
         let (mut leaders, mut asked) = (Leaders::new(), BTreeSet::new());
         loop {
             let mut chosen = BTreeSet::new();
             for &partition in partitions.iter().filter(|it| !leaders.contains_key(it)) {
-                if !replicas(map, partition).any(|node| chosen.contains(&node)) {
-                    chosen.extend(replicas(map, partition).find(|node| !asked.contains(node)));
+                if !live_replicas(map, partition).any(|node| chosen.contains(&node)) {
+                    chosen.extend(live_replicas(map, partition).find(|node| !asked.contains(node)));
                 }
             }
             if chosen.is_empty() {
                 return leaders;
             }
             let answers =
-                join_all(chosen.iter().map(|&node| self.host.leaders_known_to(node))).await;
-            let mut beliefs: Vec<_> = answers.into_iter().flatten().flatten().collect();
-            beliefs.sort_by_key(|belief| belief.term);
-            leaders.extend(beliefs.iter().filter_map(|it| it.group.partition().zip(it.leader)));
+                join_all(chosen.iter().map(|&node| self.backend.leaders_known_to(node))).await;
+            let mut known: Vec<_> = answers.into_iter().flatten().flatten().collect();
+            known.sort_by_key(|it| it.term);
+            leaders.extend(known.iter().filter_map(|it| it.group.partition().zip(it.leader)));
             asked.append(&mut chosen);
         }
     }
 }
 
 /// Those that are not known to be silent.
-pub fn replicas(map: &ClusterMap, partition: PartitionId) -> impl Iterator<Item = NodeId> {
+pub fn live_replicas(map: &ClusterMap, partition: PartitionId) -> impl Iterator<Item = NodeId> {
     let all = map.placement(partition.into()).into_iter().flat_map(|it| &it.replicas).copied();
     all.filter(|node| map.members.get(node).is_some_and(|it| it.silent_since.is_none()))
 }

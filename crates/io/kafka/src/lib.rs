@@ -35,12 +35,12 @@ use std::sync::{Arc, OnceLock};
 use kore_budget::ClientMemory;
 use tokio::sync::Semaphore;
 
-use self::session_budget::Budget;
+use self::session_budget::SessionBudget;
 pub use self::backend::{PartitionWatcher, BrokerBackend};
-use self::leaders::Hearsay;
+use self::leaders::LeaderCache;
 pub use self::topic_partition::TopicPartition;
 pub use self::produce::ProducedBatch;
-use self::produce::{Issuer, RoutingKeys};
+use self::produce::{ProducerIdIssuer, RoutingKeys};
 pub use self::sasl::log_in;
 
 /// What connections remember of their fetches: some three million partitions.
@@ -53,43 +53,47 @@ const UNPACKED_BYTES_MIN: usize = 48 << 20;
 
 /// A node as one user sees it. Its host checks that user's rights.
 pub struct Broker<H> {
-    host: H,
-    shared: Arc<Shared>,
+    backend: H,
+    shared: Arc<BrokerShared>,
 }
 
 /// What all of a node's Kafka connections share.
-pub struct Shared {
+pub struct BrokerShared {
     memory: ClientMemory,
-    sessions: Budget,
-    unpacked: Semaphore,
-    hearsay: Hearsay,
-    issuer: Issuer,
+    session_budget: SessionBudget,
+    unpack_budget: Semaphore,
+    leader_cache: LeaderCache,
+    producer_ids: ProducerIdIssuer,
     routing_keys: OnceLock<RoutingKeys>,
 }
 
 impl<H: BrokerBackend> Broker<H> {
-    pub fn new(host: H, memory: ClientMemory) -> Arc<Self> {
-        let shared = Arc::new(Shared {
-            sessions: Budget::new(memory.pool_bytes(SESSION_BYTES_MIN, SESSION_BYTES_MAX)),
-            unpacked: Semaphore::new(memory.pool_bytes(UNPACKED_BYTES_MIN, UNPACKED_BYTES_MAX)),
+    pub fn new(backend: H, memory: ClientMemory) -> Arc<Self> {
+        let shared = Arc::new(BrokerShared {
+            session_budget: SessionBudget::new(
+                memory.pool_bytes(SESSION_BYTES_MIN, SESSION_BYTES_MAX),
+            ),
+            unpack_budget: Semaphore::new(
+                memory.pool_bytes(UNPACKED_BYTES_MIN, UNPACKED_BYTES_MAX),
+            ),
             memory,
-            hearsay: Hearsay::default(),
-            issuer: Issuer::new(),
+            leader_cache: LeaderCache::default(),
+            producer_ids: ProducerIdIssuer::new(),
             routing_keys: OnceLock::new(),
         });
-        Arc::new(Self { host, shared })
+        Arc::new(Self { backend, shared })
     }
 
     /// The same broker, for the user of another host.
-    pub fn with_host(&self, host: H) -> Arc<Self> {
-        Arc::new(Self { host, shared: self.shared.clone() })
+    pub fn with_host(&self, backend: H) -> Arc<Self> {
+        Arc::new(Self { backend, shared: self.shared.clone() })
     }
 }
 
 impl<H> Deref for Broker<H> {
-    type Target = Shared;
+    type Target = BrokerShared;
 
-    fn deref(&self) -> &Shared {
+    fn deref(&self) -> &BrokerShared {
         &self.shared
     }
 }

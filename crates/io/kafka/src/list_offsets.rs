@@ -14,28 +14,29 @@ use kore_control::{ClusterMap, Right};
 use kore_model::{Offset, Request, Response, Timestamp};
 use kore_wire::Start;
 
-use crate::error::Failure;
+use crate::error::KafkaError;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 const LATEST: i64 = -1;
 const EARLIEST: i64 = -2;
-const TIMEOUT: Duration = Duration::from_secs(2);
-const AT_ONCE: usize = 64;
+const END_OFFSET_TIMEOUT: Duration = Duration::from_secs(2);
+const CONCURRENT_LOOKUPS: usize = 64;
 const PAGE_BYTES: usize = 256 << 10;
 /// More than a node holds in memory. Only a replica that still lacks its history reads so many.
 const PAGES_MAX: usize = 2048;
 
 /// With its event's time, if a time was asked for.
-type Found = Option<(Offset, Option<Timestamp>)>;
+type FoundOffset = Option<(Offset, Option<Timestamp>)>;
 
 impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn list_offsets(&self, request: ListOffsetsRequest) -> ListOffsetsResponse {
-        let map = self.map_with(request.topics.iter().map(|topic| &topic.name)).await;
+        let map = self.map_with_topics(request.topics.iter().map(|topic| &topic.name)).await;
         let mut topics = Vec::new();
         for topic in request.topics {
             let name = self.authorize(Right::Read, &topic.name).map(|()| topic.name.as_str());
-            let answers = topic.partitions.into_iter().map(|it| self.list(&map, name, it));
-            let answers = stream::iter(answers).buffered(AT_ONCE).collect().await;
+            let answers =
+                topic.partitions.into_iter().map(|it| self.list_partition(&map, name, it));
+            let answers = stream::iter(answers).buffered(CONCURRENT_LOOKUPS).collect().await;
             let answered = ListOffsetsTopicResponse::default().with_name(topic.name);
             topics.push(answered.with_partitions(answers));
         }
@@ -43,16 +44,22 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     /// Linearizable.
-    pub(crate) async fn end(&self, place: &TopicPartition) -> Result<Offset, Code> {
-        let request = Request::EndOffset { stream: place.name.clone(), partition: place.partition };
-        match self.host.call(request, TIMEOUT).await {
+    pub(crate) async fn end_offset(
+        &self,
+        topic_partition: &TopicPartition,
+    ) -> Result<Offset, Code> {
+        let request = Request::EndOffset {
+            stream: topic_partition.name.clone(),
+            partition: topic_partition.partition,
+        };
+        match self.backend.call(request, END_OFFSET_TIMEOUT).await {
             Response::Offset(end) => Ok(end),
-            Response::NotAttempted(why) if !why.is_retryable() => Err(Failure::from(why).code),
+            Response::NotAttempted(why) if !why.is_retryable() => Err(KafkaError::from(why).code),
             _ => Err(Code::NotLeaderOrFollower),
         }
     }
 
-    async fn list(
+    async fn list_partition(
         &self,
         map: &ClusterMap,
         topic: Result<&str, Code>,
@@ -75,38 +82,47 @@ impl<H: BrokerBackend> Broker<H> {
         topic: &str,
         partition: i32,
         time: i64,
-    ) -> Result<Found, Code> {
-        let place = TopicPartition::find(map, topic, partition)?;
+    ) -> Result<FoundOffset, Code> {
+        let topic_partition = TopicPartition::find(map, topic, partition)?;
         match time {
-            _ if !place.is_held_by(self.host.id(), map) => Err(Code::NotLeaderOrFollower),
-            EARLIEST => Ok(Some((self.earliest(&place).await?, None))),
-            _ if self.host.leader(place.raft_partition).is_none() => Err(Code::NotLeaderOrFollower),
-            LATEST => Ok(Some((self.end(&place).await?, None))),
-            0.. => self.search(&place, Timestamp(time as u64)).await,
+            _ if !topic_partition.is_held_by(self.backend.id(), map) => {
+                Err(Code::NotLeaderOrFollower)
+            }
+            EARLIEST => Ok(Some((self.earliest(&topic_partition).await?, None))),
+            _ if self.backend.leader(topic_partition.raft_partition).is_none() => {
+                Err(Code::NotLeaderOrFollower)
+            }
+            LATEST => Ok(Some((self.end_offset(&topic_partition).await?, None))),
+            0.. => self.search(&topic_partition, Timestamp(time as u64)).await,
             _ => Err(Code::UnsupportedVersion),
         }
     }
 
-    async fn earliest(&self, place: &TopicPartition) -> Result<Offset, Code> {
+    async fn earliest(&self, topic_partition: &TopicPartition) -> Result<Offset, Code> {
         // A new replica holds nothing until it has learned how far the partition has come.
-        if self.host.retained_offsets(place).is_empty()
-            && self.end(place).await? > self.host.retained_offsets(place).end
+        if self.backend.retained_offsets(topic_partition).is_empty()
+            && self.end_offset(topic_partition).await?
+                > self.backend.retained_offsets(topic_partition).end
         {
             return Err(Code::NotLeaderOrFollower);
         }
-        self.host.earliest(place).await.map_err(|_| Code::NotLeaderOrFollower)
+        self.backend.earliest(topic_partition).await.map_err(|_| Code::NotLeaderOrFollower)
     }
 
     /// A replica that lags, or has just dropped what is being read, has the client ask again.
-    async fn search(&self, place: &TopicPartition, time: Timestamp) -> Result<Found, Code> {
-        let end = self.end(place).await?;
-        let mut from = self.earliest(place).await?;
+    async fn search(
+        &self,
+        topic_partition: &TopicPartition,
+        time: Timestamp,
+    ) -> Result<FoundOffset, Code> {
+        let end = self.end_offset(topic_partition).await?;
+        let mut from = self.earliest(topic_partition).await?;
         for _ in 0..PAGES_MAX {
-            from = self.host.skip_older(place, from, time).await;
+            from = self.backend.skip_older(topic_partition, from, time).await;
             if from >= end {
                 return Ok(None);
             }
-            let page = self.host.read(place, Start::Offset(from), PAGE_BYTES).await;
+            let page = self.backend.read(topic_partition, Start::Offset(from), PAGE_BYTES).await;
             let page = page.ok().filter(|it| !it.is_empty()).ok_or(Code::NotLeaderOrFollower)?;
             let mut records = kore_records::decode(page.batches);
             while let Some(record) = records.next_ref_from(from) {

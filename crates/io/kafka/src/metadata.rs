@@ -13,19 +13,23 @@ use kafka_protocol::messages::{BrokerId, MetadataRequest, TopicName};
 use kore_control::{ClusterMap, ClusterMember};
 use kore_model::NodeId;
 
-use crate::leaders::{Leaders, replicas};
+use crate::leaders::{Leaders, live_replicas};
 use crate::topic_partition::{Topic, text};
-use crate::request::Head;
+use crate::request::RequestHead;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 impl<H: BrokerBackend> Broker<H> {
     /// Asking about a topic never creates it.
-    pub(crate) async fn metadata(&self, head: &Head, request: MetadataRequest) -> MetadataResponse {
+    pub(crate) async fn metadata(
+        &self,
+        head: &RequestHead,
+        request: MetadataRequest,
+    ) -> MetadataResponse {
         let asked = request.topics.filter(|topics| head.version > 0 || !topics.is_empty());
-        let mut map = self.host.map();
+        let mut map = self.backend.map();
         let mut is_sure =
             asked.as_ref().is_some_and(|it| it.iter().all(|it| find(&map, it).is_ok()));
-        if !is_sure && let Some(latest) = self.host.latest_map().await {
+        if !is_sure && let Some(latest) = self.backend.latest_map().await {
             (map, is_sure) = (latest, true);
         }
         let (mut known, mut topics) = (Vec::new(), Vec::new());
@@ -42,19 +46,20 @@ impl<H: BrokerBackend> Broker<H> {
             }),
         }
         let known: Vec<_> = known.into_iter().unique_by(|topic| topic.stream.id).collect();
-        let places = known.iter().flat_map(|topic| topic.places());
-        let raft_partitions: BTreeSet<_> = places.map(|place| place.raft_partition).collect();
+        let topic_partitions = known.iter().flat_map(|topic| topic.topic_partitions());
+        let raft_partitions: BTreeSet<_> =
+            topic_partitions.map(|topic_partition| topic_partition.raft_partition).collect();
         let leaders = self.leaders(&map, raft_partitions).await;
         topics.extend(known.into_iter().map(|topic| describe(&map, topic, &leaders)));
 
         // Tools wait for every broker that is listed, so one that has fallen silent is not.
-        let needed: BTreeSet<_> = leaders.values().copied().chain([self.host.id()]).collect();
+        let needed: BTreeSet<_> = leaders.values().copied().chain([self.backend.id()]).collect();
         let listed =
             map.nodes().filter(|(id, it)| it.silent_since.is_none() || needed.contains(id));
         MetadataResponse::default()
             .with_brokers(listed.filter_map(|(id, member)| broker(id, member)).collect())
             .with_cluster_id(Some(text(map.cluster)))
-            .with_controller_id(broker_id(self.host.id()))
+            .with_controller_id(broker_id(self.backend.id()))
             .with_topics(topics)
     }
 }
@@ -90,18 +95,18 @@ fn describe(map: &ClusterMap, topic: Topic, leaders: &Leaders) -> MetadataRespon
         let placement = map.placement(raft_partition.into());
         let all =
             placement.iter().flat_map(|it| &it.replicas).copied().map(broker_id).collect_vec();
-        let heard = replicas(map, raft_partition).map(broker_id).collect_vec();
+        let live = live_replicas(map, raft_partition).map(broker_id).collect_vec();
         let leader = leaders.get(&raft_partition).copied().map(broker_id);
         MetadataResponsePartition::default()
             .with_partition_index(partition.0 as i32)
             .with_error_code(leader.map_or(Code::LeaderNotAvailable.code(), |_| 0))
             .with_leader_id(leader.unwrap_or(BrokerId(-1)))
-            .with_offline_replicas(all.iter().copied().filter(|it| !heard.contains(it)).collect())
+            .with_offline_replicas(all.iter().copied().filter(|it| !live.contains(it)).collect())
             .with_replica_nodes(all)
-            .with_isr_nodes(heard)
+            .with_isr_nodes(live)
     };
     MetadataResponseTopic::default()
         .with_name(Some(text(topic.name)))
         .with_topic_id(topic.id())
-        .with_partitions(topic.places().map(partition).collect())
+        .with_partitions(topic.topic_partitions().map(partition).collect())
 }

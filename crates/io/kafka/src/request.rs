@@ -14,23 +14,23 @@ use kafka_protocol::messages::*;
 use kafka_protocol::protocol::buf::{ByteBuf, NotEnoughBytesError};
 use kafka_protocol::protocol::{Decodable, StrBytes};
 
-use crate::error::Hangup;
+use crate::error::CloseReason;
 
 /// Enough to fetch 16,000 partitions at once.
 const STRUCTURE_BYTES_MAX: usize = 512 << 10;
 /// About the most memory that a byte of structure can come to.
-const STRUCTURE_WEIGHT: usize = 64;
+const MEMORY_PER_STRUCTURE_BYTE: usize = 64;
 
 #[derive(Debug)]
-pub struct Request {
-    pub head: Head,
-    pub body: Body,
+pub struct KafkaRequest {
+    pub head: RequestHead,
+    pub body: RequestBody,
     /// About the most memory that it can be taking.
     pub bytes: usize,
 }
 
 #[derive(Clone, Debug)]
-pub struct Head {
+pub struct RequestHead {
     pub key: ApiKey,
     pub version: i16,
     pub correlation: i32,
@@ -40,7 +40,7 @@ pub struct Head {
 macro_rules! served {
     ($($key:ident($request:ty) $versions:expr,)*) => {
         #[derive(Debug)]
-        pub enum Body {
+        pub enum RequestBody {
             /// It is answered whatever its version, so that the client can try an older one.
             ApiVersions,
             $($key($request),)*
@@ -49,8 +49,8 @@ macro_rules! served {
         const SERVED: &[(ApiKey, RangeInclusive<i16>)] =
             &[(ApiKey::ApiVersions, 0..=4), $((ApiKey::$key, $versions),)*];
 
-        impl Body {
-            fn decode(key: ApiKey, version: i16, from: &mut Rationed) -> anyhow::Result<Self> {
+        impl RequestBody {
+            fn decode(key: ApiKey, version: i16, from: &mut LimitedStructure) -> anyhow::Result<Self> {
                 match key {
                     $(ApiKey::$key => <$request>::decode(from, version).map(Self::$key),)*
                     _ => Ok(Self::ApiVersions),
@@ -85,26 +85,31 @@ served! {
     SaslAuthenticate(SaslAuthenticateRequest) 0..=2,
 }
 
-impl Request {
-    pub fn decode(frame: Bytes) -> Result<Self, Hangup> {
+impl KafkaRequest {
+    pub fn decode(frame: Bytes) -> Result<Self, CloseReason> {
         let len = frame.len();
         let mut start = frame.get(..8).ok_or_else(|| anyhow!("the header is cut short"))?;
         let (number, version, correlation) = (start.get_i16(), start.get_i16(), start.get_i32());
         let key = ApiKey::try_from(number).ok();
         let key = key.filter(|&key| key == ApiKey::ApiVersions || is_served(key, version));
-        let key = key.ok_or(Hangup::Unsupported { key: number, version })?;
+        let key = key.ok_or(CloseReason::Unsupported { key: number, version })?;
 
-        let mut from = Rationed { bytes: frame, ration: STRUCTURE_BYTES_MAX };
+        let mut from = LimitedStructure { bytes: frame, structure_left: STRUCTURE_BYTES_MAX };
         let header = RequestHeader::decode(&mut from, key.request_header_version(version))?;
-        let body = Body::decode(key, version, &mut from)?;
-        let head = Head { key, version, correlation, client: header.client_id.unwrap_or_default() };
-        Ok(Self { head, body, bytes: len + (STRUCTURE_BYTES_MAX - from.ration) * STRUCTURE_WEIGHT })
+        let body = RequestBody::decode(key, version, &mut from)?;
+        let head =
+            RequestHead { key, version, correlation, client: header.client_id.unwrap_or_default() };
+        Ok(Self {
+            head,
+            body,
+            bytes: len + (STRUCTURE_BYTES_MAX - from.structure_left) * MEMORY_PER_STRUCTURE_BYTE,
+        })
     }
 }
 
 /// For a message that came as bytes inside another.
 pub fn decode_part<T: Decodable>(bytes: Bytes, version: i16) -> anyhow::Result<T> {
-    T::decode(&mut Rationed { bytes, ration: STRUCTURE_BYTES_MAX }, version)
+    T::decode(&mut LimitedStructure { bytes, structure_left: STRUCTURE_BYTES_MAX }, version)
 }
 
 /// A negative time is none.
@@ -127,14 +132,14 @@ pub fn api_versions() -> ApiVersionsResponse {
 }
 
 /// A frame that seems to end where its ration of structure does.
-struct Rationed {
+struct LimitedStructure {
     bytes: Bytes,
-    ration: usize,
+    structure_left: usize,
 }
 
-impl Buf for Rationed {
+impl Buf for LimitedStructure {
     fn remaining(&self) -> usize {
-        self.bytes.len().min(self.ration)
+        self.bytes.len().min(self.structure_left)
     }
 
     fn chunk(&self) -> &[u8] {
@@ -142,12 +147,12 @@ impl Buf for Rationed {
     }
 
     fn advance(&mut self, count: usize) {
-        self.ration -= count;
+        self.structure_left -= count;
         self.bytes.advance(count);
     }
 }
 
-impl ByteBuf for Rationed {
+impl ByteBuf for LimitedStructure {
     fn peek_bytes(&mut self, range: Range<usize>) -> Bytes {
         self.bytes.slice(range)
     }
@@ -176,11 +181,11 @@ mod tests {
     }
 
     #[test]
-    fn a_list_may_not_outgrow_the_ration_whatever_the_size_of_its_frame() {
+    fn a_list_may_not_exceed_the_structure_limit_whatever_the_size_of_its_frame() {
         let most = STRUCTURE_BYTES_MAX / 2 - 7;
-        assert!(Request::decode(metadata(most, most)).is_ok());
-        assert!(Request::decode(metadata(most + 1, most + 1)).is_err());
-        let error = Request::decode(metadata(8 << 20, 8 << 20)).unwrap_err();
+        assert!(KafkaRequest::decode(metadata(most, most)).is_ok());
+        assert!(KafkaRequest::decode(metadata(most + 1, most + 1)).is_err());
+        let error = KafkaRequest::decode(metadata(8 << 20, 8 << 20)).unwrap_err();
         assert!(error.to_string().contains("exceeds the remaining"), "{error}");
     }
 }

@@ -10,45 +10,45 @@ use kore_budget::MemoryClaim;
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::error::Hangup;
-use crate::frame::TRAVEL_TIME_MAX;
-use crate::request::Head;
+use crate::error::CloseReason;
+use crate::frame::TRANSFER_TIMEOUT;
+use crate::request::RequestHead;
 
 /// Less is cheaper to copy than to hand to the kernel as a piece of its own.
 const SHARED_BYTES_MIN: usize = 2 << 10;
 
-pub struct Response {
-    pieces: Vec<Bytes>,
+pub struct EncodedResponse {
+    parts: Vec<Bytes>,
     /// The last piece.
-    pub open: BytesMut,
+    pub buffer: BytesMut,
 }
 
-impl Response {
-    pub fn to(head: &Head) -> Result<Self, Hangup> {
-        let mut open = BytesMut::new();
+impl EncodedResponse {
+    pub fn with_header(head: &RequestHead) -> Result<Self, CloseReason> {
+        let mut buffer = BytesMut::new();
         let header = ResponseHeader::default().with_correlation_id(head.correlation);
-        header.encode(&mut open, head.key.response_header_version(head.version))?;
-        Ok(Self { pieces: Vec::new(), open })
+        header.encode(&mut buffer, head.key.response_header_version(head.version))?;
+        Ok(Self { parts: Vec::new(), buffer })
     }
 
-    pub fn new(head: &Head, body: &impl Encodable) -> Result<Self, Hangup> {
-        let mut response = Self::to(head)?;
-        body.encode(&mut response.open, head.version)?;
+    pub fn new(head: &RequestHead, body: &impl Encodable) -> Result<Self, CloseReason> {
+        let mut response = Self::with_header(head)?;
+        body.encode(&mut response.buffer, head.version)?;
         Ok(response)
     }
 
-    pub fn share(&mut self, bytes: Bytes) {
+    pub fn put_shared(&mut self, bytes: Bytes) {
         if bytes.len() < SHARED_BYTES_MIN {
-            self.open.put_slice(&bytes);
+            self.buffer.put_slice(&bytes);
         } else {
-            self.pieces.extend([self.open.split().freeze(), bytes]);
+            self.parts.extend([self.buffer.split().freeze(), bytes]);
         }
     }
 
     /// All of it after its length, for a response that is known to be small.
     pub fn into_frame(mut self) -> Vec<u8> {
-        self.pieces.push(self.open.freeze());
-        let body = self.pieces.concat();
+        self.parts.push(self.buffer.freeze());
+        let body = self.parts.concat();
         [&(body.len() as u32).to_be_bytes()[..], &body].concat()
     }
 
@@ -56,13 +56,12 @@ impl Response {
         mut self,
         socket: &mut (impl AsyncWrite + Unpin),
         claim: &mut MemoryClaim,
-    ) -> Result<(), Hangup> {
-        self.pieces.push(self.open.freeze());
-        let len: usize = self.pieces.iter().map(Bytes::len).sum();
+    ) -> Result<(), CloseReason> {
+        self.parts.push(self.buffer.freeze());
+        let len: usize = self.parts.iter().map(Bytes::len).sum();
         let length = (len as u32).to_be_bytes();
-        let pieces = self.pieces.iter().map(|piece| &piece[..]);
-        let mut slices: Vec<_> =
-            [&length[..]].into_iter().chain(pieces).map(IoSlice::new).collect();
+        let parts = self.parts.iter().map(|part| &part[..]);
+        let mut slices: Vec<_> = [&length[..]].into_iter().chain(parts).map(IoSlice::new).collect();
         let write = async {
             let mut rest = &mut slices[..];
             while !rest.is_empty() {
@@ -79,6 +78,6 @@ impl Response {
             claim.clear();
             Ok(())
         };
-        timeout(TRAVEL_TIME_MAX, write).await.map_err(|_| Hangup::Stalled)?
+        timeout(TRANSFER_TIMEOUT, write).await.map_err(|_| CloseReason::Stalled)?
     }
 }

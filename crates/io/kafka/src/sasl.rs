@@ -14,8 +14,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::connection::api_versions;
 use crate::topic_partition::text;
-use crate::request::{Body, Head, Request};
-use crate::response::Response;
+use crate::request::{RequestBody, RequestHead, KafkaRequest};
+use crate::response::EncodedResponse;
 
 const PLAIN: &str = "PLAIN";
 const FRAME_BYTES_MAX: u32 = 4 << 10;
@@ -48,7 +48,7 @@ pub async fn log_in<T, F: Future<Output = Result<T, NotAttempted>>>(
     };
     match (head, response) {
         (Some(head), Some(response)) => {
-            let response = Response::new(&head, &response).map_err(io::Error::other)?;
+            let response = EncodedResponse::new(&head, &response).map_err(io::Error::other)?;
             socket.write_all(&response.into_frame()).await?;
         }
         (None, _) if checked.is_ok() => socket.write_u32(0).await?,
@@ -60,7 +60,7 @@ pub async fn log_in<T, F: Future<Output = Result<T, NotAttempted>>>(
 /// With no head after version 0 of the handshake, which has the credentials follow it bare.
 async fn read_credentials(
     socket: &mut (impl AsyncRead + AsyncWrite + Unpin),
-) -> anyhow::Result<(Option<Head>, Bytes)> {
+) -> anyhow::Result<(Option<RequestHead>, Bytes)> {
     let mut has_mechanism = false;
     for _ in 0..REQUESTS_MAX {
         let frame = read_frame(socket).await?;
@@ -68,21 +68,23 @@ async fn read_credentials(
         use ApiKey::{ApiVersions, SaslAuthenticate, SaslHandshake};
         let is_allowed = matches!(key, Some(ApiVersions | SaslHandshake | SaslAuthenticate));
         ensure!(is_allowed, "the caller did not log in");
-        let Request { head, body, .. } = Request::decode(frame)?;
+        let KafkaRequest { head, body, .. } = KafkaRequest::decode(frame)?;
         match body {
-            Body::ApiVersions => socket.write_all(&api_versions(&head)?.into_frame()).await?,
-            Body::SaslHandshake(request) => {
+            RequestBody::ApiVersions => {
+                socket.write_all(&api_versions(&head)?.into_frame()).await?
+            }
+            RequestBody::SaslHandshake(request) => {
                 has_mechanism = request.mechanism.as_str() == PLAIN;
                 let error = if has_mechanism { 0 } else { Code::UnsupportedSaslMechanism.code() };
                 let response = SaslHandshakeResponse::default().with_mechanisms(vec![text(PLAIN)]);
-                let response = Response::new(&head, &response.with_error_code(error))?;
+                let response = EncodedResponse::new(&head, &response.with_error_code(error))?;
                 socket.write_all(&response.into_frame()).await?;
                 ensure!(has_mechanism, "the caller asked for a SASL mechanism other than PLAIN");
                 if head.version == 0 {
                     return Ok((None, read_frame(socket).await?));
                 }
             }
-            Body::SaslAuthenticate(request) if has_mechanism => {
+            RequestBody::SaslAuthenticate(request) if has_mechanism => {
                 return Ok((Some(head), request.auth_bytes));
             }
             _ => break,

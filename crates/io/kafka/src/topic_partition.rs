@@ -52,7 +52,7 @@ impl<'a> Topic<'a> {
         Uuid::from_u64_pair(self.map.cluster.0, self.stream.id.0.into())
     }
 
-    pub fn place(&self, partition: i32) -> Result<TopicPartition, Code> {
+    pub fn topic_partition(&self, partition: i32) -> Result<TopicPartition, Code> {
         let partition = StreamPartition(partition as u32);
         let raft_partition = self.map.catalog.raft_partition(self.stream, partition);
         let raft_partition = raft_partition.map_err(|_| Code::UnknownTopicOrPartition)?;
@@ -64,14 +64,14 @@ impl<'a> Topic<'a> {
         })
     }
 
-    pub fn places(self) -> impl Iterator<Item = TopicPartition> {
-        (0..).map_while(move |partition| self.place(partition).ok())
+    pub fn topic_partitions(self) -> impl Iterator<Item = TopicPartition> {
+        (0..).map_while(move |partition| self.topic_partition(partition).ok())
     }
 }
 
 impl TopicPartition {
     pub(crate) fn find(map: &ClusterMap, topic: &str, partition: i32) -> Result<Self, Code> {
-        Topic::named(map, topic)?.place(partition)
+        Topic::named(map, topic)?.topic_partition(partition)
     }
 
     pub(crate) fn is_held_by(&self, node: NodeId, map: &ClusterMap) -> bool {
@@ -82,16 +82,16 @@ impl TopicPartition {
 
 impl<H: BrokerBackend> Broker<H> {
     /// This node's map if that `suffices`, and otherwise the latest that can be had.
-    pub(crate) async fn map_that(
+    pub(crate) async fn map_satisfying(
         &self,
         suffices: impl FnOnce(&ClusterMap) -> bool,
     ) -> Arc<ClusterMap> {
-        let map = self.host.map();
-        if suffices(&map) { map } else { self.host.latest_map().await.unwrap_or(map) }
+        let map = self.backend.map();
+        if suffices(&map) { map } else { self.backend.latest_map().await.unwrap_or(map) }
     }
 
     pub(crate) fn authorize(&self, right: Right, topic: &str) -> Result<(), Code> {
-        let allowed = self.host.authorize(Permission::stream(right, topic));
+        let allowed = self.backend.authorize(Permission::stream(right, topic));
         allowed.map_err(|_| Code::TopicAuthorizationFailed)
     }
 
@@ -99,18 +99,18 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) fn may_describe(&self, topic: &str) -> bool {
         [Right::Read, Right::Write]
             .iter()
-            .any(|&it| self.host.allows(Permission::stream(it, topic)))
+            .any(|&it| self.backend.allows(Permission::stream(it, topic)))
     }
 
     pub(crate) fn authorize_describe(&self, topic: &str) -> Result<(), Code> {
         if self.may_describe(topic) { Ok(()) } else { self.authorize(Right::Read, topic) }
     }
 
-    pub(crate) async fn map_with(
+    pub(crate) async fn map_with_topics(
         &self,
         mut topics: impl Iterator<Item = &TopicName>,
     ) -> Arc<ClusterMap> {
-        self.map_that(|map| topics.all(|name| Topic::named(map, name).is_ok())).await
+        self.map_satisfying(|map| topics.all(|name| Topic::named(map, name).is_ok())).await
     }
 }
 

@@ -14,7 +14,7 @@ use kore_model::{Invalid, NotAttempted, Response, limits};
 use tokio::time::{Instant, sleep};
 use uuid::Uuid;
 
-use crate::error::Failure;
+use crate::error::KafkaError;
 use crate::topic_partition::{Topic, text};
 use crate::request::millis;
 use crate::{Broker, BrokerBackend, configs};
@@ -26,18 +26,19 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn create_topics(&self, request: CreateTopicsRequest) -> CreateTopicsResponse {
         let (deadline, mut results) = (deadline(request.timeout_ms), Vec::new());
         for topic in request.topics {
-            let allowed = self.authorize(Right::Admin, &topic.name).map_err(Failure::from);
-            let created = match allowed.and_then(|()| creation(&self.host.map(), &topic)) {
-                Ok(_) if request.validate_only => self.check_free(&topic.name),
-                Ok(change) => self.amend(change, deadline).await,
-                Err(failure) => Err(failure),
-            };
-            let ((code, why), map) = (Failure::fields(&created), self.host.map());
+            let allowed = self.authorize(Right::Admin, &topic.name).map_err(KafkaError::from);
+            let created =
+                match allowed.and_then(|()| create_stream_change(&self.backend.map(), &topic)) {
+                    Ok(_) if request.validate_only => self.check_free(&topic.name),
+                    Ok(change) => self.alter_cluster(change, deadline).await,
+                    Err(error) => Err(error),
+                };
+            let ((code, why), map) = (KafkaError::code_and_message(&created), self.backend.map());
             let mut result = CreatableTopicResult::default().with_error_code(code);
             if let (Ok(()), Ok(made)) = (created, Topic::named(&map, &topic.name)) {
                 result.topic_id = made.id();
                 result.num_partitions = made.stream.partitions as i32;
-                result.replication_factor = copies(&map);
+                result.replication_factor = replication_factor(&map);
             }
             results.push(result.with_name(topic.name).with_error_message(why));
         }
@@ -48,15 +49,15 @@ impl<H: BrokerBackend> Broker<H> {
         let (deadline, mut results) = (deadline(request.timeout_ms), Vec::new());
         let by_name = request.topic_names.into_iter().map(|name| (Some(name), Uuid::nil()));
         let asked = by_name.chain(request.topics.into_iter().map(|it| (it.name, it.topic_id)));
-        let map = self.map_that(|_| false).await;
+        let map = self.map_satisfying(|_| false).await;
         for (name, id) in asked {
             let topic = Topic::find(&map, name.as_ref(), id);
             let dropped = match topic.map(|it| MetadataChange::DropStream { name: it.name.clone() })
             {
-                Ok(change) => self.amend(change, deadline).await,
+                Ok(change) => self.alter_cluster(change, deadline).await,
                 Err(code) => Err(code.into()),
             };
-            let (code, why) = Failure::fields(&dropped);
+            let (code, why) = KafkaError::code_and_message(&dropped);
             let (name, id) = topic.map_or((name, id), |it| (Some(text(it.name)), it.id()));
             let result = DeletableTopicResult::default().with_name(name).with_topic_id(id);
             results.push(result.with_error_code(code).with_error_message(why));
@@ -64,21 +65,25 @@ impl<H: BrokerBackend> Broker<H> {
         DeleteTopicsResponse::default().with_responses(results)
     }
 
-    fn check_free(&self, name: &str) -> Result<(), Failure> {
-        let is_taken = Topic::named(&self.host.map(), name).is_ok();
+    fn check_free(&self, name: &str) -> Result<(), KafkaError> {
+        let is_taken = Topic::named(&self.backend.map(), name).is_ok();
         if is_taken { Err(Invalid::AlreadyExists(name.into()).into()) } else { Ok(()) }
     }
 
     /// Waits, if need be, for the name of a topic that was just deleted to become free.
-    async fn amend(&self, change: MetadataChange, deadline: Instant) -> Result<(), Failure> {
+    async fn alter_cluster(
+        &self,
+        change: MetadataChange,
+        deadline: Instant,
+    ) -> Result<(), KafkaError> {
         while let Some(left) = deadline.checked_duration_since(Instant::now()) {
-            match self.host.alter_cluster(change.clone(), left).await {
+            match self.backend.alter_cluster(change.clone(), left).await {
                 Response::Changed { .. } => return Ok(()),
                 Response::NotAttempted(NotAttempted::Busy { retry_after }) => {
                     sleep(retry_after).await
                 }
                 Response::NotAttempted(refusal) if refusal.is_retryable() => break,
-                other => return Err(Failure::instead(other)),
+                other => return Err(KafkaError::from_response(other)),
             }
         }
         Err(Code::RequestTimedOut.into())
@@ -86,26 +91,31 @@ impl<H: BrokerBackend> Broker<H> {
 }
 
 /// A topic that asks for fewer replicas gets as many as all others have.
-fn creation(map: &ClusterMap, topic: &CreatableTopic) -> Result<MetadataChange, Failure> {
+fn create_stream_change(
+    map: &ClusterMap,
+    topic: &CreatableTopic,
+) -> Result<MetadataChange, KafkaError> {
     limits::check_name(&topic.name)
-        .map_err(|why| Failure::new(Code::InvalidTopicException, why))?;
-    let (all, copies) = (map.settings.partitions, copies(map));
+        .map_err(|why| KafkaError::new(Code::InvalidTopicException, why))?;
+    let (all, replication_factor) = (map.settings.partitions, replication_factor(map));
     let partitions = (topic.num_partitions != -1).then_some(topic.num_partitions as u32);
     if partitions.is_some_and(|count| !(1..=all).contains(&count)) {
         let why = format!("a topic of this cluster has 1 to {all} partitions");
-        return Err(Failure::new(Code::InvalidPartitions, why));
-    } else if topic.replication_factor != -1 && !(1..=copies).contains(&topic.replication_factor) {
-        let why = format!("every topic of this cluster has {copies} replicas");
-        return Err(Failure::new(Code::InvalidReplicationFactor, why));
+        return Err(KafkaError::new(Code::InvalidPartitions, why));
+    } else if topic.replication_factor != -1
+        && !(1..=replication_factor).contains(&topic.replication_factor)
+    {
+        let why = format!("every topic of this cluster has {replication_factor} replicas");
+        return Err(KafkaError::new(Code::InvalidReplicationFactor, why));
     } else if !topic.assignments.is_empty() {
         let why = "the cluster chooses where replicas go";
-        return Err(Failure::new(Code::InvalidReplicaAssignment, why));
+        return Err(KafkaError::new(Code::InvalidReplicaAssignment, why));
     }
     let retention = configs::retention(map, &topic.configs)?;
     Ok(MetadataChange::CreateStream { name: topic.name.as_str().into(), partitions, retention })
 }
 
-pub fn copies(map: &ClusterMap) -> i16 {
+pub fn replication_factor(map: &ClusterMap) -> i16 {
     map.partitions.first().map_or(map.settings.replicas as i16, |it| it.replicas.len() as i16)
 }
 

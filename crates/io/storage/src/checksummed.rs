@@ -13,28 +13,28 @@ const MAGIC: &[u8] = b"KORE";
 /// and that includes the cluster's map and the records in the log.
 pub const FORMAT: u32 = 2;
 
-pub fn seal(bytes: &[u8]) -> Vec<u8> {
-    let mut sealed = MAGIC.to_vec();
-    sealed.put_u32_le(FORMAT);
-    sealed.put_u32_le(bytes.len().try_into().expect("a small file is under 4 GiB"));
-    sealed.put_slice(bytes);
-    sealed.put_u64_le(xxh3_64(&sealed));
-    sealed
+pub fn encode(bytes: &[u8]) -> Vec<u8> {
+    let mut encoded = MAGIC.to_vec();
+    encoded.put_u32_le(FORMAT);
+    encoded.put_u32_le(bytes.len().try_into().expect("a small file is under 4 GiB"));
+    encoded.put_slice(bytes);
+    encoded.put_u64_le(xxh3_64(&encoded));
+    encoded
 }
 
 /// The bytes that were sealed, or `None` if they are damaged. Whatever follows is ignored.
-pub fn unseal<'a>(path: &str, sealed: &'a [u8]) -> Result<Option<&'a [u8]>> {
-    match parse(sealed) {
+pub fn decode<'a>(path: &str, encoded: &'a [u8]) -> Result<Option<&'a [u8]>> {
+    match parse(encoded) {
         Some((FORMAT, bytes)) => Ok(Some(bytes)),
         Some((found, _)) => Err(Error::UnknownFormat { path: path.into(), found, known: FORMAT }),
         None => Ok(None),
     }
 }
 
-fn parse(sealed: &[u8]) -> Option<(u32, &[u8])> {
-    let mut rest = sealed.strip_prefix(MAGIC)?;
+fn parse(encoded: &[u8]) -> Option<(u32, &[u8])> {
+    let mut rest = encoded.strip_prefix(MAGIC)?;
     let (format, len) = (rest.try_get_u32_le().ok()?, rest.try_get_u32_le().ok()?);
     let bytes = rest.split_off(..len as usize)?;
-    let checksum = xxh3_64(&sealed[..sealed.len() - rest.len()]);
+    let checksum = xxh3_64(&encoded[..encoded.len() - rest.len()]);
     (rest.try_get_u64_le().ok()? == checksum).then_some((format, bytes))
 }

@@ -4,7 +4,7 @@
 //! take their room when they are made, and are then overwritten in place, one after the other. A
 //! crash can tear only one of them. The caller merges what the sound copies say.
 
-use crate::checksummed::{seal, unseal};
+use crate::checksummed;
 use crate::{Disk, Error, Result};
 
 const PATHS: [&str; 2] = ["epochs", "epochs.copy"];
@@ -15,21 +15,21 @@ const RESERVED_BYTES: usize = 48 << 10;
 pub fn read(disk: &dyn Disk) -> Vec<Vec<u8>> {
     let read = |path: &str| -> Result<Option<Vec<u8>>> {
         let file = disk.open(path)?;
-        Ok(unseal(path, &file.read(0, file.size()? as usize)?)?.map(<[u8]>::to_vec))
+        Ok(checksummed::decode(path, &file.read(0, file.size()? as usize)?)?.map(<[u8]>::to_vec))
     };
     PATHS.into_iter().filter_map(|path| read(path).ok()?).collect()
 }
 
 /// Durable on return.
 pub fn write(disk: &dyn Disk, bytes: &[u8]) -> Result<()> {
-    let mut sealed = seal(bytes);
-    sealed.resize(sealed.len().max(RESERVED_BYTES), 0);
+    let mut encoded = checksummed::encode(bytes);
+    encoded.resize(encoded.len().max(RESERVED_BYTES), 0);
     for path in PATHS {
         let file = match disk.open(path) {
             Err(Error::Missing { .. }) => disk.create(path)?,
             opened => opened?,
         };
-        file.write_at(0, &sealed)?;
+        file.write_at(0, &encoded)?;
         file.sync()?;
     }
     // An earlier process may have made the names and died before it synced them.

@@ -5,57 +5,59 @@
 
 use crate::disk::directory_of;
 use crate::error::unless_full;
-use crate::checksummed::{seal, unseal};
+use crate::checksummed;
 use crate::{Disk, Error, Result};
 
-enum Found {
-    Whole(Vec<u8>),
+enum CopyState {
+    Valid(Vec<u8>),
     Damaged(Error),
     Absent,
 }
 
 pub fn write(disk: &dyn Disk, path: &str, bytes: &[u8]) -> Result<()> {
     replace(disk, path, bytes)?;
-    replace(disk, &second(path), bytes)
+    replace(disk, &mirror_path(path), bytes)
 }
 
 /// `None` if the file was never written.
 pub fn read(disk: &dyn Disk, path: &str) -> Result<Option<Vec<u8>>> {
     disk.sync_directory(directory_of(path))?;
-    let (bytes, outdated) = match (find(disk, path)?, find(disk, &second(path))?) {
-        (Found::Whole(bytes), Found::Whole(same)) if bytes == same => return Ok(Some(bytes)),
-        (Found::Whole(bytes), _) => (bytes, second(path)),
-        (_, Found::Whole(bytes)) => (bytes, path.into()),
-        (Found::Absent, Found::Absent) => return Ok(None),
+    let (bytes, outdated) = match (read_copy(disk, path)?, read_copy(disk, &mirror_path(path))?) {
+        (CopyState::Valid(bytes), CopyState::Valid(same)) if bytes == same => {
+            return Ok(Some(bytes));
+        }
+        (CopyState::Valid(bytes), _) => (bytes, mirror_path(path)),
+        (_, CopyState::Valid(bytes)) => (bytes, path.into()),
+        (CopyState::Absent, CopyState::Absent) => return Ok(None),
         // A device that fails reads may only be detached, so that is the error to report.
-        (_, Found::Damaged(error @ Error::Unreadable { .. }))
-        | (Found::Damaged(error), _)
-        | (_, Found::Damaged(error)) => return Err(error),
+        (_, CopyState::Damaged(error @ Error::Unreadable { .. }))
+        | (CopyState::Damaged(error), _)
+        | (_, CopyState::Damaged(error)) => return Err(error),
     };
     unless_full(replace(disk, &outdated, &bytes))?;
     Ok(Some(bytes))
 }
 
-fn second(path: &str) -> String {
+fn mirror_path(path: &str) -> String {
     format!("{path}.copy")
 }
 
-fn find(disk: &dyn Disk, path: &str) -> Result<Found> {
-    let sealed = match disk.open(path).and_then(|file| file.read(0, file.size()? as usize)) {
-        Err(Error::Missing { .. }) => return Ok(Found::Absent),
-        Err(error) if error.is_damage() => return Ok(Found::Damaged(error)),
+fn read_copy(disk: &dyn Disk, path: &str) -> Result<CopyState> {
+    let encoded = match disk.open(path).and_then(|file| file.read(0, file.size()? as usize)) {
+        Err(Error::Missing { .. }) => return Ok(CopyState::Absent),
+        Err(error) if error.is_damage() => return Ok(CopyState::Damaged(error)),
         read => read?,
     };
-    Ok(match unseal(path, &sealed)? {
-        Some(bytes) => Found::Whole(bytes.to_vec()),
-        None => Found::Damaged(Error::Corrupt { path: path.into(), at: 0 }),
+    Ok(match checksummed::decode(path, &encoded)? {
+        Some(bytes) => CopyState::Valid(bytes.to_vec()),
+        None => CopyState::Damaged(Error::Corrupt { path: path.into(), at: 0 }),
     })
 }
 
 fn replace(disk: &dyn Disk, path: &str, bytes: &[u8]) -> Result<()> {
     let draft = format!("{path}.draft");
     let file = disk.create(&draft)?;
-    file.write_at(0, &seal(bytes))?;
+    file.write_at(0, &checksummed::encode(bytes))?;
     file.sync()?;
     disk.rename(&draft, path)?;
     disk.sync_directory(directory_of(path))

@@ -14,7 +14,7 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, ServerConnection};
 use tokio::net::TcpStream;
 
-use crate::session::Session;
+use crate::session::TlsSession;
 use crate::{
     CA_CERTIFICATE, Connector, Error, NODE_CERTIFICATE, NODE_KEY, NODE_NAME, MaybeTlsStream,
     connector, parse_certificates, parse_roots, provider, read,
@@ -81,7 +81,8 @@ impl NodeCertificates {
         let loaded = self.loaded.load_full();
         let config = if serves_grpc { &loaded.grpc_server } else { &loaded.server };
         let connection = ServerConnection::new(config.clone());
-        MaybeTlsStream::handshake(socket, Session::new(connection.map_err(io::Error::other)?)).await
+        MaybeTlsStream::handshake(socket, TlsSession::new(connection.map_err(io::Error::other)?))
+            .await
     }
 }
 
@@ -103,12 +104,15 @@ impl Loaded {
         let key = PrivateKeyDer::from_pem_slice(&files.key);
         let key = key.map_err(|error| Error::new(&key_path, error))?;
 
-        let callers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
-        let callers = callers.allow_unauthenticated().build();
+        let client_verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
+        let client_verifier = client_verifier.allow_unauthenticated().build();
         let mut server = ServerConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()
             .expect("the cipher suites are those of TLS 1.3")
-            .with_client_cert_verifier(callers.map_err(|error| Error::new(&ca_path, error))?)
+            .with_client_cert_verifier(
+                client_verifier.map_err(|error| Error::new(&ca_path, error))?,
+            )
             .with_single_cert(chain.clone(), key.clone_key())
             .map_err(|error| Error::new(&key_path, error))?;
         // A peer that died with an unread ticket would reset its connection, and an orderly end is
@@ -127,14 +131,14 @@ impl Loaded {
     /// As a peer would, whether it dials this node or is dialled.
     fn verify(&self, dir: &Path, at: UnixTime) -> Result<(), Error> {
         let verify = || -> Result<(), Box<dyn std::error::Error>> {
-            let (own, rest) = (&self.chain[0], &self.chain[1..]);
+            let (leaf, rest) = (&self.chain[0], &self.chain[1..]);
             let name = ServerName::try_from(NODE_NAME)?;
             WebPkiServerVerifier::builder_with_provider(self.roots.clone(), provider())
                 .build()?
-                .verify_server_cert(own, rest, &name, &[], at)?;
+                .verify_server_cert(leaf, rest, &name, &[], at)?;
             WebPkiClientVerifier::builder_with_provider(self.roots.clone(), provider())
                 .build()?
-                .verify_client_cert(own, rest, at)?;
+                .verify_client_cert(leaf, rest, at)?;
             Ok(())
         };
         verify().map_err(|error| Error::new(&dir.join(NODE_CERTIFICATE), error))

@@ -10,7 +10,7 @@ use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, ConfigBuilder, RootCertStore};
 use tokio::net::TcpStream;
 
-use crate::session::Session;
+use crate::session::TlsSession;
 use crate::{Error, NODE_NAME, MaybeTlsStream, parse_roots, provider, read};
 
 /// Opens connections to nodes. The default one uses no TLS.
@@ -44,7 +44,8 @@ impl Connector {
         let name = if self.is_node { NODE_NAME } else { host.trim_matches(['[', ']']) };
         let name = ServerName::try_from(name.to_owned()).map_err(io::Error::other)?;
         let connection = ClientConnection::new(config.load_full(), name);
-        MaybeTlsStream::handshake(socket, Session::new(connection.map_err(io::Error::other)?)).await
+        MaybeTlsStream::handshake(socket, TlsSession::new(connection.map_err(io::Error::other)?))
+            .await
     }
 }
 

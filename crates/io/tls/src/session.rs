@@ -28,13 +28,13 @@ thread_local! {
 }
 
 #[derive(Debug)]
-pub struct Session {
+pub struct TlsSession {
     pub connection: Connection,
     /// The start of a record whose end has yet to come.
     partial: Vec<u8>,
     /// Plaintext for which the reader had no room, and how much of it has been read since.
     unread: Vec<u8>,
-    taken: usize,
+    unread_start: usize,
     /// Whether `close_notify` has come.
     is_closed: bool,
     /// Plaintext that has been encrypted, and that the writer has yet to be told is written.
@@ -42,14 +42,14 @@ pub struct Session {
 }
 
 /// Where a read puts its plaintext.
-pub struct Output<F> {
+pub struct PlaintextSink<F> {
     pub room: usize,
     pub put: F,
 }
 
-impl<F: FnMut(&[u8])> Output<F> {
+impl<F: FnMut(&[u8])> PlaintextSink<F> {
     /// Returns how much of it there was room for.
-    fn offer(&mut self, bytes: &[u8]) -> usize {
+    fn push(&mut self, bytes: &[u8]) -> usize {
         let len = bytes.len().min(self.room);
         (self.put)(&bytes[..len]);
         self.room -= len;
@@ -57,29 +57,29 @@ impl<F: FnMut(&[u8])> Output<F> {
     }
 }
 
-impl Session {
+impl TlsSession {
     pub fn new(connection: impl Into<Connection>) -> Self {
         let mut connection = connection.into();
         connection.set_buffer_limit(None);
         let (partial, unread) = (Vec::new(), Vec::new());
-        Self { connection, partial, unread, taken: 0, is_closed: false, unreported: 0 }
+        Self { connection, partial, unread, unread_start: 0, is_closed: false, unreported: 0 }
     }
 
     /// Plaintext that can be read though the socket is empty.
     pub fn unread(&self) -> &[u8] {
-        &self.unread[self.taken..]
+        &self.unread[self.unread_start..]
     }
 
     /// Fills `output`, unless `receive` runs out first.
     pub fn read(
         &mut self,
-        mut output: Output<impl FnMut(&[u8])>,
+        mut output: PlaintextSink<impl FnMut(&[u8])>,
         mut receive: impl FnMut(&mut [u8]) -> io::Result<usize>,
     ) -> io::Result<usize> {
         let room = output.room;
-        self.taken += output.offer(self.unread());
+        self.unread_start += output.push(self.unread());
         if self.unread().is_empty() {
-            (self.unread, self.taken) = (Vec::new(), 0);
+            (self.unread, self.unread_start) = (Vec::new(), 0);
         }
         while output.room > 0 && !self.is_closed {
             let received = self.receive(&mut output, &mut receive);
@@ -106,12 +106,12 @@ impl Session {
         if self.is_closed {
             return Ok(0);
         }
-        self.receive(&mut Output { room: 0, put: |_: &[u8]| {} }, receive)
+        self.receive(&mut PlaintextSink { room: 0, put: |_: &[u8]| {} }, receive)
     }
 
     fn receive(
         &mut self,
-        output: &mut Output<impl FnMut(&[u8])>,
+        output: &mut PlaintextSink<impl FnMut(&[u8])>,
         receive: impl FnOnce(&mut [u8]) -> io::Result<usize>,
     ) -> io::Result<usize> {
         let mut buffer = CIPHERTEXT.take();
@@ -126,7 +126,7 @@ impl Session {
     fn decrypt(
         &mut self,
         mut bytes: &[u8],
-        output: &mut Output<impl FnMut(&[u8])>,
+        output: &mut PlaintextSink<impl FnMut(&[u8])>,
     ) -> io::Result<()> {
         while !self.partial.is_empty() && !bytes.is_empty() {
             let wanted = record_len(&self.partial)?.unwrap_or(HEADER_BYTES) - self.partial.len();
@@ -135,20 +135,20 @@ impl Session {
             self.partial.extend_from_slice(more);
             if record_len(&self.partial)? == Some(self.partial.len()) {
                 let record = std::mem::take(&mut self.partial);
-                self.open(&record, output)?;
+                self.decrypt_record(&record, output)?;
             }
         }
         while let Some(record) = record_len(bytes)?.and_then(|len| bytes.split_off(..len)) {
-            self.open(record, output)?;
+            self.decrypt_record(record, output)?;
         }
         self.partial.extend_from_slice(bytes);
         Ok(())
     }
 
-    fn open(
+    fn decrypt_record(
         &mut self,
         mut record: &[u8],
-        output: &mut Output<impl FnMut(&[u8])>,
+        output: &mut PlaintextSink<impl FnMut(&[u8])>,
     ) -> io::Result<()> {
         while !record.is_empty() && self.connection.read_tls(&mut record)? > 0 {}
         let state = self.connection.process_new_packets();
@@ -158,7 +158,7 @@ impl Session {
         while left > 0 {
             let plaintext = reader.fill_buf()?;
             let len = plaintext.len();
-            self.unread.extend_from_slice(&plaintext[output.offer(plaintext)..]);
+            self.unread.extend_from_slice(&plaintext[output.push(plaintext)..]);
             reader.consume(len);
             left -= len;
         }
@@ -201,7 +201,7 @@ impl Session {
         &mut self,
         send: impl FnMut(&[IoSlice<'_>]) -> io::Result<usize>,
     ) -> io::Result<()> {
-        let mut socket = Sender(send);
+        let mut socket = WriteAdapter(send);
         while self.connection.wants_write() {
             if self.connection.write_tls(&mut socket)? == 0 {
                 return Err(ErrorKind::WriteZero.into());
@@ -240,9 +240,9 @@ fn window<'a>(slices: &'a [IoSlice<'_>], mut skip: usize) -> Vec<IoSlice<'a>> {
     window
 }
 
-struct Sender<F>(F);
+struct WriteAdapter<F>(F);
 
-impl<F: FnMut(&[IoSlice<'_>]) -> io::Result<usize>> Write for Sender<F> {
+impl<F: FnMut(&[IoSlice<'_>]) -> io::Result<usize>> Write for WriteAdapter<F> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.write_vectored(&[IoSlice::new(bytes)])
     }

@@ -19,7 +19,7 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 
 use crate::NODE_NAME;
-use crate::session::{Output, Session};
+use crate::session::{PlaintextSink, TlsSession};
 
 /// A TCP socket, or one half of it, with or without TLS. Without, each method goes straight to
 /// the socket. With, it differs from the socket in two ways:
@@ -32,7 +32,7 @@ use crate::session::{Output, Session};
 #[derive(Debug)]
 pub struct MaybeTlsStream<S = TcpStream> {
     socket: S,
-    pub(crate) session: Option<Arc<Mutex<Session>>>,
+    pub(crate) session: Option<Arc<Mutex<TlsSession>>>,
 }
 
 /// Linux holds an acknowledgement for 40 ms, so that a reply can carry it. But once one has had to
@@ -68,14 +68,17 @@ impl<S> MaybeTlsStream<S> {
         let Some(session) = &self.session else { return false };
         let name = ServerName::try_from(NODE_NAME).expect("it is a DNS name");
         let session = session.lock();
-        let own = session.connection.peer_certificates().and_then(<[_]>::first);
-        own.and_then(|own| ParsedCertificate::try_from(own).ok())
-            .is_some_and(|own| rustls::client::verify_server_name(&own, &name).is_ok())
+        let leaf = session.connection.peer_certificates().and_then(<[_]>::first);
+        leaf.and_then(|leaf| ParsedCertificate::try_from(leaf).ok())
+            .is_some_and(|leaf| rustls::client::verify_server_name(&leaf, &name).is_ok())
     }
 }
 
 impl MaybeTlsStream {
-    pub(crate) async fn handshake(mut socket: TcpStream, mut session: Session) -> io::Result<Self> {
+    pub(crate) async fn handshake(
+        mut socket: TcpStream,
+        mut session: TlsSession,
+    ) -> io::Result<Self> {
         poll_fn(|cx| {
             to_poll((|| {
                 loop {
@@ -160,7 +163,7 @@ impl MaybeTlsStream<mio::net::TcpStream> {
             return Ok(rustix::io::read(self.socket.as_fd(), spare_capacity(buffer))?);
         };
         let room = buffer.capacity() - buffer.len();
-        let output = Output { room, put: |bytes: &[u8]| buffer.extend_from_slice(bytes) };
+        let output = PlaintextSink { room, put: |bytes: &[u8]| buffer.extend_from_slice(bytes) };
         session.lock().read(output, |it| (&self.socket).read(it))
     }
 
@@ -181,7 +184,8 @@ impl<S: Read> Read for MaybeTlsStream<S> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let Some(session) = &self.session else { return self.socket.read(buffer) };
         let mut buffer = ReadBuf::new(buffer);
-        let output = Output { room: buffer.remaining(), put: |it: &[u8]| buffer.put_slice(it) };
+        let output =
+            PlaintextSink { room: buffer.remaining(), put: |it: &[u8]| buffer.put_slice(it) };
         session.lock().read(output, |it| self.socket.read(it))
     }
 }
@@ -213,7 +217,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for MaybeTlsStream<S> {
         let Self { socket, session } = self.get_mut();
         let Some(session) = session else { return Pin::new(socket).poll_read(cx, buffer) };
         let before = buffer.filled().len();
-        let output = Output { room: buffer.remaining(), put: |it: &[u8]| buffer.put_slice(it) };
+        let output =
+            PlaintextSink { room: buffer.remaining(), put: |it: &[u8]| buffer.put_slice(it) };
         let read = session.lock().read(output, |it| receive(socket, cx, it));
         // A read that fails must have read nothing.
         to_poll(read.map(drop).inspect_err(|_| buffer.set_filled(before)))

@@ -17,119 +17,121 @@ use kore_control::ClusterMap;
 use kore_model::{Name, limits};
 use tokio::time::{Instant, timeout_at};
 
-use self::response::Answer;
-use self::partition::Reading;
-use self::partition_set::Watch;
+use self::response::FetchResponse;
+use self::partition::FetchContext;
+use self::partition_set::PartitionSet;
 use crate::session_budget::SMALL_BYTES;
-use crate::error::Hangup;
+use crate::error::CloseReason;
 use crate::topic_partition::Topic;
-use crate::request::{Head, millis};
-use crate::response::Response;
+use crate::request::{RequestHead, millis};
+use crate::response::EncodedResponse;
 use crate::{Broker, BrokerBackend};
 
 const RESPONSE_BYTES_MAX: usize = 8 << 20;
 /// Once a node's responses pile up, each new one may take this part of the room that is left.
-const SHARES_OF_SPARE: usize = 16;
+const SPARE_BUDGET_DIVISOR: usize = 16;
 /// Some clients ask again at once after an error, so one is not told at once.
-const ERROR_PAUSE: Duration = Duration::from_millis(20);
+const ERROR_DELAY: Duration = Duration::from_millis(20);
 /// No node's rack has a longer name.
 const RACK_BYTES_MAX: usize = 300;
 const OPENS_SESSION: i32 = 0;
 const WANTS_NO_SESSION: i32 = -1;
 
-pub struct Session<H: BrokerBackend> {
+pub struct FetchSession<H: BrokerBackend> {
     /// The session's ID and the epoch of its next request, if the client knows of it.
-    ticket: Option<(i32, i32)>,
-    watch: Watch<H>,
+    id_and_epoch: Option<(i32, i32)>,
+    partitions: PartitionSet<H>,
 }
 
 /// All of a request that is kept while it waits.
-struct Terms {
+struct FetchParams {
     deadline: Instant,
     min_bytes: usize,
     max_bytes: usize,
     rack: Option<Name>,
 }
 
-impl<H: BrokerBackend> Default for Session<H> {
+impl<H: BrokerBackend> Default for FetchSession<H> {
     fn default() -> Self {
-        Self { ticket: None, watch: Watch::default() }
+        Self { id_and_epoch: None, partitions: PartitionSet::default() }
     }
 }
 
-impl<H: BrokerBackend> Session<H> {
+impl<H: BrokerBackend> FetchSession<H> {
     pub async fn fetch(
         &mut self,
         broker: &Broker<H>,
-        head: &Head,
+        head: &RequestHead,
         request: FetchRequest,
         claim: MemoryClaim,
-    ) -> Result<Response, Hangup> {
+    ) -> Result<EncodedResponse, CloseReason> {
         let is_full = matches!(request.session_epoch, OPENS_SESSION | WANTS_NO_SESSION);
         // Before the map is read, so that no change goes unnoticed.
-        let changes = broker.host.change_count();
+        let changes = broker.backend.change_count();
         let has_all = |map: &ClusterMap| {
             request.topics.iter().all(|it| Topic::find(map, Some(&it.topic), it.topic_id).is_ok())
         };
-        let map = broker.map_that(has_all).await;
-        let is_whole = self.watch.review(&broker.host, &map, changes);
-        let ticket = self.ticket.take().filter(|_| is_whole);
-        let lost = || Answer::failed(Code::FetchSessionIdNotFound).encode(head);
-        if !is_full && ticket != Some((request.session_id, request.session_epoch)) {
-            return lost();
+        let map = broker.map_satisfying(has_all).await;
+        let is_valid = self.partitions.refresh(&broker.backend, &map, changes);
+        let id_and_epoch = self.id_and_epoch.take().filter(|_| is_valid);
+        let session_not_found = || FetchResponse::failed(Code::FetchSessionIdNotFound).encode(head);
+        if !is_full && id_and_epoch != Some((request.session_id, request.session_epoch)) {
+            return session_not_found();
         }
-        let mut portions = self.watch.update(broker, &map, &request, is_full)?;
+        let mut responses = self.partitions.update(broker, &map, &request, is_full)?;
         // There is no slot for what does not exist, so the client must name that each time.
-        let has_strays = !portions.is_empty();
-        self.ticket = match request.session_epoch {
-            _ if has_strays && !is_full => return lost(),
-            _ if has_strays => None,
+        let has_unknown_partitions = !responses.is_empty();
+        self.id_and_epoch = match request.session_epoch {
+            _ if has_unknown_partitions && !is_full => return session_not_found(),
+            _ if has_unknown_partitions => None,
             WANTS_NO_SESSION => None,
             OPENS_SESSION => Some((rand::random_range(1..=i32::MAX), 1)),
             epoch => Some((request.session_id, epoch.checked_add(1).unwrap_or(1))),
         };
-        let terms = Terms::of(request);
+        let params = FetchParams::of(request);
         drop(claim);
-        let bytes = self.gather(broker, &map, terms, has_strays).await;
+        let bytes = self.read_or_wait(broker, &map, params, has_unknown_partitions).await;
         // A right may have been revoked during the wait.
-        if !self.watch.is_readable(&broker.host) {
+        if !self.partitions.is_readable(&broker.backend) {
             *self = Self::default();
-            return lost();
+            return session_not_found();
         }
-        broker.host.count_read(bytes);
-        portions.extend(self.watch.hand_over(is_full));
-        Answer { error: None, session: self.ticket.map_or(0, |(id, _)| id), portions }.encode(head)
+        broker.backend.count_read(bytes);
+        responses.extend(self.partitions.take_responses(is_full));
+        FetchResponse { error: None, session: self.id_and_epoch.map_or(0, |(id, _)| id), responses }
+            .encode(head)
     }
 
     /// Reads until there is enough, or no more room, or no more time. Returns how many bytes it found.
-    async fn gather(
+    async fn read_or_wait(
         &mut self,
         broker: &Broker<H>,
         map: &ClusterMap,
-        terms: Terms,
+        params: FetchParams,
         has_errors: bool,
     ) -> usize {
         let responses = &broker.memory.responses;
-        let fair = (responses.limit() / 2).saturating_sub(responses.held()) / SHARES_OF_SPARE;
-        let room = terms.max_bytes.min(fair.clamp(SMALL_BYTES / 2, RESPONSE_BYTES_MAX));
-        let (rack, soon) = (terms.rack.as_deref(), Instant::now() + ERROR_PAUSE);
-        let mut reading = Reading { broker, map, rack, room, taken: 0, has_errors };
+        let fair_share =
+            (responses.limit() / 2).saturating_sub(responses.held()) / SPARE_BUDGET_DIVISOR;
+        let room = params.max_bytes.min(fair_share.clamp(SMALL_BYTES / 2, RESPONSE_BYTES_MAX));
+        let (rack, error_deadline) = (params.rack.as_deref(), Instant::now() + ERROR_DELAY);
+        let mut cx = FetchContext { broker, map, rack, room, bytes_read: 0, has_errors };
         loop {
-            let before = reading.taken;
-            if !self.watch.fill(&mut reading).await || reading.taken >= terms.min_bytes {
-                return reading.taken;
+            let before = cx.bytes_read;
+            if !self.partitions.fill(&mut cx).await || cx.bytes_read >= params.min_bytes {
+                return cx.bytes_read;
             }
             let deadline =
-                if reading.has_errors { terms.deadline.min(soon) } else { terms.deadline };
-            let may_have_more = reading.taken > before && Instant::now() < deadline;
-            if !may_have_more && timeout_at(deadline, self.watch.changed()).await.is_err() {
-                return reading.taken;
+                if cx.has_errors { params.deadline.min(error_deadline) } else { params.deadline };
+            let may_have_more = cx.bytes_read > before && Instant::now() < deadline;
+            if !may_have_more && timeout_at(deadline, self.partitions.changed()).await.is_err() {
+                return cx.bytes_read;
             }
         }
     }
 }
 
-impl Terms {
+impl FetchParams {
     fn of(request: FetchRequest) -> Self {
         let rack = request.rack_id.as_str();
         Self {

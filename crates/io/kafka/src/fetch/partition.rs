@@ -8,185 +8,221 @@ use kore_control::ClusterMap;
 use kore_model::{Invalid, NodeId, Offset, NotAttempted, StreamId, StreamPartition};
 use kore_wire::{Page, Start};
 
-use super::response::{Portion, Title};
-use crate::leaders::replicas;
+use super::response::{PartitionResponse, TopicRef};
+use crate::leaders::live_replicas;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
-pub struct Slot {
-    pub place: TopicPartition,
-    title: Title,
+pub struct SessionPartition {
+    pub topic_partition: TopicPartition,
+    topic_ref: TopicRef,
     /// Which of the connection's bells is this one's, and which of that bell's marks.
-    pub bell: usize,
-    pub mark: usize,
+    pub watcher_index: usize,
+    pub index_in_watcher: usize,
     /// Whether a read might find something that the last one did not.
-    pub is_due: bool,
+    pub needs_read: bool,
     /// The client's last. It stands until it is changed, or until it is not wanted.
-    order: Order,
-    is_wanted: bool,
+    requested: FetchPartition,
+    is_requested: bool,
     /// It ends at the furthest end that has been heard of.
-    kept: Range<Offset>,
-    told: Option<Range<Offset>>,
+    retained: Range<Offset>,
+    last_reported: Option<Range<Offset>>,
     /// By this node, when the slot was last idle.
-    was_led: bool,
-    haul: Haul,
+    was_leader: bool,
+    data: PartitionData,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub struct Order {
+pub struct FetchPartition {
     from: Offset,
     max_bytes: usize,
 }
 
 /// What has been found for the present fetch.
 #[derive(Default)]
-struct Haul {
+struct PartitionData {
     batches: Vec<Bytes>,
     bytes: usize,
     next: Option<Offset>,
     error: Option<Code>,
-    nearer: Option<NodeId>,
+    preferred_replica: Option<NodeId>,
 }
 
 /// What the slots share during one fetch.
-pub struct Reading<'a, H> {
+pub struct FetchContext<'a, H> {
     pub broker: &'a Broker<H>,
     pub map: &'a ClusterMap,
     /// The client's.
     pub rack: Option<&'a str>,
     pub room: usize,
-    pub taken: usize,
+    pub bytes_read: usize,
     pub has_errors: bool,
 }
 
-impl Order {
+impl FetchPartition {
     /// A negative offset is out of range, like any that is past the end.
     pub fn new(from: i64, max_bytes: i32) -> Self {
         Self { from: Offset(from as u64), max_bytes: max_bytes.max(0) as usize }
     }
 }
 
-impl Slot {
+impl SessionPartition {
     pub fn new(
-        host: &impl BrokerBackend,
-        title: Title,
-        place: TopicPartition,
-        order: Order,
+        backend: &impl BrokerBackend,
+        topic_ref: TopicRef,
+        topic_partition: TopicPartition,
+        requested: FetchPartition,
     ) -> Self {
-        let (kept, was_led) =
-            (host.retained_offsets(&place), host.leader(place.raft_partition) == Some(host.id()));
-        let ((is_due, is_wanted), (bell, mark, told, haul)) = ((true, true), Default::default());
-        Self { place, title, bell, mark, is_due, order, is_wanted, kept, told, was_led, haul }
+        let (retained, was_leader) = (
+            backend.retained_offsets(&topic_partition),
+            backend.leader(topic_partition.raft_partition) == Some(backend.id()),
+        );
+        let ((needs_read, is_requested), (watcher_index, index_in_watcher, last_reported, data)) =
+            ((true, true), Default::default());
+        Self {
+            topic_partition,
+            topic_ref,
+            watcher_index,
+            index_in_watcher,
+            needs_read,
+            requested,
+            is_requested,
+            retained,
+            last_reported,
+            was_leader,
+            data,
+        }
     }
 
-    pub fn rank(&self) -> (StreamId, StreamPartition) {
-        (self.place.stream, self.place.partition)
+    pub fn sort_key(&self) -> (StreamId, StreamPartition) {
+        (self.topic_partition.stream, self.topic_partition.partition)
     }
 
-    pub fn is_wanted(&self) -> bool {
-        self.is_wanted
+    pub fn is_requested(&self) -> bool {
+        self.is_requested
     }
 
-    pub fn order(&mut self, order: Order) {
-        self.is_due |= order != self.order;
-        (self.order, self.is_wanted) = (order, true);
+    pub fn set_request(&mut self, requested: FetchPartition) {
+        self.needs_read |= requested != self.requested;
+        (self.requested, self.is_requested) = (requested, true);
     }
 
     pub fn cancel(&mut self) {
-        (self.is_wanted, self.told) = (false, None);
+        (self.is_requested, self.last_reported) = (false, None);
     }
 
     /// Learns where the partition begins and ends, and leaves the reading for later.
-    pub fn review(&mut self, host: &impl BrokerBackend) {
-        let Range { start, end } = host.retained_offsets(&self.place);
-        (self.kept, self.is_due) = (start..end.max(self.kept.end), true);
+    pub fn refresh(&mut self, backend: &impl BrokerBackend) {
+        let Range { start, end } = backend.retained_offsets(&self.topic_partition);
+        (self.retained, self.needs_read) = (start..end.max(self.retained.end), true);
     }
 
     /// Says false if there are events that it has no room for.
     pub async fn fill<H: BrokerBackend>(
         &mut self,
-        bell: &H::Watcher,
-        reading: &mut Reading<'_, H>,
+        watcher: &H::Watcher,
+        cx: &mut FetchContext<'_, H>,
     ) -> bool {
-        if !self.is_wanted || self.haul.error.is_some() {
+        if !self.is_requested || self.data.error.is_some() {
             return true;
         }
-        self.haul.nearer = self.nearer(reading).filter(|_| self.haul.batches.is_empty());
-        let fits =
-            if self.haul.nearer.is_some() { Ok(true) } else { self.read(bell, reading).await };
-        self.haul.error = fits.err().filter(|_| self.haul.batches.is_empty());
-        reading.has_errors |= fits.is_err() || self.haul.nearer.is_some();
+        self.data.preferred_replica =
+            self.preferred_read_replica(cx).filter(|_| self.data.batches.is_empty());
+        let fits = if self.data.preferred_replica.is_some() {
+            Ok(true)
+        } else {
+            self.read(watcher, cx).await
+        };
+        self.data.error = fits.err().filter(|_| self.data.batches.is_empty());
+        cx.has_errors |= fits.is_err() || self.data.preferred_replica.is_some();
         fits.unwrap_or(true)
     }
 
     /// What the client is to be told, if anything.
-    pub fn hand_over(&mut self, is_full: bool) -> Option<Portion> {
-        let Haul { batches, error, nearer, .. } = std::mem::take(&mut self.haul);
-        let has_news = !batches.is_empty() || error.is_some() || nearer.is_some();
+    pub fn take_response(&mut self, is_full: bool) -> Option<PartitionResponse> {
+        let PartitionData { batches, error, preferred_replica, .. } =
+            std::mem::take(&mut self.data);
+        let has_content = !batches.is_empty() || error.is_some() || preferred_replica.is_some();
         // Only the client's next order shows that it has taken them.
-        self.is_due |= has_news;
-        let is_told = !is_full && !has_news && self.told.as_ref() == Some(&self.kept);
-        if !self.is_wanted || is_told {
+        self.needs_read |= has_content;
+        let is_unchanged =
+            !is_full && !has_content && self.last_reported.as_ref() == Some(&self.retained);
+        if !self.is_requested || is_unchanged {
             return None;
         }
-        self.told = Some(self.kept.clone());
-        let (title, partition) = (self.title.clone(), self.place.partition.0 as i32);
-        let kept = self.told.clone().filter(|_| error != Some(Code::NotLeaderOrFollower));
-        Some(Portion { title, partition, error, kept, nearer, batches })
+        self.last_reported = Some(self.retained.clone());
+        let (topic_ref, partition) =
+            (self.topic_ref.clone(), self.topic_partition.partition.0 as i32);
+        let retained =
+            self.last_reported.clone().filter(|_| error != Some(Code::NotLeaderOrFollower));
+        Some(PartitionResponse {
+            topic_ref,
+            partition,
+            error,
+            retained,
+            preferred_replica,
+            batches,
+        })
     }
 
     /// A leader sends its client to a replica in the client's own rack.
-    fn nearer<H: BrokerBackend>(&self, reading: &Reading<H>) -> Option<NodeId> {
-        let (Broker { host, .. }, map, rack) = (reading.broker, reading.map, reading.rack?);
+    fn preferred_read_replica<H: BrokerBackend>(&self, cx: &FetchContext<H>) -> Option<NodeId> {
+        let (Broker { backend, .. }, map, rack) = (cx.broker, cx.map, cx.rack?);
         let is_near = |node: &NodeId| {
             map.members.get(node).is_some_and(|it| it.rack == rack && it.kafka.is_some())
         };
-        let may_send =
-            host.leader(self.place.raft_partition) == Some(host.id()) && !is_near(&host.id());
-        replicas(map, self.place.raft_partition).find(|node| may_send && is_near(node))
+        let may_send = backend.leader(self.topic_partition.raft_partition) == Some(backend.id())
+            && !is_near(&backend.id());
+        live_replicas(map, self.topic_partition.raft_partition)
+            .find(|node| may_send && is_near(node))
     }
 
     /// The first record batch of a response is sent whatever its size, so that no limit hides one.
     async fn read<H: BrokerBackend>(
         &mut self,
-        bell: &H::Watcher,
-        reading: &mut Reading<'_, H>,
+        watcher: &H::Watcher,
+        cx: &mut FetchContext<'_, H>,
     ) -> Result<bool, Code> {
-        let host = &reading.broker.host;
-        if !self.place.is_held_by(host.id(), reading.map) {
+        let backend = &cx.broker.backend;
+        if !self.topic_partition.is_held_by(backend.id(), cx.map) {
             return Err(Code::NotLeaderOrFollower);
         }
-        let from = self.haul.next.unwrap_or(self.order.from);
-        let room = reading.room.saturating_sub(reading.taken);
-        let room = room.min(self.order.max_bytes.saturating_sub(self.haul.bytes));
-        let page = match host.cached_page(bell, self.mark, &self.place, from) {
+        let from = self.data.next.unwrap_or(self.requested.from);
+        let room = cx.room.saturating_sub(cx.bytes_read);
+        let room = room.min(self.requested.max_bytes.saturating_sub(self.data.bytes));
+        let page = match backend.cached_page(
+            watcher,
+            self.index_in_watcher,
+            &self.topic_partition,
+            from,
+        ) {
             Some(page) if page.batches.len() <= room => page,
             // Boxed, as few reads need it.
-            _ => Box::pin(self.own_page(host, from, room)).await?,
+            _ => Box::pin(self.read_page(backend, from, room)).await?,
         };
-        self.kept.end = self.kept.end.max(page.end);
+        self.retained.end = self.retained.end.max(page.end);
         if page.is_empty() {
-            self.check_idle(reading.broker, from).await?;
-            self.is_due = false;
+            self.check_idle(cx.broker, from).await?;
+            self.needs_read = false;
             return Ok(true);
-        } else if page.batches.len() > room && reading.taken > 0 {
+        } else if page.batches.len() > room && cx.bytes_read > 0 {
             return Ok(false);
         }
-        self.is_due = page.next < page.end;
-        self.haul.next = Some(page.next);
-        self.haul.bytes += page.batches.len();
-        reading.taken += page.batches.len();
-        self.haul.batches.push(page.batches);
+        self.needs_read = page.next < page.end;
+        self.data.next = Some(page.next);
+        self.data.bytes += page.batches.len();
+        cx.bytes_read += page.batches.len();
+        self.data.batches.push(page.batches);
         Ok(true)
     }
 
-    async fn own_page(
+    async fn read_page(
         &mut self,
-        host: &impl BrokerBackend,
+        backend: &impl BrokerBackend,
         from: Offset,
         room: usize,
     ) -> Result<Page, Code> {
-        let page = host.read(&self.place, Start::Offset(from), room).await;
-        self.review(host);
+        let page = backend.read(&self.topic_partition, Start::Offset(from), room).await;
+        self.refresh(backend);
         page.map_err(|refusal| match refusal {
             NotAttempted::Invalid(Invalid::OffsetDropped { .. }) => Code::OffsetOutOfRange,
             _ => Code::NotLeaderOrFollower,
@@ -203,14 +239,15 @@ impl Slot {
         broker: &Broker<H>,
         from: Offset,
     ) -> Result<(), Code> {
-        let leader = broker.host.leader(self.place.raft_partition);
-        let was_led = std::mem::replace(&mut self.was_led, leader == Some(broker.host.id()));
-        if leader.is_none() || (was_led && !self.was_led) {
+        let leader = broker.backend.leader(self.topic_partition.raft_partition);
+        let was_leader =
+            std::mem::replace(&mut self.was_leader, leader == Some(broker.backend.id()));
+        if leader.is_none() || (was_leader && !self.was_leader) {
             return Err(Code::NotLeaderOrFollower);
         }
-        if from > self.kept.end {
-            self.kept.end = Box::pin(broker.end(&self.place)).await?;
+        if from > self.retained.end {
+            self.retained.end = Box::pin(broker.end_offset(&self.topic_partition)).await?;
         }
-        if from > self.kept.end { Err(Code::OffsetOutOfRange) } else { Ok(()) }
+        if from > self.retained.end { Err(Code::OffsetOutOfRange) } else { Ok(()) }
     }
 }

@@ -9,62 +9,68 @@ use kore_control::{ClusterMap, Permission, Right};
 use kore_model::limits;
 use tokio::time::Instant;
 
-use super::response::{Portion, Title};
-use super::partition::{Order, Reading, Slot};
-use crate::session_budget::Claim;
-use crate::error::Hangup;
+use super::response::{PartitionResponse, TopicRef};
+use super::partition::{FetchPartition, FetchContext, SessionPartition};
+use crate::session_budget::SessionClaim;
+use crate::error::CloseReason;
 use crate::topic_partition::Topic;
 use crate::{PartitionWatcher, Broker, BrokerBackend, TopicPartition};
 
 /// So that clients hear of what retention has dropped.
-const REVIEW_EVERY: Duration = Duration::from_secs(5);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// A client leaves a partition out whenever it has enough of it in hand, so its slot stays a while.
-const PRUNE_EVERY: Duration = Duration::from_secs(60);
+const PRUNE_INTERVAL: Duration = Duration::from_secs(60);
 /// With its part of a bell.
-const SLOT_BYTES: usize = size_of::<Slot>() + 64;
+const PARTITION_BYTES: usize = size_of::<SessionPartition>() + 64;
 
-pub struct Watch<H: BrokerBackend> {
+pub struct PartitionSet<H: BrokerBackend> {
     /// In order of stream and partition.
-    slots: Vec<Slot>,
+    partitions: Vec<SessionPartition>,
     /// One for each stream.
-    bells: Vec<H::Watcher>,
+    watchers: Vec<H::Watcher>,
     /// The slot that was last left out for lack of room. Going first, it cannot be again.
-    first: usize,
+    first_to_read: usize,
     /// With the host's count of changes.
-    reviewed: (Instant, u64),
-    pruned: Instant,
-    claim: Claim,
+    last_refresh: (Instant, u64),
+    last_prune: Instant,
+    claim: SessionClaim,
 }
 
-impl<H: BrokerBackend> Default for Watch<H> {
+impl<H: BrokerBackend> Default for PartitionSet<H> {
     fn default() -> Self {
-        let (now, (slots, bells, first, claim)) = (Instant::now(), Default::default());
-        Self { slots, bells, first, reviewed: (now, 0), pruned: now, claim }
+        let (now, (partitions, watchers, first_to_read, claim)) =
+            (Instant::now(), Default::default());
+        Self { partitions, watchers, first_to_read, last_refresh: (now, 0), last_prune: now, claim }
     }
 }
 
-impl<H: BrokerBackend> Watch<H> {
+impl<H: BrokerBackend> PartitionSet<H> {
     /// After a change, any partition may have left this node or lost its leader. If a stream has been
     /// dropped or may no longer be read, it starts afresh and says false.
-    pub fn review(&mut self, host: &H, map: &ClusterMap, changes: u64) -> bool {
-        if self.reviewed.1 == changes && self.reviewed.0.elapsed() < REVIEW_EVERY {
+    pub fn refresh(&mut self, backend: &H, map: &ClusterMap, changes: u64) -> bool {
+        if self.last_refresh.1 == changes && self.last_refresh.0.elapsed() < REFRESH_INTERVAL {
             return true;
         }
-        let is_whole = self.slots.iter().all(|Slot { place, .. }| {
-            Topic::named(map, &place.name).is_ok_and(|topic| topic.stream.id == place.stream)
-        }) && self.is_readable(host);
-        if !is_whole {
+        let is_valid =
+            self.partitions.iter().all(|SessionPartition { topic_partition, .. }| {
+                Topic::named(map, &topic_partition.name)
+                    .is_ok_and(|topic| topic.stream.id == topic_partition.stream)
+            }) && self.is_readable(backend);
+        if !is_valid {
             *self = Self::default();
         }
-        self.slots.iter_mut().for_each(|slot| slot.review(host));
-        self.reviewed = (Instant::now(), changes);
-        is_whole
+        self.partitions.iter_mut().for_each(|partition| partition.refresh(backend));
+        self.last_refresh = (Instant::now(), changes);
+        is_valid
     }
 
     /// Whether the user still has the right to read all these partitions.
-    pub fn is_readable(&self, host: &H) -> bool {
-        let mut streams = self.slots.chunk_by(|a, b| a.place.stream == b.place.stream);
-        streams.all(|slots| host.allows(Permission::stream(Right::Read, &slots[0].place.name)))
+    pub fn is_readable(&self, backend: &H) -> bool {
+        let mut streams =
+            self.partitions.chunk_by(|a, b| a.topic_partition.stream == b.topic_partition.stream);
+        streams.all(|partitions| {
+            backend.allows(Permission::stream(Right::Read, &partitions[0].topic_partition.name))
+        })
     }
 
     /// Takes the request's orders, and returns the errors for those that name nothing.
@@ -74,89 +80,115 @@ impl<H: BrokerBackend> Watch<H> {
         map: &ClusterMap,
         request: &FetchRequest,
         is_full: bool,
-    ) -> Result<Vec<Portion>, Hangup> {
+    ) -> Result<Vec<PartitionResponse>, CloseReason> {
         if is_full {
-            self.slots.iter_mut().for_each(Slot::cancel);
+            self.partitions.iter_mut().for_each(SessionPartition::cancel);
         }
         for forgotten in &request.forgotten_topics_data {
             let topic = Topic::find(map, Some(&forgotten.topic), forgotten.topic_id);
-            for place in forgotten.partitions.iter().filter_map(|&it| topic.ok()?.place(it).ok()) {
-                self.slot(&place).map(Slot::cancel);
+            for topic_partition in
+                forgotten.partitions.iter().filter_map(|&it| topic.ok()?.topic_partition(it).ok())
+            {
+                self.find(&topic_partition).map(SessionPartition::cancel);
             }
         }
-        let (mut strays, mut new) = (Vec::new(), Vec::new());
+        let (mut unknown_partitions, mut new) = (Vec::new(), Vec::new());
         for asked in &request.topics {
             limits::check_name_size(&asked.topic).map_err(|why| anyhow!(why))?;
             let topic = Topic::find(map, Some(&asked.topic), asked.topic_id);
-            let unknown = |_| Title { name: asked.topic.as_str().into(), id: asked.topic_id };
-            let title = topic.map_or_else(unknown, Title::of);
+            let unknown = |_| TopicRef { name: asked.topic.as_str().into(), id: asked.topic_id };
+            let topic_ref = topic.map_or_else(unknown, TopicRef::of);
             let topic = topic.and_then(|it| broker.authorize(Right::Read, it.name).and(Ok(it)));
             for it in &asked.partitions {
-                let order = Order::new(it.fetch_offset, it.partition_max_bytes);
-                match topic.and_then(|topic| topic.place(it.partition)) {
-                    Ok(place) => match self.slot(&place) {
-                        Some(slot) => slot.order(order),
-                        None => new.push(Slot::new(&broker.host, title.clone(), place, order)),
+                let requested = FetchPartition::new(it.fetch_offset, it.partition_max_bytes);
+                match topic.and_then(|topic| topic.topic_partition(it.partition)) {
+                    Ok(topic_partition) => match self.find(&topic_partition) {
+                        Some(partition) => partition.set_request(requested),
+                        None => new.push(SessionPartition::new(
+                            &broker.backend,
+                            topic_ref.clone(),
+                            topic_partition,
+                            requested,
+                        )),
                     },
-                    Err(code) => strays.push(Portion::failed(title.clone(), it.partition, code)),
+                    Err(code) => unknown_partitions.push(PartitionResponse::failed(
+                        topic_ref.clone(),
+                        it.partition,
+                        code,
+                    )),
                 }
             }
         }
-        if self.pruned.elapsed() > PRUNE_EVERY && !self.slots.iter().all(Slot::is_wanted) {
-            self.slots.retain(Slot::is_wanted);
-            (self.pruned, self.claim) = (Instant::now(), Claim::default());
+        if self.last_prune.elapsed() > PRUNE_INTERVAL
+            && !self.partitions.iter().all(SessionPartition::is_requested)
+        {
+            self.partitions.retain(SessionPartition::is_requested);
+            (self.last_prune, self.claim) = (Instant::now(), SessionClaim::default());
         } else if new.is_empty() {
-            return Ok(strays);
+            return Ok(unknown_partitions);
         }
-        self.slots.append(&mut new);
-        broker.sessions.raise(&mut self.claim, self.slots.len() * SLOT_BYTES)?;
-        self.hang_bells(&broker.host);
-        Ok(strays)
+        self.partitions.append(&mut new);
+        broker.session_budget.grow_to(&mut self.claim, self.partitions.len() * PARTITION_BYTES)?;
+        self.rebuild_watchers(&broker.backend);
+        Ok(unknown_partitions)
     }
 
     /// Reads wherever there may be news. Says false if it ran out of room.
-    pub async fn fill(&mut self, reading: &mut Reading<'_, H>) -> bool {
+    pub async fn fill(&mut self, cx: &mut FetchContext<'_, H>) -> bool {
         let mut has_room = true;
-        for nth in (self.first..self.slots.len()).chain(0..self.first) {
-            let slot = &mut self.slots[nth];
-            let bell = &self.bells[slot.bell];
-            slot.is_due |= bell.take_changed(slot.mark);
-            if slot.is_due && !has_room {
-                slot.review(&reading.broker.host);
-            } else if slot.is_due && !slot.fill(bell, reading).await {
-                (self.first, has_room) = (nth, false);
+        for nth in (self.first_to_read..self.partitions.len()).chain(0..self.first_to_read) {
+            let partition = &mut self.partitions[nth];
+            let watcher = &self.watchers[partition.watcher_index];
+            partition.needs_read |= watcher.take_changed(partition.index_in_watcher);
+            if partition.needs_read && !has_room {
+                partition.refresh(&cx.broker.backend);
+            } else if partition.needs_read && !partition.fill(watcher, cx).await {
+                (self.first_to_read, has_room) = (nth, false);
             }
         }
         has_room
     }
 
     pub async fn changed(&self) {
-        match &self.bells[..] {
+        match &self.watchers[..] {
             [] => pending().await,
             [only] => only.changed().await,
-            several => drop(select_all(several.iter().map(|bell| Box::pin(bell.changed()))).await),
+            several => {
+                drop(select_all(several.iter().map(|watcher| Box::pin(watcher.changed()))).await)
+            }
         }
     }
 
-    pub fn hand_over(&mut self, is_full: bool) -> impl Iterator<Item = Portion> {
-        self.slots.iter_mut().filter_map(move |slot| slot.hand_over(is_full))
+    pub fn take_responses(&mut self, is_full: bool) -> impl Iterator<Item = PartitionResponse> {
+        self.partitions.iter_mut().filter_map(move |partition| partition.take_response(is_full))
     }
 
-    fn slot(&mut self, place: &TopicPartition) -> Option<&mut Slot> {
-        let nth = self.slots.binary_search_by_key(&(place.stream, place.partition), Slot::rank);
-        self.slots.get_mut(nth.ok()?)
+    fn find(&mut self, topic_partition: &TopicPartition) -> Option<&mut SessionPartition> {
+        let nth = self.partitions.binary_search_by_key(
+            &(topic_partition.stream, topic_partition.partition),
+            SessionPartition::sort_key,
+        );
+        self.partitions.get_mut(nth.ok()?)
     }
 
-    fn hang_bells(&mut self, host: &H) {
-        self.slots.sort_by_key(Slot::rank);
-        self.slots.dedup_by_key(|slot| slot.rank());
-        (self.bells, self.first) = (Vec::new(), 0);
-        for slots in self.slots.chunk_by_mut(|a, b| a.place.stream == b.place.stream) {
-            for (mark, slot) in slots.iter_mut().enumerate() {
-                (slot.bell, slot.mark) = (self.bells.len(), mark);
+    fn rebuild_watchers(&mut self, backend: &H) {
+        self.partitions.sort_by_key(SessionPartition::sort_key);
+        self.partitions.dedup_by_key(|partition| partition.sort_key());
+        (self.watchers, self.first_to_read) = (Vec::new(), 0);
+        for partitions in self
+            .partitions
+            .chunk_by_mut(|a, b| a.topic_partition.stream == b.topic_partition.stream)
+        {
+            for (index_in_watcher, partition) in partitions.iter_mut().enumerate() {
+                (partition.watcher_index, partition.index_in_watcher) =
+                    (self.watchers.len(), index_in_watcher);
             }
-            let raft_partitions = slots.iter().map(|slot| slot.place.raft_partition).collect();
-            self.bells.push(host.watch(slots[0].place.stream, raft_partitions));
+            let raft_partitions = partitions
+                .iter()
+                .map(|partition| partition.topic_partition.raft_partition)
+                .collect();
+            self.watchers
+                .push(backend.watch(partitions[0].topic_partition.stream, raft_partitions));
         }
     }
 }

@@ -7,78 +7,87 @@ use kafka_protocol::ResponseError as Code;
 use kore_model::{Name, NodeId, Offset};
 use uuid::Uuid;
 
-use crate::error::Hangup;
+use crate::error::CloseReason;
 use crate::metadata::broker_id;
 use crate::topic_partition::Topic;
-use crate::request::Head;
-use crate::response::Response;
+use crate::request::RequestHead;
+use crate::response::EncodedResponse;
 
 /// The versions that brought each.
-const FIRST_OFFSETS: i16 = 5;
-const SESSIONS: i16 = 7;
-const NEARER_REPLICAS: i16 = 11;
-const COMPACT_FORM: i16 = 12;
-const TOPIC_IDS: i16 = 13;
+const LOG_START_OFFSET_SINCE: i16 = 5;
+const SESSIONS_SINCE: i16 = 7;
+const PREFERRED_REPLICAS_SINCE: i16 = 11;
+const COMPACT_ENCODING_SINCE: i16 = 12;
+const TOPIC_IDS_SINCE: i16 = 13;
 
-pub struct Answer {
+pub struct FetchResponse {
     pub error: Option<Code>,
     pub session: i32,
-    pub portions: Vec<Portion>,
+    pub responses: Vec<PartitionResponse>,
 }
 
 /// What is said of one partition.
-pub struct Portion {
-    pub title: Title,
+pub struct PartitionResponse {
+    pub topic_ref: TopicRef,
     pub partition: i32,
     pub error: Option<Code>,
-    pub kept: Option<Range<Offset>>,
-    pub nearer: Option<NodeId>,
+    pub retained: Option<Range<Offset>>,
+    pub preferred_replica: Option<NodeId>,
     pub batches: Vec<Bytes>,
 }
 
 /// The two ways to name a topic.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Title {
+pub struct TopicRef {
     pub name: Name,
     pub id: Uuid,
 }
 
 struct Writer {
-    response: Response,
+    response: EncodedResponse,
     version: i16,
 }
 
-impl Title {
+impl TopicRef {
     pub fn of(topic: Topic) -> Self {
         Self { name: topic.name.clone(), id: topic.id() }
     }
 }
 
-impl Portion {
-    pub fn failed(title: Title, partition: i32, code: Code) -> Self {
-        Self { title, partition, error: Some(code), kept: None, nearer: None, batches: Vec::new() }
+impl PartitionResponse {
+    pub fn failed(topic_ref: TopicRef, partition: i32, code: Code) -> Self {
+        Self {
+            topic_ref,
+            partition,
+            error: Some(code),
+            retained: None,
+            preferred_replica: None,
+            batches: Vec::new(),
+        }
     }
 }
 
-impl Answer {
+impl FetchResponse {
     pub fn failed(code: Code) -> Self {
-        Self { error: Some(code), session: 0, portions: Vec::new() }
+        Self { error: Some(code), session: 0, responses: Vec::new() }
     }
 
-    pub fn encode(mut self, head: &Head) -> Result<Response, Hangup> {
-        let mut writer = Writer { response: Response::to(head)?, version: head.version };
-        let out = &mut writer.response.open;
+    pub fn encode(mut self, head: &RequestHead) -> Result<EncodedResponse, CloseReason> {
+        let mut writer =
+            Writer { response: EncodedResponse::with_header(head)?, version: head.version };
+        let out = &mut writer.response.buffer;
         out.put_i32(0); // Not throttled.
-        if head.version >= SESSIONS {
+        if head.version >= SESSIONS_SINCE {
             out.put_i16(self.error.map_or(0, |code| code.code()));
             out.put_i32(self.session);
         }
-        let is_same_topic = |a: &Portion, b: &Portion| a.title == b.title;
-        writer.length(self.portions.chunk_by(is_same_topic).count());
-        for portions in self.portions.chunk_by_mut(is_same_topic) {
-            writer.title(&portions[0].title);
-            writer.length(portions.len());
-            portions.iter_mut().for_each(|portion| writer.portion(portion));
+        let is_same_topic =
+            |a: &PartitionResponse, b: &PartitionResponse| a.topic_ref == b.topic_ref;
+        writer.length(self.responses.chunk_by(is_same_topic).count());
+        for responses in self.responses.chunk_by_mut(is_same_topic) {
+            writer.topic_ref(&responses[0].topic_ref);
+            writer.length(responses.len());
+            responses.iter_mut().for_each(|response| writer.response(response));
             writer.no_tags();
         }
         writer.no_tags();
@@ -87,40 +96,42 @@ impl Answer {
 }
 
 impl Writer {
-    fn title(&mut self, Title { name, id }: &Title) {
+    fn topic_ref(&mut self, TopicRef { name, id }: &TopicRef) {
         match self.version {
-            TOPIC_IDS.. => return self.response.open.put_slice(id.as_bytes()),
-            COMPACT_FORM => self.length(name.len()),
-            _ => self.response.open.put_u16(name.len() as u16),
+            TOPIC_IDS_SINCE.. => return self.response.buffer.put_slice(id.as_bytes()),
+            COMPACT_ENCODING_SINCE => self.length(name.len()),
+            _ => self.response.buffer.put_u16(name.len() as u16),
         }
-        self.response.open.put_slice(name.as_bytes());
+        self.response.buffer.put_slice(name.as_bytes());
     }
 
     /// An event has an offset only once it has committed. So the last stable offset is the end, no
     /// transaction was aborted, and both isolation levels read the same.
-    fn portion(&mut self, portion: &mut Portion) {
+    fn response(&mut self, response: &mut PartitionResponse) {
         let (first, end) =
-            portion.kept.as_ref().map_or((-1, -1), |it| (it.start.0 as i64, it.end.0 as i64));
-        let out = &mut self.response.open;
-        out.put_i32(portion.partition);
-        out.put_i16(portion.error.map_or(0, |code| code.code()));
+            response.retained.as_ref().map_or((-1, -1), |it| (it.start.0 as i64, it.end.0 as i64));
+        let out = &mut self.response.buffer;
+        out.put_i32(response.partition);
+        out.put_i16(response.error.map_or(0, |code| code.code()));
         out.put_i64(end);
         out.put_i64(end);
-        if self.version >= FIRST_OFFSETS {
+        if self.version >= LOG_START_OFFSET_SINCE {
             out.put_i64(first);
         }
         self.length(0);
-        if self.version >= NEARER_REPLICAS {
-            self.response.open.put_i32(portion.nearer.map_or(-1, |node| broker_id(node).0));
+        if self.version >= PREFERRED_REPLICAS_SINCE {
+            self.response
+                .buffer
+                .put_i32(response.preferred_replica.map_or(-1, |node| broker_id(node).0));
         }
-        self.length(portion.batches.iter().map(Bytes::len).sum());
-        portion.batches.drain(..).for_each(|bytes| self.response.share(bytes));
+        self.length(response.batches.iter().map(Bytes::len).sum());
+        response.batches.drain(..).for_each(|bytes| self.response.put_shared(bytes));
         self.no_tags();
     }
 
     fn length(&mut self, length: usize) {
-        let (out, mut rest) = (&mut self.response.open, length + 1);
-        if self.version < COMPACT_FORM {
+        let (out, mut rest) = (&mut self.response.buffer, length + 1);
+        if self.version < COMPACT_ENCODING_SINCE {
             return out.put_u32(length as u32);
         }
         while rest >= 0x80 {
@@ -131,8 +142,8 @@ impl Writer {
     }
 
     fn no_tags(&mut self) {
-        if self.version >= COMPACT_FORM {
-            self.response.open.put_u8(0);
+        if self.version >= COMPACT_ENCODING_SINCE {
+            self.response.buffer.put_u8(0);
         }
     }
 }

@@ -15,12 +15,12 @@ use kore_model::group::{
 use super::assignment::{self, CONSUMER};
 use super::{code_of, name};
 use crate::topic_partition::text;
-use crate::request::Head;
+use crate::request::RequestHead;
 use crate::{Broker, BrokerBackend};
 
 const CLASSIC: &str = "Classic";
 /// Before this version, a group that does not exist is described as dead, and that is no error.
-const UNKNOWN_GROUPS: i16 = 6;
+const GROUP_NOT_FOUND_SINCE: i16 = 6;
 
 impl<H: BrokerBackend> Broker<H> {
     /// Those that this node coordinates. A tool asks every broker.
@@ -32,7 +32,7 @@ impl<H: BrokerBackend> Broker<H> {
             passes(&request.states_filter, state(it.state))
                 && passes(&request.types_filter, CLASSIC)
         };
-        let Some(groups) = self.host.groups().await else {
+        let Some(groups) = self.backend.groups().await else {
             let loading = Code::CoordinatorLoadInProgress.code();
             return ListGroupsResponse::default().with_error_code(loading);
         };
@@ -48,15 +48,16 @@ impl<H: BrokerBackend> Broker<H> {
 
     pub(crate) async fn describe_groups(
         &self,
-        head: &Head,
+        head: &RequestHead,
         request: DescribeGroupsRequest,
     ) -> DescribeGroupsResponse {
         let mut answer = DescribeGroupsResponse::default();
         for id in request.groups.into_iter().unique() {
             let dead = DescribedGroup::default().with_group_state(text("Dead"));
-            let group = match self.host.call_coordinator(name(&id), GroupRequest::Describe).await {
+            let group = match self.backend.call_coordinator(name(&id), GroupRequest::Describe).await
+            {
                 Ok(GroupResponse::Described(description)) => describe(description),
-                Err(GroupError::UnknownGroup) if head.version < UNKNOWN_GROUPS => dead,
+                Err(GroupError::UnknownGroup) if head.version < GROUP_NOT_FOUND_SINCE => dead,
                 reply => dead.with_error_code(code_of(&reply)),
             };
             answer.groups.push(group.with_group_id(id));
@@ -67,7 +68,8 @@ impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn delete_groups(&self, request: DeleteGroupsRequest) -> DeleteGroupsResponse {
         let mut answer = DeleteGroupsResponse::default();
         for id in request.groups_names {
-            let code = code_of(&self.host.call_coordinator(name(&id), GroupRequest::Delete).await);
+            let code =
+                code_of(&self.backend.call_coordinator(name(&id), GroupRequest::Delete).await);
             answer
                 .results
                 .push(DeletableGroupResult::default().with_group_id(id).with_error_code(code));
@@ -83,7 +85,7 @@ fn describe(
     let member = |it: MemberDescription| {
         DescribedGroupMember::default()
             .with_member_assignment(if is_native {
-                assignment::of(&it.partitions)
+                assignment::encode(&it.partitions)
             } else {
                 it.assignment
             })

@@ -24,7 +24,7 @@ pub fn lanes(mut assignment: Bytes) -> impl Iterator<Item = StreamPartitionRef> 
 }
 
 /// Shows what a native member holds to Kafka's tools.
-pub fn of(lanes: &[StreamPartitionRef]) -> Bytes {
+pub fn encode(lanes: &[StreamPartitionRef]) -> Bytes {
     let topics = lanes.chunk_by(|a, b| a.stream == b.stream).map(|lanes| {
         let partitions = lanes.iter().map(|lane| lane.partition.0 as i32).collect();
         TopicPartition::default().with_topic(text(&lanes[0].stream)).with_partitions(partitions)

@@ -14,20 +14,20 @@ use kore_model::group::{
 
 use super::{assignment, code_of, credentials, name};
 use crate::topic_partition::text;
-use crate::request::{Head, millis};
+use crate::request::{RequestHead, millis};
 use crate::{Broker, BrokerBackend};
 
 /// The versions that brought each.
-const MANY_LEAVERS: i16 = 3;
-const IDS_FIRST: i16 = 4;
-const SKIPPED_ASSIGNMENT: i16 = 9;
+const BATCHED_LEAVE_SINCE: i16 = 3;
+const MEMBER_ID_REQUIRED_SINCE: i16 = 4;
+const SKIP_ASSIGNMENT_SINCE: i16 = 9;
 /// Of a whole group. Any more are handed to their members all the same, but are not shown as theirs.
-const LANES_MAX: usize = 1 << 17;
+const ASSIGNED_PARTITIONS_MAX: usize = 1 << 17;
 
 impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn join_group(
         &self,
-        head: &Head,
+        head: &RequestHead,
         caller: IpAddr,
         request: JoinGroupRequest,
     ) -> JoinGroupResponse {
@@ -41,13 +41,13 @@ impl<H: BrokerBackend> Broker<H> {
             rebalance_timeout: millis(rebalance_ms.unwrap_or(request.session_timeout_ms)),
             protocol_type: name(&request.protocol_type),
             protocols: protocols
-                .map(|it| GroupProtocol { name: name(&it.name), metadata: kept(&it.metadata) })
+                .map(|it| GroupProtocol { name: name(&it.name), metadata: detach(&it.metadata) })
                 .collect(),
-            needs_id: head.version >= IDS_FIRST,
-            can_skip_assignment: head.version >= SKIPPED_ASSIGNMENT,
+            needs_id: head.version >= MEMBER_ID_REQUIRED_SINCE,
+            can_skip_assignment: head.version >= SKIP_ASSIGNMENT_SINCE,
         };
         let reply =
-            self.host.call_coordinator(name(&request.group_id), GroupRequest::Join(join)).await;
+            self.backend.call_coordinator(name(&request.group_id), GroupRequest::Join(join)).await;
         let answer = JoinGroupResponse::default().with_error_code(code_of(&reply));
         let member = |JoinedMember { member, instance, metadata }| {
             let it = JoinGroupResponseMember::default().with_member_id(text(member));
@@ -68,13 +68,13 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     pub(crate) async fn sync_group(&self, request: SyncGroupRequest) -> SyncGroupResponse {
-        let mut room = LANES_MAX;
+        let mut room = ASSIGNED_PARTITIONS_MAX;
         let shares = request.assignments.into_iter().map(|it| {
             let lanes: Vec<_> = assignment::lanes(it.assignment.clone()).take(room).collect();
             room -= lanes.len();
             MemberAssignment {
                 member: name(&it.member_id),
-                assignment: kept(&it.assignment),
+                assignment: detach(&it.assignment),
                 partitions: lanes,
             }
         });
@@ -86,7 +86,7 @@ impl<H: BrokerBackend> Broker<H> {
             assignments: shares.collect(),
         };
         let reply =
-            self.host.call_coordinator(name(&request.group_id), GroupRequest::Sync(sync)).await;
+            self.backend.call_coordinator(name(&request.group_id), GroupRequest::Sync(sync)).await;
         let answer = SyncGroupResponse::default().with_error_code(code_of(&reply));
         let Ok(GroupResponse::Synced(synced)) = reply else { return answer };
         answer
@@ -99,7 +99,7 @@ impl<H: BrokerBackend> Broker<H> {
         let instance = request.group_instance_id.as_deref();
         let by = credentials(&request.member_id, instance, request.generation_id);
         let reply = self
-            .host
+            .backend
             .call_coordinator(name(&request.group_id), GroupRequest::ClassicHeartbeat(by))
             .await;
         HeartbeatResponse::default().with_error_code(code_of(&reply))
@@ -107,7 +107,7 @@ impl<H: BrokerBackend> Broker<H> {
 
     pub(crate) async fn leave_group(
         &self,
-        head: &Head,
+        head: &RequestHead,
         request: LeaveGroupRequest,
     ) -> LeaveGroupResponse {
         let leave = |member: &str, instance: &Option<StrBytes>| {
@@ -115,10 +115,10 @@ impl<H: BrokerBackend> Broker<H> {
                 member: name(member),
                 instance: instance.as_deref().map(name),
             };
-            self.host.call_coordinator(name(&request.group_id), leave)
+            self.backend.call_coordinator(name(&request.group_id), leave)
         };
         let mut answer = LeaveGroupResponse::default();
-        if head.version < MANY_LEAVERS {
+        if head.version < BATCHED_LEAVE_SINCE {
             return answer.with_error_code(code_of(&leave(&request.member_id, &None).await));
         }
         for it in request.members {
@@ -140,6 +140,6 @@ impl<H: BrokerBackend> Broker<H> {
 }
 
 /// A slice would keep its whole frame for as long as the group does.
-fn kept(bytes: &[u8]) -> Bytes {
+fn detach(bytes: &[u8]) -> Bytes {
     Bytes::copy_from_slice(bytes)
 }

@@ -12,36 +12,36 @@ use kafka_protocol::protocol::StrBytes;
 use kore_model::group::{MemberIdentity, GroupError, StreamPartitionRef};
 use kore_model::{Generation, Invalid, Name, NotAttempted, StreamPartition, limits};
 
-use crate::error::Failure;
-use crate::request::Head;
+use crate::error::KafkaError;
+use crate::request::RequestHead;
 use crate::{Broker, BrokerBackend, metadata};
 
-const OF_GROUP: i8 = 0;
-const OF_TRANSACTIONS: i8 = 1;
+const GROUP_KEY: i8 = 0;
+const TRANSACTION_KEY: i8 = 1;
 /// The version from which a request may ask about several.
-const MANY_COORDINATORS: i16 = 4;
+const BATCHED_KEYS_SINCE: i16 = 4;
 
 impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn find_coordinator(
         &self,
-        head: &Head,
+        head: &RequestHead,
         request: FindCoordinatorRequest,
     ) -> FindCoordinatorResponse {
-        let is_many = head.version >= MANY_COORDINATORS;
+        let is_many = head.version >= BATCHED_KEYS_SINCE;
         let keys = if is_many { request.coordinator_keys } else { vec![request.key] };
-        let map = self.host.map();
+        let map = self.backend.map();
         let partition = |key: &StrBytes| map.catalog.partition_of_group(key);
         let leaders = self.leaders(&map, keys.iter().map(partition).collect()).await;
         let find = |key: &StrBytes| match request.key_type {
-            OF_GROUP => (leaders.get(&partition(key)))
+            GROUP_KEY => (leaders.get(&partition(key)))
                 .and_then(|node| metadata::broker(*node, &map.members[node]))
                 .ok_or(Code::CoordinatorNotAvailable.into()),
-            OF_TRANSACTIONS => Err(Failure::no_transactions()),
+            TRANSACTION_KEY => Err(KafkaError::no_transactions()),
             _ => Err(Code::InvalidRequest.into()),
         };
         let mut coordinators = keys.into_iter().map(|key| {
             let found = find(&key);
-            let (code, why) = Failure::fields(&found);
+            let (code, why) = KafkaError::code_and_message(&found);
             let it =
                 Coordinator::default().with_key(key).with_error_code(code).with_error_message(why);
             match found {

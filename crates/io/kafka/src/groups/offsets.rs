@@ -16,15 +16,15 @@ use kore_model::{Offset, CommittedOffset};
 
 use super::{code, code_of, credentials, lanes, name};
 use crate::topic_partition::text;
-use crate::request::Head;
+use crate::request::RequestHead;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
 /// The version from which an error is the whole request's, and not each partition's.
-const WHOLE_ERRORS: i16 = 2;
+const TOP_LEVEL_ERROR_SINCE: i16 = 2;
 
 impl<H: BrokerBackend> Broker<H> {
     pub(crate) async fn offset_commit(&self, request: OffsetCommitRequest) -> OffsetCommitResponse {
-        let map = self.map_with(request.topics.iter().map(|topic| &topic.name)).await;
+        let map = self.map_with_topics(request.topics.iter().map(|topic| &topic.name)).await;
         let positions = request.topics.iter().flat_map(|topic| {
             topic.partitions.iter().filter_map(|it| position(&map, &topic.name, it).ok())
         });
@@ -33,7 +33,7 @@ impl<H: BrokerBackend> Broker<H> {
         let by = credentials(&request.member_id, request.group_instance_id.as_deref(), generation);
         let by = (generation >= 0 || !by.member.is_empty()).then_some(by);
         let error = match self
-            .host
+            .backend
             .call_coordinator(
                 name(&request.group_id),
                 GroupRequest::CommitOffsets { identity: by, offsets: positions },
@@ -58,7 +58,7 @@ impl<H: BrokerBackend> Broker<H> {
 
     pub(crate) async fn offset_fetch(
         &self,
-        head: &Head,
+        head: &RequestHead,
         request: OffsetFetchRequest,
     ) -> OffsetFetchResponse {
         let asked = request.topics.map(|topics| {
@@ -66,12 +66,12 @@ impl<H: BrokerBackend> Broker<H> {
             lanes.sorted().dedup().collect_vec()
         });
         let reply = self
-            .host
+            .backend
             .call_coordinator(name(&request.group_id), GroupRequest::FetchOffsets(asked.clone()))
             .await;
         let error = code_of(&reply);
         let mut positions = BTreeMap::new();
-        if error == 0 || head.version < WHOLE_ERRORS {
+        if error == 0 || head.version < TOP_LEVEL_ERROR_SINCE {
             positions.extend(asked.into_iter().flatten().map(|lane| (lane, None)));
         }
         if let Ok(GroupResponse::Offsets(found)) = reply {
@@ -93,26 +93,29 @@ impl<H: BrokerBackend> Broker<H> {
     }
 
     pub(crate) async fn offset_delete(&self, request: OffsetDeleteRequest) -> OffsetDeleteResponse {
-        let map = self.map_with(request.topics.iter().map(|topic| &topic.name)).await;
+        let map = self.map_with_topics(request.topics.iter().map(|topic| &topic.name)).await;
         let mut answer = OffsetDeleteResponse::default();
         for topic in request.topics {
             let partitions = topic.partitions.iter().map(|it| it.partition_index);
-            let places = partitions
+            let topic_partitions = partitions
                 .map(|it| (it, TopicPartition::find(&map, &topic.name, it)))
                 .collect_vec();
-            let known = places.iter().filter(|(_, place)| place.is_ok()).map(|(it, _)| *it);
+            let known = topic_partitions
+                .iter()
+                .filter(|(_, topic_partition)| topic_partition.is_ok())
+                .map(|(it, _)| *it);
             let unsave = GroupRequest::DeleteOffsets(lanes(&topic.name, known.collect()).collect());
-            let error = match self.host.call_coordinator(name(&request.group_id), unsave).await {
+            let error = match self.backend.call_coordinator(name(&request.group_id), unsave).await {
                 Ok(_) => 0,
                 Err(GroupError::NotEmpty) => Code::GroupSubscribedToTopic.code(),
                 Err(denial) => {
                     return OffsetDeleteResponse::default().with_error_code(code(&denial).code());
                 }
             };
-            let partitions = places.into_iter().map(|(partition, place)| {
+            let partitions = topic_partitions.into_iter().map(|(partition, topic_partition)| {
                 OffsetDeleteResponsePartition::default()
                     .with_partition_index(partition)
-                    .with_error_code(place.map_or_else(|code| code.code(), |_| error))
+                    .with_error_code(topic_partition.map_or_else(|code| code.code(), |_| error))
             });
             let deleted = OffsetDeleteResponseTopic::default().with_name(topic.name);
             answer.topics.push(deleted.with_partitions(partitions.collect()));

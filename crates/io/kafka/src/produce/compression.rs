@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use bytes::Bytes;
 use kafka_protocol::ResponseError as Code;
 
-use crate::error::Failure;
+use crate::error::KafkaError;
 
 /// Java's Snappy starts so. Two version numbers follow, and then blocks, each after its length.
 const SNAPPY_MAGIC: &[u8] = b"\x82SNAPPY\0";
@@ -21,16 +21,16 @@ pub enum Compression {
 }
 
 /// `None` if it would be over the limit.
-type Expanded = io::Result<Option<Bytes>>;
+type Decompressed = io::Result<Option<Bytes>>;
 
 impl Compression {
-    pub fn numbered(number: u16) -> Result<Self, Code> {
+    pub fn from_id(number: u16) -> Result<Self, Code> {
         let all = [Self::None, Self::Gzip, Self::Snappy, Self::Lz4, Self::Zstd];
         all.get(usize::from(number)).copied().ok_or(Code::UnsupportedCompressionType)
     }
 
-    pub fn expand(self, bytes: Bytes, limit: usize) -> Result<Bytes, Failure> {
-        let expanded = match self {
+    pub fn decompress(self, bytes: Bytes, limit: usize) -> Result<Bytes, KafkaError> {
+        let decompressed = match self {
             Self::None => Ok((bytes.len() <= limit).then_some(bytes)),
             Self::Gzip => read(flate2::bufread::MultiGzDecoder::new(&bytes[..]), limit),
             Self::Snappy => snappy(&bytes, limit),
@@ -38,18 +38,18 @@ impl Compression {
             Self::Zstd => zstd::Decoder::with_buffer(&bytes[..]).and_then(|it| read(it, limit)),
         };
         let too_large = || format!("a record batch is over {limit} bytes, uncompressed");
-        let expanded = expanded.map_err(|why| Failure::new(Code::InvalidRecord, why))?;
-        expanded.ok_or_else(|| Failure::new(Code::MessageTooLarge, too_large()))
+        let decompressed = decompressed.map_err(|why| KafkaError::new(Code::InvalidRecord, why))?;
+        decompressed.ok_or_else(|| KafkaError::new(Code::MessageTooLarge, too_large()))
     }
 }
 
-fn read(decoder: impl Read, limit: usize) -> Expanded {
+fn read(decoder: impl Read, limit: usize) -> Decompressed {
     let mut out = Vec::new();
     decoder.take(limit as u64 + 1).read_to_end(&mut out)?;
     Ok((out.len() <= limit).then(|| out.into()))
 }
 
-fn snappy(bytes: &[u8], limit: usize) -> Expanded {
+fn snappy(bytes: &[u8], limit: usize) -> Decompressed {
     let framed =
         bytes.starts_with(SNAPPY_MAGIC).then(|| bytes.get(SNAPPY_HEADER_BYTES..)).flatten();
     let (mut rest, mut out) = (framed.unwrap_or(bytes), Vec::new());
@@ -100,9 +100,10 @@ mod tests {
     fn each_codec_yields_up_to_the_limit_and_no_more() {
         let plain = b"paid ".repeat(30_000);
         for (codec, packed) in every_form(&plain) {
-            let expand = |limit| codec.expand(packed.clone().into(), limit).map_err(|it| it.code);
-            assert_eq!(expand(plain.len()), Ok(plain.clone().into()), "{codec:?}");
-            assert_eq!(expand(plain.len() - 1), Err(Code::MessageTooLarge), "{codec:?}");
+            let decompress =
+                |limit| codec.decompress(packed.clone().into(), limit).map_err(|it| it.code);
+            assert_eq!(decompress(plain.len()), Ok(plain.clone().into()), "{codec:?}");
+            assert_eq!(decompress(plain.len() - 1), Err(Code::MessageTooLarge), "{codec:?}");
         }
     }
 }

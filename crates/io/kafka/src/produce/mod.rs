@@ -27,11 +27,11 @@ use kore_model::{Append, Batch, Event, Offset, Request, Response, StreamId, Stre
 use tokio::sync::{Mutex, SemaphorePermit, oneshot};
 use tokio::task::yield_now;
 
-pub use self::producer_id::Issuer;
+pub use self::producer_id::ProducerIdIssuer;
 pub use self::produced_batch::ProducedBatch;
-use self::sequence::Baton;
+use self::sequence::PriorSequence;
 pub use self::sequence::RoutingKeys;
-use crate::error::Failure;
+use crate::error::KafkaError;
 use crate::request::millis;
 use crate::{Broker, BrokerBackend, TopicPartition};
 
@@ -39,33 +39,34 @@ const TIMEOUT_MIN: Duration = Duration::from_secs(1);
 /// Well short of a client's own patience, so that one stuck partition leaves it its connection.
 const TIMEOUT_MAX: Duration = Duration::from_secs(5);
 /// After unpacking more than this, a connection lets the others have the thread.
-const HEAVY_BYTES: usize = 1 << 20;
+const YIELD_AFTER_BYTES: usize = 1 << 20;
 /// The offset of a duplicate whose own is no longer known. librdkafka counts on from it for each
 /// record, so from Kafka's usual -1 it would report the second as being at offset 0.
-const FORGOTTEN: i64 = -(kore_model::limits::SINGLE_PARTITION_EVENTS as i64);
+const UNKNOWN_OFFSET: i64 = -(kore_model::limits::SINGLE_PARTITION_EVENTS as i64);
 
 /// A connection's.
 #[derive(Default)]
-pub struct Relays {
+pub struct ProduceOrder {
     /// By partition: where the next record batch gets its baton.
-    batons: HashMap<(StreamId, StreamPartition), oneshot::Receiver<Baton>>,
+    last_tickets: HashMap<(StreamId, StreamPartition), oneshot::Receiver<PriorSequence>>,
     /// Held to unpack a record batch, so that connections take turns however many each has sent.
     unpacking: Arc<Mutex<()>>,
 }
 
 /// One record batch's part in a relay.
-struct Leg {
-    place: TopicPartition,
-    before: Option<oneshot::Receiver<Baton>>,
-    after: oneshot::Sender<Baton>,
+struct ProduceTicket {
+    topic_partition: TopicPartition,
+    previous: Option<oneshot::Receiver<PriorSequence>>,
+    next_sender: oneshot::Sender<PriorSequence>,
     unpacking: Arc<Mutex<()>>,
 }
 
-impl Relays {
-    fn enter(&mut self, place: TopicPartition) -> Leg {
-        let (after, next) = oneshot::channel();
-        let before = self.batons.insert((place.stream, place.partition), next);
-        Leg { place, before, after, unpacking: self.unpacking.clone() }
+impl ProduceOrder {
+    fn issue_ticket(&mut self, topic_partition: TopicPartition) -> ProduceTicket {
+        let (next_sender, next) = oneshot::channel();
+        let previous =
+            self.last_tickets.insert((topic_partition.stream, topic_partition.partition), next);
+        ProduceTicket { topic_partition, previous, next_sender, unpacking: self.unpacking.clone() }
     }
 }
 
@@ -75,21 +76,20 @@ impl<H: BrokerBackend> Broker<H> {
         self: &Arc<Self>,
         map: &ClusterMap,
         request: ProduceRequest,
-        relays: &mut Relays,
+        produce_order: &mut ProduceOrder,
     ) -> impl Future<Output = ProduceResponse> + use<H> {
         let ProduceRequest { transactional_id, acks, timeout_ms, topic_data, .. } = request;
         let timeout = millis(timeout_ms).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
-        let mut enter = |topic: Result<&str, Code>, partition| match acks {
-            _ if transactional_id.is_some() => Err(Failure::no_transactions()),
-            -1..=1 => Ok(relays.enter(TopicPartition::find(map, topic?, partition)?)),
+        let mut issue_ticket = |topic: Result<&str, Code>, partition| match acks {
+            _ if transactional_id.is_some() => Err(KafkaError::no_transactions()),
+            -1..=1 => Ok(produce_order.issue_ticket(TopicPartition::find(map, topic?, partition)?)),
             _ => Err(Code::InvalidRequiredAcks.into()),
         };
         let topics = topic_data.into_iter().map(|topic| {
             let name = self.authorize(Right::Write, &topic.name).map(|()| topic.name.as_str());
-            let answers = topic
-                .partition_data
-                .into_iter()
-                .map(|data| self.clone().answer(enter(name, data.index), data, timeout));
+            let answers = topic.partition_data.into_iter().map(|data| {
+                self.clone().produce_partition(issue_ticket(name, data.index), data, timeout)
+            });
             let answers = join_all(answers);
             let answered = TopicProduceResponse::default().with_name(topic.name);
             answers.map(|answers| answered.with_partition_responses(answers))
@@ -97,23 +97,29 @@ impl<H: BrokerBackend> Broker<H> {
         join_all(topics).map(|topics| ProduceResponse::default().with_responses(topics))
     }
 
-    async fn answer(
+    async fn produce_partition(
         self: Arc<Self>,
-        leg: Result<Leg, Failure>,
+        ticket: Result<ProduceTicket, KafkaError>,
         data: PartitionProduceData,
         timeout: Duration,
     ) -> PartitionProduceResponse {
-        let first =
-            leg.as_ref().map_or(-1, |leg| self.host.retained_offsets(&leg.place).start.0 as i64);
-        let appended = match leg {
+        let first = ticket.as_ref().map_or(-1, |ticket| {
+            self.backend.retained_offsets(&ticket.topic_partition).start.0 as i64
+        });
+        let appended = match ticket {
             // Boxed, or every partition that a request names would have room for all of it.
-            Ok(leg) => Box::pin(self.run(leg, data.records.unwrap_or_default(), timeout)).await,
-            Err(failure) => Err(failure),
+            Ok(ticket) => {
+                Box::pin(self.append_in_order(ticket, data.records.unwrap_or_default(), timeout))
+                    .await
+            }
+            Err(error) => Err(error),
         };
-        let (code, why) = Failure::fields(&appended);
+        let (code, why) = KafkaError::code_and_message(&appended);
         let offset = match appended {
             Ok(Some(offset)) => offset.0 as i64,
-            Ok(None) | Err(Failure { code: Code::DuplicateSequenceNumber, .. }) => FORGOTTEN,
+            Ok(None) | Err(KafkaError { code: Code::DuplicateSequenceNumber, .. }) => {
+                UNKNOWN_OFFSET
+            }
             Err(_) => -1,
         };
         PartitionProduceResponse::default()
@@ -124,70 +130,74 @@ impl<H: BrokerBackend> Broker<H> {
             .with_error_message(why)
     }
 
-    async fn run(
+    async fn append_in_order(
         &self,
-        mut leg: Leg,
+        mut ticket: ProduceTicket,
         bytes: Bytes,
         timeout: Duration,
-    ) -> Result<Option<Offset>, Failure> {
-        let mut baton = match leg.before.take() {
-            Some(before) => before.await.unwrap_or(Baton::Fresh),
-            None => Baton::Fresh,
+    ) -> Result<Option<Offset>, KafkaError> {
+        let mut prior = match ticket.previous.take() {
+            Some(previous) => previous.await.unwrap_or(PriorSequence::Unknown),
+            None => PriorSequence::Unknown,
         };
-        let appended = self.append(&leg, bytes, &mut baton, timeout).await;
-        _ = leg.after.send(baton);
+        let appended = self.append(&ticket, bytes, &mut prior, timeout).await;
+        _ = ticket.next_sender.send(prior);
         appended
     }
 
     /// Returns the offset of the first event, unless this is a retry and that has been forgotten.
     async fn append(
         &self,
-        Leg { place, unpacking, .. }: &Leg,
+        ProduceTicket { topic_partition, unpacking, .. }: &ProduceTicket,
         bytes: Bytes,
-        baton: &mut Baton,
+        prior: &mut PriorSequence,
         timeout: Duration,
-    ) -> Result<Option<Offset>, Failure> {
-        let parcel = ProducedBatch::check(bytes)?;
-        let before = std::mem::replace(baton, parcel.stamp.map_or(Baton::Fresh, Baton::dropped));
-        let is_held = place.is_held_by(self.host.id(), &self.host.map());
-        if !is_held || self.host.leader(place.raft_partition).is_none() {
+    ) -> Result<Option<Offset>, KafkaError> {
+        let produced = ProducedBatch::check(bytes)?;
+        let previous = std::mem::replace(
+            prior,
+            produced.sequence.map_or(PriorSequence::Unknown, PriorSequence::failed),
+        );
+        let is_held = topic_partition.is_held_by(self.backend.id(), &self.backend.map());
+        if !is_held || self.backend.leader(topic_partition.raft_partition).is_none() {
             return Err(Code::NotLeaderOrFollower.into());
         }
-        let (events, _room) = self.unpack(&parcel, unpacking).await?;
-        let (stream, partition) = (&place.name, Some(place.partition));
+        let (events, _permit) = self.unpack(&produced, unpacking).await?;
+        let (stream, partition) = (&topic_partition.name, Some(topic_partition.partition));
         let append = |event| Append { stream: stream.clone(), partition, event };
         let batch = Batch { events: events.into_iter().map(append).collect(), ..Batch::new() };
-        let Some(stamp) = parcel.stamp else {
-            return first_offset(self.host.call(Request::Batch(batch), timeout).await).map(Some);
+        let Some(sequence) = produced.sequence else {
+            return first_offset(self.backend.call(Request::Batch(batch), timeout).await).map(Some);
         };
-        let (reached, first) =
-            self.commit_in_sequence(place, stamp, batch, before, timeout).await?;
-        *baton = reached;
+        let (committed, first) =
+            self.commit_in_sequence(topic_partition, sequence, batch, previous, timeout).await?;
+        *prior = committed;
         Ok(first)
     }
 
     /// Waits for as much room as the events could need, and keeps what they do.
     async fn unpack(
         &self,
-        parcel: &ProducedBatch,
+        produced: &ProducedBatch,
         unpacking: &Mutex<()>,
-    ) -> Result<(Vec<Event>, SemaphorePermit<'_>), Failure> {
-        let _turn = unpacking.lock().await;
-        let room = self.unpacked.acquire_many(parcel.weight_max() as u32).await;
-        let mut room = room.expect("it is never closed");
-        let unpacked = parcel.unpack();
-        let weight = unpacked.as_ref().map_or(room.num_permits(), |(_, weight)| *weight);
-        drop(room.split(room.num_permits() - weight));
-        if weight > HEAVY_BYTES {
+    ) -> Result<(Vec<Event>, SemaphorePermit<'_>), KafkaError> {
+        let _unpacking = unpacking.lock().await;
+        let permit = self.unpack_budget.acquire_many(produced.memory_bytes_max() as u32).await;
+        let mut permit = permit.expect("it is never closed");
+        let unpacked = produced.unpack();
+        let memory_bytes =
+            unpacked.as_ref().map_or(permit.num_permits(), |(_, memory_bytes)| *memory_bytes);
+        drop(permit.split(permit.num_permits() - memory_bytes));
+        if memory_bytes > YIELD_AFTER_BYTES {
             yield_now().await;
         }
-        Ok((unpacked?.0, room))
+        Ok((unpacked?.0, permit))
     }
 }
 
-fn first_offset(response: Response) -> Result<Offset, Failure> {
+fn first_offset(response: Response) -> Result<Offset, KafkaError> {
     match response {
         Response::Final(Ok(receipt)) if !receipt.events.is_empty() => Ok(receipt.events[0].offset),
-        other => Err(Failure::instead(other)),
+        other => Err(KafkaError::from_response(other)),
     }
 }

@@ -6,8 +6,8 @@ use kore_model::{Event, Timestamp, limits};
 use kore_records::RecordBatch;
 
 use super::compression::Compression;
-use super::sequence::Stamp;
-use crate::error::Failure;
+use super::sequence::ProducerSequence;
+use crate::error::KafkaError;
 
 const FORMAT: u8 = 2;
 const FORMAT_AT: usize = 16;
@@ -24,7 +24,7 @@ const PART_BYTES: usize = 256;
 #[derive(Debug)]
 pub struct ProducedBatch {
     /// Unless its producer is content with duplicates.
-    pub(super) stamp: Option<Stamp>,
+    pub(super) sequence: Option<ProducerSequence>,
     count: u32,
     time: Timestamp,
     compression: Compression,
@@ -33,7 +33,7 @@ pub struct ProducedBatch {
 
 impl ProducedBatch {
     /// The bytes must be just one record batch.
-    pub fn check(bytes: Bytes) -> Result<Self, Failure> {
+    pub fn check(bytes: Bytes) -> Result<Self, KafkaError> {
         if bytes.get(FORMAT_AT).is_some_and(|&format| format != FORMAT) {
             return Err(invalid("only version 2 of the record format is known"));
         }
@@ -50,9 +50,9 @@ impl ProducedBatch {
         if rest as usize + LENGTH_ENDS != bytes.len() {
             return Err(invalid("a partition takes one whole record batch at a time"));
         } else if checksum != crc_fast::crc32_iscsi(&bytes[CHECKSUM_ENDS..]) {
-            return Err(Failure::new(Code::CorruptMessage, "the checksum does not match"));
+            return Err(KafkaError::new(Code::CorruptMessage, "the checksum does not match"));
         } else if attributes & TRANSACTION_BITS != 0 {
-            return Err(Failure::no_transactions());
+            return Err(KafkaError::no_transactions());
         } else if count.checked_sub(1) != Some(last_delta) {
             return Err(invalid("its count of records is wrong"));
         } else if producer >= 0 && (epoch < 0 || first < 0) {
@@ -64,25 +64,30 @@ impl ProducedBatch {
             limits::SINGLE_PARTITION_EVENTS,
         )?;
         Ok(Self {
-            stamp: (producer >= 0).then_some(Stamp { producer, epoch, first: first as u32, count }),
+            sequence: (producer >= 0).then_some(ProducerSequence {
+                producer,
+                epoch,
+                first: first as u32,
+                count,
+            }),
             count,
             time,
-            compression: Compression::numbered(attributes & COMPRESSION_BITS)?,
+            compression: Compression::from_id(attributes & COMPRESSION_BITS)?,
             records: bytes.slice(RecordBatch::HEADER_BYTES..),
         })
     }
 
     /// The most that [`Self::unpack`] may say that the events weigh.
-    pub(super) fn weight_max(&self) -> usize {
+    pub(super) fn memory_bytes_max(&self) -> usize {
         let is_plain =
             self.compression == Compression::None && self.records.len() < UNPACKED_BYTES_MAX;
         let bytes = if is_plain { self.records.len() } else { UNPACKED_BYTES_MAX };
-        weight(bytes, self.count as usize + limits::BATCH_HEADERS.min(bytes / 2))
+        memory_bytes(bytes, self.count as usize + limits::BATCH_HEADERS.min(bytes / 2))
     }
 
     /// The events, and about the memory that they will take.
-    pub fn unpack(&self) -> Result<(Vec<Event>, usize), Failure> {
-        let records = self.compression.expand(self.records.clone(), UNPACKED_BYTES_MAX)?;
+    pub fn unpack(&self) -> Result<(Vec<Event>, usize), KafkaError> {
+        let records = self.compression.decompress(self.records.clone(), UNPACKED_BYTES_MAX)?;
         let (bytes, mut events, mut headers) = (records.len(), Vec::new(), 0);
         for record in kore_records::decode_records(self.count, self.time, records) {
             let mut event = record.map_err(invalid)?.event;
@@ -92,15 +97,15 @@ impl ProducedBatch {
             limits::at_most("a record batch's number of headers", headers, limits::BATCH_HEADERS)?;
             events.push(event);
         }
-        Ok((events, weight(bytes, self.count as usize + headers)))
+        Ok((events, memory_bytes(bytes, self.count as usize + headers)))
     }
 }
 
 /// The bytes are held once as they came, and once as they will be logged.
-fn weight(bytes: usize, parts: usize) -> usize {
+fn memory_bytes(bytes: usize, parts: usize) -> usize {
     2 * bytes + parts * PART_BYTES
 }
 
-fn invalid(why: impl ToString) -> Failure {
-    Failure::new(Code::InvalidRecord, why)
+fn invalid(why: impl ToString) -> KafkaError {
+    KafkaError::new(Code::InvalidRecord, why)
 }

@@ -8,16 +8,16 @@ use std::time::Duration;
 use kafka_protocol::messages::{InitProducerIdRequest, InitProducerIdResponse};
 use kore_model::{NodeId, Timestamp};
 
-use crate::error::Failure;
+use crate::error::KafkaError;
 
 const SECONDS: u64 = 1 << 31;
 const NODES: u32 = 1 << 12;
 const SERIALS: u32 = 1 << 20;
 
 /// The count starts anywhere, in case a node starts again with its clock set back.
-pub struct Issuer(AtomicU32);
+pub struct ProducerIdIssuer(AtomicU32);
 
-impl Issuer {
+impl ProducerIdIssuer {
     pub fn new() -> Self {
         Self(rand::random::<u32>().into())
     }
@@ -30,7 +30,7 @@ impl Issuer {
     ) -> InitProducerIdResponse {
         let answer = InitProducerIdResponse::default();
         if request.transactional_id.is_some() {
-            return answer.with_error_code(Failure::no_transactions().code.code());
+            return answer.with_error_code(KafkaError::no_transactions().code.code());
         }
         let serial = node.0 % NODES * SERIALS + self.0.fetch_add(1, Relaxed) % SERIALS;
         answer.with_producer_id(((second(now) << 32 | u64::from(serial)) as i64).into())

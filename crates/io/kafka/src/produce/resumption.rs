@@ -21,8 +21,8 @@ use kafka_protocol::ResponseError as Code;
 use kore_model::{Batch, Expect, Key, Request, Response, limits};
 
 use super::producer_id;
-use super::sequence::{EARLY, PRODUCER_LIFETIME, ProducerState, Stamp};
-use crate::error::Failure;
+use super::sequence::{RETRY_UNCHANGED, PRODUCER_LIFETIME, ProducerState, ProducerSequence};
+use crate::error::KafkaError;
 use crate::{Broker, BrokerBackend};
 
 /// In whole seconds of the clock, so the pause is between one and two.
@@ -37,27 +37,29 @@ struct ResumePoint {
     first: u32,
     /// The second in which that record batch was first put off.
     since: u64,
-    is_taken: bool,
+    is_accepted: bool,
 }
 
 impl ResumePoint {
     /// What the row becomes when this record batch arrives, unless the record batch must just wait.
-    fn after(old: Option<Self>, stamp: Stamp, now: u64) -> Result<Self, Code> {
-        let new = Self { epoch: stamp.epoch, first: stamp.first, since: now, is_taken: false };
-        let Some(old) = old.filter(|old| !old.is_taken) else { return Ok(new) };
-        match (stamp.epoch.cmp(&old.epoch), stamp.behind(old.first)) {
+    fn after(old: Option<Self>, sequence: ProducerSequence, now: u64) -> Result<Self, Code> {
+        let new =
+            Self { epoch: sequence.epoch, first: sequence.first, since: now, is_accepted: false };
+        let Some(old) = old.filter(|old| !old.is_accepted) else { return Ok(new) };
+        match (sequence.epoch.cmp(&old.epoch), sequence.behind(old.first)) {
             (Ordering::Less, _) => Err(Code::InvalidProducerEpoch),
             (Ordering::Greater, _) | (_, Some(1..)) => Ok(new),
             (_, Some(0)) if now.abs_diff(old.since) >= PAUSE_SECONDS => {
-                Ok(Self { is_taken: true, ..old })
+                Ok(Self { is_accepted: true, ..old })
             }
-            _ => Err(EARLY),
+            _ => Err(RETRY_UNCHANGED),
         }
     }
 
-    fn skipped(self, stamp: Stamp) -> bool {
-        let is_before = stamp.behind(self.first).is_some_and(|by| (1..IN_FLIGHT_MAX).contains(&by));
-        self.is_taken && self.epoch == stamp.epoch && is_before
+    fn skipped(self, sequence: ProducerSequence) -> bool {
+        let is_before =
+            sequence.behind(self.first).is_some_and(|by| (1..IN_FLIGHT_MAX).contains(&by));
+        self.is_accepted && self.epoch == sequence.epoch && is_before
     }
 
     fn key(producer: &Key) -> Key {
@@ -69,14 +71,14 @@ impl ResumePoint {
         bytes.put_i16(self.epoch);
         bytes.put_u32(self.first);
         bytes.put_u64(self.since);
-        bytes.put_u8(self.is_taken.into());
+        bytes.put_u8(self.is_accepted.into());
         bytes.into()
     }
 
     fn decode(mut bytes: Bytes) -> Option<Self> {
         let (epoch, first) = (bytes.try_get_i16().ok()?, bytes.try_get_u32().ok()?);
-        let (since, is_taken) = (bytes.try_get_u64().ok()?, bytes.try_get_u8().ok()? != 0);
-        Some(Self { epoch, first, since, is_taken })
+        let (since, is_accepted) = (bytes.try_get_u64().ok()?, bytes.try_get_u8().ok()? != 0);
+        Some(Self { epoch, first, since, is_accepted })
     }
 }
 
@@ -85,23 +87,23 @@ impl<H: BrokerBackend> Broker<H> {
     pub(super) async fn resume(
         &self,
         producer: &Key,
-        stamp: Stamp,
+        sequence: ProducerSequence,
         timeout: Duration,
-    ) -> Result<ProducerState, Failure> {
-        let (key, state) = (ResumePoint::key(producer), ProducerState::before(stamp));
+    ) -> Result<ProducerState, KafkaError> {
+        let (key, state) = (ResumePoint::key(producer), ProducerState::before(sequence));
         let old = self.get(key.clone(), timeout).await?;
         let decoded = old.clone().and_then(ResumePoint::decode);
-        let point = ResumePoint::after(decoded, stamp, producer_id::second(self.host.now()))?;
+        let point = ResumePoint::after(decoded, sequence, producer_id::second(self.backend.now()))?;
         let mut batch = Batch::new()
             .expect(producer.clone(), Expect::Absent)
             .expect(key.clone(), old.map_or(Expect::Absent, Expect::Value))
             .put_with_ttl(key, point.encode(), PRODUCER_LIFETIME);
-        if point.is_taken {
+        if point.is_accepted {
             batch = batch.put_with_ttl(producer.clone(), state.encode(), PRODUCER_LIFETIME);
         }
-        match self.host.call(Request::Batch(batch), timeout).await {
-            Response::Final(Ok(_)) if point.is_taken => Ok(state),
-            _ => Err(EARLY.into()),
+        match self.backend.call(Request::Batch(batch), timeout).await {
+            Response::Final(Ok(_)) if point.is_accepted => Ok(state),
+            _ => Err(RETRY_UNCHANGED.into()),
         }
     }
 
@@ -109,11 +111,11 @@ impl<H: BrokerBackend> Broker<H> {
     pub(super) async fn was_skipped(
         &self,
         producer: &Key,
-        stamp: Stamp,
+        sequence: ProducerSequence,
         timeout: Duration,
-    ) -> Result<bool, Failure> {
+    ) -> Result<bool, KafkaError> {
         let point = self.get(ResumePoint::key(producer), timeout).await?;
-        Ok(point.and_then(ResumePoint::decode).is_some_and(|point| point.skipped(stamp)))
+        Ok(point.and_then(ResumePoint::decode).is_some_and(|point| point.skipped(sequence)))
     }
 }
 
@@ -121,17 +123,17 @@ impl<H: BrokerBackend> Broker<H> {
 mod tests {
     use super::*;
 
-    fn from(first: u32) -> Stamp {
-        Stamp { producer: 7, epoch: 1, first, count: 10 }
+    fn from(first: u32) -> ProducerSequence {
+        ProducerSequence { producer: 7, epoch: 1, first, count: 10 }
     }
 
     #[test]
     fn only_the_earliest_record_batch_is_taken_and_only_after_a_pause() {
         let later = ResumePoint::after(None, from(60), 100).unwrap();
         let earliest = ResumePoint::after(Some(later), from(50), 200).unwrap();
-        assert!(!later.is_taken && !earliest.is_taken && !earliest.skipped(from(40)));
-        assert_eq!(ResumePoint::after(Some(earliest), from(60), 300), Err(EARLY));
-        assert_eq!(ResumePoint::after(Some(earliest), from(50), 201), Err(EARLY));
+        assert!(!later.is_accepted && !earliest.is_accepted && !earliest.skipped(from(40)));
+        assert_eq!(ResumePoint::after(Some(earliest), from(60), 300), Err(RETRY_UNCHANGED));
+        assert_eq!(ResumePoint::after(Some(earliest), from(50), 201), Err(RETRY_UNCHANGED));
 
         let taken = ResumePoint::after(Some(earliest), from(50), 202).unwrap();
         assert_eq!([40, 50, 60].map(|first| taken.skipped(from(first))), [true, false, false]);

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! The checksum covers the file's number and the frame's offset, so a frame is valid in one
-//! place only. A frame that ends a checkpoint has, for `seal`, the logarithm of the sector size,
+//! place only. A frame that ends a checkpoint has, for `end_alignment`, the logarithm of the sector size,
 //! and the next starts on a new sector: a torn write then cannot harm what was synced.
 
 use bytes::{BufMut, Bytes};
@@ -26,9 +26,9 @@ pub struct CheckpointPosition {
     pub offset: u64,
 }
 
-pub struct Frame {
+pub struct CheckpointFrame {
     pub block: Bytes,
-    pub is_seal: bool,
+    pub ends_checkpoint: bool,
     pub next: CheckpointPosition,
 }
 
@@ -47,35 +47,40 @@ pub fn write(
     file: &dyn File,
     at: CheckpointPosition,
     block: &[u8],
-    seal: Option<usize>,
+    end_alignment: Option<usize>,
 ) -> Result<CheckpointPosition> {
     let mut bytes = Vec::with_capacity(PREFIX_BYTES + block.len() + CHECKSUM_BYTES);
     bytes.put_u32_le(block.len().try_into().expect("a block is under 4 GiB"));
-    bytes.put_u8(seal.map_or(0, |sector| sector.ilog2() as u8));
+    bytes.put_u8(end_alignment.map_or(0, |sector| sector.ilog2() as u8));
     bytes.put_slice(block);
     bytes.put_u64_le(at.checksum(&bytes));
-    let end = (at.offset + bytes.len() as u64).next_multiple_of(seal.unwrap_or(1) as u64);
+    let end = (at.offset + bytes.len() as u64).next_multiple_of(end_alignment.unwrap_or(1) as u64);
     bytes.resize((end - at.offset) as usize, 0);
     file.write_at(at.offset, &bytes)?;
     Ok(CheckpointPosition { offset: end, ..at })
 }
 
 /// `None` unless a sound frame starts there and ends by `end`.
-pub fn read(file: &dyn File, at: CheckpointPosition, end: u64) -> Result<Option<Frame>> {
+pub fn read(file: &dyn File, at: CheckpointPosition, end: u64) -> Result<Option<CheckpointFrame>> {
     let prefix = file.read(at.offset, PREFIX_BYTES)?;
-    let Ok([len @ .., seal @ 0..=12]) = <[u8; PREFIX_BYTES]>::try_from(prefix) else {
+    let Ok([len @ .., end_marker @ 0..=12]) = <[u8; PREFIX_BYTES]>::try_from(prefix) else {
         return Ok(None);
     };
-    let checked = PREFIX_BYTES + u32::from_le_bytes(len) as usize;
-    let offset = (at.offset + (checked + CHECKSUM_BYTES) as u64).next_multiple_of(1 << seal);
+    let checked_len = PREFIX_BYTES + u32::from_le_bytes(len) as usize;
+    let offset =
+        (at.offset + (checked_len + CHECKSUM_BYTES) as u64).next_multiple_of(1 << end_marker);
     let next = CheckpointPosition { offset, ..at };
     if next.offset > end {
         return Ok(None);
     }
-    let bytes = Bytes::from(file.read(at.offset, checked + CHECKSUM_BYTES)?);
-    let is_sound = bytes
-        .split_at_checked(checked)
+    let bytes = Bytes::from(file.read(at.offset, checked_len + CHECKSUM_BYTES)?);
+    let is_valid = bytes
+        .split_at_checked(checked_len)
         .is_some_and(|(body, checksum)| checksum == at.checksum(body).to_le_bytes());
-    let frame = || Frame { block: bytes.slice(PREFIX_BYTES..checked), is_seal: seal > 0, next };
-    Ok(is_sound.then(frame))
+    let frame = || CheckpointFrame {
+        block: bytes.slice(PREFIX_BYTES..checked_len),
+        ends_checkpoint: end_marker > 0,
+        next,
+    };
+    Ok(is_valid.then(frame))
 }

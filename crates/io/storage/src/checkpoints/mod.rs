@@ -16,9 +16,9 @@ use kore_model::PartitionId;
 use parking_lot::Mutex;
 
 pub use self::frame::CheckpointPosition;
-use self::frame::{Frame, HEADER_BYTES};
+use self::frame::{CheckpointFrame, HEADER_BYTES};
 use crate::error::unless_damaged;
-use crate::checksummed::{seal, unseal};
+use crate::checksummed;
 use crate::{Disk, Error, File, Result};
 
 pub(crate) const DIRECTORY: &str = "checkpoints";
@@ -33,9 +33,9 @@ pub struct Checkpoints {
 #[derive(Debug, Default)]
 struct State {
     /// Where each partition's file ends, at its last seal.
-    sealed: BTreeMap<PartitionId, CheckpointPosition>,
+    checkpoint_ends: BTreeMap<PartitionId, CheckpointPosition>,
     /// Where the next block of each goes: in that file, or in a draft.
-    ends: BTreeMap<PartitionId, CheckpointPosition>,
+    write_positions: BTreeMap<PartitionId, CheckpointPosition>,
     /// The number of each one's last file to be found damaged.
     damaged: BTreeMap<PartitionId, u64>,
     last_file: u64,
@@ -50,10 +50,11 @@ impl Checkpoints {
             let path = format!("{DIRECTORY}/{name}");
             let header = disk.open(&path).and_then(|file| file.read(0, 512));
             let header = unless_damaged(header)?.unwrap_or_default();
-            let header = unseal(&path, &header)?.and_then(|it| postcard::from_bytes(it).ok());
+            let header =
+                checksummed::decode(&path, &header)?.and_then(|it| postcard::from_bytes(it).ok());
             match header.filter(|&(partition, _)| path == file_path(partition)) {
                 Some((partition, file)) => {
-                    state.sealed.insert(partition, CheckpointPosition::start(file));
+                    state.checkpoint_ends.insert(partition, CheckpointPosition::start(file));
                     state.last_file = state.last_file.max(file);
                 }
                 None => disk.remove(&path)?,
@@ -66,7 +67,7 @@ impl Checkpoints {
 
     /// Those that have a file.
     pub fn partitions(&self) -> Vec<PartitionId> {
-        self.state.lock().sealed.keys().copied().collect()
+        self.state.lock().checkpoint_ends.keys().copied().collect()
     }
 
     /// Cuts the file at its last sound seal, makes that durable, and returns its blocks.
@@ -74,58 +75,64 @@ impl Checkpoints {
         &self,
         partition: PartitionId,
     ) -> Result<impl Iterator<Item = Result<Bytes>> + use<>> {
-        let (path, start) = (file_path(partition), self.state.lock().sealed[&partition]);
+        let (path, start) = (file_path(partition), self.state.lock().checkpoint_ends[&partition]);
         let file = self.disk.open(&path)?;
         let (mut at, mut end, size) = (start, start, file.size()?);
-        while let Some(Frame { is_seal, next, .. }) =
+        while let Some(CheckpointFrame { ends_checkpoint, next, .. }) =
             unless_damaged(frame::read(&*file, at, size))?.flatten()
         {
-            (at, end) = (next, if is_seal { next } else { end });
+            (at, end) = (next, if ends_checkpoint { next } else { end });
         }
         file.resize(end.offset)?;
         file.sync()?;
         let mut state = self.state.lock();
-        state.sealed.insert(partition, end);
-        state.ends.insert(partition, end);
+        state.checkpoint_ends.insert(partition, end);
+        state.write_positions.insert(partition, end);
         let mut at = start;
         Ok(std::iter::from_fn(move || {
-            let frame = (at != end).then(|| sound_frame(&*file, &path, at, end))?;
+            let frame = (at != end).then(|| read_valid_frame(&*file, &path, at, end))?;
             at = frame.as_ref().map_or(end, |frame| frame.next);
             Some(frame.map(|frame| frame.block))
         }))
     }
 
-    /// Adds blocks to the partition's file, or if `fresh` to a new one. With `sealed` they end a
+    /// Adds blocks to the partition's file, or if `starts_new_file` to a new one. With `ends_checkpoint` they end a
     /// checkpoint, which is durable on return. After [`Error::Full`], make the same call again.
     pub fn save(
         &self,
         partition: PartitionId,
-        fresh: bool,
+        starts_new_file: bool,
         blocks: &[Bytes],
-        sealed: bool,
+        ends_checkpoint: bool,
     ) -> Result<()> {
-        let start = if fresh { self.draft(partition)? } else { self.state.lock().ends[&partition] };
-        let current = self.state.lock().sealed.get(&partition).map(|place| place.file);
+        let start = if starts_new_file {
+            self.create_draft(partition)?
+        } else {
+            self.state.lock().write_positions[&partition]
+        };
+        let current =
+            self.state.lock().checkpoint_ends.get(&partition).map(|position| position.file);
         let is_draft = current != Some(start.file);
         let path = if is_draft { draft_path(partition) } else { file_path(partition) };
         let file = self.disk.open(&path)?;
         let mut end = start;
         for (count, block) in (1..).zip(blocks) {
-            let seal = (sealed && count == blocks.len()).then(|| self.disk.sector_bytes());
-            end = frame::write(&*file, end, block, seal)?;
+            let end_alignment =
+                (ends_checkpoint && count == blocks.len()).then(|| self.disk.sector_bytes());
+            end = frame::write(&*file, end, block, end_alignment)?;
         }
-        if sealed {
+        if ends_checkpoint {
             file.sync()?;
         }
         // Held across the rename, so that a reader knows which file it has opened.
         let mut state = self.state.lock();
-        if sealed && is_draft {
+        if ends_checkpoint && is_draft {
             self.disk.rename(&path, &file_path(partition))?;
         }
-        state.sealed.extend(sealed.then_some((partition, end)));
-        state.ends.insert(partition, end);
+        state.checkpoint_ends.extend(ends_checkpoint.then_some((partition, end)));
+        state.write_positions.insert(partition, end);
         drop(state);
-        if sealed && is_draft { self.disk.sync_directory(DIRECTORY) } else { Ok(()) }
+        if ends_checkpoint && is_draft { self.disk.sync_directory(DIRECTORY) } else { Ok(()) }
     }
 
     /// Sealed blocks from `from` or the start, until they come to `max_bytes`, and the place
@@ -138,7 +145,7 @@ impl Checkpoints {
         max_bytes: usize,
     ) -> Result<Option<(Vec<Bytes>, CheckpointPosition)>> {
         let (path, state) = (file_path(partition), self.state.lock());
-        let Some(&end) = state.sealed.get(&partition) else { return Ok(None) };
+        let Some(&end) = state.checkpoint_ends.get(&partition) else { return Ok(None) };
         let start = from.unwrap_or(CheckpointPosition::start(end.file));
         if start.file != end.file || state.damaged.get(&partition) == Some(&end.file) {
             return Ok(None);
@@ -154,8 +161,8 @@ impl Checkpoints {
 
     pub fn remove(&self, partition: PartitionId) -> Result<()> {
         let mut state = self.state.lock();
-        state.sealed.remove(&partition);
-        state.ends.remove(&partition);
+        state.checkpoint_ends.remove(&partition);
+        state.write_positions.remove(&partition);
         drop(state);
         [file_path(partition), draft_path(partition)].iter().try_for_each(|path| {
             match self.disk.remove(path) {
@@ -165,7 +172,7 @@ impl Checkpoints {
         })
     }
 
-    fn draft(&self, partition: PartitionId) -> Result<CheckpointPosition> {
+    fn create_draft(&self, partition: PartitionId) -> Result<CheckpointPosition> {
         let number = {
             let mut state = self.state.lock();
             state.last_file += 1;
@@ -173,7 +180,7 @@ impl Checkpoints {
         };
         let file = self.disk.create(&draft_path(partition))?;
         let header = postcard::to_stdvec(&(partition, number)).expect("numbers serialize");
-        file.write_at(0, &seal(&header))?;
+        file.write_at(0, &checksummed::encode(&header))?;
         file.resize(HEADER_BYTES)?;
         Ok(CheckpointPosition::start(number))
     }
@@ -186,24 +193,24 @@ fn read_blocks(
     end: CheckpointPosition,
     max_bytes: usize,
 ) -> Result<(Vec<Bytes>, CheckpointPosition)> {
-    if start.offset == HEADER_BYTES && unseal(path, &file.read(0, 512)?)?.is_none() {
+    if start.offset == HEADER_BYTES && checksummed::decode(path, &file.read(0, 512)?)?.is_none() {
         return Err(Error::Corrupt { path: path.into(), at: 0 });
     }
     let (mut blocks, mut at) = (Vec::new(), start);
     while at.offset < end.offset && at.offset - start.offset < max_bytes as u64 {
-        let Frame { block, next, .. } = sound_frame(file, path, at, end)?;
+        let CheckpointFrame { block, next, .. } = read_valid_frame(file, path, at, end)?;
         blocks.push(block);
         at = next;
     }
     Ok((blocks, at))
 }
 
-fn sound_frame(
+fn read_valid_frame(
     file: &dyn File,
     path: &str,
     at: CheckpointPosition,
     end: CheckpointPosition,
-) -> Result<Frame> {
+) -> Result<CheckpointFrame> {
     let frame = frame::read(file, at, end.offset)?;
     frame.ok_or_else(|| Error::Corrupt { path: path.into(), at: at.offset })
 }

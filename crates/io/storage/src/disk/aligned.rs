@@ -4,9 +4,9 @@
 const ALIGNMENT: usize = 4096;
 
 #[derive(Debug, Default)]
-pub(crate) struct Aligned(Vec<u8>);
+pub(crate) struct AlignedBuffer(Vec<u8>);
 
-impl Aligned {
+impl AlignedBuffer {
     /// `len` aligned bytes: zeroes at first, and later whatever was left in them.
     pub fn get(&mut self, len: usize) -> &mut [u8] {
         if self.0.len() < len + ALIGNMENT {

@@ -14,7 +14,7 @@ mod writeback;
 use std::fmt::Debug;
 use std::ops::Range;
 
-pub(crate) use aligned::Aligned;
+pub(crate) use aligned::AlignedBuffer;
 pub use memory::{BadSector, MemoryDisk};
 pub use real::RealDisk;
 
@@ -49,7 +49,7 @@ pub trait Disk: Debug + Send + Sync {
     fn sync_directory(&self, directory: &str) -> Result<()>;
 
     /// While it holds, other writes may go faster at some cost to the log's flushes.
-    fn set_backlogged(&self, _is_hurried: bool) {}
+    fn set_backlogged(&self, _is_backlogged: bool) {}
 }
 
 pub trait File: Debug + Send + Sync {
@@ -65,7 +65,7 @@ pub trait File: Debug + Send + Sync {
     fn page_bytes(&self) -> usize;
 
     /// From now on a read takes from the device only what it asks for, so its caller can pace it.
-    fn forgo_read_ahead(&self) {}
+    fn disable_read_ahead(&self) {}
 
     /// After an error, any part of `bytes` may have been written.
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()>;

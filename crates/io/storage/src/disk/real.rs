@@ -6,7 +6,7 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use super::writeback::Trickle;
+use super::writeback::Writeback;
 use super::{Disk, File};
 use crate::{Error, Result};
 
@@ -17,15 +17,15 @@ const PAGE_BYTES: usize = 4096;
 #[derive(Debug)]
 pub struct RealDisk {
     root: PathBuf,
-    direct: Option<Direct>,
-    trickle: Arc<Trickle>,
+    direct: Option<DirectIo>,
+    writeback: Arc<Writeback>,
     /// The system releases it however the process ends.
     _lock: fs::File,
 }
 
 /// How to write around the page cache, on a file system that allows it.
 #[derive(Clone, Copy, Debug)]
-struct Direct {
+struct DirectIo {
     flag: i32,
     sector_bytes: usize,
 }
@@ -34,9 +34,9 @@ struct Direct {
 struct RealFile {
     path: Arc<str>,
     cached: Arc<fs::File>,
-    direct: Option<(fs::File, Direct)>,
+    direct: Option<(fs::File, DirectIo)>,
     /// For all files but the log's.
-    trickle: Option<Arc<Trickle>>,
+    writeback: Option<Arc<Writeback>>,
 }
 
 impl RealDisk {
@@ -47,16 +47,23 @@ impl RealDisk {
         create_durably(&std::path::absolute(&root).map_err(failed)?).map_err(failed)?;
         let lock = read_write().create(true).open(root.join(LOCK)).map_err(failed)?;
         match lock.try_lock() {
-            Ok(()) => {
-                Ok(Self { direct: Direct::of(&lock), trickle: Arc::default(), root, _lock: lock })
-            }
+            Ok(()) => Ok(Self {
+                direct: DirectIo::of(&lock),
+                writeback: Arc::default(),
+                root,
+                _lock: lock,
+            }),
             Err(TryLockError::WouldBlock) => Err(Error::InUse(root)),
             Err(TryLockError::Error(cause)) => Err(failed(cause)),
         }
     }
 
-    fn at<T>(&self, path: &str, act: impl FnOnce(&Path) -> io::Result<T>) -> Result<T> {
-        act(&self.root.join(path)).map_err(|cause| Error::io(path, cause))
+    fn with_full_path<T>(
+        &self,
+        path: &str,
+        operation: impl FnOnce(&Path) -> io::Result<T>,
+    ) -> Result<T> {
+        operation(&self.root.join(path)).map_err(|cause| Error::io(path, cause))
     }
 
     fn file(&self, path: &str, options: &OpenOptions) -> Result<RealFile> {
@@ -66,7 +73,7 @@ impl RealDisk {
             path: path.into(),
             cached,
             direct: None,
-            trickle: Some(self.trickle.clone()),
+            writeback: Some(self.writeback.clone()),
         })
     }
 }
@@ -85,32 +92,33 @@ impl Disk for RealDisk {
     }
 
     fn open_direct(&self, path: &str) -> Result<Box<dyn File>> {
-        let mut file = RealFile { trickle: None, ..self.file(path, &read_write())? };
+        let mut file = RealFile { writeback: None, ..self.file(path, &read_write())? };
         if let Some(direct) = self.direct {
-            let opened = self.at(path, |full| read_write().custom_flags(direct.flag).open(full))?;
+            let opened = self
+                .with_full_path(path, |full| read_write().custom_flags(direct.flag).open(full))?;
             file.direct = Some((opened, direct));
         }
         Ok(Box::new(file))
     }
 
     fn rename(&self, from: &str, to: &str) -> Result<()> {
-        self.trickle.forget(from);
-        self.trickle.forget(to);
-        self.at(from, |from| fs::rename(from, self.root.join(to)))
+        self.writeback.forget(from);
+        self.writeback.forget(to);
+        self.with_full_path(from, |from| fs::rename(from, self.root.join(to)))
     }
 
     fn remove(&self, path: &str) -> Result<()> {
-        self.trickle.forget(path);
-        self.at(path, |full| fs::remove_file(full))
+        self.writeback.forget(path);
+        self.with_full_path(path, |full| fs::remove_file(full))
     }
 
     fn create_directory(&self, directory: &str) -> Result<()> {
-        self.at(directory, |full| fs::create_dir_all(full))?;
+        self.with_full_path(directory, |full| fs::create_dir_all(full))?;
         self.sync_directory("")
     }
 
     fn list(&self, directory: &str) -> Result<Vec<String>> {
-        self.at(directory, |full| {
+        self.with_full_path(directory, |full| {
             let mut names = Vec::new();
             for entry in fs::read_dir(full)? {
                 let entry = entry?;
@@ -124,12 +132,12 @@ impl Disk for RealDisk {
     }
 
     fn sync_directory(&self, directory: &str) -> Result<()> {
-        let opened = self.at(directory, |full| fs::File::open(full))?;
+        let opened = self.with_full_path(directory, |full| fs::File::open(full))?;
         opened.sync_all().map_err(|cause| Error::sync(directory, cause))
     }
 
-    fn set_backlogged(&self, is_hurried: bool) {
-        self.trickle.set_wide(is_hurried);
+    fn set_backlogged(&self, is_backlogged: bool) {
+        self.writeback.set_wide(is_backlogged);
     }
 }
 
@@ -161,13 +169,13 @@ impl File for RealFile {
     }
 
     #[cfg(target_os = "linux")]
-    fn forgo_read_ahead(&self) {
+    fn disable_read_ahead(&self) {
         _ = rustix::fs::fadvise(&*self.cached, 0, None, rustix::fs::Advice::Random);
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
-        if let Some(trickle) = &self.trickle {
-            return trickle.write(&self.cached, &self.path, offset, bytes);
+        if let Some(writeback) = &self.writeback {
+            return writeback.write(&self.cached, &self.path, offset, bytes);
         }
         let file = match &self.direct {
             Some((file, direct)) if direct.allows(offset, bytes) => file,
@@ -178,11 +186,11 @@ impl File for RealFile {
 
     fn sync(&self) -> Result<()> {
         self.cached.sync_data().map_err(|cause| Error::sync(&self.path, cause))?;
-        self.trickle.as_deref().map_or(Ok(()), Trickle::check)
+        self.writeback.as_deref().map_or(Ok(()), Writeback::check)
     }
 }
 
-impl Direct {
+impl DirectIo {
     #[cfg(target_os = "linux")]
     fn of(file: &fs::File) -> Option<Self> {
         use rustix::fs::{AtFlags, OFlags, StatxFlags, statx};

@@ -18,15 +18,15 @@ use parking_lot::Mutex;
 
 use crate::{Error, Result};
 
-const PIECE_BYTES: usize = 128 << 10;
+const RANGE_BYTES: usize = 128 << 10;
 /// A smaller piece takes the device about as long. This also bounds the files that are kept open.
-const PIECE_COST_MIN: usize = 64 << 10;
+const RANGE_COST_MIN: usize = 64 << 10;
 /// A quarter of a millisecond of a fast disk.
-const NARROW_BYTES: usize = 256 << 10;
-const WIDE_BYTES: usize = 2 << 20;
+const NARROW_WINDOW_BYTES: usize = 256 << 10;
+const WIDE_WINDOW_BYTES: usize = 2 << 20;
 
 #[derive(Debug, Default)]
-pub struct Trickle {
+pub struct Writeback {
     window: Mutex<Window>,
     is_wide: AtomicBool,
 }
@@ -34,13 +34,13 @@ pub struct Trickle {
 #[derive(Debug, Default)]
 struct Window {
     /// At the device, or done and not yet asked about. Oldest first.
-    pieces: VecDeque<Piece>,
+    ranges: VecDeque<DirtyRange>,
     /// The kernel tells of a failed write only once, so a later sync would succeed.
     failure: Option<(Arc<str>, io::ErrorKind)>,
 }
 
 #[derive(Debug)]
-struct Piece {
+struct DirtyRange {
     file: Arc<File>,
     path: Arc<str>,
     offset: u64,
@@ -48,12 +48,12 @@ struct Piece {
 }
 
 #[derive(Clone, Copy)]
-enum Step {
-    Begin,
-    Finish,
+enum Phase {
+    Start,
+    Wait,
 }
 
-impl Trickle {
+impl Writeback {
     pub fn write(
         &self,
         file: &Arc<File>,
@@ -61,13 +61,15 @@ impl Trickle {
         offset: u64,
         bytes: &[u8],
     ) -> Result<()> {
-        for (offset, bytes) in (offset..).step_by(PIECE_BYTES).zip(bytes.chunks(PIECE_BYTES)) {
+        for (offset, bytes) in (offset..).step_by(RANGE_BYTES).zip(bytes.chunks(RANGE_BYTES)) {
             // This only fills the page cache, so the device can have failed nothing but a read.
             file.write_all_at(bytes, offset)
                 .map_err(|cause| Error::reading(path, offset, cause))?;
-            let piece = Piece { file: file.clone(), path: path.clone(), offset, len: bytes.len() };
-            let width = if self.is_wide.load(Relaxed) { WIDE_BYTES } else { NARROW_BYTES };
-            self.window.lock().admit(piece, width)?;
+            let range =
+                DirtyRange { file: file.clone(), path: path.clone(), offset, len: bytes.len() };
+            let width =
+                if self.is_wide.load(Relaxed) { WIDE_WINDOW_BYTES } else { NARROW_WINDOW_BYTES };
+            self.window.lock().submit(range, width)?;
         }
         Ok(())
     }
@@ -78,7 +80,7 @@ impl Trickle {
 
     /// Lets go of a file that has been deleted, whose room is not free while it is open.
     pub fn forget(&self, path: &str) {
-        self.window.lock().pieces.retain(|piece| *piece.path != *path);
+        self.window.lock().ranges.retain(|range| *range.path != *path);
     }
 
     /// Fails if any piece has. No sync counts until this has been asked after it.
@@ -88,19 +90,19 @@ impl Trickle {
 }
 
 impl Window {
-    fn admit(&mut self, piece: Piece, width: usize) -> Result<()> {
-        while self.pieces.iter().chain([&piece]).map(Piece::cost).sum::<usize>() > width {
-            let oldest = self.pieces.pop_front().expect("one piece always fits");
-            self.write_back(&oldest, Step::Finish);
+    fn submit(&mut self, range: DirtyRange, width: usize) -> Result<()> {
+        while self.ranges.iter().chain([&range]).map(DirtyRange::cost).sum::<usize>() > width {
+            let oldest = self.ranges.pop_front().expect("one piece always fits");
+            self.write_back(&oldest, Phase::Wait);
         }
-        self.write_back(&piece, Step::Begin);
-        self.pieces.push_back(piece);
+        self.write_back(&range, Phase::Start);
+        self.ranges.push_back(range);
         self.check()
     }
 
-    fn write_back(&mut self, piece: &Piece, step: Step) {
-        if let Err(cause) = piece.write_back(step) {
-            self.failure.get_or_insert((piece.path.clone(), cause.kind()));
+    fn write_back(&mut self, range: &DirtyRange, phase: Phase) {
+        if let Err(cause) = range.write_back(phase) {
+            self.failure.get_or_insert((range.path.clone(), cause.kind()));
         }
     }
 
@@ -109,19 +111,19 @@ impl Window {
     }
 }
 
-impl Piece {
+impl DirtyRange {
     fn cost(&self) -> usize {
-        self.len.max(PIECE_COST_MIN)
+        self.len.max(RANGE_COST_MIN)
     }
 
     #[cfg(target_os = "linux")]
     #[expect(unsafe_code, reason = "no library that we use wraps this call")]
-    fn write_back(&self, step: Step) -> io::Result<()> {
+    fn write_back(&self, phase: Phase) -> io::Result<()> {
         use std::os::fd::AsRawFd;
 
-        let flags = match step {
-            Step::Begin => libc::SYNC_FILE_RANGE_WRITE,
-            Step::Finish => libc::SYNC_FILE_RANGE_WAIT_AFTER,
+        let flags = match phase {
+            Phase::Start => libc::SYNC_FILE_RANGE_WRITE,
+            Phase::Wait => libc::SYNC_FILE_RANGE_WAIT_AFTER,
         };
         let (descriptor, offset, len) = (self.file.as_raw_fd(), self.offset as _, self.len as _);
         // SAFETY: the call touches none of our memory, and the descriptor is open while borrowed.
@@ -132,7 +134,7 @@ impl Piece {
     }
 
     #[cfg(not(target_os = "linux"))]
-    fn write_back(&self, _: Step) -> io::Result<()> {
+    fn write_back(&self, _: Phase) -> io::Result<()> {
         Ok(())
     }
 }

@@ -9,15 +9,15 @@ pub const DIRECTORY: &str = "events";
 
 /// One stream on one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-pub struct SeriesId {
+pub struct PartitionLogId {
     pub stream: StreamId,
     pub partition: PartitionId,
 }
 
 /// What a file keeps through every renaming. A segment's header repeats it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct Label {
-    pub series: SeriesId,
+pub struct FileId {
+    pub log_id: PartitionLogId,
     /// Higher for a later file, and shared by no two.
     pub serial: u64,
     pub first: Offset,
@@ -25,9 +25,9 @@ pub struct Label {
 
 /// What a segment holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Summary {
+pub struct SegmentSummary {
     pub end: Offset,
-    pub latest: Timestamp,
+    pub last_commit_time: Timestamp,
     /// No event in it has a greater timestamp.
     pub max_timestamp: Timestamp,
     /// Of record batches alone.
@@ -35,39 +35,41 @@ pub struct Summary {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Name {
-    Open(Label),
-    Closed(Label, Summary),
+pub enum EventFileName {
+    Open(FileId),
+    Closed(FileId, SegmentSummary),
     /// An empty file. What comes before its offset was dropped, and is no hole.
-    Floor(Label),
+    StartOffset(FileId),
 }
 
-impl Name {
+impl EventFileName {
     pub fn parse(name: &str) -> Option<Self> {
         let (numbers, kind) = name.rsplit_once('.')?;
         let numbers = numbers.split(['-', '.']).map(|number| number.parse().ok());
         let numbers: Vec<u64> = numbers.collect::<Option<_>>()?;
         let (&[stream, partition, serial, first], rest) = numbers.split_first_chunk()?;
-        let series = SeriesId {
+        let log_id = PartitionLogId {
             stream: StreamId(stream.try_into().ok()?),
             partition: PartitionId(partition.try_into().ok()?),
         };
-        let label = Label { series, serial, first: Offset(first) };
+        let file_id = FileId { log_id, serial, first: Offset(first) };
         match (kind, rest) {
-            ("open", []) => Some(Self::Open(label)),
-            ("floor", []) => Some(Self::Floor(label)),
-            ("closed", &[end, latest, max_timestamp, bytes]) if first < end => {
-                let (latest, max_timestamp) = (Timestamp(latest), Timestamp(max_timestamp));
-                let summary = Summary { end: Offset(end), latest, max_timestamp, bytes };
-                Some(Self::Closed(label, summary))
+            ("open", []) => Some(Self::Open(file_id)),
+            ("floor", []) => Some(Self::StartOffset(file_id)),
+            ("closed", &[end, last_commit_time, max_timestamp, bytes]) if first < end => {
+                let (last_commit_time, max_timestamp) =
+                    (Timestamp(last_commit_time), Timestamp(max_timestamp));
+                let summary =
+                    SegmentSummary { end: Offset(end), last_commit_time, max_timestamp, bytes };
+                Some(Self::Closed(file_id, summary))
             }
             _ => None,
         }
     }
 
-    pub fn label(&self) -> Label {
-        let (Self::Open(label) | Self::Closed(label, _) | Self::Floor(label)) = self;
-        *label
+    pub fn file_id(&self) -> FileId {
+        let (Self::Open(file_id) | Self::Closed(file_id, _) | Self::StartOffset(file_id)) = self;
+        *file_id
     }
 
     pub fn path(&self) -> String {
@@ -75,15 +77,15 @@ impl Name {
     }
 }
 
-impl fmt::Display for Name {
+impl fmt::Display for EventFileName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Label { series, serial, first } = self.label();
-        write!(f, "{}-{}.{serial}.{}.", series.stream.0, series.partition.0, first.0)?;
+        let FileId { log_id, serial, first } = self.file_id();
+        write!(f, "{}-{}.{serial}.{}.", log_id.stream.0, log_id.partition.0, first.0)?;
         match self {
             Self::Open(_) => write!(f, "open"),
-            Self::Floor(_) => write!(f, "floor"),
-            Self::Closed(_, Summary { end, latest, max_timestamp, bytes }) => {
-                write!(f, "{}.{}.{}.{bytes}.closed", end.0, latest.0, max_timestamp.0)
+            Self::StartOffset(_) => write!(f, "floor"),
+            Self::Closed(_, SegmentSummary { end, last_commit_time, max_timestamp, bytes }) => {
+                write!(f, "{}.{}.{}.{bytes}.closed", end.0, last_commit_time.0, max_timestamp.0)
             }
         }
     }

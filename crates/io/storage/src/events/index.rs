@@ -19,14 +19,14 @@ pub struct Extent {
     pub len: usize,
     pub first: Offset,
     pub end: Offset,
-    pub latest: Timestamp,
-    /// Unlike `latest`, it may fall from one extent to the next.
+    pub last_commit_time: Timestamp,
+    /// Unlike `last_commit_time`, it may fall from one extent to the next.
     pub max_timestamp: Timestamp,
 }
 
 /// Extents in order, with no gaps in their offsets.
 #[derive(Clone, Debug, Default)]
-pub struct Index(pub Vec<Extent>);
+pub struct SparseIndex(pub Vec<Extent>);
 
 impl Extent {
     pub fn after(&self) -> usize {
@@ -34,30 +34,31 @@ impl Extent {
     }
 }
 
-impl Index {
+impl SparseIndex {
     /// As many entries as are whole.
-    pub fn decode(label: &[u8], mut first: Offset, bytes: &[u8]) -> Self {
-        let mut checksum = xxh3_64(label);
+    pub fn decode(file_id: &[u8], mut first: Offset, bytes: &[u8]) -> Self {
+        let mut checksum = xxh3_64(file_id);
         let extents = bytes.chunks_exact(ENTRY_BYTES).map_while(|mut entry| {
             checksum = xxh3_64_with_seed(&entry[..ENTRY_BYTES - 8], checksum);
             let (at, len) = (entry.get_u32_le() as usize, entry.get_u32_le() as usize);
-            let (end, latest) = (Offset(entry.get_u64_le()), Timestamp(entry.get_u64_le()));
+            let (end, last_commit_time) =
+                (Offset(entry.get_u64_le()), Timestamp(entry.get_u64_le()));
             let max_timestamp = Timestamp(entry.get_u64_le());
             let first = std::mem::replace(&mut first, end);
-            let extent = Extent { at, len, first, end, latest, max_timestamp };
+            let extent = Extent { at, len, first, end, last_commit_time, max_timestamp };
             (entry.get_u64_le() == checksum).then_some(extent)
         });
         Self(extents.collect())
     }
 
-    pub fn encode(&self, label: &[u8]) -> Vec<u8> {
-        let (mut bytes, mut checksum) = (Vec::new(), xxh3_64(label));
+    pub fn encode(&self, file_id: &[u8]) -> Vec<u8> {
+        let (mut bytes, mut checksum) = (Vec::new(), xxh3_64(file_id));
         for extent in &self.0 {
             let start = bytes.len();
             bytes.put_u32_le(extent.at as u32);
             bytes.put_u32_le(extent.len as u32);
             bytes.put_u64_le(extent.end.0);
-            bytes.put_u64_le(extent.latest.0);
+            bytes.put_u64_le(extent.last_commit_time.0);
             bytes.put_u64_le(extent.max_timestamp.0);
             checksum = xxh3_64_with_seed(&bytes[start..], checksum);
             bytes.put_u64_le(checksum);
@@ -65,24 +66,27 @@ impl Index {
         bytes
     }
 
-    /// Notes a record batch at `at`, unless the index is full. The first `fixed` extents stay as
+    /// Notes a record batch at `at`, unless the index is full. The first `synced_extents` extents stay as
     /// they are.
     pub fn push(
         &mut self,
         at: usize,
         batch: &RecordBatch,
-        fixed: usize,
+        synced_extents: usize,
         extent_bytes: usize,
     ) -> bool {
-        let RecordBatch { first, len, time: latest, max_timestamp, .. } = *batch;
+        let RecordBatch { first, len, time: last_commit_time, max_timestamp, .. } = *batch;
         let end = batch.end();
         let has_room = self.0.len() < ENTRIES_MAX;
-        match self.0[fixed..].last_mut() {
+        match self.0[synced_extents..].last_mut() {
             Some(last) if last.after() == at && (last.len < extent_bytes || !has_room) => {
                 let max_timestamp = max_timestamp.max(last.max_timestamp);
-                *last = Extent { len: last.len + len, end, latest, max_timestamp, ..*last };
+                *last =
+                    Extent { len: last.len + len, end, last_commit_time, max_timestamp, ..*last };
             }
-            _ if has_room => self.0.push(Extent { at, len, first, end, latest, max_timestamp }),
+            _ if has_room => {
+                self.0.push(Extent { at, len, first, end, last_commit_time, max_timestamp })
+            }
             _ => return false,
         }
         true
@@ -97,8 +101,8 @@ impl Index {
     }
 
     /// The first extent with an event at or after `time`.
-    pub fn reaching(&self, time: Timestamp) -> &[Extent] {
-        let rest = &self.0[self.0.partition_point(|extent| extent.latest < time)..];
+    pub fn first_at_time(&self, time: Timestamp) -> &[Extent] {
+        let rest = &self.0[self.0.partition_point(|extent| extent.last_commit_time < time)..];
         &rest[..rest.len().min(1)]
     }
 }

@@ -29,11 +29,11 @@ use bytes::Bytes;
 use kore_model::{Event, Offset, PartitionId, Retention, StreamId, Timestamp};
 use parking_lot::{Mutex, RwLock};
 
-use self::directory::Directory;
-use self::file_name::SeriesId;
-use self::segment::Segment;
-use self::partition_log::Series;
-use self::tail::Usage;
+use self::directory::EventDirectory;
+use self::file_name::PartitionLogId;
+use self::segment::EventSegment;
+use self::partition_log::PartitionLog;
+use self::tail::TailMemory;
 use crate::{Disk, Error, Result};
 
 #[derive(Clone, Copy, Debug)]
@@ -87,30 +87,31 @@ pub struct Hole {
 /// Share it between threads in an [`Arc`]. A stream partition that it has not heard of is empty.
 #[derive(Debug)]
 pub struct EventStore {
-    directory: Arc<Directory>,
-    series: RwLock<BTreeMap<SeriesId, Arc<Series>>>,
+    directory: Arc<EventDirectory>,
+    logs: RwLock<BTreeMap<PartitionLogId, Arc<PartitionLog>>>,
     /// Their files and memory have yet to be freed.
-    removed: Mutex<Vec<Arc<Series>>>,
-    sweeping: Mutex<()>,
+    removed: Mutex<Vec<Arc<PartitionLog>>>,
+    flush_lock: Mutex<()>,
     epochs: Mutex<BTreeMap<PartitionId, u64>>,
-    usage: Arc<Usage>,
+    usage: Arc<TailMemory>,
 }
 
 /// Taking events in.
 impl EventStore {
     /// Keeps all that is whole. It reads only what was written after each series' last sync.
     pub fn open(disk: Arc<dyn Disk>, config: EventStoreConfig) -> Result<Self> {
-        let (directory, names) = Directory::open(disk, config)?;
+        let (directory, names) = EventDirectory::open(disk, config)?;
         let (directory, usage) = (Arc::new(directory), Arc::default());
         let mut files = BTreeMap::<_, Vec<_>>::new();
-        names.into_iter().for_each(|it| files.entry(it.label().series).or_default().push(it));
-        let open = |(id, names)| Ok((id, Series::open(id, names, &directory, &usage)?.into()));
-        let series = RwLock::new(files.into_iter().map(open).collect::<Result<_>>()?);
+        names.into_iter().for_each(|it| files.entry(it.file_id().log_id).or_default().push(it));
+        let open =
+            |(id, names)| Ok((id, PartitionLog::open(id, names, &directory, &usage)?.into()));
+        let logs = RwLock::new(files.into_iter().map(open).collect::<Result<_>>()?);
         Ok(Self {
             directory,
-            series,
+            logs,
             removed: Mutex::default(),
-            sweeping: Mutex::default(),
+            flush_lock: Mutex::default(),
             epochs: Mutex::default(),
             usage,
         })
@@ -133,10 +134,10 @@ impl EventStore {
         if events.is_empty() {
             return Ok(());
         }
-        self.find_or_make(stream, partition).append(first, time, events)?;
+        self.find_or_create(stream, partition).append(first, time, events)?;
         while self.is_over_limit() {
             // It is better that consumers read the disk than that the caller waits for it.
-            self.all().iter().for_each(|series| series.evict());
+            self.all_logs().iter().for_each(|log| log.evict());
             if self.is_over_limit() {
                 self.flush_if_due()?;
             }
@@ -146,37 +147,37 @@ impl EventStore {
 
     /// There are events up to `next`. Any of them that the store lacks are a hole.
     pub fn extend_to(&self, stream: StreamId, partition: PartitionId, next: Offset) {
-        let series = self.find_or_make(stream, partition);
-        let mut tail = series.tail.lock();
+        let log = self.find_or_create(stream, partition);
+        let mut tail = log.tail.lock();
         tail.end = tail.end.max(next);
     }
 
     /// Writes events out if enough have gathered, and otherwise returns at once. Call it every
     /// few milliseconds from a thread that can wait for the disk. After an error, call it again.
     pub fn flush_if_due(&self) -> Result<()> {
-        let _sweeping = self.sweeping.lock();
-        let Directory { disk, config, .. } = &*self.directory;
+        let _flush_lock = self.flush_lock.lock();
+        let EventDirectory { disk, config, .. } = &*self.directory;
         let unwritten = || self.usage.unwritten.load(Relaxed);
-        let due = unwritten() > config.memory_bytes / 4;
-        if !due && !self.is_over_limit() {
+        let is_due = unwritten() > config.memory_bytes / 4;
+        if !is_due && !self.is_over_limit() {
             return Ok(());
         }
         self.delete_removed()?;
-        let swept = self.all().iter().try_for_each(|series| {
+        let flushed = self.all_logs().iter().try_for_each(|log| {
             // With more than made the sweep due, it is losing ground.
             disk.set_backlogged(unwritten() > config.memory_bytes / 3);
-            series.evict();
-            series.write_tail()
+            log.evict();
+            log.write_tail()
         });
         disk.set_backlogged(false);
-        swept
+        flushed
     }
 
     /// Makes durable every event that has been appended to this stream partition.
     pub fn sync(&self, stream: StreamId, partition: PartitionId) -> Result<()> {
-        let Some(series) = self.find(stream, partition) else { return Ok(()) };
-        series.write_tail()?;
-        series.sync()
+        let Some(log) = self.find(stream, partition) else { return Ok(()) };
+        log.write_tail()?;
+        log.sync()
     }
 
     /// The memory that events take now.
@@ -197,7 +198,7 @@ impl EventStore {
         max_bytes: usize,
     ) -> Result<EventLookup<FetchedEvents>> {
         match self.find(stream, partition) {
-            Some(series) => series.read(from, max_bytes),
+            Some(log) => log.read(from, max_bytes),
             None => Ok(Ok(FetchedEvents::nothing(from))),
         }
     }
@@ -211,7 +212,7 @@ impl EventStore {
         max_bytes: usize,
     ) -> Option<EventLookup<FetchedEvents>> {
         match self.find(stream, partition) {
-            Some(series) => series.read_tail(from, max_bytes),
+            Some(log) => log.read_tail(from, max_bytes),
             None => Some(Ok(FetchedEvents::nothing(from))),
         }
     }
@@ -223,7 +224,7 @@ impl EventStore {
         partition: PartitionId,
         time: Timestamp,
     ) -> Result<EventLookup<Offset>> {
-        self.find(stream, partition).map_or(Ok(Ok(Offset(0))), |series| series.offset_at(time))
+        self.find(stream, partition).map_or(Ok(Ok(Offset(0))), |log| log.offset_at(time))
     }
 
     /// Passes over events from `from` on for as long as the index shows that their own timestamps
@@ -236,34 +237,34 @@ impl EventStore {
         from: Offset,
         timestamp: Timestamp,
     ) -> Offset {
-        self.find(stream, partition).map_or(from, |series| series.skip_older(from, timestamp))
+        self.find(stream, partition).map_or(from, |log| log.skip_older(from, timestamp))
     }
 
     /// From the first offset that has not been dropped, to the end.
     pub fn retained_offsets(&self, stream: StreamId, partition: PartitionId) -> Range<Offset> {
-        self.find(stream, partition).map(|it| it.floor()..it.end()).unwrap_or_default()
+        self.find(stream, partition).map(|it| it.start_offset()..it.end()).unwrap_or_default()
     }
 
     /// The offset of the next event to be appended.
     pub fn end(&self, stream: StreamId, partition: PartitionId) -> Offset {
-        self.find(stream, partition).map_or(Offset(0), |series| series.end())
+        self.find(stream, partition).map_or(Offset(0), |log| log.end())
     }
 }
 
 /// Holes.
 impl EventStore {
     pub fn holes(&self) -> Vec<Hole> {
-        let of = |series: Arc<Series>| {
-            let SeriesId { stream, partition } = series.id;
-            series.holes().into_iter().map(move |offsets| Hole { stream, partition, offsets })
+        let holes_of = |log: Arc<PartitionLog>| {
+            let PartitionLogId { stream, partition } = log.id;
+            log.holes().into_iter().map(move |offsets| Hole { stream, partition, offsets })
         };
-        self.all().into_iter().flat_map(of).collect()
+        self.all_logs().into_iter().flat_map(holes_of).collect()
     }
 
     /// The hole at the start of what is kept. Other replicas may have dropped some or all of it.
     pub fn leading_hole(&self, stream: StreamId, partition: PartitionId) -> Option<Hole> {
-        let series = self.find(stream, partition)?;
-        let offsets = series.holes().into_iter().next().filter(|it| it.start <= series.floor())?;
+        let log = self.find(stream, partition)?;
+        let offsets = log.holes().into_iter().next().filter(|it| it.start <= log.start_offset())?;
         Some(Hole { stream, partition, offsets })
     }
 
@@ -280,10 +281,10 @@ impl EventStore {
     /// For each partition, the events that are in holes, or were and have yet to be synced.
     pub fn missing_events(&self) -> BTreeMap<PartitionId, u64> {
         let mut missing = BTreeMap::new();
-        for series in self.all() {
-            let in_holes: u64 = series.holes().iter().map(|hole| hole.end.0 - hole.start.0).sum();
-            *missing.entry(series.id.partition).or_default() +=
-                in_holes + series.unsynced_fill.load(SeqCst);
+        for log in self.all_logs() {
+            let in_holes: u64 = log.holes().iter().map(|hole| hole.end.0 - hole.start.0).sum();
+            *missing.entry(log.id.partition).or_default() +=
+                in_holes + log.unsynced_backfill.load(SeqCst);
         }
         missing
     }
@@ -291,8 +292,8 @@ impl EventStore {
     /// Takes record batches for the start of a hole, as far as their checksums and offsets are
     /// right, and shrinks `hole` to what is left.
     pub fn fill(&self, hole: &mut Hole, record_batches: Bytes) -> Result<()> {
-        if let Some(series) = self.find(hole.stream, hole.partition) {
-            hole.offsets.start = series.fill(hole.offsets.clone(), &record_batches)?;
+        if let Some(log) = self.find(hole.stream, hole.partition) {
+            hole.offsets.start = log.fill(hole.offsets.clone(), &record_batches)?;
         }
         Ok(())
     }
@@ -300,26 +301,28 @@ impl EventStore {
     /// Another replica's retention has dropped all before `first`, so ours would have too.
     pub fn skip_dropped(&self, hole: &mut Hole, first: Offset) {
         hole.offsets.start = first.clamp(hole.offsets.start, hole.offsets.end);
-        if let Some(series) = self.find(hole.stream, hole.partition) {
-            series.raise_floor(hole.offsets.start);
+        if let Some(log) = self.find(hole.stream, hole.partition) {
+            log.advance_start_offset(hole.offsets.start);
         }
     }
 
     /// Reads every segment through, so that damage becomes a hole while other replicas can fill
     /// it. Each step reads about `step_bytes` at most, and yields how many it did.
     pub fn scrub(&self, step_bytes: usize) -> impl Iterator<Item = Result<usize>> {
-        let ids: Vec<_> = self.series.read().keys().copied().collect();
-        ids.into_iter().flat_map(move |SeriesId { stream, partition }| {
+        let ids: Vec<_> = self.logs.read().keys().copied().collect();
+        ids.into_iter().flat_map(move |PartitionLogId { stream, partition }| {
             // No further than the present end, which may move faster than we do.
             let (mut from, end) = (Offset(0), self.end(stream, partition));
             std::iter::from_fn(move || {
-                let series = self.find(stream, partition).filter(|_| from < end)?;
+                let log = self.find(stream, partition).filter(|_| from < end)?;
                 let start = std::mem::replace(&mut from, end);
-                let read = |it: &Segment| it.read(&*self.directory.disk, start, step_bytes);
-                let step = series.consult(|inventory| inventory.from(start), read).transpose()?;
-                Some(step.map(|(runs, next)| {
+                let read = |it: &EventSegment| it.read(&*self.directory.disk, start, step_bytes);
+                let step = log
+                    .read_segment(|segment_list| segment_list.at_or_after(start), read)
+                    .transpose()?;
+                Some(step.map(|(pages, next)| {
                     from = next;
-                    runs.iter().map(Bytes::len).sum()
+                    pages.iter().map(Bytes::len).sum()
                 }))
             })
         })
@@ -333,13 +336,13 @@ impl EventStore {
 
 /// Letting events go.
 impl EventStore {
-    /// Forgets the stream partitions that are `doomed`. Their files go at the next [`Self::apply_retention`].
-    pub fn remove(&self, doomed: impl Fn(StreamId, PartitionId) -> bool) {
-        let is_doomed = |id: &SeriesId| doomed(id.stream, id.partition);
-        let ids: Vec<_> = self.series.read().keys().copied().filter(is_doomed).collect();
+    /// Forgets the stream partitions that are `should_remove`. Their files go at the next [`Self::apply_retention`].
+    pub fn remove(&self, should_remove: impl Fn(StreamId, PartitionId) -> bool) {
+        let is_removed = |id: &PartitionLogId| should_remove(id.stream, id.partition);
+        let ids: Vec<_> = self.logs.read().keys().copied().filter(is_removed).collect();
         for id in ids {
-            let series = self.series.write().remove(&id);
-            self.removed.lock().extend(series);
+            let log = self.logs.write().remove(&id);
+            self.removed.lock().extend(log);
         }
     }
 
@@ -351,19 +354,19 @@ impl EventStore {
         partition: PartitionId,
         ends: &BTreeMap<StreamId, Offset>,
     ) -> Result<()> {
-        for series in self.all().into_iter().filter(|series| series.id.partition == partition) {
-            let stream = series.id.stream;
+        for log in self.all_logs().into_iter().filter(|log| log.id.partition == partition) {
+            let stream = log.id.stream;
             let end = ends.get(&stream).copied().unwrap_or_default();
-            if end >= series.end() {
+            if end >= log.end() {
                 continue;
-            } else if end > series.floor() {
-                series.rewind(end)?;
+            } else if end > log.start_offset() {
+                log.truncate(end)?;
             } else {
                 // None of its events is left, and its floor would hide the new ones.
-                self.remove(|id, carrier| (id, carrier) == (stream, partition));
-                let empty = self.find_or_make(stream, partition);
+                self.remove(|id, other| (id, other) == (stream, partition));
+                let empty = self.find_or_create(stream, partition);
                 self.extend_to(stream, partition, end);
-                empty.raise_floor(end);
+                empty.advance_start_offset(end);
             }
         }
         self.delete_removed()?;
@@ -378,14 +381,16 @@ impl EventStore {
         retention: impl Fn(StreamId) -> Option<Retention>,
     ) -> Result<()> {
         self.delete_removed()?;
-        let mut floors = Vec::new();
-        for series in self.all() {
-            if let Some(retention) = retention(series.id.stream) {
-                floors.push((series.expire(retention, now)?, series));
+        let mut start_offsets = Vec::new();
+        for log in self.all_logs() {
+            if let Some(retention) = retention(log.id.stream) {
+                start_offsets.push((log.expire(retention, now)?, log));
             }
         }
         self.directory.sync()?;
-        floors.into_iter().try_for_each(|(floor, series)| series.tidy(floor))
+        start_offsets
+            .into_iter()
+            .try_for_each(|(start_offset, log)| log.delete_expired(start_offset))
     }
 }
 
@@ -394,25 +399,25 @@ impl EventStore {
         self.held_bytes() > self.directory.config.memory_bytes
     }
 
-    fn all(&self) -> Vec<Arc<Series>> {
-        self.series.read().values().cloned().collect()
+    fn all_logs(&self) -> Vec<Arc<PartitionLog>> {
+        self.logs.read().values().cloned().collect()
     }
 
-    fn find(&self, stream: StreamId, partition: PartitionId) -> Option<Arc<Series>> {
-        self.series.read().get(&SeriesId { stream, partition }).cloned()
+    fn find(&self, stream: StreamId, partition: PartitionId) -> Option<Arc<PartitionLog>> {
+        self.logs.read().get(&PartitionLogId { stream, partition }).cloned()
     }
 
-    fn find_or_make(&self, stream: StreamId, partition: PartitionId) -> Arc<Series> {
+    fn find_or_create(&self, stream: StreamId, partition: PartitionId) -> Arc<PartitionLog> {
         self.find(stream, partition).unwrap_or_else(|| {
-            let id = SeriesId { stream, partition };
-            let new = Series::open(id, Vec::new(), &self.directory, &self.usage);
-            self.series.write().entry(id).or_insert(new.expect("it has no files").into()).clone()
+            let id = PartitionLogId { stream, partition };
+            let new = PartitionLog::open(id, Vec::new(), &self.directory, &self.usage);
+            self.logs.write().entry(id).or_insert(new.expect("it has no files").into()).clone()
         })
     }
 
     fn delete_removed(&self) -> Result<()> {
         let removed = std::mem::take(&mut *self.removed.lock());
-        removed.iter().try_for_each(|series| series.delete())
+        removed.iter().try_for_each(|log| log.delete())
     }
 }
 

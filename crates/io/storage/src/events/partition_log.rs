@@ -12,66 +12,68 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use kore_model::{Event, Offset, Retention, Timestamp};
 use parking_lot::Mutex;
 
-use super::directory::Directory;
-use super::segment_list::{Inventory, subtract};
-use super::file_name::{Name, SeriesId};
-use super::segment::Segment;
-use super::tail::{Tail, Usage};
+use super::directory::EventDirectory;
+use super::segment_list::{SegmentList, subtract};
+use super::file_name::{EventFileName, PartitionLogId};
+use super::segment::EventSegment;
+use super::tail::{MemoryTail, TailMemory};
 use super::{ReadMiss, FetchedEvents, EventLookup};
 use crate::{Error, Result};
 
 #[derive(Debug)]
-pub struct Series {
-    pub id: SeriesId,
-    pub directory: Arc<Directory>,
+pub struct PartitionLog {
+    pub id: PartitionLogId,
+    pub directory: Arc<EventDirectory>,
     /// Held to sync, rename or delete files. It has the file that records the floor.
-    pub keeper: Mutex<Option<Name>>,
+    pub file_lock: Mutex<Option<EventFileName>>,
     /// Held to add to segments, or to change the inventory. It has the retention, which shapes
     /// segments, or `None` once the series is deleted.
-    pub writer: Mutex<Option<Retention>>,
-    pub inventory: Mutex<Inventory>,
-    pub tail: Mutex<Tail>,
-    floor: AtomicU64,
+    pub write_lock: Mutex<Option<Retention>>,
+    pub segment_list: Mutex<SegmentList>,
+    pub tail: Mutex<MemoryTail>,
+    start_offset: AtomicU64,
     /// Events from other replicas that a power cut could still take.
-    pub unsynced_fill: AtomicU64,
+    pub unsynced_backfill: AtomicU64,
 }
 
-impl Series {
+impl PartitionLog {
     /// From the files that bear its name.
     pub fn open(
-        id: SeriesId,
-        names: Vec<Name>,
-        directory: &Arc<Directory>,
-        usage: &Arc<Usage>,
+        id: PartitionLogId,
+        names: Vec<EventFileName>,
+        directory: &Arc<EventDirectory>,
+        usage: &Arc<TailMemory>,
     ) -> Result<Self> {
-        let (mut segments, mut floors) = (Vec::new(), Vec::new());
+        let (mut segments, mut start_offset_files) = (Vec::new(), Vec::new());
         for name in names {
             match name {
-                Name::Floor(_) => floors.push(name),
-                Name::Closed(label, summary) => segments.push(Segment::closed(label, summary)),
-                Name::Open(label) => {
+                EventFileName::StartOffset(_) => start_offset_files.push(name),
+                EventFileName::Closed(file_id, summary) => {
+                    segments.push(EventSegment::closed(file_id, summary))
+                }
+                EventFileName::Open(file_id) => {
                     let extent_bytes = directory.config.extent_bytes;
-                    match Segment::recover(&*directory.disk, label, extent_bytes)? {
+                    match EventSegment::recover(&*directory.disk, file_id, extent_bytes)? {
                         Some(segment) => segments.push(segment),
                         None => directory.remove([name])?,
                     }
                 }
             }
         }
-        floors.sort_unstable_by_key(|name| name.label().first);
-        let floor_file = floors.pop();
-        directory.remove(floors)?;
-        let floor = floor_file.map_or(Offset(0), |name| name.label().first);
-        let inventory = Inventory::new(segments);
+        start_offset_files.sort_unstable_by_key(|name| name.file_id().first);
+        let start_offset_file = start_offset_files.pop();
+        directory.remove(start_offset_files)?;
+        let start_offset = start_offset_file.map_or(Offset(0), |name| name.file_id().first);
+        let segment_list = SegmentList::new(segments);
         Ok(Self {
             id,
             directory: directory.clone(),
-            keeper: floor_file.into(),
-            writer: Some(Retention::default()).into(),
-            tail: Tail::new(inventory.end().max(floor), usage.clone()).into(),
-            inventory: inventory.into(),
-            floor: floor.0.into(),
-            unsynced_fill: 0.into(),
+            file_lock: start_offset_file.into(),
+            write_lock: Some(Retention::default()).into(),
+            tail: MemoryTail::new(segment_list.end().max(start_offset), usage.clone()).into(),
+            segment_list: segment_list.into(),
+            start_offset: start_offset.0.into(),
+            unsynced_backfill: 0.into(),
         })
     }
 
@@ -79,21 +81,25 @@ impl Series {
         self.tail.lock().end
     }
 
-    pub fn floor(&self) -> Offset {
-        Offset(self.floor.load(SeqCst))
+    pub fn start_offset(&self) -> Offset {
+        Offset(self.start_offset.load(SeqCst))
     }
 
-    pub fn raise_floor(&self, to: Offset) {
-        self.floor.fetch_max(to.min(self.end()).0, SeqCst);
+    pub fn advance_start_offset(&self, to: Offset) {
+        self.start_offset.fetch_max(to.min(self.end()).0, SeqCst);
     }
 
     pub fn append(&self, first: Offset, time: Timestamp, events: &[Event]) -> Result<()> {
         if first < self.end() {
-            let kept = self.inventory.lock().holding(first).map(|segment| segment.summary.latest);
-            match kept {
-                Some(latest) if time > latest => self.rewind(first)?,
+            let stored_time = self
+                .segment_list
+                .lock()
+                .containing(first)
+                .map(|segment| segment.summary.last_commit_time);
+            match stored_time {
+                Some(last_commit_time) if time > last_commit_time => self.truncate(first)?,
                 Some(_) => return Ok(()),
-                None if first < self.floor() => return Ok(()),
+                None if first < self.start_offset() => return Ok(()),
                 None => {}
             }
         }
@@ -113,8 +119,8 @@ impl Series {
             let tail = self.tail.lock();
             (tail.unwritten_offsets(), tail.end)
         };
-        let inventory = self.inventory.lock();
-        let gaps = inventory.gaps(self.floor()..end);
+        let segment_list = self.segment_list.lock();
+        let gaps = segment_list.gaps(self.start_offset()..end);
         gaps.into_iter().flat_map(|gap| subtract(gap, unwritten.iter().cloned())).collect()
     }
 
@@ -127,11 +133,14 @@ impl Series {
             return Ok(answer);
         }
         let (disk, extent_bytes) = (&*self.directory.disk, self.directory.config.extent_bytes);
-        let read = |segment: &Segment| segment.read(disk, from, max_bytes);
-        let found = self.consult(|inventory| inventory.holding(from), read)?.or_else(|| {
-            let remnants = self.inventory.lock().remnants_holding(from);
-            remnants.iter().find_map(|remnant| remnant.salvage(disk, from, max_bytes, extent_bytes))
-        });
+        let read = |segment: &EventSegment| segment.read(disk, from, max_bytes);
+        let found =
+            self.read_segment(|segment_list| segment_list.containing(from), read)?.or_else(|| {
+                let quarantined = self.segment_list.lock().quarantined_containing(from);
+                quarantined
+                    .iter()
+                    .find_map(|segment| segment.salvage(disk, from, max_bytes, extent_bytes))
+            });
         Ok(match found {
             Some((record_batches, next)) => {
                 Ok(FetchedEvents { record_batches, next, end: self.end() })
@@ -144,17 +153,19 @@ impl Series {
         // Before and after, as a hole may be filled or made while we search.
         let mut holes = self.holes();
         let in_tail = self.tail.lock().offset_at(time);
-        let search = |segment: &Segment| segment.offset_at(&*self.directory.disk, time);
-        let on_disk = self.consult(|inventory| inventory.reaching(time), search)?;
+        let search = |segment: &EventSegment| segment.offset_at(&*self.directory.disk, time);
+        let on_disk = self.read_segment(|segment_list| segment_list.first_at_time(time), search)?;
         holes.extend(self.holes());
         let found = on_disk.map_or(in_tail, |on_disk| on_disk.min(in_tail));
         let follows_hole = holes.iter().any(|hole| hole.start < found && found <= hole.end);
-        Ok(if follows_hole { Err(ReadMiss::Missing) } else { Ok(found.max(self.floor())) })
+        Ok(if follows_hole { Err(ReadMiss::Missing) } else { Ok(found.max(self.start_offset())) })
     }
 
     pub fn skip_older(&self, mut from: Offset, timestamp: Timestamp) -> Offset {
         loop {
-            let Some(segment) = self.inventory.lock().holding(from).cloned() else { return from };
+            let Some(segment) = self.segment_list.lock().containing(from).cloned() else {
+                return from;
+            };
             if segment.summary.max_timestamp >= timestamp {
                 // If the file fails, the caller's read of these events will deal with that.
                 from = segment.skip_older(&*self.directory.disk, from, timestamp).unwrap_or(from);
@@ -167,38 +178,38 @@ impl Series {
     }
 
     /// Reads the sound segment that `choose` picks, and picks again if that fails it.
-    pub fn consult<T>(
+    pub fn read_segment<T>(
         &self,
-        choose: impl Fn(&Inventory) -> Option<&Arc<Segment>>,
-        read: impl Fn(&Segment) -> Result<T>,
+        choose: impl Fn(&SegmentList) -> Option<&Arc<EventSegment>>,
+        read: impl Fn(&EventSegment) -> Result<T>,
     ) -> Result<Option<T>> {
         loop {
-            let Some(segment) = choose(&self.inventory.lock()).cloned() else { return Ok(None) };
+            let Some(segment) = choose(&self.segment_list.lock()).cloned() else { return Ok(None) };
             match read(&segment) {
                 Ok(found) => return Ok(Some(found)),
                 Err(error) => {
                     // A file that is only being renamed must not be taken for a lost one.
-                    let _keeper = self.keeper.lock();
-                    self.condemn(&segment, error)?;
+                    let _file_lock = self.file_lock.lock();
+                    self.quarantine(&segment, error)?;
                 }
             }
         }
     }
 
     /// Turns damage into a hole, and passes any other error on. The keeper's lock must be held.
-    pub fn condemn(&self, segment: &Segment, error: Error) -> Result<()> {
+    pub fn quarantine(&self, segment: &EventSegment, error: Error) -> Result<()> {
         if !error.is_damage() {
             return Err(error);
         }
-        let _writer = self.writer.lock();
-        if self.inventory.lock().condemn(segment) {
+        let _write_lock = self.write_lock.lock();
+        if self.segment_list.lock().quarantine(segment) {
             self.directory.damage.lock().push(error);
         }
         Ok(())
     }
 
     fn dropped(&self, offset: Offset) -> Option<ReadMiss> {
-        let first = self.floor();
+        let first = self.start_offset();
         (offset < first).then_some(ReadMiss::Dropped { first })
     }
 }

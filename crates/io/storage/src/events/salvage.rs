@@ -15,38 +15,38 @@ use super::index::Extent;
 use super::segment::verify;
 
 /// A record batch, after the place at which it begins.
-pub type Placed = (usize, RecordBatch);
+pub type LocatedBatch = (usize, RecordBatch);
 
 /// Those before the first damage and those after the last. `bytes` begins where the extent does,
 /// and places are counted from there.
-pub fn sound_batches(bytes: &[u8], extent: &Extent) -> Vec<Placed> {
+pub fn valid_batches(bytes: &[u8], extent: &Extent) -> Vec<LocatedBatch> {
     let bytes = &bytes[..extent.len.min(bytes.len())];
-    let mut sound = Vec::new();
-    let (mut at, lost) = follow(bytes, 0, extent.first, &mut sound);
-    let before_damage = sound.len();
+    let mut valid = Vec::new();
+    let (mut at, lost) = collect_consecutive(bytes, 0, extent.first, &mut valid);
+    let before_damage = valid.len();
     while at < bytes.len() {
         let start = at;
         if let Ok(RecordBatch { first, .. }) = RecordBatch::peek(&bytes[start..])
             && first > lost
         {
             let end;
-            (at, end) = follow(bytes, start, first, &mut sound);
+            (at, end) = collect_consecutive(bytes, start, first, &mut valid);
             if (at, end) != (extent.len, extent.end) {
-                sound.truncate(before_damage);
+                valid.truncate(before_damage);
             }
         }
         at = at.max(start + 1);
     }
-    sound
+    valid
 }
 
 /// Adds to `found` the consecutive record batches from `at`. Returns the place and the offset that
 /// follow them.
-fn follow(
+fn collect_consecutive(
     bytes: &[u8],
     mut at: usize,
     mut next: Offset,
-    found: &mut Vec<Placed>,
+    found: &mut Vec<LocatedBatch>,
 ) -> (usize, Offset) {
     while let Some(batch) = verify(&bytes[at..], next) {
         found.push((at, batch));
@@ -75,9 +75,16 @@ mod tests {
         encode(2, b"true", &mut bytes);
         bytes[10] ^= 1;
 
-        let (first, end, latest) = (Offset(0), Offset(4), Timestamp(0));
-        let extent = Extent { at: 0, len: bytes.len(), first, end, latest, max_timestamp: latest };
-        let sound = sound_batches(&bytes, &extent);
-        assert!(matches!(sound[..], [(at, _)] if at == second));
+        let (first, end, last_commit_time) = (Offset(0), Offset(4), Timestamp(0));
+        let extent = Extent {
+            at: 0,
+            len: bytes.len(),
+            first,
+            end,
+            last_commit_time,
+            max_timestamp: last_commit_time,
+        };
+        let valid = valid_batches(&bytes, &extent);
+        assert!(matches!(valid[..], [(at, _)] if at == second));
     }
 }

@@ -15,12 +15,12 @@ use bytes::Bytes;
 use kore_model::{Offset, Timestamp};
 use kore_records::RecordBatch;
 
-use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, Index};
-use super::file_name::{Label, Name, Summary};
-use super::record_set::Held;
-use super::salvage::{Placed, sound_batches};
+use super::index::{ENTRIES_MAX, ENTRY_BYTES, Extent, SparseIndex};
+use super::file_name::{FileId, EventFileName, SegmentSummary};
+use super::record_set::RecordBatchRef;
+use super::salvage::{LocatedBatch, valid_batches};
 use crate::error::unless_damaged;
-use crate::checksummed::{seal, unseal};
+use crate::checksummed;
 use crate::{Disk, Error, File, Result};
 
 const PAGE_BYTES: usize = 4096;
@@ -28,94 +28,114 @@ const INDEX_AT: usize = PAGE_BYTES;
 const BATCHES_AT: usize = INDEX_AT + ENTRIES_MAX * ENTRY_BYTES;
 
 #[derive(Clone, Debug)]
-pub struct Segment {
-    pub label: Label,
-    pub summary: Summary,
-    open: Option<Box<Open>>,
+pub struct EventSegment {
+    pub file_id: FileId,
+    pub summary: SegmentSummary,
+    open: Option<Box<OpenState>>,
     /// In the place of a damaged index on disk. It is made once, by reading the file through.
-    rebuilt: OnceLock<Box<Index>>,
+    rebuilt: OnceLock<Box<SparseIndex>>,
 }
 
 #[derive(Clone, Debug)]
-struct Open {
-    index: Index,
+struct OpenState {
+    index: SparseIndex,
     /// How many extents the last sync took in.
     synced: usize,
     /// The time of its first event. `None` if it was found at a start.
-    begun: Option<Timestamp>,
+    first_commit_time: Option<Timestamp>,
 }
 
 /// When a segment or an extent takes no more.
 #[derive(Clone, Copy, Debug)]
-pub struct Shape {
+pub struct SegmentLimits {
     pub bytes: u64,
     pub span: Duration,
     pub extent_bytes: usize,
 }
 
 /// Writing.
-impl Segment {
+impl EventSegment {
     /// Its file is made by the first [`Self::extend`].
-    pub fn new(label: Label, time: Timestamp) -> Self {
-        let open = Open { index: Index::default(), synced: 0, begun: Some(time) };
-        let summary =
-            Summary { end: label.first, latest: time, max_timestamp: Timestamp(0), bytes: 0 };
-        Self::opened(label, summary, open)
+    pub fn new(file_id: FileId, time: Timestamp) -> Self {
+        let open =
+            OpenState { index: SparseIndex::default(), synced: 0, first_commit_time: Some(time) };
+        let summary = SegmentSummary {
+            end: file_id.first,
+            last_commit_time: time,
+            max_timestamp: Timestamp(0),
+            bytes: 0,
+        };
+        Self::opened(file_id, summary, open)
     }
 
-    pub fn closed(label: Label, summary: Summary) -> Self {
-        Self { label, summary, open: None, rebuilt: OnceLock::new() }
+    pub fn closed(file_id: FileId, summary: SegmentSummary) -> Self {
+        Self { file_id, summary, open: None, rebuilt: OnceLock::new() }
     }
 
-    fn opened(label: Label, summary: Summary, open: Open) -> Self {
-        Self { open: Some(open.into()), ..Self::closed(label, summary) }
+    fn opened(file_id: FileId, summary: SegmentSummary, open: OpenState) -> Self {
+        Self { open: Some(open.into()), ..Self::closed(file_id, summary) }
     }
 
     /// What a crash has left of an open segment, which may be nothing.
-    pub fn recover(disk: &dyn Disk, label: Label, extent_bytes: usize) -> Result<Option<Self>> {
-        let path = Name::Open(label).path();
+    pub fn recover(disk: &dyn Disk, file_id: FileId, extent_bytes: usize) -> Result<Option<Self>> {
+        let path = EventFileName::Open(file_id).path();
         let Some(file) = unless_damaged(disk.open(&path))? else { return Ok(None) };
-        let mut index = salvage_index(&*file, label)?;
+        let mut index = salvage_index(&*file, file_id)?;
         let synced = index.0.len();
-        if unless_damaged(has_header(&*file, &path, label))? == Some(true) {
-            index_the_rest(&*file, label, &mut index, extent_bytes)?;
+        if unless_damaged(has_header(&*file, &path, file_id))? == Some(true) {
+            extend_index(&*file, file_id, &mut index, extent_bytes)?;
         }
-        let Some(&Extent { end, latest, .. }) = index.0.last() else { return Ok(None) };
+        let Some(&Extent { end, last_commit_time, .. }) = index.0.last() else { return Ok(None) };
         let max_timestamp = index.0.iter().map(|it| it.max_timestamp).max().unwrap_or_default();
         let bytes = index.0.iter().map(|it| it.len as u64).sum();
-        let summary = Summary { end, latest, max_timestamp, bytes };
-        Ok(Some(Self::opened(label, summary, Open { index, synced, begun: None })))
+        let summary = SegmentSummary { end, last_commit_time, max_timestamp, bytes };
+        Ok(Some(Self::opened(
+            file_id,
+            summary,
+            OpenState { index, synced, first_commit_time: None },
+        )))
     }
 
-    pub fn takes(&self, batch: &RecordBatch, shape: &Shape) -> bool {
+    pub fn accepts(&self, batch: &RecordBatch, limits: &SegmentLimits) -> bool {
         self.open.as_ref().is_some_and(|open| {
             batch.first == self.summary.end
-                && self.summary.bytes < shape.bytes
+                && self.summary.bytes < limits.bytes
                 && open.index.0.len() < ENTRIES_MAX
-                && open.begun.is_some_and(|begun| batch.time <= begun + shape.span)
+                && open
+                    .first_commit_time
+                    .is_some_and(|first_commit_time| batch.time <= first_commit_time + limits.span)
         })
     }
 
     /// Writes as many as it takes, and says how many. After an error, use an earlier copy.
-    pub fn extend(&mut self, disk: &dyn Disk, batches: &[Held], shape: &Shape) -> Result<usize> {
-        let mut bytes = Vec::with_capacity(batches.iter().map(|held| held.bytes.len()).sum());
-        let (start, mut count) = (self.next_place(), 0);
-        while let Some(Held { batch, bytes: more }) = batches.get(count)
-            && self.takes(batch, shape)
+    pub fn extend(
+        &mut self,
+        disk: &dyn Disk,
+        batches: &[RecordBatchRef],
+        limits: &SegmentLimits,
+    ) -> Result<usize> {
+        let mut bytes = Vec::with_capacity(batches.iter().map(|it| it.bytes.len()).sum());
+        let (start, mut count) = (self.next_write_position(), 0);
+        while let Some(RecordBatchRef { batch, bytes: more }) = batches.get(count)
+            && self.accepts(batch, limits)
         {
             let open = self.open.as_mut().expect("only an open segment takes any");
-            open.index.push(start + bytes.len(), batch, open.synced, shape.extent_bytes);
+            open.index.push(start + bytes.len(), batch, open.synced, limits.extent_bytes);
             let total = self.summary.bytes + batch.len as u64;
             let max_timestamp = batch.max_timestamp.max(self.summary.max_timestamp);
-            self.summary =
-                Summary { end: batch.end(), latest: batch.time, max_timestamp, bytes: total };
+            self.summary = SegmentSummary {
+                end: batch.end(),
+                last_commit_time: batch.time,
+                max_timestamp,
+                bytes: total,
+            };
             bytes.extend_from_slice(more);
             count += 1;
         }
         let path = self.name().path();
         if start == BATCHES_AT {
             let file = disk.create(&path)?;
-            let written = file.write_at(0, &seal(&label_bytes(self.label)));
+            let written = file.write_at(0, &checksummed::encode(&encode_file_id(self.file_id)));
             let written = written.and_then(|()| file.write_at(start as u64, &bytes));
             written.or_else(|error| disk.remove(&path).and(Err(error)))?;
         } else {
@@ -130,8 +150,8 @@ impl Segment {
     /// The segment as it will be once [`Self::sync`] is done, if that has anything to do.
     pub fn as_synced(&self) -> Option<Self> {
         let open = self.open.as_deref().filter(|open| open.synced < open.index.0.len())?;
-        let open = Open { synced: open.index.0.len(), ..open.clone() };
-        Some(Self::opened(self.label, self.summary, open))
+        let open = OpenState { synced: open.index.0.len(), ..open.clone() };
+        Some(Self::opened(self.file_id, self.summary, open))
     }
 
     pub fn sync(&self, disk: &dyn Disk) -> Result<()> {
@@ -142,7 +162,7 @@ impl Segment {
 
     /// It must have been synced. The new name need not be, as the old one serves as well.
     pub fn close(&self, disk: &dyn Disk) -> Result<Self> {
-        let (path, closed) = (self.name().path(), Self::closed(self.label, self.summary));
+        let (path, closed) = (self.name().path(), Self::closed(self.file_id, self.summary));
         let file = disk.open(&path)?;
         self.write_index(&*file, |_| 0)?;
         file.sync()?;
@@ -151,43 +171,44 @@ impl Segment {
     }
 
     /// Closes it at an earlier `end`. The rest stays in the file, and is never served.
-    pub fn cut(&self, disk: &dyn Disk, end: Offset) -> Result<Self> {
+    pub fn truncate(&self, disk: &dyn Disk, end: Offset) -> Result<Self> {
         // If its index cannot be written, the first read finds the same damage and rebuilds it.
         let whole = unless_damaged(self.close(disk))?.map_or(self.name(), |closed| closed.name());
-        let cut = Self::closed(self.label, Summary { end, ..self.summary });
-        unless_damaged(disk.rename(&whole.path(), &cut.name().path()))?;
-        Ok(cut)
+        let shortened = Self::closed(self.file_id, SegmentSummary { end, ..self.summary });
+        unless_damaged(disk.rename(&whole.path(), &shortened.name().path()))?;
+        Ok(shortened)
     }
 
     /// Whether it is open for nothing, given whether another segment follows it directly.
     pub fn is_finished(&self, is_followed: bool) -> bool {
-        self.open.as_ref().is_some_and(|open| is_followed || open.begun.is_none())
+        self.open.as_ref().is_some_and(|open| is_followed || open.first_commit_time.is_none())
     }
 
-    fn write_index(&self, file: &dyn File, from: impl FnOnce(&Open) -> usize) -> Result<()> {
+    fn write_index(&self, file: &dyn File, from: impl FnOnce(&OpenState) -> usize) -> Result<()> {
         let Some(open) = &self.open else { return Ok(()) };
-        let (bytes, from) = (open.index.encode(&label_bytes(self.label)), from(open) * ENTRY_BYTES);
+        let (bytes, from) =
+            (open.index.encode(&encode_file_id(self.file_id)), from(open) * ENTRY_BYTES);
         file.write_at((INDEX_AT + from) as u64, &bytes[from..])
     }
 
-    fn next_place(&self) -> usize {
-        let Some(Open { index, synced, .. }) = self.open.as_deref() else { return BATCHES_AT };
+    fn next_write_position(&self) -> usize {
+        let Some(OpenState { index, synced, .. }) = self.open.as_deref() else { return BATCHES_AT };
         let after = index.0.last().map_or(BATCHES_AT, Extent::after);
         if *synced == index.0.len() { after.next_multiple_of(PAGE_BYTES) } else { after }
     }
 }
 
 /// Reading.
-impl Segment {
-    pub fn name(&self) -> Name {
+impl EventSegment {
+    pub fn name(&self) -> EventFileName {
         match self.open {
-            Some(_) => Name::Open(self.label),
-            None => Name::Closed(self.label, self.summary),
+            Some(_) => EventFileName::Open(self.file_id),
+            None => EventFileName::Closed(self.file_id, self.summary),
         }
     }
 
     pub fn offsets(&self) -> Range<Offset> {
-        self.label.first..self.summary.end
+        self.file_id.first..self.summary.end
     }
 
     /// From the record batch that holds `from`: one, and as many more as fit in `max_bytes`.
@@ -213,10 +234,10 @@ impl Segment {
     ) -> Option<(Vec<Bytes>, Offset)> {
         let path = self.name().path();
         let file = disk.open(&path).ok()?;
-        file.forgo_read_ahead();
-        let stored = salvage_index(&*file, self.label).ok()?;
+        file.disable_read_ahead();
+        let stored = salvage_index(&*file, self.file_id).ok()?;
         // The checksums of the index are seeded with the label, so it too shows whose file this is.
-        if stored.0.is_empty() && !has_header(&*file, &path, self.label).ok()? {
+        if stored.0.is_empty() && !has_header(&*file, &path, self.file_id).ok()? {
             return None;
         }
         let index = match &self.open {
@@ -225,7 +246,7 @@ impl Segment {
             None => self.rebuilt.get_or_init(|| {
                 let mut index = stored.clone();
                 // After an error, it is as long as it was.
-                _ = index_the_rest(&*file, self.label, &mut index, extent_bytes);
+                _ = extend_index(&*file, self.file_id, &mut index, extent_bytes);
                 index.into()
             }),
         };
@@ -234,8 +255,8 @@ impl Segment {
         let bytes = Bytes::from(file.salvage(start as u64, end - start).ok()?);
         let batches = extents.iter().flat_map(|extent| {
             let skip = extent.at - start;
-            let sound = sound_batches(bytes.get(skip..).unwrap_or_default(), extent);
-            sound.into_iter().map(move |(at, batch)| (skip + at, batch))
+            let valid = valid_batches(bytes.get(skip..).unwrap_or_default(), extent);
+            valid.into_iter().map(move |(at, batch)| (skip + at, batch))
         });
         Some(self.select(&bytes, batches, from, max_bytes)).filter(|&(_, next)| next > from)
     }
@@ -244,30 +265,30 @@ impl Segment {
     fn select(
         &self,
         bytes: &Bytes,
-        batches: impl IntoIterator<Item = Placed>,
+        batches: impl IntoIterator<Item = LocatedBatch>,
         from: Offset,
         max_bytes: usize,
     ) -> (Vec<Bytes>, Offset) {
-        let (mut runs, mut total) = (Vec::<Range<usize>>::new(), 0);
+        let (mut ranges, mut total) = (Vec::<Range<usize>>::new(), 0);
         // A scrub may ask from within the hole that comes before the segment.
-        let mut next = from.max(self.label.first);
+        let mut next = from.max(self.file_id.first);
         let is_wanted = |batch: &RecordBatch| from < batch.end() && batch.first < self.summary.end;
         for (at, batch) in batches.into_iter().filter(|(_, batch)| is_wanted(batch)) {
             total += batch.len;
-            match runs.last_mut() {
+            match ranges.last_mut() {
                 _ if batch.first > next => break,
                 Some(_) if total > max_bytes => break,
-                Some(run) if run.end == at => run.end += batch.len,
-                _ => runs.push(at..at + batch.len),
+                Some(range) if range.end == at => range.end += batch.len,
+                _ => ranges.push(at..at + batch.len),
             }
             next = batch.end();
         }
-        (runs.into_iter().map(|run| bytes.slice(run)).collect(), next)
+        (ranges.into_iter().map(|range| bytes.slice(range)).collect(), next)
     }
 
     /// Its first event at or after `time`, which must not be past its latest.
     pub fn offset_at(&self, disk: &dyn Disk, time: Timestamp) -> Result<Offset> {
-        let (_, batches) = self.load(disk, |index| index.reaching(time))?;
+        let (_, batches) = self.load(disk, |index| index.first_at_time(time))?;
         let found = batches.iter().find(|(_, batch)| batch.time >= time);
         found
             .map(|(_, batch)| batch.first.min(self.summary.end))
@@ -283,7 +304,7 @@ impl Segment {
     ) -> Result<Offset> {
         let index = match &self.open {
             Some(open) => Cow::Borrowed(&open.index),
-            None => Cow::Owned(read_index(&*disk.open(&self.name().path())?, self.label)?),
+            None => Cow::Owned(read_index(&*disk.open(&self.name().path())?, self.file_id)?),
         };
         // A damaged index ends early, and so shows nothing of the rest.
         let older = index.0.iter().take_while(|it| it.end <= from || it.max_timestamp < timestamp);
@@ -294,18 +315,18 @@ impl Segment {
     fn load(
         &self,
         disk: &dyn Disk,
-        choose: impl FnOnce(&Index) -> &[Extent],
-    ) -> Result<(Bytes, Vec<Placed>)> {
+        choose: impl FnOnce(&SparseIndex) -> &[Extent],
+    ) -> Result<(Bytes, Vec<LocatedBatch>)> {
         let path = self.name().path();
         let file = disk.open(&path)?;
         // The kernel would read megabytes at once, and the log's flushes would wait behind them.
-        file.forgo_read_ahead();
-        if !has_header(&*file, &path, self.label)? {
+        file.disable_read_ahead();
+        if !has_header(&*file, &path, self.file_id)? {
             return Err(self.damage(0));
         }
         let index = match &self.open {
             Some(open) => Cow::Borrowed(&open.index),
-            None => Cow::Owned(read_index(&*file, self.label)?),
+            None => Cow::Owned(read_index(&*file, self.file_id)?),
         };
         let extents = choose(&index);
         let (first, last) = extents.first().zip(extents.last()).ok_or(self.damage(INDEX_AT))?;
@@ -333,41 +354,41 @@ pub fn verify(bytes: &[u8], first: Offset) -> Option<RecordBatch> {
     RecordBatch::verify(bytes).ok().filter(|batch| batch.first == first)
 }
 
-fn label_bytes(label: Label) -> Vec<u8> {
-    postcard::to_io(&label, Vec::new()).expect("memory has no limit")
+fn encode_file_id(file_id: FileId) -> Vec<u8> {
+    postcard::to_io(&file_id, Vec::new()).expect("memory has no limit")
 }
 
-fn has_header(file: &dyn File, path: &str, label: Label) -> Result<bool> {
-    Ok(unseal(path, &file.read(0, PAGE_BYTES)?)? == Some(&label_bytes(label)))
+fn has_header(file: &dyn File, path: &str, file_id: FileId) -> Result<bool> {
+    Ok(checksummed::decode(path, &file.read(0, PAGE_BYTES)?)? == Some(&encode_file_id(file_id)))
 }
 
-fn read_index(file: &dyn File, label: Label) -> Result<Index> {
+fn read_index(file: &dyn File, file_id: FileId) -> Result<SparseIndex> {
     let bytes = file.read(INDEX_AT as u64, BATCHES_AT - INDEX_AT)?;
-    Ok(Index::decode(&label_bytes(label), label.first, &bytes))
+    Ok(SparseIndex::decode(&encode_file_id(file_id), file_id.first, &bytes))
 }
 
 /// As many entries as come before any damage.
-fn salvage_index(file: &dyn File, label: Label) -> Result<Index> {
+fn salvage_index(file: &dyn File, file_id: FileId) -> Result<SparseIndex> {
     let bytes = file.salvage(INDEX_AT as u64, BATCHES_AT - INDEX_AT)?;
-    Ok(Index::decode(&label_bytes(label), label.first, &bytes))
+    Ok(SparseIndex::decode(&encode_file_id(file_id), file_id.first, &bytes))
 }
 
 /// Adds to `index` the record batches that follow its last entry, as far as they are whole.
-fn index_the_rest(
+fn extend_index(
     file: &dyn File,
-    label: Label,
-    index: &mut Index,
+    file_id: FileId,
+    index: &mut SparseIndex,
     extent_bytes: usize,
 ) -> Result<()> {
-    let fixed = index.0.len();
+    let synced_extents = index.0.len();
     let (start, mut next) =
-        index.0.last().map_or((BATCHES_AT, label.first), |last| (last.after(), last.end));
+        index.0.last().map_or((BATCHES_AT, file_id.first), |last| (last.after(), last.end));
     let rest = file.salvage(start as u64, (file.size()? as usize).saturating_sub(start))?;
     let find = |at: usize, next| Some((at, verify(rest.get(at - start..)?, next)?));
     let mut at = start;
     while let Some((found, batch)) =
         find(at, next).or_else(|| find(at.next_multiple_of(PAGE_BYTES), next))
-        && index.push(found, &batch, fixed, extent_bytes)
+        && index.push(found, &batch, synced_extents, extent_bytes)
     {
         (at, next) = (found + batch.len, batch.end());
     }

@@ -16,14 +16,14 @@ pub const PAYLOAD_BYTES: usize = 492;
 const CHECKED_BYTES: usize = BLOCK_BYTES - 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Address {
+pub struct BlockAddress {
     pub segment: u32,
     pub block: u32,
 }
 
 /// What every block says of the flush that wrote it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Stamp {
+pub struct BlockTrailer {
     pub first: u32,
     pub blocks: u32,
     /// All before this block was synced when it began: `first`, unless flushes overlapped.
@@ -32,7 +32,7 @@ pub struct Stamp {
     pub digest: u32,
 }
 
-impl Address {
+impl BlockAddress {
     /// The block that holds `position`, and how far into its payload that is.
     pub fn of(position: u64) -> (Self, usize) {
         let (segment, within) = ((position >> 32) as u32, position as u32 as usize);
@@ -54,26 +54,26 @@ impl Address {
     }
 }
 
-impl Stamp {
+impl BlockTrailer {
     /// Fills in the trailer of a block whose payload is in place, and has that [`hash`].
-    pub fn seal(self, address: Address, hash: u64, block: &mut [u8]) {
-        let mut trailer = &mut block[PAYLOAD_BYTES..];
-        trailer.put_u32_le(self.first);
-        trailer.put_u32_le(self.blocks);
-        trailer.put_u32_le(self.synced);
-        trailer.put_u32_le(self.digest);
+    pub fn write_to(self, address: BlockAddress, hash: u64, block: &mut [u8]) {
+        let mut bytes = &mut block[PAYLOAD_BYTES..];
+        bytes.put_u32_le(self.first);
+        bytes.put_u32_le(self.blocks);
+        bytes.put_u32_le(self.synced);
+        bytes.put_u32_le(self.digest);
         let checksum = checksum(address, hash, block);
         block[CHECKED_BYTES..].copy_from_slice(&checksum.to_le_bytes());
     }
 
     /// `None` unless this is a whole block that was written for `address`.
-    pub fn verify(address: Address, block: &[u8]) -> Option<Self> {
-        let mut trailer = block.get(PAYLOAD_BYTES..BLOCK_BYTES)?;
-        let (first, blocks) = (trailer.get_u32_le(), trailer.get_u32_le());
-        let stamp =
-            Self { first, blocks, synced: trailer.get_u32_le(), digest: trailer.get_u32_le() };
-        (blocks != 0 && trailer.get_u32_le() == checksum(address, hash(block), block))
-            .then_some(stamp)
+    pub fn verify(address: BlockAddress, block: &[u8]) -> Option<Self> {
+        let mut bytes = block.get(PAYLOAD_BYTES..BLOCK_BYTES)?;
+        let (first, blocks) = (bytes.get_u32_le(), bytes.get_u32_le());
+        let trailer =
+            Self { first, blocks, synced: bytes.get_u32_le(), digest: bytes.get_u32_le() };
+        (blocks != 0 && bytes.get_u32_le() == checksum(address, hash(block), block))
+            .then_some(trailer)
     }
 }
 
@@ -82,7 +82,7 @@ pub fn hash(block: &[u8]) -> u64 {
     xxh3_64(&block[..PAYLOAD_BYTES])
 }
 
-fn checksum(address: Address, hash: u64, block: &[u8]) -> u32 {
-    let stamped = xxh3_64_with_seed(&block[PAYLOAD_BYTES..CHECKED_BYTES], hash);
-    xxh3_64_with_seed(&stamped.to_le_bytes(), address.position()) as u32
+fn checksum(address: BlockAddress, hash: u64, block: &[u8]) -> u32 {
+    let with_trailer = xxh3_64_with_seed(&block[PAYLOAD_BYTES..CHECKED_BYTES], hash);
+    xxh3_64_with_seed(&with_trailer.to_le_bytes(), address.position()) as u32
 }

@@ -4,28 +4,33 @@
 use bytes::{Buf, Bytes};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::block::{self, Address, BLOCK_BYTES, PAYLOAD_BYTES, Stamp};
-use super::scan::Cursor;
+use super::block::{self, BlockAddress, BLOCK_BYTES, PAYLOAD_BYTES, BlockTrailer};
+use super::scan::FlushBoundary;
 
 /// Leaves a position's low 32 bits enough for the largest segment and one flush beyond it.
 pub const FLUSH_BYTES_MAX: usize = 2 << 30;
 const NUMBER_BYTES: usize = size_of::<u32>();
 
 /// A chunk, and the position of its first byte.
-pub type Placed = (u64, Bytes);
+pub type LocatedChunk = (u64, Bytes);
 
 /// How many blocks a flush at `start` takes.
-pub fn measure(start: Address, chunks: &[Bytes], sector_bytes: usize) -> usize {
+pub fn block_count(start: BlockAddress, chunks: &[Bytes], sector_bytes: usize) -> usize {
     let len = NUMBER_BYTES + chunks.iter().map(|chunk| NUMBER_BYTES + chunk.len()).sum::<usize>();
     assert!(len <= FLUSH_BYTES_MAX, "a flush of {len} bytes is too large");
     let end = start.plus(len.div_ceil(PAYLOAD_BYTES) as u32).block;
     (end.next_multiple_of((sector_bytes / BLOCK_BYTES) as u32) - start.block) as usize
 }
 
-/// Overwrites all of `blocks` with the flush that goes at `head`, while the log is synced up to
+/// Overwrites all of `blocks` with the flush that goes at `boundary`, while the log is synced up to
 /// that block of the same segment. Returns its stamp, and each chunk's position.
-pub fn encode(head: Cursor, synced: u32, chunks: &[Bytes], blocks: &mut [u8]) -> (Stamp, Vec<u64>) {
-    let Cursor { next: start, digest: previous } = head;
+pub fn encode(
+    boundary: FlushBoundary,
+    synced: u32,
+    chunks: &[Bytes],
+    blocks: &mut [u8],
+) -> (BlockTrailer, Vec<u64>) {
+    let FlushBoundary { next: start, digest: previous } = boundary;
     let mut payloads = Payloads { blocks, filled: 0 };
     payloads.put(&(chunks.len() as u32).to_le_bytes());
     let positions = chunks.iter().map(|chunk| {
@@ -39,21 +44,21 @@ pub fn encode(head: Cursor, synced: u32, chunks: &[Bytes], blocks: &mut [u8]) ->
     blocks[padding..].fill(0);
     let hashes: Vec<_> = blocks.chunks_exact(BLOCK_BYTES).map(block::hash).collect();
     let digest = digest(previous, hashes.iter().copied());
-    let stamp = Stamp { first: start.block, blocks: hashes.len() as u32, synced, digest };
+    let trailer = BlockTrailer { first: start.block, blocks: hashes.len() as u32, synced, digest };
     for ((index, block), hash) in (0..).zip(blocks.chunks_exact_mut(BLOCK_BYTES)).zip(hashes) {
-        stamp.seal(start.plus(index), hash, block);
+        trailer.write_to(start.plus(index), hash, block);
     }
-    (stamp, positions)
+    (trailer, positions)
 }
 
-/// `None` unless `payloads`, joined, are the flush that `stamp` describes and follow `previous`.
+/// `None` unless `payloads`, joined, are the flush that `trailer` describes and follow `previous`.
 pub fn decode(
-    start: Address,
-    stamp: Stamp,
+    start: BlockAddress,
+    trailer: BlockTrailer,
     previous: u32,
     mut payloads: Bytes,
-) -> Option<Vec<Placed>> {
-    if digest(previous, payloads.chunks_exact(PAYLOAD_BYTES).map(block::hash)) != stamp.digest {
+) -> Option<Vec<LocatedChunk>> {
+    if digest(previous, payloads.chunks_exact(PAYLOAD_BYTES).map(block::hash)) != trailer.digest {
         return None;
     }
     let end = start.position() + payloads.len() as u64;

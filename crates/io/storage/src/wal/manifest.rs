@@ -9,7 +9,7 @@ use crate::{Disk, Error, Result, mirrored};
 const PATH: &str = "wal/manifest";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Manifest {
+pub struct WalManifest {
     /// These must exist. Each is listed before a flush goes in it.
     pub segments: Range<u32>,
     /// Of the last flush before the first of them.
@@ -18,7 +18,7 @@ pub struct Manifest {
     pub damaged: bool,
 }
 
-impl Manifest {
+impl WalManifest {
     pub fn read(disk: &dyn Disk) -> Result<Option<Self>> {
         let corrupt = |_| Error::Corrupt { path: PATH.into(), at: 0 };
         mirrored::read(disk, PATH)?

@@ -24,15 +24,15 @@ use bytes::Bytes;
 
 use self::block::BLOCK_BYTES;
 pub use self::flush::Flush;
-use self::flush::Lane;
+use self::flush::WriteHandle;
 pub use self::reader::{WalReplay, WalReader};
-use self::scan::{Cursor, Scan};
+use self::scan::{FlushBoundary, FlushScanner};
 pub use self::segment_pool::WalPreallocator;
-use self::segment_pool::Supply;
+use self::segment_pool::SegmentPool;
 use crate::{Disk, Result};
 
 /// The buffer of a flush larger than this is not kept for the next.
-const BUFFER_BYTES_KEPT: usize = 8 << 20;
+const REUSED_BUFFER_BYTES_MAX: usize = 8 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct WalConfig {
@@ -59,14 +59,14 @@ pub enum WalHealth {
 
 #[derive(Debug)]
 pub struct Wal {
-    supply: Arc<Supply>,
+    pool: Arc<SegmentPool>,
     /// After the last flush that is finished, and after the last that has begun.
-    tail: Cursor,
-    head: Cursor,
+    synced_end: FlushBoundary,
+    begun_end: FlushBoundary,
     /// The segment of the last flush that began.
     segment: Option<u32>,
-    lanes: Vec<Lane>,
-    grown: u64,
+    idle_handles: Vec<WriteHandle>,
+    bytes_written: u64,
 }
 
 impl Wal {
@@ -76,50 +76,65 @@ impl Wal {
     /// Creates the log, or verifies all of it and recovers it.
     pub fn open(disk: Arc<dyn Disk>, config: WalConfig) -> Result<Self> {
         assert!((1..=1 << 30).contains(&config.segment_bytes), "{config:?} is out of range");
-        let (manifest, openings, tail) = recovery::recover(&disk)?;
-        let supply =
-            Arc::new(Supply::new(disk, config.segment_bytes, manifest, openings, tail.next));
-        Ok(Self { supply, tail, head: tail, segment: None, lanes: Vec::new(), grown: 0 })
+        let (manifest, seed_digests, synced_end) = recovery::recover(&disk)?;
+        let pool = Arc::new(SegmentPool::new(
+            disk,
+            config.segment_bytes,
+            manifest,
+            seed_digests,
+            synced_end.next,
+        ));
+        Ok(Self {
+            pool,
+            synced_end,
+            begun_end: synced_end,
+            segment: None,
+            idle_handles: Vec::new(),
+            bytes_written: 0,
+        })
     }
 
     pub fn health(&self) -> WalHealth {
-        if self.supply.is_damaged() { WalHealth::Damaged } else { WalHealth::Intact }
+        if self.pool.is_damaged() { WalHealth::Damaged } else { WalHealth::Intact }
     }
 
     /// Peers have made up for what was lost: deletes the remains, and calls the log intact.
     pub fn forget_damage(&mut self) -> Result<()> {
-        self.supply.guard(|| {
-            recovery::delete_remains(&*self.supply.disk)?;
-            self.supply.forget_damage()
+        self.pool.poison_on_error(|| {
+            recovery::delete_set_aside(&*self.pool.disk)?;
+            self.pool.forget_damage()
         })
     }
 
     /// All that has been flushed so far, which is durable. Several replays can run at once.
     pub fn replay(&self) -> WalReplay {
-        WalReplay::new(Scan::new(self.supply.disk.clone(), &self.supply.manifest()), self.tail.next)
+        WalReplay::new(
+            FlushScanner::new(self.pool.disk.clone(), &self.pool.manifest()),
+            self.synced_end.next,
+        )
     }
 
     /// Every finished chunk lies before this position, and every later one at or after it.
     pub fn end(&self) -> u64 {
-        self.tail.next.position()
+        self.synced_end.next.position()
     }
 
     /// How many bytes of the disk this run's flushes have taken.
     pub fn bytes_written(&self) -> u64 {
-        self.grown
+        self.bytes_written
     }
 
     /// Whether a [`WalReader`] has failed since this was last asked.
     pub fn take_read_failure(&mut self) -> bool {
-        self.supply.has_decayed.swap(false, SeqCst)
+        self.pool.has_read_failure.swap(false, SeqCst)
     }
 
     pub fn reader(&self) -> WalReader {
-        WalReader(self.supply.clone())
+        WalReader(self.pool.clone())
     }
 
     pub fn preallocator(&self) -> WalPreallocator {
-        WalPreallocator(self.supply.clone())
+        WalPreallocator(self.pool.clone())
     }
 
     /// Begins a flush, carries it out and finishes it, while no other is under way.
@@ -131,55 +146,59 @@ impl Wal {
             return Ok(Vec::new());
         }
         let mut flush = self.begin(chunks)?;
-        flush.write_and_sync().inspect_err(|_| self.head = self.tail)?;
+        flush.write_and_sync().inspect_err(|_| self.begun_end = self.synced_end)?;
         Ok(self.finish(flush))
     }
 
     /// The first flush in a segment must wait for all those in the one before.
     pub fn may_begin(&self) -> bool {
-        self.head.next.segment == self.tail.next.segment
+        self.begun_end.next.segment == self.synced_end.next.segment
     }
 
     /// Gives the chunks their place. After [`crate::Error::Full`], nothing has begun.
     pub fn begin(&mut self, chunks: &[Bytes]) -> Result<Flush> {
         assert!(self.may_begin(), "flushes overlap only within a segment");
-        let (supply, start) = (self.supply.clone(), self.head.next);
-        let mut lane = supply.guard(|| self.lane(start.segment))?;
-        let len = layout::measure(start, chunks, supply.disk.sector_bytes()) * BLOCK_BYTES;
-        let (stamp, positions) =
-            layout::encode(self.head, self.tail.next.block, chunks, lane.buffer.get(len));
-        let next = lane.segment.next_after(start.plus(stamp.blocks));
-        self.head = Cursor { next, digest: stamp.digest };
-        Ok(Flush { supply, lane, start, len, end: self.head, positions, is_synced: false })
+        let (pool, start) = (self.pool.clone(), self.begun_end.next);
+        let mut handle = pool.poison_on_error(|| self.take_handle(start.segment))?;
+        let len = layout::block_count(start, chunks, pool.disk.sector_bytes()) * BLOCK_BYTES;
+        let (trailer, positions) = layout::encode(
+            self.begun_end,
+            self.synced_end.next.block,
+            chunks,
+            handle.buffer.get(len),
+        );
+        let next = handle.segment.next_after(start.plus(trailer.blocks));
+        self.begun_end = FlushBoundary { next, digest: trailer.digest };
+        Ok(Flush { pool, handle, start, len, end: self.begun_end, positions, is_synced: false })
     }
 
     /// Takes the oldest flush under way, once it is carried out. Returns its chunks' positions,
     /// which only rise.
     pub fn finish(&mut self, flush: Flush) -> Vec<u64> {
-        let Flush { lane, start, len, end, positions, is_synced, .. } = flush;
-        assert!(is_synced && start == self.tail.next, "flushes finish in order, once synced");
-        self.tail = end;
-        self.supply.end.store(end.next.position(), SeqCst);
-        self.grown += len as u64;
+        let Flush { handle, start, len, end, positions, is_synced, .. } = flush;
+        assert!(is_synced && start == self.synced_end.next, "flushes finish in order, once synced");
+        self.synced_end = end;
+        self.pool.end.store(end.next.position(), SeqCst);
+        self.bytes_written += len as u64;
         if end.next.segment != start.segment {
-            self.supply.note_opening(end);
+            self.pool.record_seed_digest(end);
         }
-        self.lanes.extend((len <= BUFFER_BYTES_KEPT).then_some(lane));
+        self.idle_handles.extend((len <= REUSED_BUFFER_BYTES_MAX).then_some(handle));
         positions
     }
 
-    fn lane(&mut self, number: u32) -> Result<Lane> {
-        let buffer = match self.lanes.pop() {
-            Some(lane) if lane.segment.header.number == number => return Ok(lane),
-            stale => stale.map(|lane| lane.buffer).unwrap_or_default(),
+    fn take_handle(&mut self, number: u32) -> Result<WriteHandle> {
+        let buffer = match self.idle_handles.pop() {
+            Some(handle) if handle.segment.header.number == number => return Ok(handle),
+            stale => stale.map(|handle| handle.buffer).unwrap_or_default(),
         };
         if self.segment == Some(number) {
-            return Ok(Lane { segment: self.supply.reopen(number)?, buffer });
+            return Ok(WriteHandle { segment: self.pool.reopen(number)?, buffer });
         }
         // Or a lane that is seldom needed would keep a trimmed segment's room from being freed.
-        self.lanes.clear();
-        let segment = self.supply.take(number)?;
+        self.idle_handles.clear();
+        let segment = self.pool.take(number)?;
         self.segment = Some(number);
-        Ok(Lane { segment, buffer })
+        Ok(WriteHandle { segment, buffer })
     }
 }

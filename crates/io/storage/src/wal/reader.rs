@@ -6,23 +6,23 @@ use std::vec;
 
 use bytes::Bytes;
 
-use super::block::{Address, BLOCK_BYTES, PAYLOAD_BYTES, Stamp};
-use super::layout::Placed;
-use super::scan::Scan;
+use super::block::{BlockAddress, BLOCK_BYTES, PAYLOAD_BYTES, BlockTrailer};
+use super::layout::LocatedChunk;
+use super::scan::FlushScanner;
 use super::segment;
-use super::segment_pool::Supply;
+use super::segment_pool::SegmentPool;
 use crate::{Error, File, Result};
 
 /// Holds no file open between calls.
 #[derive(Clone, Debug)]
-pub struct WalReader(pub(super) Arc<Supply>);
+pub struct WalReader(pub(super) Arc<SegmentPool>);
 
 /// Each chunk of the log and its position, in order. Ends after its first error.
 #[derive(Debug)]
 pub struct WalReplay {
-    scan: Scan,
-    end: Address,
-    flush: vec::IntoIter<Placed>,
+    scan: FlushScanner,
+    end: BlockAddress,
+    flush: vec::IntoIter<LocatedChunk>,
 }
 
 impl WalReader {
@@ -30,7 +30,7 @@ impl WalReader {
     pub fn read(&self, spans: impl IntoIterator<Item = (u64, u32)>) -> Result<Vec<Bytes>> {
         let mut open: Option<(u32, Box<dyn File>)> = None;
         let read = |(position, len): (u64, u32)| {
-            let (start, skip) = Address::of(position);
+            let (start, skip) = BlockAddress::of(position);
             let file = match open.take() {
                 Some((number, file)) if number == start.segment => file,
                 _ => self.0.disk.open(&segment::path(start.segment))?,
@@ -39,42 +39,42 @@ impl WalReader {
             open = Some((start.segment, file));
             bytes
         };
-        self.note(spans.into_iter().map(read).collect())
+        self.report_failure(spans.into_iter().map(read).collect())
     }
 
     /// Reads the log as a restart would, and gives the size of each chunk. It ends after an error,
     /// and without one if trimming overtakes it.
     pub fn scrub(&self) -> impl Iterator<Item = Result<usize>> {
-        let scan = Scan::new(self.0.disk.clone(), &self.0.manifest());
-        let mut replay = WalReplay::new(scan, Address::of(self.0.end.load(SeqCst)).0);
+        let scan = FlushScanner::new(self.0.disk.clone(), &self.0.manifest());
+        let mut replay = WalReplay::new(scan, BlockAddress::of(self.0.end.load(SeqCst)).0);
         std::iter::from_fn(move || match replay.next()? {
             Err(_) if replay.scan.cursor.next.segment < self.0.manifest().segments.start => None,
-            read => Some(self.note(read).map(|(_, chunk)| chunk.len())),
+            read => Some(self.report_failure(read).map(|(_, chunk)| chunk.len())),
         })
     }
 
-    fn note<T>(&self, read: Result<T>) -> Result<T> {
-        read.inspect_err(|_| self.0.note_decay())
+    fn report_failure<T>(&self, read: Result<T>) -> Result<T> {
+        read.inspect_err(|_| self.0.record_read_failure())
     }
 }
 
-fn read_span(file: &dyn File, start: Address, skip: usize, len: usize) -> Result<Bytes> {
+fn read_span(file: &dyn File, start: BlockAddress, skip: usize, len: usize) -> Result<Bytes> {
     let blocks = (skip + len).div_ceil(PAYLOAD_BYTES);
     let mut bytes = file.read(start.offset(), blocks * BLOCK_BYTES)?;
     for index in 0..blocks {
         let (address, at) = (start.plus(index as u32), index * BLOCK_BYTES);
-        Stamp::verify(address, &bytes[at..]).ok_or_else(|| corrupt(address))?;
+        BlockTrailer::verify(address, &bytes[at..]).ok_or_else(|| corrupt(address))?;
         bytes.copy_within(at..at + PAYLOAD_BYTES, index * PAYLOAD_BYTES);
     }
     Ok(Bytes::from(bytes).slice(skip..skip + len))
 }
 
-fn corrupt(address: Address) -> Error {
+fn corrupt(address: BlockAddress) -> Error {
     Error::Corrupt { path: segment::path(address.segment), at: address.offset() }
 }
 
 impl WalReplay {
-    pub(super) fn new(scan: Scan, end: Address) -> Self {
+    pub(super) fn new(scan: FlushScanner, end: BlockAddress) -> Self {
         Self { scan, end, flush: Vec::new().into_iter() }
     }
 }

@@ -14,33 +14,35 @@
 
 use std::sync::Arc;
 
-use super::block::Address;
-use super::manifest::Manifest;
-use super::scan::{Blocks, Cursor, Scan};
-use super::segment::{self, DIRECTORY, HEADER_BYTES, PIECE_BYTES, Segment};
-use super::segment_pool::{DRAFT, Openings};
+use super::block::BlockAddress;
+use super::manifest::WalManifest;
+use super::scan::{BlockReader, FlushBoundary, FlushScanner};
+use super::segment::{self, DIRECTORY, HEADER_BYTES, IO_STEP_BYTES, WalSegment};
+use super::segment_pool::{DRAFT, SeedDigests};
 use crate::error::{unless_damaged, unless_full};
 use crate::{Disk, Error, File, Result};
 
 /// In the name of every file that was set aside.
-const ASIDE: &str = ".damaged-";
+const SET_ASIDE_MARKER: &str = ".damaged-";
 
 /// Returns the manifest, the openings and the log's tail. Everything before the tail is durable.
-pub fn recover(disk: &Arc<dyn Disk>) -> Result<(Manifest, Openings, Cursor)> {
+pub fn recover(disk: &Arc<dyn Disk>) -> Result<(WalManifest, SeedDigests, FlushBoundary)> {
     disk.create_directory(DIRECTORY)?;
     let present = segment::list(&**disk)?;
-    let saved = match Manifest::read(&**disk) {
-        Err(error) if error.is_damage() => Some(Manifest { damaged: true, ..Manifest::default() }),
+    let saved = match WalManifest::read(&**disk) {
+        Err(error) if error.is_damage() => {
+            Some(WalManifest { damaged: true, ..WalManifest::default() })
+        }
         read => read?,
     };
-    let unlisted = Manifest { damaged: !present.is_empty(), ..Manifest::default() };
+    let unlisted = WalManifest { damaged: !present.is_empty(), ..WalManifest::default() };
     let mut manifest = saved.clone().unwrap_or(unlisted);
     // A segment is named before it is listed, and a crash may have come between.
     let end = present.last().map_or(0, |last| last.saturating_add(1));
     manifest.segments.end = manifest.segments.end.max(end);
 
-    let mut scan = Scan::new(disk.clone(), &manifest);
-    let (mut last_flush, mut openings) = (None, Openings::new());
+    let mut scan = FlushScanner::new(disk.clone(), &manifest);
+    let (mut last_flush, mut seed_digests) = (None, SeedDigests::new());
     let is_unreadable = loop {
         let start = scan.cursor.next;
         match scan.next_flush() {
@@ -49,7 +51,7 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(Manifest, Openings, Cursor)> {
             Err(Error::Unreadable { .. }) => break true,
             Err(error) => return Err(error),
         }
-        openings.entry(scan.cursor.next.segment).or_insert(scan.cursor.digest);
+        seed_digests.entry(scan.cursor.next.segment).or_insert(scan.cursor.digest);
     };
     if let Some(start) = last_flush {
         // The process may have died between writing it and syncing it.
@@ -58,11 +60,11 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(Manifest, Openings, Cursor)> {
 
     let tail = scan.cursor.next;
     if !is_unreadable
-        && let Some(unused) = survey_unless_damaged(&**disk, tail, manifest.segments.end)?
+        && let Some(beyond) = inspect_beyond_tail(&**disk, tail, manifest.segments.end)?
     {
-        blank(&**disk, tail.segment, &unused.orphans)?;
-        for from in unused.unreadable {
-            if let Some(segment) = Segment::open(&**disk, from.segment)? {
+        zero_orphans(&**disk, tail.segment, &beyond.orphans)?;
+        for from in beyond.unreadable {
+            if let Some(segment) = WalSegment::open(&**disk, from.segment)? {
                 unless_full(replace(&**disk, &segment, from))?;
             }
         }
@@ -74,51 +76,55 @@ pub fn recover(disk: &Arc<dyn Disk>) -> Result<(Manifest, Openings, Cursor)> {
     } else {
         manifest.damaged = true;
         manifest.write(&**disk)?;
-        let kept = Segment::open(&**disk, tail.segment)?;
+        let kept = WalSegment::open(&**disk, tail.segment)?;
         manifest.segments.end = tail.segment + u32::from(kept.is_some());
         set_aside_unlisted(&**disk, &manifest)?;
-        kept.map_or(Ok(()), |segment| cut(&**disk, &segment, tail))?;
+        kept.map_or(Ok(()), |segment| zero_from_tail(&**disk, &segment, tail))?;
         manifest.write(&**disk)?;
     }
-    Ok((manifest, openings, scan.cursor))
+    Ok((manifest, seed_digests, scan.cursor))
 }
 
 /// Deletes all that was set aside.
-pub fn delete_remains(disk: &dyn Disk) -> Result<()> {
-    for name in disk.list(DIRECTORY)?.iter().filter(|name| name.contains(ASIDE)) {
+pub fn delete_set_aside(disk: &dyn Disk) -> Result<()> {
+    for name in disk.list(DIRECTORY)?.iter().filter(|name| name.contains(SET_ASIDE_MARKER)) {
         disk.remove(&format!("{DIRECTORY}/{name}"))?;
     }
     disk.sync_directory(DIRECTORY)
 }
 
 /// What lies beyond the tail of an intact log.
-struct Unused {
+struct BeyondTail {
     /// Where the orphans begin.
-    orphans: Vec<Address>,
+    orphans: Vec<BlockAddress>,
     /// The first unused block of each segment that has a bad sector after it.
-    unreadable: Vec<Address>,
+    unreadable: Vec<BlockAddress>,
 }
 
 /// `None` if the log is damaged.
-fn survey_unless_damaged(disk: &dyn Disk, tail: Address, end: u32) -> Result<Option<Unused>> {
+fn inspect_beyond_tail(
+    disk: &dyn Disk,
+    tail: BlockAddress,
+    end: u32,
+) -> Result<Option<BeyondTail>> {
     let (mut orphans, mut unreadable, mut synced) = (Vec::new(), Vec::new(), tail);
     for number in tail.segment..end {
-        let Some(mut blocks) = Blocks::open(disk, number)?.filter(|it| !it.is_short()) else {
+        let Some(mut blocks) = BlockReader::open(disk, number)?.filter(|it| !it.is_short()) else {
             return Ok(None);
         };
         let from = tail.max(segment::start(number));
-        let is_readable = blocks.survey(from, |address, stamp| {
-            synced = synced.max(Address { block: stamp.synced, ..address });
-            orphans.extend((address.block == stamp.first && address > tail).then_some(address));
+        let is_readable = blocks.for_each_valid(from, |address, trailer| {
+            synced = synced.max(BlockAddress { block: trailer.synced, ..address });
+            orphans.extend((address.block == trailer.first && address > tail).then_some(address));
         })?;
         unreadable.extend((!is_readable).then_some(from));
     }
-    Ok((synced == tail).then_some(Unused { orphans, unreadable }))
+    Ok((synced == tail).then_some(BeyondTail { orphans, unreadable }))
 }
 
 /// It syncs even if there are none, since an earlier recovery may have died just before its sync.
-fn blank(disk: &dyn Disk, number: u32, orphans: &[Address]) -> Result<()> {
-    let Some(Segment { file, .. }) = Segment::open(disk, number)? else { return Ok(()) };
+fn zero_orphans(disk: &dyn Disk, number: u32, orphans: &[BlockAddress]) -> Result<()> {
+    let Some(WalSegment { file, .. }) = WalSegment::open(disk, number)? else { return Ok(()) };
     for start in orphans.iter().map(|orphan| orphan.offset()) {
         segment::write_zeroes(&*file, start..start + disk.sector_bytes() as u64)?;
     }
@@ -126,8 +132,8 @@ fn blank(disk: &dyn Disk, number: u32, orphans: &[Address]) -> Result<()> {
 }
 
 /// Blanks the segment from the tail on, once a copy is safe.
-fn cut(disk: &dyn Disk, segment: &Segment, tail: Address) -> Result<()> {
-    let Segment { header, file } = segment;
+fn zero_from_tail(disk: &dyn Disk, segment: &WalSegment, tail: BlockAddress) -> Result<()> {
+    let WalSegment { header, file } = segment;
     let aside = disk.create(&aside_path(disk, tail.segment)?)?;
     let is_readable = copy(&**file, &*aside)?;
     disk.sync_directory(DIRECTORY)?;
@@ -140,14 +146,18 @@ fn cut(disk: &dyn Disk, segment: &Segment, tail: Address) -> Result<()> {
 
 /// Puts a new file in the segment's place, with all that comes before `end`. A bad sector may stay
 /// bad when it is written, so the log must not go on over one.
-fn replace(disk: &dyn Disk, Segment { header, file }: &Segment, end: Address) -> Result<()> {
+fn replace(
+    disk: &dyn Disk,
+    WalSegment { header, file }: &WalSegment,
+    end: BlockAddress,
+) -> Result<()> {
     let draft = disk.create(DRAFT)?;
     draft.resize(header.size.max(end.offset()))?;
     header.write(&*draft)?;
     let path = segment::path(header.number);
     // Were a flush copied with a page missing, a failure that may pass would become a loss.
-    for offset in (HEADER_BYTES as u64..end.offset()).step_by(PIECE_BYTES) {
-        let len = PIECE_BYTES.min((end.offset() - offset) as usize);
+    for offset in (HEADER_BYTES as u64..end.offset()).step_by(IO_STEP_BYTES) {
+        let len = IO_STEP_BYTES.min((end.offset() - offset) as usize);
         draft.write_at(offset, &file.read(offset, len)?)?;
     }
     draft.sync()?;
@@ -155,7 +165,7 @@ fn replace(disk: &dyn Disk, Segment { header, file }: &Segment, end: Address) ->
     disk.sync_directory(DIRECTORY)
 }
 
-fn set_aside_unlisted(disk: &dyn Disk, manifest: &Manifest) -> Result<()> {
+fn set_aside_unlisted(disk: &dyn Disk, manifest: &WalManifest) -> Result<()> {
     for number in segment::list(disk)?.into_iter().filter(|n| !manifest.segments.contains(n)) {
         disk.rename(&segment::path(number), &aside_path(disk, number)?)?;
     }
@@ -166,7 +176,7 @@ fn set_aside_unlisted(disk: &dyn Disk, manifest: &Manifest) -> Result<()> {
 fn aside_path(disk: &dyn Disk, number: u32) -> Result<String> {
     let mut attempt = 0;
     loop {
-        let path = format!("{}{ASIDE}{attempt}", segment::path(number));
+        let path = format!("{}{SET_ASIDE_MARKER}{attempt}", segment::path(number));
         match disk.open(&path) {
             Err(Error::Missing { .. }) => return Ok(path),
             taken => drop(unless_damaged(taken)?),
@@ -178,11 +188,11 @@ fn aside_path(disk: &dyn Disk, number: u32) -> Result<String> {
 /// Copies and syncs all that can be read, and says whether that was everything.
 fn copy(from: &dyn File, to: &dyn File) -> Result<bool> {
     let (size, mut is_readable) = (from.size()?, true);
-    for offset in (0..size).step_by(PIECE_BYTES) {
-        let mut piece = vec![0; PIECE_BYTES.min((size - offset) as usize)];
-        let (read, unreadable) = from.salvage_at(offset, &mut piece)?;
+    for offset in (0..size).step_by(IO_STEP_BYTES) {
+        let mut buffer = vec![0; IO_STEP_BYTES.min((size - offset) as usize)];
+        let (read, unreadable) = from.salvage_at(offset, &mut buffer)?;
         is_readable &= unreadable.is_empty();
-        to.write_at(offset, &piece[..read])?;
+        to.write_at(offset, &buffer[..read])?;
     }
     to.sync().map(|()| is_readable)
 }

@@ -3,32 +3,32 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use super::block::{Address, BLOCK_BYTES, PAYLOAD_BYTES, Stamp};
-use super::layout::{self, Placed};
-use super::manifest::Manifest;
-use super::segment::{self, PIECE_BYTES, Segment};
+use super::block::{BlockAddress, BLOCK_BYTES, PAYLOAD_BYTES, BlockTrailer};
+use super::layout::{self, LocatedChunk};
+use super::manifest::WalManifest;
+use super::segment::{self, IO_STEP_BYTES, WalSegment};
 use crate::error::unless_damaged;
 use crate::{Disk, Error, Result};
 
 /// The place between two flushes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Cursor {
-    pub next: Address,
+pub struct FlushBoundary {
+    pub next: BlockAddress,
     /// Of the flush before.
     pub digest: u32,
 }
 
 #[derive(Debug)]
-pub struct Scan {
+pub struct FlushScanner {
     disk: Arc<dyn Disk>,
-    pub cursor: Cursor,
-    blocks: Option<Blocks>,
+    pub cursor: FlushBoundary,
+    blocks: Option<BlockReader>,
 }
 
 /// A segment's blocks, read ahead.
 #[derive(Debug)]
-pub struct Blocks {
-    pub segment: Segment,
+pub struct BlockReader {
+    pub segment: WalSegment,
     size: u64,
     window: Vec<u8>,
     window_offset: u64,
@@ -36,34 +36,36 @@ pub struct Blocks {
     unreadable: Vec<Range<u64>>,
 }
 
-impl Scan {
-    pub fn new(disk: Arc<dyn Disk>, manifest: &Manifest) -> Self {
-        let cursor =
-            Cursor { next: segment::start(manifest.segments.start), digest: manifest.digest };
+impl FlushScanner {
+    pub fn new(disk: Arc<dyn Disk>, manifest: &WalManifest) -> Self {
+        let cursor = FlushBoundary {
+            next: segment::start(manifest.segments.start),
+            digest: manifest.digest,
+        };
         Self { disk, cursor, blocks: None }
     }
 
     /// `None` if no whole flush is at the cursor, which then stays where it is. So it does after
     /// [`Error::Unreadable`], which is given only for a block that the flush needs.
-    pub fn next_flush(&mut self) -> Result<Option<Vec<Placed>>> {
-        let Cursor { next: start, digest } = self.cursor;
+    pub fn next_flush(&mut self) -> Result<Option<Vec<LocatedChunk>>> {
+        let FlushBoundary { next: start, digest } = self.cursor;
         if self.blocks.as_ref().is_none_or(|open| open.segment.header.number != start.segment) {
-            self.blocks = Blocks::open(&*self.disk, start.segment)?;
+            self.blocks = BlockReader::open(&*self.disk, start.segment)?;
         }
         let Some(blocks) = &mut self.blocks else { return Ok(None) };
-        let Some((stamp, payloads)) = blocks.join(start)? else { return Ok(None) };
-        let chunks = layout::decode(start, stamp, digest, payloads.into());
+        let Some((trailer, payloads)) = blocks.read_flush(start)? else { return Ok(None) };
+        let chunks = layout::decode(start, trailer, digest, payloads.into());
         if chunks.is_some() {
-            let next = blocks.segment.next_after(start.plus(stamp.blocks));
-            self.cursor = Cursor { next, digest: stamp.digest };
+            let next = blocks.segment.next_after(start.plus(trailer.blocks));
+            self.cursor = FlushBoundary { next, digest: trailer.digest };
         }
         Ok(chunks)
     }
 }
 
-impl Blocks {
+impl BlockReader {
     pub fn open(disk: &dyn Disk, number: u32) -> Result<Option<Self>> {
-        let Some(segment) = Segment::open(disk, number)? else { return Ok(None) };
+        let Some(segment) = WalSegment::open(disk, number)? else { return Ok(None) };
         let size = segment.file.size()?;
         Ok(Some(Self {
             segment,
@@ -79,12 +81,16 @@ impl Blocks {
     }
 
     /// Shows each valid block from `from` on, and says whether all blocks could be read.
-    pub fn survey(&mut self, from: Address, mut see: impl FnMut(Address, Stamp)) -> Result<bool> {
+    pub fn for_each_valid(
+        &mut self,
+        from: BlockAddress,
+        mut visit: impl FnMut(BlockAddress, BlockTrailer),
+    ) -> Result<bool> {
         let mut is_readable = true;
         for block in from.block..(self.size / BLOCK_BYTES as u64) as u32 {
-            let address = Address { block, ..from };
+            let address = BlockAddress { block, ..from };
             match unless_damaged(self.get(address))? {
-                Some(Some((stamp, _))) => see(address, stamp),
+                Some(Some((trailer, _))) => visit(address, trailer),
                 Some(None) => {}
                 None => is_readable = false,
             }
@@ -93,28 +99,28 @@ impl Blocks {
     }
 
     /// The stamp and the joined payloads of the flush at `start`, if all its blocks are there.
-    fn join(&mut self, start: Address) -> Result<Option<(Stamp, Vec<u8>)>> {
-        let Some((stamp, _)) = self.get(start)? else { return Ok(None) };
-        let end = start.offset() + u64::from(stamp.blocks) * BLOCK_BYTES as u64;
-        if stamp.first != start.block || end > self.size {
+    fn read_flush(&mut self, start: BlockAddress) -> Result<Option<(BlockTrailer, Vec<u8>)>> {
+        let Some((trailer, _)) = self.get(start)? else { return Ok(None) };
+        let end = start.offset() + u64::from(trailer.blocks) * BLOCK_BYTES as u64;
+        if trailer.first != start.block || end > self.size {
             return Ok(None);
         }
-        let mut payloads = Vec::with_capacity(stamp.blocks as usize * PAYLOAD_BYTES);
-        for index in 0..stamp.blocks {
+        let mut payloads = Vec::with_capacity(trailer.blocks as usize * PAYLOAD_BYTES);
+        for index in 0..trailer.blocks {
             match self.get(start.plus(index))? {
-                Some((same, payload)) if same == stamp => payloads.extend_from_slice(payload),
+                Some((same, payload)) if same == trailer => payloads.extend_from_slice(payload),
                 _ => return Ok(None),
             }
         }
-        Ok(Some((stamp, payloads)))
+        Ok(Some((trailer, payloads)))
     }
 
     /// A valid block's stamp and payload.
-    fn get(&mut self, address: Address) -> Result<Option<(Stamp, &[u8])>> {
+    fn get(&mut self, address: BlockAddress) -> Result<Option<(BlockTrailer, &[u8])>> {
         let offset = address.offset();
         if !(self.window_offset..self.window_offset + self.window.len() as u64).contains(&offset) {
             self.window
-                .resize(self.size.saturating_sub(offset).min(PIECE_BYTES as u64) as usize, 0);
+                .resize(self.size.saturating_sub(offset).min(IO_STEP_BYTES as u64) as usize, 0);
             let (read, unreadable) = self.segment.file.salvage_at(offset, &mut self.window)?;
             self.window.truncate(read);
             (self.window_offset, self.unreadable) = (offset, unreadable);
@@ -123,6 +129,6 @@ impl Blocks {
             return Err(Error::Unreadable { path: segment::path(address.segment), at: offset });
         }
         let block = &self.window[(offset - self.window_offset) as usize..];
-        Ok(Stamp::verify(address, block).map(|stamp| (stamp, &block[..PAYLOAD_BYTES])))
+        Ok(BlockTrailer::verify(address, block).map(|trailer| (trailer, &block[..PAYLOAD_BYTES])))
     }
 }

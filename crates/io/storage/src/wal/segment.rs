@@ -9,26 +9,26 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::block::{Address, BLOCK_BYTES};
-use crate::disk::Aligned;
+use super::block::{BlockAddress, BLOCK_BYTES};
+use crate::disk::AlignedBuffer;
 use crate::error::unless_damaged;
-use crate::checksummed::{seal, unseal};
+use crate::checksummed;
 use crate::{Disk, File, Result};
 
 pub const DIRECTORY: &str = "wal";
 /// The header has the largest sector to itself.
 pub const HEADER_BYTES: usize = 4096;
 /// Long sequential work goes in pieces, so that flushes get a turn at the device between them.
-pub const PIECE_BYTES: usize = 256 << 10;
+pub const IO_STEP_BYTES: usize = 256 << 10;
 
 #[derive(Debug)]
-pub struct Segment {
-    pub header: Header,
+pub struct WalSegment {
+    pub header: WalSegmentHeader,
     pub file: Box<dyn File>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Header {
+pub struct WalSegmentHeader {
     pub number: u32,
     /// The size that the file was made with.
     pub size: u64,
@@ -45,39 +45,40 @@ pub fn list(disk: &dyn Disk) -> Result<Vec<u32>> {
 }
 
 /// Where the segment's first flush goes.
-pub fn start(number: u32) -> Address {
-    Address { segment: number, block: (HEADER_BYTES / BLOCK_BYTES) as u32 }
+pub fn start(number: u32) -> BlockAddress {
+    BlockAddress { segment: number, block: (HEADER_BYTES / BLOCK_BYTES) as u32 }
 }
 
 pub fn write_zeroes(file: &dyn File, range: Range<u64>) -> Result<()> {
-    let mut zeroes = Aligned::default();
-    for offset in range.clone().step_by(PIECE_BYTES) {
-        file.write_at(offset, zeroes.get(PIECE_BYTES.min((range.end - offset) as usize)))?;
+    let mut zeroes = AlignedBuffer::default();
+    for offset in range.clone().step_by(IO_STEP_BYTES) {
+        file.write_at(offset, zeroes.get(IO_STEP_BYTES.min((range.end - offset) as usize)))?;
     }
     Ok(())
 }
 
-impl Segment {
+impl WalSegment {
     /// `None` if it is missing, its header is damaged, or it is another segment under this name.
     pub fn open(disk: &dyn Disk, number: u32) -> Result<Option<Self>> {
         let path = path(number);
         let Some(file) = unless_damaged(disk.open_direct(&path))? else { return Ok(None) };
-        let sealed = file.salvage(0, BLOCK_BYTES)?;
-        let header = unseal(&path, &sealed)?.and_then(|bytes| postcard::from_bytes(bytes).ok());
-        let header = header.filter(|header: &Header| header.number == number);
+        let encoded = file.salvage(0, BLOCK_BYTES)?;
+        let header = checksummed::decode(&path, &encoded)?
+            .and_then(|bytes| postcard::from_bytes(bytes).ok());
+        let header = header.filter(|header: &WalSegmentHeader| header.number == number);
         Ok(header.map(|header| Self { header, file }))
     }
 
     /// Where the flush after one that ends at `end` goes.
-    pub fn next_after(&self, end: Address) -> Address {
+    pub fn next_after(&self, end: BlockAddress) -> BlockAddress {
         if end.offset() < self.header.size { end } else { start(self.header.number + 1) }
     }
 }
 
-impl Header {
+impl WalSegmentHeader {
     /// It writes the whole page, so that a reused file's old header need not be readable.
     pub fn write(self, file: &dyn File) -> Result<()> {
-        let mut page = seal(&postcard::to_stdvec(&self).expect("numbers serialize"));
+        let mut page = checksummed::encode(&postcard::to_stdvec(&self).expect("numbers serialize"));
         page.resize(HEADER_BYTES, 0);
         file.write_at(0, &page)
     }

@@ -10,10 +10,10 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 
 use parking_lot::Mutex;
 
-use super::block::Address;
-use super::manifest::Manifest;
-use super::scan::Cursor;
-use super::segment::{self, DIRECTORY, HEADER_BYTES, Header, Segment};
+use super::block::BlockAddress;
+use super::manifest::WalManifest;
+use super::scan::FlushBoundary;
+use super::segment::{self, DIRECTORY, HEADER_BYTES, WalSegmentHeader, WalSegment};
 use crate::{Disk, Error, File, Result};
 
 const SPARE: &str = "wal/spare";
@@ -23,25 +23,25 @@ pub const DRAFT: &str = "wal/draft";
 const RECYCLED_MAX: usize = 8;
 
 /// For each segment, the digest of the flush before its first.
-pub type Openings = BTreeMap<u32, u32>;
+pub type SeedDigests = BTreeMap<u32, u32>;
 
 /// What a log shares with its preparers.
 #[derive(Debug)]
-pub struct Supply {
+pub struct SegmentPool {
     pub disk: Arc<dyn Disk>,
     segment_bytes: u64,
     /// Held while it is written, but never while zeroes are.
-    manifest: Mutex<Manifest>,
-    openings: Mutex<Openings>,
+    manifest: Mutex<WalManifest>,
+    seed_digests: Mutex<SeedDigests>,
     /// Held by the one who is writing zeroes, or trimming.
-    spare: Mutex<()>,
+    preallocation_lock: Mutex<()>,
     /// The first segment that the log has not begun to use.
-    unused: AtomicU32,
+    first_unused: AtomicU32,
     /// The manifest lists all before this, and need not be waited for to say so.
-    listed: AtomicU32,
+    listed_end: AtomicU32,
     /// The position before which all is synced.
     pub end: AtomicU64,
-    pub has_decayed: AtomicBool,
+    pub has_read_failure: AtomicBool,
     /// The segments before this one were in the log when a read failed, so none is reused.
     suspect_before: AtomicU32,
     poisoned: AtomicBool,
@@ -49,7 +49,7 @@ pub struct Supply {
 
 /// Prepares and trims segments for a [`super::Wal`], from another thread.
 #[derive(Clone, Debug)]
-pub struct WalPreallocator(pub(super) Arc<Supply>);
+pub struct WalPreallocator(pub(super) Arc<SegmentPool>);
 
 impl WalPreallocator {
     /// Makes the next segment ready, and says whether there was anything to do. If not, it
@@ -60,32 +60,33 @@ impl WalPreallocator {
 
     /// The same, but it makes one more as long as fewer than `spares` are ready.
     pub fn preallocate_up_to(&self, spares: u32) -> Result<bool> {
-        let supply = &self.0;
-        let _spare = supply.spare.lock();
-        let (unused, listed) = (supply.unused.load(SeqCst), supply.listed.load(SeqCst));
-        if listed >= unused + spares {
+        let pool = &self.0;
+        let _preallocation_lock = pool.preallocation_lock.lock();
+        let (first_unused, listed_end) =
+            (pool.first_unused.load(SeqCst), pool.listed_end.load(SeqCst));
+        if listed_end >= first_unused + spares {
             return Ok(false);
         }
-        supply.guard(|| {
-            let disk = &supply.disk;
-            if let Some(&old) = supply.trimmed()?.first() {
+        pool.poison_on_error(|| {
+            let disk = &pool.disk;
+            if let Some(&old) = pool.trimmed()?.first() {
                 disk.rename(&segment::path(old), SPARE)?;
                 let file = disk.open(SPARE)?;
-                file.resize(supply.segment_bytes)?;
-                supply.install(&mut supply.manifest.lock(), SPARE, &*file)?;
+                file.resize(pool.segment_bytes)?;
+                pool.install(&mut pool.manifest.lock(), SPARE, &*file)?;
                 return Ok(true);
             }
-            disk.create(SPARE)?.resize(supply.segment_bytes)?;
+            disk.create(SPARE)?.resize(pool.segment_bytes)?;
             let file = disk.open_direct(SPARE)?;
             // Zeroes double what the disk has to take, so a busy log that has run out gets none.
-            let is_pressed = spares > 1 && listed == unused;
-            let zeroes = 0..if is_pressed { 0 } else { supply.segment_bytes };
+            let is_exhausted = spares > 1 && listed_end == first_unused;
+            let zeroes = 0..if is_exhausted { 0 } else { pool.segment_bytes };
             if let Err(error) = segment::write_zeroes(&*file, zeroes) {
                 // On a disk that is nearly full, flushes need the room more.
                 return disk.remove(SPARE).and(Err(error));
             }
             file.sync()?;
-            supply.install(&mut supply.manifest.lock(), SPARE, &*file)?;
+            pool.install(&mut pool.manifest.lock(), SPARE, &*file)?;
             Ok(true)
         })
     }
@@ -93,56 +94,57 @@ impl WalPreallocator {
     /// Deletes the segments that are kept for reuse. On a disk that is nearly full nothing is
     /// prepared, so they would only take up the room that flushes need.
     pub fn delete_recycled(&self) -> Result<()> {
-        let _spare = self.0.spare.lock();
-        self.0.guard(|| self.0.delete_trimmed(0))
+        let _preallocation_lock = self.0.preallocation_lock.lock();
+        self.0.poison_on_error(|| self.0.delete_trimmed(0))
     }
 
     /// Drops the segments that lie wholly before `position`. No replay may be running.
     pub fn trim(&self, position: u64) -> Result<()> {
-        let (supply, first) = (&self.0, Address::of(position).0.segment);
-        let _spare = supply.spare.lock();
-        let Some(digest) = supply.openings.lock().get(&first).copied() else { return Ok(()) };
-        supply.guard(|| {
-            let mut manifest = supply.manifest.lock();
+        let (pool, first) = (&self.0, BlockAddress::of(position).0.segment);
+        let _preallocation_lock = pool.preallocation_lock.lock();
+        let Some(digest) = pool.seed_digests.lock().get(&first).copied() else { return Ok(()) };
+        pool.poison_on_error(|| {
+            let mut manifest = pool.manifest.lock();
             if first <= manifest.segments.start {
                 return Ok(());
             }
-            let shorter = Manifest { segments: first..manifest.segments.end, digest, ..*manifest };
-            supply.save(&mut manifest, shorter)?;
+            let shorter =
+                WalManifest { segments: first..manifest.segments.end, digest, ..*manifest };
+            pool.save(&mut manifest, shorter)?;
             drop(manifest);
-            supply.openings.lock().retain(|&number, _| number > first);
-            supply.delete_trimmed(RECYCLED_MAX)
+            pool.seed_digests.lock().retain(|&number, _| number > first);
+            pool.delete_trimmed(RECYCLED_MAX)
         })
     }
 }
 
-impl Supply {
+impl SegmentPool {
     pub fn new(
         disk: Arc<dyn Disk>,
         segment_bytes: u64,
-        manifest: Manifest,
-        openings: Openings,
-        tail: Address,
+        manifest: WalManifest,
+        seed_digests: SeedDigests,
+        tail: BlockAddress,
     ) -> Self {
-        let unused = manifest.segments.end.min(tail.segment + 1);
+        let first_unused = manifest.segments.end.min(tail.segment + 1);
         Self {
             disk,
             segment_bytes: segment_bytes.next_multiple_of(HEADER_BYTES as u64)
                 + HEADER_BYTES as u64,
-            listed: AtomicU32::new(manifest.segments.end),
+            listed_end: AtomicU32::new(manifest.segments.end),
             manifest: Mutex::new(manifest),
-            openings: Mutex::new(openings),
-            spare: Mutex::new(()),
-            unused: AtomicU32::new(unused),
+            seed_digests: Mutex::new(seed_digests),
+            preallocation_lock: Mutex::new(()),
+            first_unused: AtomicU32::new(first_unused),
             end: AtomicU64::new(tail.position()),
-            has_decayed: AtomicBool::new(false),
+            has_read_failure: AtomicBool::new(false),
             suspect_before: AtomicU32::new(0),
             poisoned: AtomicBool::new(false),
         }
     }
 
     /// Runs `work` unless the log is poisoned. Any error but a full disk poisons it.
-    pub fn guard<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    pub fn poison_on_error<T>(&self, work: impl FnOnce() -> Result<T>) -> Result<T> {
         if self.poisoned.load(SeqCst) {
             return Err(Error::Poisoned);
         }
@@ -152,8 +154,8 @@ impl Supply {
     }
 
     /// Opens a segment for flushes, making it first if need be.
-    pub fn take(&self, number: u32) -> Result<Segment> {
-        if number >= self.listed.load(SeqCst)
+    pub fn take(&self, number: u32) -> Result<WalSegment> {
+        if number >= self.listed_end.load(SeqCst)
             && let mut manifest = self.manifest.lock()
             && number == manifest.segments.end
         {
@@ -161,28 +163,28 @@ impl Supply {
             file.resize(self.segment_bytes)?;
             self.install(&mut manifest, DRAFT, &*file)?;
         }
-        self.unused.store(number + 1, SeqCst);
+        self.first_unused.store(number + 1, SeqCst);
         self.reopen(number)
     }
 
     /// Opens once more a segment that has been taken. It waits for no preparer.
-    pub fn reopen(&self, number: u32) -> Result<Segment> {
+    pub fn reopen(&self, number: u32) -> Result<WalSegment> {
         let damaged = || Error::Corrupt { path: segment::path(number), at: 0 };
-        Segment::open(&*self.disk, number)?.ok_or_else(damaged)
+        WalSegment::open(&*self.disk, number)?.ok_or_else(damaged)
     }
 
-    pub fn manifest(&self) -> Manifest {
+    pub fn manifest(&self) -> WalManifest {
         self.manifest.lock().clone()
     }
 
-    pub fn note_opening(&self, opening: Cursor) {
-        self.openings.lock().insert(opening.next.segment, opening.digest);
+    pub fn record_seed_digest(&self, boundary: FlushBoundary) {
+        self.seed_digests.lock().insert(boundary.next.segment, boundary.digest);
     }
 
     /// A reader has failed.
-    pub fn note_decay(&self) {
-        self.suspect_before.fetch_max(self.listed.load(SeqCst), SeqCst);
-        self.has_decayed.store(true, SeqCst);
+    pub fn record_read_failure(&self) {
+        self.suspect_before.fetch_max(self.listed_end.load(SeqCst), SeqCst);
+        self.has_read_failure.store(true, SeqCst);
     }
 
     pub fn is_damaged(&self) -> bool {
@@ -191,7 +193,7 @@ impl Supply {
 
     pub fn forget_damage(&self) -> Result<()> {
         let mut manifest = self.manifest.lock();
-        let repaired = Manifest { damaged: false, ..manifest.clone() };
+        let repaired = WalManifest { damaged: false, ..manifest.clone() };
         self.save(&mut manifest, repaired)
     }
 
@@ -209,19 +211,19 @@ impl Supply {
     }
 
     /// Makes a blank file of full size the log's last segment.
-    fn install(&self, manifest: &mut Manifest, path: &str, file: &dyn File) -> Result<()> {
+    fn install(&self, manifest: &mut WalManifest, path: &str, file: &dyn File) -> Result<()> {
         let number = manifest.segments.end;
-        Header { number, size: self.segment_bytes }.write(file)?;
+        WalSegmentHeader { number, size: self.segment_bytes }.write(file)?;
         file.sync()?;
         self.disk.rename(path, &segment::path(number))?;
         self.disk.sync_directory(DIRECTORY)?;
-        let longer = Manifest { segments: manifest.segments.start..number + 1, ..*manifest };
+        let longer = WalManifest { segments: manifest.segments.start..number + 1, ..*manifest };
         self.save(manifest, longer)
     }
 
-    fn save(&self, manifest: &mut Manifest, new: Manifest) -> Result<()> {
+    fn save(&self, manifest: &mut WalManifest, new: WalManifest) -> Result<()> {
         new.write(&*self.disk)?;
-        self.listed.store(new.segments.end, SeqCst);
+        self.listed_end.store(new.segments.end, SeqCst);
         *manifest = new;
         Ok(())
     }

@@ -20,7 +20,7 @@ enum Step {
 }
 
 #[derive(Default)]
-struct Story {
+struct Scenario {
     disk: MemoryDisk,
     /// The checkpoints of which one must load.
     allowed: Vec<Vec<Bytes>>,
@@ -71,7 +71,7 @@ fn filled(count: u64) -> (MemoryDisk, Checkpoints, Vec<Bytes>) {
     (disk, files, blocks)
 }
 
-impl Story {
+impl Scenario {
     fn new() -> Self {
         Self { allowed: vec![Vec::new()], ..Self::default() }
     }
@@ -118,7 +118,7 @@ proptest! {
     #[test]
     fn a_power_cut_at_every_step(steps in steps(), seed: u64) {
         for halt in 0.. {
-            let mut story = Story::new();
+            let mut story = Scenario::new();
             story.disk.halt_after(halt);
             let finished = story.run(&steps).is_ok();
             story.disk.crash(seed ^ halt);
@@ -131,10 +131,10 @@ proptest! {
     }
 
     #[test]
-    fn deaths_and_power_cuts_one_after_another(
+    fn crashes_and_power_cuts_one_after_another(
         runs in vec((steps(), 0..40_u64, any::<Option<u64>>()), 1..30),
     ) {
-        let mut story = Story::new();
+        let mut story = Scenario::new();
         for (steps, halt, power_cut) in runs {
             story.disk.halt_after(halt);
             let _ = story.run(&steps);

@@ -167,7 +167,7 @@ fn the_index_passes_over_older_timestamps_and_over_no_others() {
 }
 
 #[test]
-fn appenders_readers_and_a_sweeper_run_at_once() {
+fn appenders_readers_and_a_flush_thread_run_at_once() {
     const EVENTS: u64 = 6000;
     let (store, done) = (&open().1, AtomicBool::new(false));
     let consume = |partition| {

@@ -49,7 +49,7 @@ impl Replica {
         self.store.apply_retention(Timestamp(now), |_| Some(retention))
     }
 
-    fn mend(&self, peer: &Self, pages: usize) -> Result<()> {
+    fn backfill(&self, peer: &Self, pages: usize) -> Result<()> {
         for _ in 0..pages {
             let Some(mut hole) = self.store.holes().into_iter().next() else { break };
             let read = |it: &Self| it.store.read(STREAM, FIRST, hole.offsets.start, 700);
@@ -137,7 +137,7 @@ proptest! {
                     store.extend_to(STREAM, FIRST, Offset(next));
                     Ok(())
                 }
-                Step::Mend(pages) => replica.mend(&peer, pages),
+                Step::Mend(pages) => replica.backfill(&peer, pages),
                 Step::Sweep => store.flush_if_due(),
                 Step::Seal => store.sync(STREAM, FIRST).map(|()| {
                     (sealed, holes) = (next, store.holes());
@@ -157,7 +157,7 @@ proptest! {
                 prop_assert!(found.is_none() || (found == Some(ReadMiss::Missing) && was_missing(at)));
             }
         }
-        replica.mend(&peer, usize::MAX).unwrap();
+        replica.backfill(&peer, usize::MAX).unwrap();
         replica.apply_retention(0, retention).unwrap();
         let replica = replica.restart(0);
         prop_assert_eq!(replica.store.take_damage().len(), 0);
@@ -202,7 +202,7 @@ fn a_hole_is_missing_to_reads_and_to_searches_until_it_is_filled_and_synced() {
 
     // What was published is durable only once it is synced. What is filled needs only tending.
     replica.store.sync(STREAM, FIRST).unwrap();
-    replica.mend(&peer, usize::MAX).unwrap();
+    replica.backfill(&peer, usize::MAX).unwrap();
     assert_eq!((search(149), replica.missing()), (Ok(Offset(150)), 100));
     replica.apply_retention(0, FOR_EVER).unwrap();
     assert_eq!(replica.missing(), 0);
@@ -223,7 +223,7 @@ fn a_fill_takes_nothing_that_is_damaged_or_out_of_place() {
 }
 
 #[test]
-fn any_damage_to_a_segment_is_found_by_the_scrub_and_mended() {
+fn any_damage_to_a_segment_is_found_by_the_scrub_and_repaired() {
     let whole = Replica::with(60);
     let (path, size) = whole.disk.files().remove(0);
     let mended_after = |harm: &dyn Fn(&MemoryDisk)| {
@@ -231,7 +231,7 @@ fn any_damage_to_a_segment_is_found_by_the_scrub_and_mended() {
         harm(&replica.disk);
         replica.scrub();
         assert_eq!(replica.store.take_damage().len(), 1);
-        replica.mend(&whole, usize::MAX).unwrap();
+        replica.backfill(&whole, usize::MAX).unwrap();
         replica.apply_retention(0, FOR_EVER).unwrap();
         assert!(replica.disk.files().iter().all(|(name, _)| *name != path));
         assert!(replica.missing() == 0 && replica.restart(0).has(0..60));
@@ -244,14 +244,14 @@ fn any_damage_to_a_segment_is_found_by_the_scrub_and_mended() {
 }
 
 #[test]
-fn two_replicas_damaged_in_different_places_mend_each_other() {
+fn two_replicas_damaged_in_different_places_repair_each_other() {
     let replicas = [Replica::with(60), Replica::with(60)];
     for (replica, place) in replicas.iter().zip([100, 1900]) {
         replica.disk.flip_bit(&replica.disk.files()[0].0, (BATCHES_AT + place) * 8);
         replica.scrub();
     }
-    replicas[0].mend(&replicas[1], usize::MAX).unwrap();
-    replicas[1].mend(&replicas[0], usize::MAX).unwrap();
+    replicas[0].backfill(&replicas[1], usize::MAX).unwrap();
+    replicas[1].backfill(&replicas[0], usize::MAX).unwrap();
     assert!(replicas.iter().all(|replica| replica.store.holes().is_empty() && replica.has(0..60)));
 }
 
@@ -279,7 +279,7 @@ fn one_segment() -> [Replica; 2] {
 }
 
 #[test]
-fn any_bad_sector_in_a_segment_is_mended_whether_it_is_met_at_a_start_or_later() {
+fn any_bad_sector_in_a_segment_is_repaired_whether_it_is_met_at_a_start_or_later() {
     for (whole, is_met_at_start) in one_segment().iter().flat_map(|it| [(it, false), (it, true)]) {
         let (path, size) = whole.disk.files().remove(0);
         for byte in (0..size).step_by(512) {
@@ -291,7 +291,7 @@ fn any_bad_sector_in_a_segment_is_mended_whether_it_is_met_at_a_start_or_later()
             replica.store.extend_to(STREAM, FIRST, Offset(60));
             for _ in 0..2 {
                 replica.scrub();
-                replica.mend(whole, usize::MAX).unwrap();
+                replica.backfill(whole, usize::MAX).unwrap();
                 replica.apply_retention(0, FOR_EVER).unwrap();
             }
             assert!(replica.missing() == 0 && replica.restart(0).has(0..60), "byte {byte}");
@@ -313,7 +313,7 @@ fn events_go_to_a_new_segment_if_the_end_of_the_last_cannot_be_read() {
     replica.publish(next, 200).unwrap();
     replica.store.sync(STREAM, FIRST).unwrap();
     replica.scrub();
-    replica.mend(&peer, usize::MAX).unwrap();
+    replica.backfill(&peer, usize::MAX).unwrap();
     replica.apply_retention(0, FOR_EVER).unwrap();
     assert!(replica.restart(0).has(0..200));
 }
@@ -335,7 +335,7 @@ fn a_flipped_bit_costs_a_replica_no_more_than_the_record_batch_that_has_it() {
 }
 
 #[test]
-fn replicas_that_are_all_damaged_within_one_page_mend_each_other() {
+fn replicas_that_are_all_damaged_within_one_page_repair_each_other() {
     let [_, whole] = one_segment();
     let path = whole.disk.files().remove(0).0;
     for is_unreadable in [false, true] {
@@ -349,8 +349,8 @@ fn replicas_that_are_all_damaged_within_one_page_mend_each_other() {
             replica
         });
         assert!((0..60).all(|at| replicas.iter().any(|replica| replica.find(at).is_none())));
-        replicas[0].mend(&replicas[1], usize::MAX).unwrap();
-        replicas[1].mend(&replicas[0], usize::MAX).unwrap();
+        replicas[0].backfill(&replicas[1], usize::MAX).unwrap();
+        replicas[1].backfill(&replicas[0], usize::MAX).unwrap();
         assert!(replicas.iter().all(|it| it.store.holes().is_empty() && it.has(0..60)));
     }
 }
@@ -388,7 +388,7 @@ fn a_file_of_another_partition_is_not_served() {
 }
 
 #[test]
-fn retention_by_time_keeps_the_young_and_frees_even_a_series_that_has_gone_cold() {
+fn retention_by_time_keeps_the_young_and_frees_even_a_partition_that_has_gone_cold() {
     let (replica, age) = (Replica::with(0), Duration::from_millis(80));
     let retention = Retention { age, bytes: None };
     for now in (10..=400).step_by(10) {
@@ -413,7 +413,7 @@ fn retention_by_bytes_keeps_the_limit_and_little_more_even_on_a_full_disk() {
 }
 
 #[test]
-fn a_newcomer_calls_nothing_dropped_until_a_peer_or_its_own_retention_does() {
+fn a_new_replica_calls_nothing_dropped_until_a_peer_or_its_own_retention_does() {
     let retention = Retention { age: Duration::from_millis(100), bytes: Some(1 << 20) };
     let (peer, newcomer) = (Replica::with(300), Replica::with(0));
     newcomer.store.extend_to(STREAM, FIRST, Offset(280));
@@ -422,7 +422,7 @@ fn a_newcomer_calls_nothing_dropped_until_a_peer_or_its_own_retention_does() {
         replica.apply_retention(300, retention).unwrap();
     }
     assert_eq!((newcomer.find(0), newcomer.missing()), (Some(ReadMiss::Missing), 280));
-    newcomer.mend(&peer, 1).unwrap();
+    newcomer.backfill(&peer, 1).unwrap();
     assert_eq!(newcomer.first_kept(), peer.first_kept());
     newcomer.apply_retention(400, retention).unwrap();
     assert_eq!((newcomer.first_kept(), newcomer.missing()), (300, 0));

@@ -29,7 +29,7 @@ fn a_crash_leaves_the_old_or_the_new_and_a_read_settles_which() {
 }
 
 #[test]
-fn any_flipped_bit_is_mended_from_the_other_copy() {
+fn any_flipped_bit_is_repaired_from_the_other_copy() {
     let disk = written();
     let files = disk.files();
     for bit in 0..files[0].1 * 8 {

@@ -84,7 +84,7 @@ fn a_bad_sector_in_a_checkpoint_is_reported_once_and_leaves_an_earlier_one() {
 }
 
 #[test]
-fn an_unreadable_identity_is_mended_from_its_copy_and_never_taken_for_a_new_directory() {
+fn an_unreadable_identity_is_repaired_from_its_copy_and_never_taken_for_a_new_directory() {
     let disk = MemoryDisk::new();
     identity::write(&disk, b"node 1").unwrap();
     for path in ["identity", "identity.copy"] {

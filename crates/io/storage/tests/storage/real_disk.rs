@@ -22,7 +22,7 @@ fn a_directory_has_one_user_at_a_time() {
 
 /// Flushes go around the page cache and reads go through it, often to the page being written.
 #[test]
-fn a_reader_and_a_preparer_run_beside_the_flushes() {
+fn a_reader_and_a_preallocator_run_beside_the_flushes() {
     let root = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(root.path()).unwrap());
     let config = WalConfig { segment_bytes: 64 << 10 };

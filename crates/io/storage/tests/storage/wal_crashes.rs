@@ -16,7 +16,7 @@ enum Step {
 }
 
 #[derive(Default)]
-struct Story {
+struct Scenario {
     disk: MemoryDisk,
     /// Acknowledged or replayed.
     kept: Vec<(u64, Bytes)>,
@@ -33,7 +33,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
     vec(step, 0..8)
 }
 
-impl Story {
+impl Scenario {
     /// One run of a process: recovers, checks what it finds, and takes the steps.
     fn run(&mut self, steps: &[Step]) -> Result<()> {
         let mut wal = open(&self.disk)?;
@@ -77,7 +77,7 @@ proptest! {
     #[test]
     fn a_power_cut_at_every_step(steps in steps(), seed: u64) {
         for halt in 0.. {
-            let mut story = Story::default();
+            let mut story = Scenario::default();
             story.disk.halt_after(halt);
             let finished = story.run(&steps).is_ok();
             story.disk.crash(seed ^ halt);
@@ -91,10 +91,10 @@ proptest! {
 
     /// A process that dies with the power on leaves unsynced data for the next to replay.
     #[test]
-    fn deaths_and_power_cuts_one_after_another(
+    fn crashes_and_power_cuts_one_after_another(
         runs in vec((steps(), 0..40_u64, any::<Option<u64>>()), 1..30),
     ) {
-        let mut story = Story::default();
+        let mut story = Scenario::default();
         for (steps, halt, power_cut) in runs {
             story.disk.halt_after(halt);
             let _ = story.run(&steps);

@@ -22,7 +22,7 @@ fn overwrite(disk: &MemoryDisk, path: &str, offset: u64, bytes: &[u8]) {
     disk.open(path).unwrap().write_at(offset, bytes).unwrap();
 }
 
-fn remains(disk: &MemoryDisk) -> Vec<Vec<u8>> {
+fn set_aside_files(disk: &MemoryDisk) -> Vec<Vec<u8>> {
     let aside = disk.files().into_iter().filter(|(path, _)| path.contains("damaged"));
     aside.map(|(path, _)| contents(disk, &path)).collect()
 }
@@ -31,7 +31,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(2000))]
 
     #[test]
-    fn harm_to_any_file_is_reported_or_costs_at_most_the_last_flush(
+    fn damage_to_any_file_is_reported_or_costs_at_most_the_last_flush(
         flushes in vec(chunks(), 1..12),
         prepared: bool,
         (file, place, harm) in (any::<Index>(), any::<Index>(), 0..4),
@@ -67,7 +67,7 @@ proptest! {
 }
 
 #[test]
-fn a_crash_at_any_step_of_recovery_keeps_the_prefix_the_remains_and_the_verdict() {
+fn a_crash_at_any_step_of_recovery_keeps_the_prefix_the_set_aside_files_and_the_damaged_flag() {
     // With 8 flushes, all the evidence is in the segment that recovery blanks.
     for (seed, flushes) in (0..64).zip([8, 14].into_iter().cycle()) {
         for halt in 0.. {
@@ -81,7 +81,7 @@ fn a_crash_at_any_step_of_recovery_keeps_the_prefix_the_remains_and_the_verdict(
             let finished = open(&disk).is_ok();
             disk.crash(seed);
             assert_eq!(recovered(&disk), (WalHealth::Damaged, kept[..5].to_vec()));
-            assert!(originals.iter().all(|original| remains(&disk).contains(original)));
+            assert!(originals.iter().all(|original| set_aside_files(&disk).contains(original)));
             if finished {
                 break;
             }
@@ -103,7 +103,7 @@ fn damage_is_reported_until_it_is_forgotten() {
     open(&disk).unwrap().forget_damage().unwrap();
     disk.crash(0);
     assert_eq!(recovered(&disk), (WalHealth::Intact, kept));
-    assert!(remains(&disk).is_empty());
+    assert!(set_aside_files(&disk).is_empty());
 }
 
 #[test]

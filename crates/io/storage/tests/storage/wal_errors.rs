@@ -23,7 +23,7 @@ fn a_failed_sync_or_write_poisons_the_log() {
 }
 
 #[test]
-fn a_failed_sync_in_the_preparer_poisons_the_log() {
+fn a_failed_sync_in_the_preallocator_poisons_the_log() {
     let (disk, _) = filled(2);
     let mut wal = open(&disk).unwrap();
     disk.fail_next_sync();
@@ -47,7 +47,7 @@ fn a_log_opens_on_a_full_disk_and_goes_on_when_there_is_room() {
 }
 
 #[test]
-fn with_segments_prepared_every_flush_is_one_write_and_one_sync() {
+fn with_segments_preallocated_every_flush_is_one_write_and_one_sync() {
     let (disk, _) = filled(0);
     let mut wal = open(&disk).unwrap();
     for seed in 0..30 {

@@ -20,7 +20,7 @@ enum Step {
 }
 
 #[derive(Default)]
-struct Story {
+struct Scenario {
     disk: MemoryDisk,
     /// Acknowledged or replayed, whether trimmed since or not.
     flushed: Vec<(u64, Bytes)>,
@@ -39,7 +39,7 @@ fn steps() -> impl Strategy<Value = Vec<Step>> {
     vec(step, 0..12)
 }
 
-impl Story {
+impl Scenario {
     /// With a few segments to trim.
     fn new() -> Self {
         let (disk, flushed) = filled(10);
@@ -90,7 +90,7 @@ proptest! {
     #[test]
     fn a_power_cut_at_every_step(steps in steps(), seed: u64) {
         for halt in 0.. {
-            let mut story = Story::new();
+            let mut story = Scenario::new();
             story.disk.halt_after(halt);
             let finished = story.run(&steps).is_ok();
             story.disk.crash(seed ^ halt);
@@ -103,10 +103,10 @@ proptest! {
     }
 
     #[test]
-    fn deaths_and_power_cuts_one_after_another(
+    fn crashes_and_power_cuts_one_after_another(
         runs in vec((steps(), 0..80_u64, any::<Option<u64>>()), 1..30),
     ) {
-        let mut story = Story::new();
+        let mut story = Scenario::new();
         for (steps, halt, power_cut) in runs {
             story.disk.halt_after(halt);
             let _ = story.run(&steps);

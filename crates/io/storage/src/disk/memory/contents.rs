@@ -9,7 +9,7 @@ use rand::Rng;
 pub const SECTOR_BYTES: usize = 512;
 
 #[derive(Default)]
-pub struct Contents {
+pub struct FileContents {
     bytes: Vec<u8>,
     synced_len: usize,
     /// Oldest first. A sector comes once for each time that it was changed.
@@ -32,7 +32,7 @@ struct Overwritten {
     old: [u8; SECTOR_BYTES],
 }
 
-impl Contents {
+impl FileContents {
     pub fn size(&self) -> u64 {
         self.bytes.len() as u64
     }
@@ -46,14 +46,14 @@ impl Contents {
 
     pub fn write(&mut self, offset: usize, bytes: &[u8]) {
         let range = offset..offset + bytes.len();
-        self.remember(range.clone());
+        self.save_old_sectors(range.clone());
         self.bad.retain(|start, kind| *kind == BadSector::Permanent || !range.contains(start));
         self.bytes.resize(self.bytes.len().max(range.end), 0);
         self.bytes[range].copy_from_slice(bytes);
     }
 
     pub fn resize(&mut self, len: usize) {
-        self.remember(len..self.bytes.len());
+        self.save_old_sectors(len..self.bytes.len());
         self.bad.retain(|&start, _| start < len);
         self.bytes.resize(len, 0);
     }
@@ -64,13 +64,15 @@ impl Contents {
     }
 
     pub fn lose_unsynced(&mut self) {
-        self.settle(self.synced_len, |sector, old| sector.copy_from_slice(&old[..sector.len()]));
+        self.resolve_unsynced(self.synced_len, |sector, old| {
+            sector.copy_from_slice(&old[..sector.len()])
+        });
     }
 
     /// Each unsynced change survives with the chance `survival`.
     pub fn crash(&mut self, survival: f64, rng: &mut impl Rng) {
         let len = if rng.random_bool(survival) { self.bytes.len() } else { self.synced_len };
-        self.settle(len, |sector, old| {
+        self.resolve_unsynced(len, |sector, old| {
             if rng.random_bool(survival) {
                 return;
             }
@@ -119,7 +121,7 @@ impl Contents {
         self.synced_len = self.synced_len.min(self.bytes.len());
     }
 
-    fn remember(&mut self, range: Range<usize>) {
+    fn save_old_sectors(&mut self, range: Range<usize>) {
         if range.is_empty() {
             return;
         }
@@ -130,18 +132,18 @@ impl Contents {
         }
     }
 
-    /// Gives the file the length `len`, and each unsynced change its `fate`, newest first.
-    fn settle(&mut self, len: usize, mut fate: impl FnMut(&mut [u8], &[u8])) {
+    /// Gives the file the length `len`, and each unsynced change its `resolve`, newest first.
+    fn resolve_unsynced(&mut self, len: usize, mut resolve: impl FnMut(&mut [u8], &[u8])) {
         self.bytes.resize(len, 0);
         self.bad.retain(|&start, _| start < len);
         for Overwritten { start, old } in self.unsynced.iter().rev().filter(|o| o.start < len) {
-            fate(&mut self.bytes[*start..len.min(start + SECTOR_BYTES)], old);
+            resolve(&mut self.bytes[*start..len.min(start + SECTOR_BYTES)], old);
         }
         self.sync();
     }
 }
 
-impl fmt::Debug for Contents {
+impl fmt::Debug for FileContents {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} bytes, {} sectors unsynced", self.bytes.len(), self.unsynced.len())
     }

@@ -5,40 +5,40 @@ use std::io;
 use crate::{Error, Result};
 
 #[derive(Debug, Default)]
-pub struct Faults {
+pub struct InjectedFaults {
     pub full: bool,
     pub write: bool,
     pub sync: bool,
     pub steps_left: Option<u64>,
 }
 
-impl Faults {
+impl InjectedFaults {
     pub fn step(&mut self, path: &str) -> Result<()> {
         if let Some(left) = &mut self.steps_left {
-            *left = left.checked_sub(1).ok_or_else(|| Error::io(path, planted("halted")))?;
+            *left = left.checked_sub(1).ok_or_else(|| Error::io(path, injected_error("halted")))?;
         }
         Ok(())
     }
 
-    pub fn room(&self) -> Result<()> {
+    pub fn check_space(&self) -> Result<()> {
         if self.full { Err(Error::Full) } else { Ok(()) }
     }
 
     pub fn write(&mut self, path: &str) -> Result<()> {
         if std::mem::take(&mut self.write) {
-            return Err(Error::io(path, planted("failed a write")));
+            return Err(Error::io(path, injected_error("failed a write")));
         }
-        self.room()
+        self.check_space()
     }
 
     pub fn sync(&mut self, path: &str) -> Result<()> {
         if std::mem::take(&mut self.sync) {
-            return Err(Error::sync(path, planted("failed a sync")));
+            return Err(Error::sync(path, injected_error("failed a sync")));
         }
         Ok(())
     }
 }
 
-fn planted(what: &str) -> io::Error {
+fn injected_error(what: &str) -> io::Error {
     io::Error::other(format!("the simulated disk {what}"))
 }

@@ -14,24 +14,24 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 pub use self::contents::BadSector;
-use self::contents::{Contents, SECTOR_BYTES};
-use self::faults::Faults;
-use self::names::Names;
+use self::contents::{FileContents, SECTOR_BYTES};
+use self::faults::InjectedFaults;
+use self::names::FileNames;
 use super::{Disk, File, directory_of};
 use crate::{Error, Result};
 
 /// Clones are handles to one disk. For a disk of its own, see [`Self::copy`].
 #[derive(Clone, Debug, Default)]
 pub struct MemoryDisk {
-    names: Arc<Mutex<Names>>,
-    faults: Arc<Mutex<Faults>>,
+    names: Arc<Mutex<FileNames>>,
+    faults: Arc<Mutex<InjectedFaults>>,
 }
 
 #[derive(Debug)]
 struct MemoryFile {
     path: String,
-    contents: Arc<Mutex<Contents>>,
-    faults: Arc<Mutex<Faults>>,
+    contents: Arc<Mutex<FileContents>>,
+    faults: Arc<Mutex<InjectedFaults>>,
 }
 
 /// Power cuts and old disks.
@@ -80,7 +80,7 @@ impl MemoryDisk {
     /// but the power stayed on.
     pub fn resume(&self) {
         let mut faults = self.faults.lock();
-        *faults = Faults { full: faults.full, ..Faults::default() };
+        *faults = InjectedFaults { full: faults.full, ..InjectedFaults::default() };
     }
 }
 
@@ -116,8 +116,8 @@ impl MemoryDisk {
         self.names.lock().destroy(path).expect("the file to delete exists");
     }
 
-    fn damage(&self, path: &str, harm: impl FnOnce(&mut Contents)) {
-        harm(&mut self.names.lock().get(path).expect("the file to damage exists").lock());
+    fn damage(&self, path: &str, change: impl FnOnce(&mut FileContents)) {
+        change(&mut self.names.lock().get(path).expect("the file to damage exists").lock());
     }
 }
 
@@ -128,7 +128,7 @@ impl Disk for MemoryDisk {
 
     fn create(&self, path: &str) -> Result<Box<dyn File>> {
         self.faults.lock().step(path)?;
-        self.faults.lock().room()?;
+        self.faults.lock().check_space()?;
         self.names.lock().create(path);
         self.open(path)
     }

@@ -6,16 +6,16 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rand::Rng;
 
-use super::contents::Contents;
+use super::contents::FileContents;
 use crate::disk::directory_of;
 use crate::{Error, Result};
 
-type Shared = Arc<Mutex<Contents>>;
+type SharedContents = Arc<Mutex<FileContents>>;
 
 #[derive(Debug, Default)]
-pub struct Names {
-    current: BTreeMap<String, Shared>,
-    synced: BTreeMap<String, Shared>,
+pub struct FileNames {
+    current: BTreeMap<String, SharedContents>,
+    synced: BTreeMap<String, SharedContents>,
     /// Oldest first.
     unsynced: Vec<Change>,
 }
@@ -24,20 +24,20 @@ pub struct Names {
 #[derive(Debug)]
 struct Change {
     path: String,
-    file: Option<Shared>,
+    file: Option<SharedContents>,
 }
 
-impl Names {
-    pub fn iter(&self) -> impl Iterator<Item = (&String, &Shared)> {
+impl FileNames {
+    pub fn iter(&self) -> impl Iterator<Item = (&String, &SharedContents)> {
         self.current.iter()
     }
 
-    pub fn get(&self, path: &str) -> Result<Shared> {
+    pub fn get(&self, path: &str) -> Result<SharedContents> {
         self.current.get(path).cloned().ok_or_else(|| Error::Missing { path: path.into() })
     }
 
     pub fn create(&mut self, path: &str) {
-        self.change(path, Some(Shared::default()));
+        self.change(path, Some(SharedContents::default()));
     }
 
     pub fn rename(&mut self, from: &str, to: &str) -> Result<()> {
@@ -77,13 +77,13 @@ impl Names {
     }
 
     pub fn copy(&self) -> Self {
-        let copy = |file: &Shared| Arc::new(Mutex::new(file.lock().copy()));
+        let copy = |file: &SharedContents| Arc::new(Mutex::new(file.lock().copy()));
         let current: BTreeMap<_, _> =
             self.iter().map(|(path, f)| (path.clone(), copy(f))).collect();
         Self { synced: current.clone(), current, unsynced: Vec::new() }
     }
 
-    fn change(&mut self, path: &str, file: Option<Shared>) {
+    fn change(&mut self, path: &str, file: Option<SharedContents>) {
         let change = Change { path: path.into(), file };
         change.apply(&mut self.current);
         self.unsynced.push(change);
@@ -91,7 +91,7 @@ impl Names {
 }
 
 impl Change {
-    fn apply(&self, names: &mut BTreeMap<String, Shared>) {
+    fn apply(&self, names: &mut BTreeMap<String, SharedContents>) {
         names.remove(&self.path);
         if let Some(file) = &self.file {
             names.retain(|_, other| !Arc::ptr_eq(other, file));
