@@ -7,6 +7,6 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let descriptors = std::path::Path::new(&std::env::var("OUT_DIR")?).join("descriptors.bin");
     std::fs::write(descriptors, protox::prost::Message::encode_to_vec(&files))?;
     let builder = tonic_prost_build::configure().bytes(".").codec_path("crate::codec::Codec");
-    let builder = builder.boxed(".kore.v1.Answer.response.unconfirmed");
-    Ok(builder.boxed(".kore.v1.Answer.response.description").compile_fds(files)?)
+    let builder = builder.boxed(".kore.v1.CallResponse.response.unconfirmed");
+    Ok(builder.boxed(".kore.v1.CallResponse.response.description").compile_fds(files)?)
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use clap::Parser;
-use kore_client::{Client, Consumer, Delivery, Error};
+use kore_client::{Client, Consumer, ConsumerRecord, Error};
 use kore_model::{Add, Batch, Event, Invalid, Key, Name, Outcome, NotAttempted, AbortReason, Retention};
 
 #[derive(Parser)]
@@ -71,9 +71,9 @@ async fn keep_books(consumer: &mut Consumer, args: &Args) -> Result<(), Error> {
     }
 }
 
-fn post(payments: &[Delivery], args: &Args) -> Batch {
+fn post(payments: &[ConsumerRecord], args: &Args) -> Batch {
     let mut sums = BTreeMap::<Bytes, i64>::new();
-    for Delivery { partition, record } in payments {
+    for ConsumerRecord { partition, record } in payments {
         let posted = parse(&record.event).and_then(|(account, amount)| {
             let sum = sums.entry(account).or_default();
             sum.checked_add(amount).map(|total| *sum = total)

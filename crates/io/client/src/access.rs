@@ -5,9 +5,9 @@ use std::path::PathBuf;
 use kore_control::Token;
 use kore_tls::{Connector, Error};
 
-use crate::Builder;
+use crate::ClientBuilder;
 
-impl Builder {
+impl ClientBuilder {
     /// Trusts the authorities in the file `ca`, and logs in with the token in the file `token`.
     pub fn with_files(self, ca: Option<PathBuf>, token: Option<PathBuf>) -> Result<Self, Error> {
         let mut builder = match ca {

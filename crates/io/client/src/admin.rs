@@ -10,7 +10,7 @@ use kore_health::Health;
 use kore_model::{Name, NodeId, Response, Retention, StreamInfo, StreamPartition, Timestamp};
 use kore_wire::{Leadership, NodeStatus};
 
-use crate::policy::Task;
+use crate::policy::ClientTask;
 use crate::transport::Connection;
 use crate::{Client, Error};
 
@@ -70,7 +70,7 @@ impl Client {
     }
 
     /// Drains a node, removes it, or takes either back. The replicas move afterwards.
-    pub async fn set_standing(&self, node: NodeId, state: NodeState) -> Result<(), Error> {
+    pub async fn set_node_state(&self, node: NodeId, state: NodeState) -> Result<(), Error> {
         self.change(MetadataChange::SetNodeState { node, state }).await
     }
 
@@ -98,7 +98,7 @@ impl Client {
 
     /// The latest map: that of the control group's leader, or of any node if there is none.
     pub async fn describe(&self) -> Result<Arc<ClusterMap>, Error> {
-        match self.driver.run(Task::Refresh, self.timeout).await {
+        match self.driver.run(ClientTask::Refresh, self.timeout).await {
             Response::Changed { .. } => Ok(self.map()),
             other => Err(Error::instead(other)),
         }
@@ -157,8 +157,8 @@ impl Client {
     }
 
     /// What creating and dropping are made of.
-    pub async fn amend(&self, proposal: MetadataProposal, timeout: Duration) -> Response {
-        self.driver.run(Task::Amend(proposal), timeout).await
+    pub async fn alter_cluster(&self, proposal: MetadataProposal, timeout: Duration) -> Response {
+        self.driver.run(ClientTask::AlterCluster(proposal), timeout).await
     }
 
     async fn member(&self, map: &ClusterMap, node: NodeId) -> MemberStatus {
@@ -168,7 +168,7 @@ impl Client {
 
     async fn change(&self, change: MetadataChange) -> Result<(), Error> {
         let proposal = MetadataProposal { token: rand::random_range(1..=u64::MAX), change };
-        match self.amend(proposal, self.timeout).await {
+        match self.alter_cluster(proposal, self.timeout).await {
             // The change is made. Should the map not come now, it will when it is missed.
             Response::Changed { .. } => self.describe().await.map(drop).or(Ok(())),
             other => Err(Error::instead(other)),

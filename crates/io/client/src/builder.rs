@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use kore_control::{ClusterMap, Token};
 use kore_model::Invalid;
 use kore_tls::Connector;
-use kore_wire::{DEFAULT_TIMEOUT, Description};
+use kore_wire::{DEFAULT_TIMEOUT, ClusterDescription};
 use rand::seq::SliceRandom;
 use tonic::transport::Endpoint;
 
@@ -20,18 +20,18 @@ use crate::{Client, Error};
 const HEAD_START: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
-pub struct Builder {
+pub struct ClientBuilder {
     timeout: Duration,
     credentials: Credentials,
 }
 
-impl Default for Builder {
+impl Default for ClientBuilder {
     fn default() -> Self {
         Self { timeout: DEFAULT_TIMEOUT, credentials: Credentials::default() }
     }
 }
 
-impl Builder {
+impl ClientBuilder {
     /// How long each call may take, retries included. The default is 5 seconds.
     pub fn timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
@@ -76,7 +76,7 @@ impl Builder {
         target.grpc(endpoint.connect_with_connector_lazy(target.clone()))
     }
 
-    async fn describe(&self, mut seeds: Vec<String>) -> Result<Description, Error> {
+    async fn describe(&self, mut seeds: Vec<String>) -> Result<ClusterDescription, Error> {
         let credentials = Arc::new(self.credentials.clone());
         seeds.shuffle(&mut rand::rng());
         let mut failure = Invalid::Malformed("no address to connect to was given".into()).into();
@@ -102,7 +102,10 @@ impl Builder {
 
 impl Client {
     /// For another client with the same settings, and connections of its own.
-    pub fn to_builder(&self) -> Builder {
-        Builder { timeout: self.timeout, credentials: Credentials::clone(&self.driver.credentials) }
+    pub fn to_builder(&self) -> ClientBuilder {
+        ClientBuilder {
+            timeout: self.timeout,
+            credentials: Credentials::clone(&self.driver.credentials),
+        }
     }
 }

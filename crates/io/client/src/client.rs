@@ -11,7 +11,7 @@ use kore_model::{
 };
 
 use crate::driver::{self, Driver};
-use crate::{Builder, Counts, Error};
+use crate::{ClientBuilder, ClientStats, Error};
 
 /// A handle to a cluster. Clones share their connections and all that they have learned.
 ///
@@ -24,8 +24,8 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn builder() -> Builder {
-        Builder::default()
+    pub fn builder() -> ClientBuilder {
+        ClientBuilder::default()
     }
 
     /// [`Builder::connect`], with the default settings.
@@ -52,8 +52,9 @@ impl Client {
     }
 
     /// A new ID for this batch. It can be resent for as long as the cluster's ID window.
-    pub fn mint_id(&self, batch: &Batch) -> RequestId {
-        self.driver.with(|dispatcher| dispatcher.mint_id(self.driver.now(), batch, driver::wall()))
+    pub fn generate_id(&self, batch: &Batch) -> RequestId {
+        self.driver
+            .with(|dispatcher| dispatcher.generate_id(self.driver.now(), batch, driver::wall()))
     }
 
     /// Linearizable.
@@ -146,8 +147,8 @@ impl Client {
     }
 
     /// For this client and its clones together.
-    pub fn counts(&self) -> Counts {
-        self.driver.with(|dispatcher| dispatcher.counts())
+    pub fn stats(&self) -> ClientStats {
+        self.driver.with(|dispatcher| dispatcher.stats())
     }
 
     pub(crate) async fn receipt(&self, batch: Batch) -> Result<Receipt, Error> {

@@ -14,7 +14,7 @@ use kore_wire::{Fetch, Page};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
-use crate::policy::{Dispatcher, Effect, Input, Task};
+use crate::policy::{Dispatcher, Effect, Input, ClientTask};
 use crate::transport::{Connection, Credentials, Link, Report, Target};
 
 /// How often a client asks for news unprompted. Otherwise, if it were idle while every node that it
@@ -78,7 +78,7 @@ impl Driver {
         Target::any(address, self.credentials.clone())
     }
 
-    pub async fn run(&self, task: Task, timeout: Duration) -> Response {
+    pub async fn run(&self, task: ClientTask, timeout: Duration) -> Response {
         let (waiter, response) = oneshot::channel();
         self.step(&mut self.state.lock(), Input::Submit { waiter, task, timeout, wall: wall() });
         response.await.unwrap_or(Response::Unknown(UnknownOutcome::Interrupted))
@@ -130,16 +130,16 @@ impl Driver {
     ) -> Option<(NodeId, Report)> {
         let (node, report) = match effect {
             Effect::Call { node, call } => (node, self.link(state, node).call(now, call)),
-            Effect::AskTerm { node, number, partition } => {
+            Effect::AskTerm { node, correlation_id: number, partition } => {
                 (node, self.link(state, node).ask_term(now, number, partition))
             }
-            Effect::Amend { node, number, amend } => {
+            Effect::AlterCluster { node, correlation_id: number, request: amend } => {
                 (node, self.link(state, node).amend(number, amend))
             }
-            Effect::Survey { node, known_version } => {
+            Effect::RefreshMetadata { node, known_version } => {
                 (node, self.link(state, node).survey(now, known_version))
             }
-            Effect::Hangup(node) => {
+            Effect::Disconnect(node) => {
                 if !state.links.get(&node).is_some_and(|(_, link)| link.keep_logging_in()) {
                     state.links.remove(&node);
                 }
@@ -188,11 +188,11 @@ impl Driver {
                     changed = settings.changed() => if changed.is_err() { return },
                     _ = news.tick() => {
                         let Some(driver) = driver.upgrade() else { return };
-                        driver.with(Dispatcher::keep_in_touch);
+                        driver.with(Dispatcher::request_refresh);
                     }
                     () = tokio::time::sleep_until(due.unwrap_or(origin)), if due.is_some() => {
                         let Some(driver) = driver.upgrade() else { return };
-                        driver.step(&mut driver.state.lock(), Input::Alarm);
+                        driver.step(&mut driver.state.lock(), Input::Timer);
                     }
                 }
             }
@@ -207,10 +207,12 @@ impl State {
             self.links.remove(&node);
         }
         match report {
-            Report::Answered { number, response } => Input::Answered { node, number, response },
+            Report::Answered { number, response } => {
+                Input::Responded { node, correlation_id: number, response }
+            }
             Report::Described(description) => Input::Described { node, description },
-            Report::News(leaders) => Input::News { node, leaders },
-            Report::Hot(partitions) => Input::Hot(partitions),
+            Report::News(leaders) => Input::LeaderUpdates { node, leaders },
+            Report::Hot(partitions) => Input::HotPartitions(partitions),
             Report::Capacity { has_spare } => Input::Capacity { node, has_spare },
             Report::Broken => Input::Broken(node),
             Report::Unreachable => Input::Unreachable(node),
@@ -219,7 +221,7 @@ impl State {
     }
 
     fn set_alarm(&mut self) {
-        let (due, (set_for, ringer)) = (self.dispatcher.alarm(), &mut self.alarm);
+        let (due, (set_for, ringer)) = (self.dispatcher.next_timer(), &mut self.alarm);
         if due != *set_for {
             *set_for = due;
             ringer.send_replace(due);

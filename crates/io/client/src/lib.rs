@@ -36,18 +36,18 @@ mod transport;
 mod users;
 
 pub use admin::{ClusterStatus, MemberStatus};
-pub use builder::Builder;
+pub use builder::ClientBuilder;
 pub use client::Client;
 pub use error::Error;
-pub use group::{Consumer, GroupStatus, Joining, LaneStatus};
+pub use group::{Consumer, GroupStatus, ConsumerBuilder, GroupPartitionStatus};
 pub use kore_control::{Grant, Quotas, Token, TokenId, User, UserChange};
 pub use kore_model::group::{
     GroupError, GroupDescription, StreamPartitionRef, MemberDescription, GroupState, GroupSummary,
 };
 pub use kore_records::{RecordRef, Record};
 pub use kore_tls::Connector;
-pub use kore_wire::{Fetch, Gauge, NodeStatus, Page, Position, ReplicaStatus, Start};
-pub use policy::Counts;
-pub use tail::{Delivery, Pages, Tail};
+pub use kore_wire::{Fetch, ResourceUsage, NodeStatus, Page, ReadPosition, ReplicaStatus, Start};
+pub use policy::ClientStats;
+pub use tail::{ConsumerRecord, Pages, Tail};
 pub use transport::Grpc;
 pub use users::UserAltered;

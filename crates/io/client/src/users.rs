@@ -51,7 +51,7 @@ impl Client {
     pub async fn alter_user(&self, name: &str, change: UserChange) -> Result<UserAltered, Error> {
         let change = MetadataChange::AlterUser { name: name.into(), change };
         let proposal = MetadataProposal { token: rand::random_range(1..=u64::MAX), change };
-        let version = match self.amend(proposal, self.timeout).await {
+        let version = match self.alter_cluster(proposal, self.timeout).await {
             Response::Changed { map_version } => map_version,
             other => return Err(Error::instead(other)),
         };

@@ -20,7 +20,7 @@ impl From<Batch> for pb::Batch {
             reads: each(batch.reads),
             writes: each(batch.writes),
             events: each(batch.events),
-            progress: each(batch.offset_commits),
+            offset_commits: each(batch.offset_commits),
         }
     }
 }
@@ -36,7 +36,7 @@ impl TryFrom<pb::Batch> for Batch {
             reads: each(batch.reads),
             writes: try_each(batch.writes)?,
             events: try_each(batch.events)?,
-            offset_commits: each(batch.progress),
+            offset_commits: each(batch.offset_commits),
         })
     }
 }
@@ -44,9 +44,10 @@ impl TryFrom<pb::Batch> for Batch {
 impl From<RequestId> for pb::RequestId {
     fn from(id: RequestId) -> Self {
         let kind = match id {
-            RequestId::Generated(GeneratedId(id)) => {
-                request_id::Kind::Minted(pb::MintedId { high: (id >> 64) as u64, low: id as u64 })
-            }
+            RequestId::Generated(GeneratedId(id)) => request_id::Kind::Generated(pb::GeneratedId {
+                high: (id >> 64) as u64,
+                low: id as u64,
+            }),
             RequestId::Chosen { name, routing_key, keep } => {
                 request_id::Kind::Chosen(pb::ChosenId { name, routing_key, keep_ms: millis(keep) })
             }
@@ -60,7 +61,7 @@ impl TryFrom<pb::RequestId> for RequestId {
 
     fn try_from(id: pb::RequestId) -> Result<Self, Invalid> {
         Ok(match required(id.kind, "a request ID")? {
-            request_id::Kind::Minted(pb::MintedId { high, low }) => {
+            request_id::Kind::Generated(pb::GeneratedId { high, low }) => {
                 Self::Generated(GeneratedId(u128::from(high) << 64 | u128::from(low)))
             }
             request_id::Kind::Chosen(pb::ChosenId { name, routing_key, keep_ms }) => {
@@ -133,14 +134,14 @@ impl From<Write> for pb::Write {
     fn from(write: Write) -> Self {
         let change = match write.mutation {
             Mutation::Put { value, ttl } => {
-                write::Change::Put(pb::Put { value, ttl_ms: ttl.map(millis) })
+                write::Mutation::Put(pb::Put { value, ttl_ms: ttl.map(millis) })
             }
-            Mutation::Delete => write::Change::Delete(Unit {}),
+            Mutation::Delete => write::Mutation::Delete(Unit {}),
             Mutation::Add(Add { delta, floor, ceiling }) => {
-                write::Change::Add(pb::Add { delta, floor, ceiling })
+                write::Mutation::Add(pb::Add { delta, floor, ceiling })
             }
         };
-        Self { key: Some(write.key.into()), change: Some(change) }
+        Self { key: Some(write.key.into()), mutation: Some(change) }
     }
 }
 
@@ -148,12 +149,12 @@ impl TryFrom<pb::Write> for Write {
     type Error = Invalid;
 
     fn try_from(write: pb::Write) -> Result<Self, Invalid> {
-        let change = match required(write.change, "a write's change")? {
-            write::Change::Put(pb::Put { value, ttl_ms }) => {
+        let change = match required(write.mutation, "a write's change")? {
+            write::Mutation::Put(pb::Put { value, ttl_ms }) => {
                 Mutation::Put { value, ttl: ttl_ms.map(Duration::from_millis) }
             }
-            write::Change::Delete(_) => Mutation::Delete,
-            write::Change::Add(pb::Add { delta, floor, ceiling }) => {
+            write::Mutation::Delete(_) => Mutation::Delete,
+            write::Mutation::Add(pb::Add { delta, floor, ceiling }) => {
                 Mutation::Add(Add { delta, floor, ceiling })
             }
         };
@@ -199,29 +200,33 @@ impl From<pb::Event> for Event {
     }
 }
 
-impl From<OffsetCommit> for pb::Progress {
+impl From<OffsetCommit> for pb::OffsetCommit {
     fn from(OffsetCommit { group, member, stream, partitions }: OffsetCommit) -> Self {
         let (group, member, stream) = (group.into(), member.into(), stream.into());
-        Self { group, member, stream, advances: each(partitions) }
+        Self { group, member, stream, partitions: each(partitions) }
     }
 }
 
-impl From<pb::Progress> for OffsetCommit {
-    fn from(pb::Progress { group, member, stream, advances }: pb::Progress) -> Self {
+impl From<pb::OffsetCommit> for OffsetCommit {
+    fn from(
+        pb::OffsetCommit { group, member, stream, partitions: advances }: pb::OffsetCommit,
+    ) -> Self {
         let (group, member, stream) = (group.into(), member.into(), stream.into());
         Self { group, member, stream, partitions: each(advances) }
     }
 }
 
-impl From<PartitionCommit> for pb::Advance {
+impl From<PartitionCommit> for pb::PartitionCommit {
     fn from(PartitionCommit { partition, generation, expected, offset }: PartitionCommit) -> Self {
         let expected = expected.map(|expected| expected.0);
-        Self { partition: partition.0, generation: generation.0, from: expected, to: offset.0 }
+        Self { partition: partition.0, generation: generation.0, expected, offset: offset.0 }
     }
 }
 
-impl From<pb::Advance> for PartitionCommit {
-    fn from(pb::Advance { partition, generation, from, to }: pb::Advance) -> Self {
+impl From<pb::PartitionCommit> for PartitionCommit {
+    fn from(
+        pb::PartitionCommit { partition, generation, expected: from, offset: to }: pb::PartitionCommit,
+    ) -> Self {
         let (partition, generation) = (StreamPartition(partition), Generation(generation));
         Self { partition, generation, expected: from.map(Offset), offset: Offset(to) }
     }

@@ -9,24 +9,24 @@ use kore_model::{Bottleneck, ClockState, ClockStatus, Invalid, NodeId, Slowness,
 use prost::Message;
 use serde::Serialize;
 
-use crate::Options;
+use crate::CallOptions;
 use crate::field::{each, group, group_number, millis, node_numbers, nodes, required};
 use crate::map::standing;
-use crate::pb::{self, amend_request};
+use crate::pb::{self, alter_cluster_request};
 
 /// An amendment is judged only once it is in the control group's log, which must stay light.
 const AMENDMENT_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Amend {
+pub struct AlterCluster {
     /// A token of 0 asks the node to draw one.
     pub proposal: MetadataProposal,
-    pub options: Options,
+    pub options: CallOptions,
 }
 
 /// What one node believes.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Description {
+pub struct ClusterDescription {
     pub cluster: ClusterId,
     pub node: NodeId,
     /// Left out unless it is newer than the asker's.
@@ -51,9 +51,9 @@ pub struct NodeStatus {
     pub cpu: Duration,
     pub peak_rss_bytes: u64,
     /// The process's resident memory.
-    pub memory: Gauge,
+    pub memory: ResourceUsage,
     /// The data directory.
-    pub disk: Gauge,
+    pub disk: ResourceUsage,
     pub clocks: ClockStatus,
     /// What has been fetched of peers' checkpoints since the process started.
     pub transferred_bytes: u64,
@@ -73,7 +73,7 @@ pub struct NodeStatus {
 
 /// In bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
-pub struct Gauge {
+pub struct ResourceUsage {
     pub used: u64,
     pub limit: u64,
     /// While it is, batches that would add data to the node are refused.
@@ -125,7 +125,7 @@ impl NodeStatus {
             leads: replica.leader == Some(self.node),
             moves: replica.moves,
             has_learners: !replica.learners.is_empty(),
-            is_complete: replica.is_whole(),
+            is_complete: replica.is_complete(),
             is_demoted: self.slowness.is_some(),
             requests: replica.requests,
             voters: replica.voters,
@@ -136,20 +136,20 @@ impl NodeStatus {
 
 impl ReplicaStatus {
     /// Whether it takes part, and has all of its group's state and history.
-    pub fn is_whole(&self) -> bool {
+    pub fn is_complete(&self) -> bool {
         self.waiting_for.is_empty() && !self.restoring && self.missing_events == 0
     }
 }
 
-impl From<Amend> for pb::AmendRequest {
-    fn from(Amend { proposal, options }: Amend) -> Self {
-        use amend_request::{Amendment as Kind, ChooseVoters, CreateStream, SetStanding};
+impl From<AlterCluster> for pb::AlterClusterRequest {
+    fn from(AlterCluster { proposal, options }: AlterCluster) -> Self {
+        use alter_cluster_request::{Change as Kind, ChooseVoters, CreateStream, SetNodeState};
         let amendment = match proposal.change {
-            MetadataChange::Barrier => Kind::Nothing(pb::Unit {}),
+            MetadataChange::Barrier => Kind::Barrier(pb::Unit {}),
             MetadataChange::SetNodeState { node, state: standing } => {
-                Kind::SetStanding(SetStanding {
+                Kind::SetNodeState(SetNodeState {
                     node: node.0,
-                    standing: pb::Standing::from(standing).into(),
+                    state: pb::NodeState::from(standing).into(),
                 })
             }
             MetadataChange::ChooseVoters(voters) => {
@@ -173,22 +173,21 @@ impl From<Amend> for pb::AmendRequest {
             | MetadataChange::StartMoves(_)
             | MetadataChange::FinishMoves(_) => return Self::default(),
         };
-        Self { token: proposal.token, options: Some(options.into()), amendment: Some(amendment) }
+        Self { change_id: proposal.token, options: Some(options.into()), change: Some(amendment) }
     }
 }
 
-impl TryFrom<pb::AmendRequest> for Amend {
+impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
     type Error = Invalid;
 
-    fn try_from(request: pb::AmendRequest) -> Result<Self, Invalid> {
+    fn try_from(request: pb::AlterClusterRequest) -> Result<Self, Invalid> {
         limits::at_most("an amendment's size in bytes", request.encoded_len(), AMENDMENT_BYTES)?;
-        use amend_request::{Amendment as Kind, CreateStream};
-        let amendment = match required(request.amendment, "the amendment")? {
-            Kind::Nothing(_) => MetadataChange::Barrier,
-            Kind::SetStanding(set) => MetadataChange::SetNodeState {
-                node: NodeId(set.node),
-                state: standing(set.standing)?,
-            },
+        use alter_cluster_request::{Change as Kind, CreateStream};
+        let amendment = match required(request.change, "the amendment")? {
+            Kind::Barrier(_) => MetadataChange::Barrier,
+            Kind::SetNodeState(set) => {
+                MetadataChange::SetNodeState { node: NodeId(set.node), state: standing(set.state)? }
+            }
             Kind::ChooseVoters(voters) => MetadataChange::ChooseVoters(nodes(voters.nodes)),
             Kind::CreateTable(name) => MetadataChange::CreateTable { name: name.into() },
             Kind::DropTable(name) => MetadataChange::DropTable { name: name.into() },
@@ -202,13 +201,13 @@ impl TryFrom<pb::AmendRequest> for Amend {
                 MetadataChange::AlterUser { name, change }
             }
         };
-        let proposal = MetadataProposal { token: request.token, change: amendment };
+        let proposal = MetadataProposal { token: request.change_id, change: amendment };
         Ok(Self { proposal, options: request.options.into() })
     }
 }
 
-impl From<Description> for pb::Description {
-    fn from(Description { cluster, node, map, leaders, time }: Description) -> Self {
+impl From<ClusterDescription> for pb::ClusterDescription {
+    fn from(ClusterDescription { cluster, node, map, leaders, time }: ClusterDescription) -> Self {
         let map = map.as_deref().map(Into::into);
         Self {
             cluster: cluster.0,
@@ -220,10 +219,10 @@ impl From<Description> for pb::Description {
     }
 }
 
-impl TryFrom<pb::Description> for Description {
+impl TryFrom<pb::ClusterDescription> for ClusterDescription {
     type Error = Invalid;
 
-    fn try_from(description: pb::Description) -> Result<Self, Invalid> {
+    fn try_from(description: pb::ClusterDescription) -> Result<Self, Invalid> {
         Ok(Self {
             cluster: ClusterId(description.cluster),
             node: NodeId(description.node),
@@ -326,7 +325,7 @@ impl From<ClockStatus> for pb::ClockStatus {
             ClockState::Unconfirmed => State::Unconfirmed,
             ClockState::Behind => State::Behind,
         };
-        Self { state: state.into(), own_ahead_ms, vote_ahead_ms }
+        Self { state: state.into(), own_ahead_ms, median_ahead_ms: vote_ahead_ms }
     }
 }
 
@@ -340,18 +339,18 @@ impl From<pb::ClockStatus> for ClockStatus {
             State::Unconfirmed => ClockState::Unconfirmed,
             State::Behind => ClockState::Behind,
         };
-        Self { state, own_ahead_ms: status.own_ahead_ms, vote_ahead_ms: status.vote_ahead_ms }
+        Self { state, own_ahead_ms: status.own_ahead_ms, vote_ahead_ms: status.median_ahead_ms }
     }
 }
 
-impl From<Gauge> for pb::Gauge {
-    fn from(Gauge { used, limit, is_near }: Gauge) -> Self {
+impl From<ResourceUsage> for pb::ResourceUsage {
+    fn from(ResourceUsage { used, limit, is_near }: ResourceUsage) -> Self {
         Self { used, limit, is_near }
     }
 }
 
-impl From<pb::Gauge> for Gauge {
-    fn from(pb::Gauge { used, limit, is_near }: pb::Gauge) -> Self {
+impl From<pb::ResourceUsage> for ResourceUsage {
+    fn from(pb::ResourceUsage { used, limit, is_near }: pb::ResourceUsage) -> Self {
         Self { used, limit, is_near }
     }
 }
@@ -378,7 +377,7 @@ impl From<ReplicaStatus> for pb::ReplicaStatus {
             missing_events: replica.missing_events,
             bytes: replica.bytes,
             oldest_intent_ms: replica.oldest_intent.map(millis),
-            records: replica.records,
+            txn_records: replica.records,
             moves: replica.moves,
             requests: replica.requests,
         }
@@ -407,7 +406,7 @@ impl From<pb::ReplicaStatus> for ReplicaStatus {
             missing_events: replica.missing_events,
             bytes: replica.bytes,
             oldest_intent: replica.oldest_intent_ms.map(Duration::from_millis),
-            records: replica.records,
+            records: replica.txn_records,
             moves: replica.moves,
             requests: replica.requests,
         }

@@ -14,7 +14,7 @@ use tonic::Status;
 use tonic::codec::{BufferSettings, DecodeBuf};
 use tonic_prost::ProstEncoder;
 
-use crate::{Inquiry, parse, pb};
+use crate::{PipelineRequest, parse, pb};
 
 /// Well above any request that is within its limits, so that one a little over is told which.
 const ELEMENTS_MAX: usize = 2 * (limits::BATCH_PARTS + limits::BATCH_HEADERS);
@@ -48,10 +48,10 @@ pub fn decode<M: Message + Default + 'static>(bytes: Bytes) -> Result<M, Status>
 }
 
 /// The same as decoding a [`pb::Call`] and translating it, but as a rule much cheaper.
-pub fn decode_inquiry(bytes: Bytes) -> Result<Inquiry, Status> {
+pub fn decode_pipeline_request(bytes: Bytes) -> Result<PipelineRequest, Status> {
     match (bytes.len() <= SHORT_BYTES).then(|| parse::call(&bytes)).flatten() {
-        Some(call) => Ok(Inquiry::Call(call)),
-        None => decode::<pb::Call>(bytes).map(Inquiry::from),
+        Some(call) => Ok(PipelineRequest::Call(call)),
+        None => decode::<pb::Call>(bytes).map(PipelineRequest::from),
     }
 }
 
@@ -62,7 +62,7 @@ impl Lists {
             (TypeId::of::<pb::BatchRequest>(), Self(&[(1, BATCH)])),
             (TypeId::of::<pb::GroupRequest>(), Self(&[(5, ONE_LIST), (6, ONE_LIST)])),
             (TypeId::of::<pb::TailRequest>(), Self(&[(3, NONE)])),
-            (TypeId::of::<pb::AmendRequest>(), Self(&[(20, ALTER_USER)])),
+            (TypeId::of::<pb::AlterClusterRequest>(), Self(&[(20, ALTER_USER)])),
         ];
         requests.into_iter().find(|(id, _)| *id == TypeId::of::<M>()).map_or(NONE, |(_, it)| it)
     }
@@ -134,9 +134,9 @@ mod tests {
         for (len, is_fine) in [(limits::BATCH_HEADERS, true), (ELEMENTS_MAX + 1, false)] {
             let event = Some(pb::Event { headers: list(len), ..Default::default() });
             let headed = vec![pb::Append { event, ..Default::default() }];
-            let progress = vec![pb::Progress { advances: list(len), ..Default::default() }];
+            let progress = vec![pb::OffsetCommit { partitions: list(len), ..Default::default() }];
             for batch in [
-                pb::Batch { progress, ..Default::default() },
+                pb::Batch { offset_commits: progress, ..Default::default() },
                 pb::Batch { conditions: list(len), ..Default::default() },
                 pb::Batch { reads: list(len), ..Default::default() },
                 pb::Batch { writes: list(len), ..Default::default() },

@@ -12,14 +12,14 @@ use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint};
 
 use crate::field::millis;
-use crate::{Answer, Options, pb};
+use crate::{CallResponse, CallOptions, pb};
 
 /// Appends the fields of one message to a buffer.
 struct Fields<'a>(&'a mut Vec<u8>);
 
 /// Appends a [`pb::Call`].
-pub fn call(number: u64, options: Options, request: &Request, out: &mut Vec<u8>) {
-    let (mut call, pb::Options { timeout_ms, direct, coordinator, unconfirmed }) =
+pub fn call(number: u64, options: CallOptions, request: &Request, out: &mut Vec<u8>) {
+    let (mut call, pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed }) =
         (Fields(out), options.into());
     call.varint(1, number).message(2, |it| {
         it.varint(1, timeout_ms)
@@ -37,14 +37,14 @@ pub fn call(number: u64, options: Options, request: &Request, out: &mut Vec<u8>)
 }
 
 /// Appends a [`pb::Answer`]. The rarer kinds are left to the generated code.
-pub fn answer(answer: Answer, out: &mut Vec<u8>) {
+pub fn answer(answer: CallResponse, out: &mut Vec<u8>) {
     let mut fields = Fields(out);
-    match (&answer.minted, &answer.response) {
+    match (&answer.generated_id, &answer.response) {
         (None, Response::Final(Ok(receipt))) => {
-            fields.varint(1, answer.number).message(3, |it| it.receipt(receipt));
+            fields.varint(1, answer.correlation_id).message(3, |it| it.receipt(receipt));
         }
-        (None, Response::Row(row)) => _ = fields.varint(1, answer.number).lookup(5, row),
-        _ => pb::Answer::from(answer).encode_raw(out),
+        (None, Response::Row(row)) => _ = fields.varint(1, answer.correlation_id).lookup(5, row),
+        _ => pb::CallResponse::from(answer).encode_raw(out),
     }
 }
 
@@ -90,7 +90,7 @@ impl Fields<'_> {
             .each(writes, |it, write| it.message(5, |it| it.write(write)))
             .each(events, |it, append| it.message(6, |it| it.append(append)))
             .each(progress, |it, progress| {
-                it.bytes(7, &pb::Progress::from(progress.clone()).encode_to_vec())
+                it.bytes(7, &pb::OffsetCommit::from(progress.clone()).encode_to_vec())
             })
     }
 

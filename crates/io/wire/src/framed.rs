@@ -15,7 +15,7 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio_util::codec::{Decoder, Encoder, FramedRead, FramedWrite};
 
-use crate::{Answer, Call, Leadership, MESSAGE_BYTES_MAX, emit, pb};
+use crate::{CallResponse, Call, Leadership, MESSAGE_BYTES_MAX, emit, pb};
 
 /// Its first byte tells it from HTTP/2 and from a peer.
 pub const MAGIC: [u8; 6] = *b"\0kore1";
@@ -34,7 +34,7 @@ pub fn split<In: Message + Default, Out: Message>(socket: TcpStream) -> (Reader<
 }
 
 pub fn put_call(call: &Call<impl Borrow<Request>>, out: &mut Vec<u8>) {
-    put(out, |out| emit::call(call.number, call.options, call.request.borrow(), out));
+    put(out, |out| emit::call(call.correlation_id, call.options, call.request.borrow(), out));
 }
 
 pub fn put_describe(known_version: u64, out: &mut Vec<u8>) {
@@ -44,26 +44,26 @@ pub fn put_describe(known_version: u64, out: &mut Vec<u8>) {
 
 pub fn put_term_request(number: u64, partition: PartitionId, out: &mut Vec<u8>) {
     let request = Some(pb::call::Request::TermOfPartition(partition.0));
-    put_message(&pb::Call { number, options: None, request }, out);
+    put_message(&pb::Call { correlation_id: number, options: None, request }, out);
 }
 
-pub fn put_answer(answer: Answer, out: &mut Vec<u8>) {
+pub fn put_response(answer: CallResponse, out: &mut Vec<u8>) {
     put(out, |out| emit::answer(answer, out));
 }
 
-pub fn put_news(leaders: Vec<Leadership>, out: &mut Vec<u8>) {
+pub fn put_leader_updates(leaders: Vec<Leadership>, out: &mut Vec<u8>) {
     let leaders = leaders.into_iter().map(Into::into).collect();
-    put_any_news(pb::News { leaders, ..Default::default() }, out);
+    put_updates(pb::LeaderUpdates { leaders, ..Default::default() }, out);
 }
 
-pub fn put_hot(partitions: Vec<PartitionId>, out: &mut Vec<u8>) {
+pub fn put_hot_partitions(partitions: Vec<PartitionId>, out: &mut Vec<u8>) {
     let hot_partitions = partitions.into_iter().map(|partition| partition.0).collect();
-    put_any_news(pb::News { hot_partitions, ..Default::default() }, out);
+    put_updates(pb::LeaderUpdates { hot_partitions, ..Default::default() }, out);
 }
 
-fn put_any_news(news: pb::News, out: &mut Vec<u8>) {
-    let response = Some(pb::answer::Response::News(news));
-    put_message(&pb::Answer { response, ..Default::default() }, out);
+fn put_updates(news: pb::LeaderUpdates, out: &mut Vec<u8>) {
+    let response = Some(pb::call_response::Response::LeaderUpdates(news));
+    put_message(&pb::CallResponse { response, ..Default::default() }, out);
 }
 
 pub fn put_message(message: &impl Message, out: &mut Vec<u8>) {
@@ -117,7 +117,8 @@ mod tests {
 
     #[test]
     fn messages_come_out_whole_however_the_bytes_arrive() {
-        let calls = [0, 7, u64::MAX].map(|number| pb::Call { number, ..Default::default() });
+        let calls = [0, 7, u64::MAX]
+            .map(|number| pb::Call { correlation_id: number, ..Default::default() });
         let (mut codec, mut sent, mut buffer) =
             (Codec(PhantomData), BytesMut::new(), BytesMut::new());
         calls.iter().for_each(|call| codec.encode(call.clone(), &mut sent).unwrap());

@@ -9,14 +9,16 @@ use kore_model::group::{
 };
 use kore_model::{Generation, Invalid, Name, Offset, PartitionId, CommittedOffset, StreamPartition};
 
-use crate::Options;
+use crate::CallOptions;
 use crate::field::{each, required, short_millis, try_each};
-use crate::pb::{self, Unit, denial, group_answer, group_description, group_request, group_summary};
+use crate::pb::{
+    self, Unit, group_error, group_response, group_description, group_request, group_summary,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct GroupCall {
     pub group: Name,
-    pub options: Options,
+    pub options: CallOptions,
     pub request: NativeGroupRequest,
 }
 
@@ -58,12 +60,14 @@ impl From<NativeGroupRequest> for GroupRequest {
 
 impl From<GroupCall> for pb::GroupRequest {
     fn from(GroupCall { group, options, request }: GroupCall) -> Self {
-        use group_request::{Lanes, Request};
+        use group_request::{Partitions, Request};
         let request = match request {
             NativeGroupRequest::Heartbeat(beat) => Request::Heartbeat(beat.into()),
             NativeGroupRequest::Leave(member) => Request::Leave(member.into()),
-            NativeGroupRequest::FetchOffsets(of) => Request::Positions(Lanes { lanes: each(of) }),
-            NativeGroupRequest::ResetOffsets(positions) => Request::Reset(positions.into()),
+            NativeGroupRequest::FetchOffsets(of) => {
+                Request::FetchOffsets(Partitions { partitions: each(of) })
+            }
+            NativeGroupRequest::ResetOffsets(positions) => Request::ResetOffsets(positions.into()),
             NativeGroupRequest::Describe => Request::Describe(Unit {}),
             NativeGroupRequest::Delete => Request::Delete(Unit {}),
         };
@@ -79,8 +83,10 @@ impl TryFrom<pb::GroupRequest> for GroupCall {
         let request = match required(call.request, "the request")? {
             Request::Heartbeat(beat) => NativeGroupRequest::Heartbeat(beat.into()),
             Request::Leave(member) => NativeGroupRequest::Leave(member.into()),
-            Request::Positions(of) => NativeGroupRequest::FetchOffsets(each(of.lanes)),
-            Request::Reset(positions) => NativeGroupRequest::ResetOffsets(positions.try_into()?),
+            Request::FetchOffsets(of) => NativeGroupRequest::FetchOffsets(each(of.partitions)),
+            Request::ResetOffsets(positions) => {
+                NativeGroupRequest::ResetOffsets(positions.try_into()?)
+            }
             Request::Describe(_) => NativeGroupRequest::Describe,
             Request::Delete(_) => NativeGroupRequest::Delete,
         };
@@ -88,87 +94,91 @@ impl TryFrom<pb::GroupRequest> for GroupCall {
     }
 }
 
-impl From<GroupHeartbeat> for pb::Heartbeat {
+impl From<GroupHeartbeat> for pb::GroupHeartbeat {
     fn from(beat: GroupHeartbeat) -> Self {
         Self {
             member: beat.member.into(),
-            origin: Some(beat.client.into()),
+            client: Some(beat.client.into()),
             stream: beat.subscription.stream.into(),
             partitions: beat.subscription.partitions.iter().map(|partition| partition.0).collect(),
             session_timeout_ms: short_millis(beat.session_timeout),
             release_timeout_ms: short_millis(beat.release_timeout),
-            heard: beat.known_generation.0,
-            obeyed: beat.acked_generation.0,
+            known_generation: beat.known_generation.0,
+            acked_generation: beat.acked_generation.0,
         }
     }
 }
 
-impl From<pb::Heartbeat> for GroupHeartbeat {
-    fn from(beat: pb::Heartbeat) -> Self {
+impl From<pb::GroupHeartbeat> for GroupHeartbeat {
+    fn from(beat: pb::GroupHeartbeat) -> Self {
         let partitions = beat.partitions.into_iter().map(StreamPartition).collect();
         Self {
             member: beat.member.into(),
-            client: beat.origin.unwrap_or_default().into(),
+            client: beat.client.unwrap_or_default().into(),
             subscription: GroupSubscription { stream: beat.stream.into(), partitions },
             session_timeout: Duration::from_millis(beat.session_timeout_ms.into()),
             release_timeout: Duration::from_millis(beat.release_timeout_ms.into()),
-            known_generation: Generation(beat.heard),
-            acked_generation: Generation(beat.obeyed),
+            known_generation: Generation(beat.known_generation),
+            acked_generation: Generation(beat.acked_generation),
         }
     }
 }
 
-impl From<ClientInfo> for pb::Origin {
+impl From<ClientInfo> for pb::ClientInfo {
     fn from(ClientInfo { id: client, host }: ClientInfo) -> Self {
-        Self { client: client.into(), host: host.into() }
-    }
-}
-
-impl From<pb::Origin> for ClientInfo {
-    fn from(pb::Origin { client, host }: pb::Origin) -> Self {
         Self { id: client.into(), host: host.into() }
     }
 }
 
-impl From<StreamPartitionRef> for pb::StreamPartition {
+impl From<pb::ClientInfo> for ClientInfo {
+    fn from(pb::ClientInfo { id: client, host }: pb::ClientInfo) -> Self {
+        Self { id: client.into(), host: host.into() }
+    }
+}
+
+impl From<StreamPartitionRef> for pb::StreamPartitionRef {
     fn from(StreamPartitionRef { stream, partition }: StreamPartitionRef) -> Self {
         Self { stream: stream.into(), partition: partition.0 }
     }
 }
 
-impl From<pb::StreamPartition> for StreamPartitionRef {
-    fn from(pb::StreamPartition { stream, partition }: pb::StreamPartition) -> Self {
+impl From<pb::StreamPartitionRef> for StreamPartitionRef {
+    fn from(pb::StreamPartitionRef { stream, partition }: pb::StreamPartitionRef) -> Self {
         Self { stream: stream.into(), partition: StreamPartition(partition) }
     }
 }
 
-impl From<Vec<(StreamPartitionRef, CommittedOffset)>> for pb::SavedPositions {
+impl From<Vec<(StreamPartitionRef, CommittedOffset)>> for pb::CommittedOffsets {
     fn from(positions: Vec<(StreamPartitionRef, CommittedOffset)>) -> Self {
         let position = |(lane, CommittedOffset { offset, metadata }): (StreamPartitionRef, _)| {
-            pb::saved_positions::Saved { lane: Some(lane.into()), offset: offset.0, note: metadata }
+            pb::committed_offsets::Entry {
+                partition: Some(lane.into()),
+                offset: offset.0,
+                metadata,
+            }
         };
-        Self { positions: positions.into_iter().map(position).collect() }
+        Self { offsets: positions.into_iter().map(position).collect() }
     }
 }
 
-impl TryFrom<pb::SavedPositions> for Vec<(StreamPartitionRef, CommittedOffset)> {
+impl TryFrom<pb::CommittedOffsets> for Vec<(StreamPartitionRef, CommittedOffset)> {
     type Error = Invalid;
 
-    fn try_from(saved: pb::SavedPositions) -> Result<Self, Invalid> {
-        let position = |pb::saved_positions::Saved { lane, offset, note: metadata }| {
+    fn try_from(saved: pb::CommittedOffsets) -> Result<Self, Invalid> {
+        let position = |pb::committed_offsets::Entry { partition: lane, offset, metadata }| {
             Ok((
                 required(lane, "a position's lane")?.into(),
                 CommittedOffset { offset: Offset(offset), metadata },
             ))
         };
-        saved.positions.into_iter().map(position).collect()
+        saved.offsets.into_iter().map(position).collect()
     }
 }
 
 /// What only Kafka's requests are answered is left unset.
-impl From<GroupResult> for pb::GroupAnswer {
+impl From<GroupResult> for pb::GroupResponse {
     fn from(reply: GroupResult) -> Self {
-        use group_answer::Response;
+        use group_response::Response;
         let response = match reply {
             Ok(GroupResponse::Done) => Response::Done(Unit {}),
             Ok(GroupResponse::Assigned(Assignment { generation, partitions })) => {
@@ -177,23 +187,23 @@ impl From<GroupResult> for pb::GroupAnswer {
             }
             Ok(GroupResponse::Offsets(mut positions)) => {
                 positions.retain(|(_, saved)| saved.valid_offset().is_some());
-                Response::Positions(positions.into())
+                Response::Offsets(positions.into())
             }
             Ok(GroupResponse::Described(description)) => Response::Description(description.into()),
             Ok(GroupResponse::Joined(_) | GroupResponse::Synced(_) | GroupResponse::Listed(_)) => {
                 return Self::default();
             }
-            Err(denial) => Response::Denied(denial.into()),
+            Err(denial) => Response::Error(denial.into()),
         };
         Self { response: Some(response) }
     }
 }
 
-impl TryFrom<pb::GroupAnswer> for GroupResult {
+impl TryFrom<pb::GroupResponse> for GroupResult {
     type Error = Invalid;
 
-    fn try_from(answer: pb::GroupAnswer) -> Result<Self, Invalid> {
-        use group_answer::Response;
+    fn try_from(answer: pb::GroupResponse) -> Result<Self, Invalid> {
+        use group_response::Response;
         Ok(Ok(match required(answer.response, "the response")? {
             Response::Done(_) => GroupResponse::Done,
             Response::Assigned(pb::Assignment { generation, partitions }) => {
@@ -204,25 +214,25 @@ impl TryFrom<pb::GroupAnswer> for GroupResult {
                     partitions,
                 })
             }
-            Response::Positions(positions) => GroupResponse::Offsets(positions.try_into()?),
+            Response::Offsets(positions) => GroupResponse::Offsets(positions.try_into()?),
             Response::Description(description) => GroupResponse::Described(description.try_into()?),
-            Response::Denied(denial) => return denial.try_into().map(Err),
+            Response::Error(denial) => return denial.try_into().map(Err),
         }))
     }
 }
 
-impl From<GroupError> for pb::Denial {
+impl From<GroupError> for pb::GroupError {
     fn from(denial: GroupError) -> Self {
-        use denial::Reason;
+        use group_error::Reason;
         let reason = match denial {
-            GroupError::NotAttempted(refusal) => Reason::Refused(refusal.into()),
-            GroupError::UnknownOutcome => Reason::InDoubt(Unit {}),
+            GroupError::NotAttempted(refusal) => Reason::NotAttempted(refusal.into()),
+            GroupError::UnknownOutcome => Reason::UnknownOutcome(Unit {}),
             GroupError::InvalidName => Reason::InvalidName(Unit {}),
             GroupError::UnknownGroup => Reason::UnknownGroup(Unit {}),
             GroupError::UnknownMember => Reason::UnknownMember(Unit {}),
             GroupError::Incompatible => Reason::Incompatible(Unit {}),
             GroupError::InvalidTimeout => Reason::InvalidTimeout(Unit {}),
-            GroupError::NotEmpty => Reason::Active(Unit {}),
+            GroupError::NotEmpty => Reason::NotEmpty(Unit {}),
             GroupError::MemberIdRequired(_)
             | GroupError::StaleGeneration
             | GroupError::Rebalancing
@@ -232,20 +242,20 @@ impl From<GroupError> for pb::Denial {
     }
 }
 
-impl TryFrom<pb::Denial> for GroupError {
+impl TryFrom<pb::GroupError> for GroupError {
     type Error = Invalid;
 
-    fn try_from(denial: pb::Denial) -> Result<Self, Invalid> {
-        use denial::Reason;
+    fn try_from(denial: pb::GroupError) -> Result<Self, Invalid> {
+        use group_error::Reason;
         Ok(match required(denial.reason, "a denial's reason")? {
-            Reason::Refused(refusal) => Self::NotAttempted(refusal.try_into()?),
-            Reason::InDoubt(_) => Self::UnknownOutcome,
+            Reason::NotAttempted(refusal) => Self::NotAttempted(refusal.try_into()?),
+            Reason::UnknownOutcome(_) => Self::UnknownOutcome,
             Reason::InvalidName(_) => Self::InvalidName,
             Reason::UnknownGroup(_) => Self::UnknownGroup,
             Reason::UnknownMember(_) => Self::UnknownMember,
             Reason::Incompatible(_) => Self::Incompatible,
             Reason::InvalidTimeout(_) => Self::InvalidTimeout,
-            Reason::Active(_) => Self::NotEmpty,
+            Reason::NotEmpty(_) => Self::NotEmpty,
         })
     }
 }
@@ -288,8 +298,8 @@ impl From<GroupDescription> for pb::GroupDescription {
         let member = |profile: MemberDescription| group_description::Member {
             member: profile.member.into(),
             instance: profile.instance.map(Into::into),
-            origin: Some(profile.client.into()),
-            lanes: each(profile.partitions),
+            client: Some(profile.client.into()),
+            partitions: each(profile.partitions),
         };
         Self {
             summary: Some(summary.into()),
@@ -307,8 +317,8 @@ impl TryFrom<pb::GroupDescription> for GroupDescription {
         let profile = |member: group_description::Member| MemberDescription {
             member: member.member.into(),
             instance: member.instance.map(Into::into),
-            client: member.origin.unwrap_or_default().into(),
-            partitions: each(member.lanes),
+            client: member.client.unwrap_or_default().into(),
+            partitions: each(member.partitions),
             ..MemberDescription::default()
         };
         Ok(Self {

@@ -31,12 +31,14 @@ pub mod pb {
     tonic::include_proto!("kore.v1");
 }
 
-pub use call::{Answer, Call, DEFAULT_TIMEOUT, Inquiry, Options};
-pub use cluster::{Amend, Description, Gauge, Leadership, NodeStatus, ReplicaStatus};
+pub use call::{CallResponse, Call, DEFAULT_TIMEOUT, PipelineRequest, CallOptions};
+pub use cluster::{
+    AlterCluster, ClusterDescription, ResourceUsage, Leadership, NodeStatus, ReplicaStatus,
+};
 pub use destination::Destination;
 pub use group::{GroupCall, GroupList, NativeGroupRequest};
 pub use page::{Page, PageRecords};
-pub use stream::{Fetch, KEEP_ALIVE, Position, Push, Role, Start, Stop, Subscription};
+pub use stream::{Fetch, KEEP_ALIVE, ReadPosition, Push, TailRole, Start, PartitionStop, TailRequest};
 
 /// All of `proto/`, as an encoded `FileDescriptorSet`, for gRPC's reflection.
 pub const DESCRIPTORS: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

@@ -21,7 +21,7 @@ const BYTES_MAX: usize = 1 << 10;
 
 /// How gRPC refuses a caller, or a request whose answer has no room for a refusal. The details
 /// are the `NotAttempted`.
-pub fn status(refusal: NotAttempted) -> Status {
+pub fn to_status(refusal: NotAttempted) -> Status {
     let code = match refusal {
         NotAttempted::Invalid(Invalid::Unauthenticated) => Code::Unauthenticated,
         NotAttempted::Invalid(_) => Code::PermissionDenied,
@@ -31,13 +31,13 @@ pub fn status(refusal: NotAttempted) -> Status {
     Status::with_details(
         code,
         refusal.to_string(),
-        pb::Refusal::from(refusal).encode_to_vec().into(),
+        pb::NotAttempted::from(refusal).encode_to_vec().into(),
     )
 }
 
 /// The reverse of [`status`]. `None` for any other status.
-pub fn refusal(status: &Status) -> Option<NotAttempted> {
-    pb::Refusal::decode(status.details()).ok()?.try_into().ok()
+pub fn from_status(status: &Status) -> Option<NotAttempted> {
+    pb::NotAttempted::decode(status.details()).ok()?.try_into().ok()
 }
 
 /// The client's side.
@@ -50,9 +50,9 @@ pub async fn log_in(
     let token = &token[..token.len().min(BYTES_MAX)];
     socket.write_all(&[&MAGIC[..], &(token.len() as u16).to_be_bytes(), token].concat()).await?;
     let length = socket.read_u32().await? as usize;
-    match pb::Answer::decode(&read(socket, length).await?[..])?.response {
+    match pb::CallResponse::decode(&read(socket, length).await?[..])?.response {
         None => Ok(Ok(())),
-        Some(pb::answer::Response::Refused(why)) => {
+        Some(pb::call_response::Response::NotAttempted(why)) => {
             Ok(Err(why.try_into().map_err(io::Error::other)?))
         }
         Some(_) => Err(ErrorKind::InvalidData.into()),
@@ -69,13 +69,13 @@ pub async fn read_token(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Opt
     Ok((length > 0).then(|| String::from_utf8_lossy(&token).into()))
 }
 
-pub async fn answer(
+pub async fn respond(
     socket: &mut (impl AsyncWrite + Unpin),
     refusal: Option<NotAttempted>,
 ) -> io::Result<()> {
-    let response = refusal.map(|why| pb::answer::Response::Refused(why.into()));
+    let response = refusal.map(|why| pb::call_response::Response::NotAttempted(why.into()));
     let mut bytes = Vec::new();
-    framed::put_message(&pb::Answer { response, ..Default::default() }, &mut bytes);
+    framed::put_message(&pb::CallResponse { response, ..Default::default() }, &mut bytes);
     socket.write_all(&bytes).await
 }
 

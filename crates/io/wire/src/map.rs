@@ -21,11 +21,11 @@ impl From<&ClusterMap> for pb::ClusterMap {
             address: member.address.clone(),
             kafka: member.kafka.clone(),
             rack: member.rack.clone(),
-            standing: pb::Standing::from(member.state).into(),
+            state: pb::NodeState::from(member.state).into(),
             silent_since_ms: member.silent_since.map(|since| since.0),
         });
         let tables = map.catalog.tables.iter();
-        let streams = map.catalog.streams.iter().map(|(name, stream)| pb::Stream {
+        let streams = map.catalog.streams.iter().map(|(name, stream)| pb::StreamInfo {
             name: name.to_string(),
             id: stream.id.0,
             first: stream.first.0,
@@ -40,13 +40,13 @@ impl From<&ClusterMap> for pb::ClusterMap {
             control: Some((&map.control).into()),
             partitions: map.partitions.iter().map(Into::into).collect(),
             tables: tables
-                .map(|(name, id)| pb::Table { name: name.to_string(), id: id.0 })
+                .map(|(name, id)| pb::TableInfo { name: name.to_string(), id: id.0 })
                 .collect(),
             streams: streams.collect(),
             dropping: map.dropping.iter().map(Into::into).collect(),
             last_name_id: map.last_name_id,
-            recent_tokens: map.recent_tokens.iter().copied().collect(),
-            last_founder: map.last_founder.0,
+            recent_change_ids: map.recent_tokens.iter().copied().collect(),
+            last_initial_node: map.last_founder.0,
             ring: node_numbers(&map.ring),
             voters_are_chosen: map.voters_are_chosen,
         }
@@ -74,17 +74,21 @@ impl TryFrom<pb::ClusterMap> for ClusterMap {
             catalog: catalog(settings.partitions, map.tables, map.streams)?,
             dropping: try_each(map.dropping)?.into_iter().collect(),
             last_name_id: map.last_name_id,
-            recent_tokens: map.recent_tokens.into(),
-            last_founder: NodeId(map.last_founder),
+            recent_tokens: map.recent_change_ids.into(),
+            last_founder: NodeId(map.last_initial_node),
             users: Default::default(),
         })
     }
 }
 
-fn catalog(all: u32, tables: Vec<pb::Table>, streams: Vec<pb::Stream>) -> Result<Catalog, Invalid> {
+fn catalog(
+    all: u32,
+    tables: Vec<pb::TableInfo>,
+    streams: Vec<pb::StreamInfo>,
+) -> Result<Catalog, Invalid> {
     let mut catalog = Catalog::new(all);
     catalog.tables.extend(tables.into_iter().map(|table| (table.name.into(), TableId(table.id))));
-    for pb::Stream { name, id, first, partitions, retention } in streams {
+    for pb::StreamInfo { name, id, first, partitions, retention } in streams {
         if first >= all || !(1..=all).contains(&partitions) {
             return Err(Invalid::Malformed(format!("`{name}` does not fit the cluster")));
         }
@@ -101,7 +105,7 @@ impl TryFrom<pb::Member> for (NodeId, ClusterMember) {
 
     fn try_from(member: pb::Member) -> Result<Self, Invalid> {
         let (standing, silent_since) =
-            (standing(member.standing)?, member.silent_since_ms.map(Timestamp));
+            (standing(member.state)?, member.silent_since_ms.map(Timestamp));
         let joined = ClusterMember::new(DiskId(member.disk), member.address, member.rack);
         Ok((
             NodeId(member.node),
@@ -110,7 +114,7 @@ impl TryFrom<pb::Member> for (NodeId, ClusterMember) {
     }
 }
 
-impl From<NodeState> for pb::Standing {
+impl From<NodeState> for pb::NodeState {
     fn from(standing: NodeState) -> Self {
         match standing {
             NodeState::Active => Self::Active,
@@ -122,37 +126,37 @@ impl From<NodeState> for pb::Standing {
 }
 
 pub fn standing(number: i32) -> Result<NodeState, Invalid> {
-    Ok(match required(pb::Standing::try_from(number).ok(), "a node's standing")? {
-        pb::Standing::Active => NodeState::Active,
-        pb::Standing::Draining => NodeState::Draining,
-        pb::Standing::Removing => NodeState::Removing,
-        pb::Standing::Retired => NodeState::Retired,
+    Ok(match required(pb::NodeState::try_from(number).ok(), "a node's standing")? {
+        pb::NodeState::Active => NodeState::Active,
+        pb::NodeState::Draining => NodeState::Draining,
+        pb::NodeState::Removing => NodeState::Removing,
+        pb::NodeState::Retired => NodeState::Retired,
     })
 }
 
-impl From<(&Collection, &Name)> for pb::Dropping {
+impl From<(&Collection, &Name)> for pb::PendingDrop {
     fn from((collection, name): (&Collection, &Name)) -> Self {
         let id = match collection {
-            Collection::Table(id) => pb::dropping::Id::Table(id.0),
-            Collection::Stream(id) => pb::dropping::Id::Stream(id.0),
+            Collection::Table(id) => pb::pending_drop::Id::Table(id.0),
+            Collection::Stream(id) => pb::pending_drop::Id::Stream(id.0),
         };
         Self { name: name.to_string(), id: Some(id) }
     }
 }
 
-impl TryFrom<pb::Dropping> for (Collection, Name) {
+impl TryFrom<pb::PendingDrop> for (Collection, Name) {
     type Error = Invalid;
 
-    fn try_from(pb::Dropping { name, id }: pb::Dropping) -> Result<Self, Invalid> {
+    fn try_from(pb::PendingDrop { name, id }: pb::PendingDrop) -> Result<Self, Invalid> {
         let collection = match required(id, "the number of what was dropped")? {
-            pb::dropping::Id::Table(id) => Collection::Table(TableId(id)),
-            pb::dropping::Id::Stream(id) => Collection::Stream(StreamId(id)),
+            pb::pending_drop::Id::Table(id) => Collection::Table(TableId(id)),
+            pb::pending_drop::Id::Stream(id) => Collection::Stream(StreamId(id)),
         };
         Ok((collection, name.into()))
     }
 }
 
-impl From<ClusterSettings> for pb::Settings {
+impl From<ClusterSettings> for pb::ClusterSettings {
     fn from(
         ClusterSettings { partitions, replicas, nodes, id_window, replace_after }: ClusterSettings,
     ) -> Self {
@@ -166,11 +170,12 @@ impl From<ClusterSettings> for pb::Settings {
     }
 }
 
-impl TryFrom<pb::Settings> for ClusterSettings {
+impl TryFrom<pb::ClusterSettings> for ClusterSettings {
     type Error = Invalid;
 
-    fn try_from(settings: pb::Settings) -> Result<Self, Invalid> {
-        let pb::Settings { partitions, replicas, nodes, id_window_ms, replace_after_ms } = settings;
+    fn try_from(settings: pb::ClusterSettings) -> Result<Self, Invalid> {
+        let pb::ClusterSettings { partitions, replicas, nodes, id_window_ms, replace_after_ms } =
+            settings;
         let id_window = Duration::from_millis(id_window_ms);
         let replace_after = Duration::from_millis(replace_after_ms);
         let settings = Self { partitions, replicas, nodes, id_window, replace_after };
@@ -181,7 +186,7 @@ impl TryFrom<pb::Settings> for ClusterSettings {
 impl From<&Placement> for pb::Placement {
     fn from(Placement { founders, replicas, leaving, moves }: &Placement) -> Self {
         let (founders, leaving) = (node_numbers(founders), node_numbers(leaving));
-        Self { replicas: node_numbers(replicas), founders, leaving, moves: *moves }
+        Self { replicas: node_numbers(replicas), initial_voters: founders, leaving, moves: *moves }
     }
 }
 
@@ -189,7 +194,7 @@ impl TryFrom<pb::Placement> for Placement {
     type Error = Invalid;
 
     fn try_from(placement: pb::Placement) -> Result<Self, Invalid> {
-        let pb::Placement { replicas, founders, leaving, moves } = placement;
+        let pb::Placement { replicas, initial_voters: founders, leaving, moves } = placement;
         required(replicas.first(), "a group's first replica")?;
         let (founders, leaving) = (nodes(founders), nodes(leaving));
         Ok(Self { founders, replicas: nodes(replicas), leaving, moves })

@@ -6,8 +6,10 @@ use kore_model::{
 };
 
 use crate::field::{each, required, try_each};
-use crate::pb::rejection::{ConditionFailed, Counter, Moved, Present, Reason, condition_failed};
-use crate::pb::{self, Unit, written};
+use crate::pb::abort_reason::{
+    ConditionFailed, Counter, OffsetMoved, Present, Reason, condition_failed,
+};
+use crate::pb::{self, Unit, write_result};
 
 impl From<Receipt> for pb::Receipt {
     fn from(Receipt { reads, writes, events }: Receipt) -> Self {
@@ -23,7 +25,7 @@ impl TryFrom<pb::Receipt> for Receipt {
     }
 }
 
-impl From<Option<Row>> for pb::Lookup {
+impl From<Option<Row>> for pb::ReadResult {
     fn from(row: Option<Row>) -> Self {
         let row = row.map(|row| pb::Row {
             value: row.value,
@@ -34,8 +36,8 @@ impl From<Option<Row>> for pb::Lookup {
     }
 }
 
-impl From<pb::Lookup> for Option<Row> {
-    fn from(lookup: pb::Lookup) -> Self {
+impl From<pb::ReadResult> for Option<Row> {
+    fn from(lookup: pb::ReadResult) -> Self {
         lookup.row.map(|row| Row {
             value: row.value,
             version: Version(row.version),
@@ -44,46 +46,46 @@ impl From<pb::Lookup> for Option<Row> {
     }
 }
 
-impl From<WriteResult> for pb::Written {
+impl From<WriteResult> for pb::WriteResult {
     fn from(written: WriteResult) -> Self {
         let kind = match written {
-            WriteResult::Version(version) => written::Kind::Version(version.0),
+            WriteResult::Version(version) => write_result::Kind::Version(version.0),
             WriteResult::Counter { version, value } => {
-                written::Kind::Counter(written::Counter { version: version.0, value })
+                write_result::Kind::Counter(write_result::Counter { version: version.0, value })
             }
-            WriteResult::Added => written::Kind::Added(Unit {}),
+            WriteResult::Added => write_result::Kind::Added(Unit {}),
         };
         Self { kind: Some(kind) }
     }
 }
 
-impl TryFrom<pb::Written> for WriteResult {
+impl TryFrom<pb::WriteResult> for WriteResult {
     type Error = Invalid;
 
-    fn try_from(written: pb::Written) -> Result<Self, Invalid> {
+    fn try_from(written: pb::WriteResult) -> Result<Self, Invalid> {
         Ok(match required(written.kind, "a write's result")? {
-            written::Kind::Version(version) => Self::Version(Version(version)),
-            written::Kind::Counter(written::Counter { version, value }) => {
+            write_result::Kind::Version(version) => Self::Version(Version(version)),
+            write_result::Kind::Counter(write_result::Counter { version, value }) => {
                 Self::Counter { version: Version(version), value }
             }
-            written::Kind::Added(_) => Self::Added,
+            write_result::Kind::Added(_) => Self::Added,
         })
     }
 }
 
-impl From<EventOffset> for pb::Placed {
+impl From<EventOffset> for pb::EventOffset {
     fn from(placed: EventOffset) -> Self {
         Self { partition: placed.partition.0, offset: placed.offset.0 }
     }
 }
 
-impl From<pb::Placed> for EventOffset {
-    fn from(placed: pb::Placed) -> Self {
+impl From<pb::EventOffset> for EventOffset {
+    fn from(placed: pb::EventOffset) -> Self {
         Self { partition: StreamPartition(placed.partition), offset: Offset(placed.offset) }
     }
 }
 
-impl From<AbortReason> for pb::Rejection {
+impl From<AbortReason> for pb::AbortReason {
     fn from(rejection: AbortReason) -> Self {
         let reason = match rejection {
             AbortReason::ConditionFailed { condition, found } => {
@@ -100,17 +102,17 @@ impl From<AbortReason> for pb::Rejection {
             AbortReason::Dropped => Reason::Dropped(Unit {}),
             AbortReason::Fenced { index: position } => Reason::Fenced(position),
             AbortReason::OffsetMoved { index: position, found } => {
-                Reason::Moved(Moved { position, found: found.0 })
+                Reason::OffsetMoved(OffsetMoved { index: position, found: found.0 })
             }
         };
         Self { reason: Some(reason) }
     }
 }
 
-impl TryFrom<pb::Rejection> for AbortReason {
+impl TryFrom<pb::AbortReason> for AbortReason {
     type Error = Invalid;
 
-    fn try_from(rejection: pb::Rejection) -> Result<Self, Invalid> {
+    fn try_from(rejection: pb::AbortReason) -> Result<Self, Invalid> {
         Ok(match required(rejection.reason, "a rejection's reason")? {
             Reason::ConditionFailed(ConditionFailed { condition, found }) => {
                 let found = required(found, "what a condition found")?.into();
@@ -122,7 +124,7 @@ impl TryFrom<pb::Rejection> for AbortReason {
             Reason::ReadsTooLarge(_) => Self::ReadsTooLarge,
             Reason::Dropped(_) => Self::Dropped,
             Reason::Fenced(position) => Self::Fenced { index: position },
-            Reason::Moved(Moved { position, found }) => {
+            Reason::OffsetMoved(OffsetMoved { index: position, found }) => {
                 Self::OffsetMoved { index: position, found: Offset(found) }
             }
         })

@@ -29,12 +29,12 @@ pub fn call(whole: &Bytes) -> Option<Call> {
     let options = call.message(2, |it| {
         let (timeout_ms, direct) = (it.number(1) as u32, it.number(2) != 0);
         let coordinator = it.varint(3).map(|it| it as u32);
-        Some(pb::Options { timeout_ms, direct, coordinator, unconfirmed: it.number(4) != 0 })
+        Some(pb::CallOptions { timeout_ms, direct, coordinator, unconfirmed: it.number(4) != 0 })
     });
     let request = (call.message(3, Fields::batch).map(Request::Batch))
         .or_else(|| call.message(4, Fields::key).map(Request::Get))
         .or_else(|| call.message(5, Fields::end_offset))?;
-    call.rest.is_empty().then(|| Call { number, options: options.into(), request })
+    call.rest.is_empty().then(|| Call { correlation_id: number, options: options.into(), request })
 }
 
 impl Fields<'_> {
@@ -195,7 +195,7 @@ mod tests {
     use prost::Message;
 
     use super::*;
-    use crate::{DEFAULT_TIMEOUT, Options, emit};
+    use crate::{DEFAULT_TIMEOUT, CallOptions, emit};
 
     #[test]
     fn both_our_writer_and_the_generated_one_use_the_usual_form() {
@@ -208,7 +208,7 @@ mod tests {
             .append("payments", Event::new("merchant", vec![7; 300]));
         for request in [Request::Batch(batch), Request::Get(key)] {
             let (options, mut ours) = (
-                Options {
+                CallOptions {
                     timeout: DEFAULT_TIMEOUT,
                     direct: true,
                     coordinator: None,
@@ -217,7 +217,7 @@ mod tests {
                 vec![],
             );
             emit::call(1, options, &request, &mut ours);
-            let sent = Call { number: 1, options, request };
+            let sent = Call { correlation_id: 1, options, request };
             for bytes in [ours, pb::Call::from(sent.clone()).encode_to_vec()] {
                 assert_eq!(call(&bytes.into()).as_ref(), Some(&sent));
             }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use prost::Message;
 use prost::encoding::{WireType, encode_key, encode_varint, encoded_len_varint, key_len};
 
-use crate::{Page, Push, Subscription, framed, pb};
+use crate::{Page, Push, TailRequest, framed, pb};
 
 /// Its first byte tells it from a pipeline's.
 pub const MAGIC: [u8; 6] = *b"\x01tail1";
@@ -21,19 +21,19 @@ const BATCHES: u32 = 5;
 
 /// The frame of one push, in parts.
 #[derive(Debug)]
-pub struct Frame {
+pub struct PushFrame {
     own: Vec<u8>,
     /// Each with the place in `own` at which it belongs.
     shared: Vec<(usize, Bytes)>,
 }
 
-pub fn opening(subscription: Subscription) -> Vec<u8> {
+pub fn opening(subscription: TailRequest) -> Vec<u8> {
     let mut bytes = MAGIC.to_vec();
     framed::put_message(&pb::TailRequest::from(subscription), &mut bytes);
     bytes
 }
 
-impl Frame {
+impl PushFrame {
     pub fn new(Push { pages, stops }: Push) -> Self {
         let copied = pages.iter().map(|it| it.batches.len()).filter(|&it| it <= COPIED_BYTES_MAX);
         let mut own = Vec::with_capacity(copied.sum::<usize>() + 32 * (pages.len() + 1));
@@ -88,16 +88,17 @@ mod tests {
     use kore_model::{Offset, NotAttempted, StreamPartition};
 
     use super::*;
-    use crate::Stop;
+    use crate::PartitionStop;
 
     #[test]
     fn a_frame_is_read_as_any_other_push() {
         let (partition, [first, next, end]) = (StreamPartition(7), [0, 300, 1 << 40].map(Offset));
         let page = |len| Page { partition, first, next, end, batches: vec![9; len].into() };
-        let stops = vec![Stop::new(partition, NotAttempted::Unavailable { partition: None })];
+        let stops =
+            vec![PartitionStop::new(partition, NotAttempted::Unavailable { partition: None })];
         let pages = [0, 70_000, 200, 2000].map(page).into();
         for push in [Push::default(), Push { pages, stops }] {
-            let frame = Frame::new(push.clone());
+            let frame = PushFrame::new(push.clone());
             let bytes: Vec<u8> = frame.slices().iter().flat_map(|it| it.to_vec()).collect();
             let message = framed::take(&mut &bytes[..]).unwrap().unwrap();
             assert_eq!((bytes.len(), bytes.len() - 4), (frame.bytes(), message.len()));

@@ -9,7 +9,7 @@ impl From<UnconfirmedRead> for pb::UnconfirmedRead {
     fn from(UnconfirmedRead { row, leader, voters, outgoing }: UnconfirmedRead) -> Self {
         let [voters, outgoing] =
             [voters, outgoing].map(|it| it.into_iter().map(|it| it.0).collect());
-        Self { lookup: Some(row.into()), leader: Some(leader.into()), voters, outgoing }
+        Self { read: Some(row.into()), leader: Some(leader.into()), voters, outgoing }
     }
 }
 
@@ -17,7 +17,7 @@ impl TryFrom<pb::UnconfirmedRead> for UnconfirmedRead {
     type Error = Invalid;
 
     fn try_from(read: pb::UnconfirmedRead) -> Result<Self, Invalid> {
-        let pb::UnconfirmedRead { lookup, leader, voters, outgoing } = read;
+        let pb::UnconfirmedRead { read: lookup, leader, voters, outgoing } = read;
         let [voters, outgoing] = [voters, outgoing].map(|it| it.into_iter().map(NodeId).collect());
         let (row, leader) = (required(lookup, "the row")?, required(leader, "the leader's term")?);
         Ok(Self { row: row.into(), leader: leader.into(), voters, outgoing })
@@ -26,15 +26,17 @@ impl TryFrom<pb::UnconfirmedRead> for UnconfirmedRead {
 
 impl From<TermReport> for pb::TermReport {
     fn from(TermReport { node, term, incarnations }: TermReport) -> Self {
-        let process =
-            |NodeIncarnation { node, incarnation }| pb::ProcessId { node: node.0, incarnation };
-        Self { node: node.0, term, processes: incarnations.into_iter().map(process).collect() }
+        let process = |NodeIncarnation { node, incarnation }| pb::NodeIncarnation {
+            node: node.0,
+            incarnation,
+        };
+        Self { node: node.0, term, incarnations: incarnations.into_iter().map(process).collect() }
     }
 }
 
 impl From<pb::TermReport> for TermReport {
-    fn from(pb::TermReport { node, term, processes }: pb::TermReport) -> Self {
-        let process = |pb::ProcessId { node, incarnation }| NodeIncarnation {
+    fn from(pb::TermReport { node, term, incarnations: processes }: pb::TermReport) -> Self {
+        let process = |pb::NodeIncarnation { node, incarnation }| NodeIncarnation {
             node: NodeId(node),
             incarnation,
         };

@@ -5,33 +5,38 @@ use std::time::Duration;
 use kore_model::{UnknownOutcome, Invalid, NodeId, Offset, PartitionId, NotAttempted, Resource};
 
 use crate::field::{millis, required};
-use crate::pb::refusal::near_limit;
-use crate::pb::{self, Unit, invalid, refusal};
+use crate::pb::not_attempted::near_limit;
+use crate::pb::{self, Unit, invalid, not_attempted};
 
-impl From<NotAttempted> for pb::Refusal {
+impl From<NotAttempted> for pb::NotAttempted {
     fn from(refusal: NotAttempted) -> Self {
-        use refusal::Reason;
+        use not_attempted::Reason;
         let reason = match refusal {
             NotAttempted::NotLeader { partition, leader } => {
-                Reason::NotLeader(refusal::NotLeader {
+                Reason::NotLeader(not_attempted::NotLeader {
                     partition: partition.map(|partition| partition.0),
                     leader: leader.map(|node| node.0),
                 })
             }
             NotAttempted::Busy { retry_after } => {
-                Reason::Busy(refusal::Busy { retry_after_ms: millis(retry_after) })
+                Reason::Busy(not_attempted::Busy { retry_after_ms: millis(retry_after) })
             }
             NotAttempted::Contended => Reason::Contended(Unit {}),
-            NotAttempted::Unavailable { partition } => Reason::Unavailable(refusal::Unavailable {
-                partition: partition.map(|partition| partition.0),
-            }),
+            NotAttempted::Unavailable { partition } => {
+                Reason::Unavailable(not_attempted::Unavailable {
+                    partition: partition.map(|partition| partition.0),
+                })
+            }
             NotAttempted::DiskFull => Reason::DiskFull(Unit {}),
             NotAttempted::NearLimit { node, resource } => {
                 let resource = match resource {
                     Resource::Memory => near_limit::Resource::Memory,
                     Resource::Disk => near_limit::Resource::Disk,
                 };
-                Reason::NearLimit(refusal::NearLimit { node: node.0, resource: resource.into() })
+                Reason::NearLimit(not_attempted::NearLimit {
+                    node: node.0,
+                    resource: resource.into(),
+                })
             }
             NotAttempted::Invalid(invalid) => Reason::Invalid(invalid.into()),
         };
@@ -39,13 +44,13 @@ impl From<NotAttempted> for pb::Refusal {
     }
 }
 
-impl TryFrom<pb::Refusal> for NotAttempted {
+impl TryFrom<pb::NotAttempted> for NotAttempted {
     type Error = Invalid;
 
-    fn try_from(refusal: pb::Refusal) -> Result<Self, Invalid> {
-        use refusal::Reason;
+    fn try_from(refusal: pb::NotAttempted) -> Result<Self, Invalid> {
+        use not_attempted::Reason;
         Ok(match required(refusal.reason, "a refusal's reason")? {
-            Reason::NotLeader(refusal::NotLeader { partition, leader }) => Self::NotLeader {
+            Reason::NotLeader(not_attempted::NotLeader { partition, leader }) => Self::NotLeader {
                 partition: partition.map(PartitionId),
                 leader: leader.map(NodeId),
             },
@@ -53,7 +58,7 @@ impl TryFrom<pb::Refusal> for NotAttempted {
                 Self::Busy { retry_after: Duration::from_millis(busy.retry_after_ms) }
             }
             Reason::Contended(_) => Self::Contended,
-            Reason::Unavailable(refusal::Unavailable { partition }) => {
+            Reason::Unavailable(not_attempted::Unavailable { partition }) => {
                 Self::Unavailable { partition: partition.map(PartitionId) }
             }
             Reason::DiskFull(_) => Self::DiskFull,
@@ -142,7 +147,7 @@ impl From<invalid::Reason> for Invalid {
     }
 }
 
-impl From<UnknownOutcome> for pb::Doubt {
+impl From<UnknownOutcome> for pb::UnknownOutcome {
     fn from(doubt: UnknownOutcome) -> Self {
         match doubt {
             UnknownOutcome::TimedOut => Self::TimedOut,
@@ -153,11 +158,11 @@ impl From<UnknownOutcome> for pb::Doubt {
 }
 
 pub fn doubt(number: i32) -> Result<UnknownOutcome, Invalid> {
-    let doubt = match pb::Doubt::try_from(number) {
-        Ok(pb::Doubt::TimedOut) => Some(UnknownOutcome::TimedOut),
-        Ok(pb::Doubt::Interrupted) => Some(UnknownOutcome::Interrupted),
-        Ok(pb::Doubt::TooOld) => Some(UnknownOutcome::TooOld),
-        Ok(pb::Doubt::Unspecified) | Err(_) => None,
+    let doubt = match pb::UnknownOutcome::try_from(number) {
+        Ok(pb::UnknownOutcome::TimedOut) => Some(UnknownOutcome::TimedOut),
+        Ok(pb::UnknownOutcome::Interrupted) => Some(UnknownOutcome::Interrupted),
+        Ok(pb::UnknownOutcome::TooOld) => Some(UnknownOutcome::TooOld),
+        Ok(pb::UnknownOutcome::Unspecified) | Err(_) => None,
     };
     required(doubt, "the reason for a doubt")
 }

@@ -8,7 +8,7 @@ use kore_model::{
 
 use crate::Page;
 use crate::field::{each, required, short_millis, try_each};
-use crate::pb::{self, Unit, fetch_response, position};
+use crate::pb::{self, Unit, fetch_response, read_position};
 
 /// A subscription with nothing to say says so this often.
 pub const KEEP_ALIVE: Duration = Duration::from_millis(100);
@@ -22,7 +22,7 @@ pub enum Start {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Position {
+pub struct ReadPosition {
     pub partition: StreamPartition,
     pub start: Start,
 }
@@ -32,7 +32,7 @@ pub struct Fetch {
     pub stream: Name,
     /// Guards against another stream of the same name.
     pub stream_id: Option<StreamId>,
-    pub from: Position,
+    pub from: ReadPosition,
     /// A page goes over this rather than be empty.
     pub max_bytes: u32,
     /// How long to wait for an event if there is none yet.
@@ -44,18 +44,18 @@ pub struct Fetch {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Subscription {
+pub struct TailRequest {
     pub stream: Name,
     /// Guards against a later stream of the same name.
     pub stream_id: Option<StreamId>,
-    pub from: Vec<Position>,
+    pub from: Vec<ReadPosition>,
     pub decoded: bool,
-    pub role: Role,
+    pub role: TailRole,
 }
 
 /// What a node is to the partitions of a subscription.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Role {
+pub enum TailRole {
     /// It serves them all, through other nodes if it must.
     Any,
     /// It stops those that it does not lead, and those that it refers to a follower.
@@ -68,21 +68,21 @@ pub enum Role {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Push {
     pub pages: Vec<Page>,
-    pub stops: Vec<Stop>,
+    pub stops: Vec<PartitionStop>,
 }
 
 /// No more of this partition will come on this subscription.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Stop {
+pub struct PartitionStop {
     pub partition: StreamPartition,
-    pub why: NotAttempted,
+    pub reason: NotAttempted,
     /// The follower that a leader refers the reader to.
-    pub follower: Option<NodeId>,
+    pub preferred_follower: Option<NodeId>,
 }
 
-impl Stop {
-    pub fn new(partition: StreamPartition, why: NotAttempted) -> Self {
-        Self { partition, why, follower: None }
+impl PartitionStop {
+    pub fn new(partition: StreamPartition, reason: NotAttempted) -> Self {
+        Self { partition, reason, preferred_follower: None }
     }
 }
 
@@ -99,7 +99,7 @@ impl Fetch {
         Self {
             stream: stream.into(),
             stream_id: None,
-            from: Position { partition, start },
+            from: ReadPosition { partition, start },
             max_bytes: Self::DEFAULT_BYTES,
             wait: Duration::ZERO,
             decoded: false,
@@ -109,25 +109,25 @@ impl Fetch {
     }
 }
 
-impl From<Position> for pb::Position {
-    fn from(Position { partition, start }: Position) -> Self {
+impl From<ReadPosition> for pb::ReadPosition {
+    fn from(ReadPosition { partition, start }: ReadPosition) -> Self {
         let start = match start {
-            Start::Offset(offset) => position::Start::Offset(offset.0),
-            Start::Time(time) => position::Start::TimeMs(time.0),
-            Start::End => position::Start::End(Unit {}),
+            Start::Offset(offset) => read_position::Start::Offset(offset.0),
+            Start::Time(time) => read_position::Start::TimeMs(time.0),
+            Start::End => read_position::Start::End(Unit {}),
         };
         Self { partition: partition.0, start: Some(start) }
     }
 }
 
-impl TryFrom<pb::Position> for Position {
+impl TryFrom<pb::ReadPosition> for ReadPosition {
     type Error = Invalid;
 
-    fn try_from(pb::Position { partition, start }: pb::Position) -> Result<Self, Invalid> {
+    fn try_from(pb::ReadPosition { partition, start }: pb::ReadPosition) -> Result<Self, Invalid> {
         let start = match required(start, "where to start")? {
-            position::Start::Offset(offset) => Start::Offset(Offset(offset)),
-            position::Start::TimeMs(time) => Start::Time(Timestamp(time)),
-            position::Start::End(_) => Start::End,
+            read_position::Start::Offset(offset) => Start::Offset(Offset(offset)),
+            read_position::Start::TimeMs(time) => Start::Time(Timestamp(time)),
+            read_position::Start::End(_) => Start::End,
         };
         Ok(Self { partition: StreamPartition(partition), start })
     }
@@ -172,7 +172,7 @@ impl From<Result<pb::Page, NotAttempted>> for pb::FetchResponse {
     fn from(result: Result<pb::Page, NotAttempted>) -> Self {
         let result = match result {
             Ok(page) => fetch_response::Result::Page(page),
-            Err(refusal) => fetch_response::Result::Refused(refusal.into()),
+            Err(refusal) => fetch_response::Result::NotAttempted(refusal.into()),
         };
         Self { result: Some(result) }
     }
@@ -184,25 +184,25 @@ impl TryFrom<pb::FetchResponse> for Result<Page, NotAttempted> {
     fn try_from(response: pb::FetchResponse) -> Result<Self, Invalid> {
         Ok(match required(response.result, "a fetch's result")? {
             fetch_response::Result::Page(page) => Ok(page.try_into()?),
-            fetch_response::Result::Refused(refusal) => Err(refusal.try_into()?),
+            fetch_response::Result::NotAttempted(refusal) => Err(refusal.try_into()?),
         })
     }
 }
 
-impl From<Subscription> for pb::TailRequest {
-    fn from(tail: Subscription) -> Self {
+impl From<TailRequest> for pb::TailRequest {
+    fn from(tail: TailRequest) -> Self {
         Self {
             stream: tail.stream.into(),
             stream_id: tail.stream_id.map(|id| id.0),
             from: each(tail.from),
             decoded: tail.decoded,
-            direct: tail.role != Role::Any,
-            referred: tail.role == Role::Follower,
+            direct: tail.role != TailRole::Any,
+            follower_read: tail.role == TailRole::Follower,
         }
     }
 }
 
-impl TryFrom<pb::TailRequest> for Subscription {
+impl TryFrom<pb::TailRequest> for TailRequest {
     type Error = Invalid;
 
     fn try_from(tail: pb::TailRequest) -> Result<Self, Invalid> {
@@ -218,10 +218,10 @@ impl TryFrom<pb::TailRequest> for Subscription {
             stream_id: tail.stream_id.map(StreamId),
             from: try_each(tail.from)?,
             decoded: tail.decoded,
-            role: match (tail.direct, tail.referred) {
-                (false, _) => Role::Any,
-                (true, false) => Role::Leader,
-                (true, true) => Role::Follower,
+            role: match (tail.direct, tail.follower_read) {
+                (false, _) => TailRole::Any,
+                (true, false) => TailRole::Leader,
+                (true, true) => TailRole::Follower,
             },
         })
     }
@@ -241,17 +241,29 @@ impl TryFrom<pb::Push> for Push {
     }
 }
 
-impl From<Stop> for pb::Stop {
-    fn from(Stop { partition, why, follower }: Stop) -> Self {
-        Self { partition: partition.0, why: Some(why.into()), follower: follower.map(|it| it.0) }
+impl From<PartitionStop> for pb::PartitionStop {
+    fn from(
+        PartitionStop { partition, reason, preferred_follower: follower }: PartitionStop,
+    ) -> Self {
+        Self {
+            partition: partition.0,
+            reason: Some(reason.into()),
+            preferred_follower: follower.map(|it| it.0),
+        }
     }
 }
 
-impl TryFrom<pb::Stop> for Stop {
+impl TryFrom<pb::PartitionStop> for PartitionStop {
     type Error = Invalid;
 
-    fn try_from(pb::Stop { partition, why, follower }: pb::Stop) -> Result<Self, Invalid> {
+    fn try_from(
+        pb::PartitionStop { partition, reason: why, preferred_follower: follower }: pb::PartitionStop,
+    ) -> Result<Self, Invalid> {
         let why = required(why, "the reason for a stop")?.try_into()?;
-        Ok(Self { partition: StreamPartition(partition), why, follower: follower.map(NodeId) })
+        Ok(Self {
+            partition: StreamPartition(partition),
+            reason: why,
+            preferred_follower: follower.map(NodeId),
+        })
     }
 }

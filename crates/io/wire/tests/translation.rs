@@ -13,7 +13,7 @@ use kore_wire::*;
 use proptest::prelude::*;
 use prost::Message;
 
-const OPTIONS: Options = Options {
+const OPTIONS: CallOptions = CallOptions {
     timeout: Duration::from_secs(1),
     direct: true,
     coordinator: None,
@@ -82,7 +82,7 @@ fn calls() -> Vec<Call> {
         Request::Get(key),
         Request::EndOffset { stream, partition },
     ];
-    requests.map(|request| Call { number: 7, options: OPTIONS, request }).into()
+    requests.map(|request| Call { correlation_id: 7, options: OPTIONS, request }).into()
 }
 
 fn refusals() -> impl Iterator<Item = NotAttempted> {
@@ -108,7 +108,7 @@ fn refusals() -> impl Iterator<Item = NotAttempted> {
     invalid.map(NotAttempted::Invalid).into_iter().chain(passing)
 }
 
-fn answers() -> Vec<Answer> {
+fn answers() -> Vec<CallResponse> {
     let version = Version(4);
     let row = Row { value: "paid".into(), version, expires: Some(Timestamp(9)) };
     let receipt = Receipt {
@@ -146,7 +146,7 @@ fn answers() -> Vec<Answer> {
             [UnknownOutcome::TimedOut, UnknownOutcome::Interrupted, UnknownOutcome::TooOld]
                 .map(Response::Unknown),
         )
-        .map(|response| Answer { number: 7, minted: None, response })
+        .map(|response| CallResponse { correlation_id: 7, generated_id: None, response })
         .collect()
 }
 
@@ -170,7 +170,7 @@ fn is_join(proposal: &MetadataProposal) -> bool {
     matches!(proposal.change, MetadataChange::Join { .. })
 }
 
-fn description() -> Description {
+fn description() -> ClusterDescription {
     let settings = ClusterSettings { partitions: 4, ..ClusterSettings::default() };
     let founders = (1..=4).map(|n| ClusterMember::new(DiskId(n), format!("host{n}:1"), "r"));
     let mut map = ClusterMap::bootstrap(ClusterId(1), settings, founders.collect());
@@ -178,7 +178,7 @@ fn description() -> Description {
     let leaders = [GroupId::Control, PartitionId(0).into()]
         .map(|group| Leadership { group, leader: Some(NodeId(2)), term: 3 })
         .into();
-    Description {
+    ClusterDescription {
         cluster: map.cluster,
         node: NodeId(2),
         map: Some(Arc::new(map)),
@@ -197,7 +197,11 @@ fn page(first: u64, next: u64) -> Page {
 
 fn push() -> Push {
     let stops = refusals()
-        .map(|why| Stop { partition: StreamPartition(2), why, follower: Some(NodeId(3)) })
+        .map(|reason| PartitionStop {
+            partition: StreamPartition(2),
+            reason,
+            preferred_follower: Some(NodeId(3)),
+        })
         .collect();
     Push { pages: vec![page(11, 15)], stops }
 }
@@ -205,11 +209,13 @@ fn push() -> Push {
 #[test]
 fn every_kind_of_message_survives_the_wire() {
     survives::<pb::Call, _>(calls());
-    survives::<pb::Answer, _>(answers());
-    survives::<pb::AmendRequest, _>(
-        proposals().filter(|it| !is_join(it)).map(|proposal| Amend { proposal, options: OPTIONS }),
+    survives::<pb::CallResponse, _>(answers());
+    survives::<pb::AlterClusterRequest, _>(
+        proposals()
+            .filter(|it| !is_join(it))
+            .map(|proposal| AlterCluster { proposal, options: OPTIONS }),
     );
-    survives::<pb::Description, _>([description()]);
+    survives::<pb::ClusterDescription, _>([description()]);
     survives::<pb::Push, _>([push(), Push::default()]);
     let starts = [Start::Offset(Offset(0)), Start::OLDEST, Start::End];
     survives::<pb::FetchRequest, _>(starts.map(|start| Fetch::new("s", StreamPartition(1), start)));
@@ -267,7 +273,7 @@ fn what_is_said_of_groups_survives_the_wire() {
         groups: vec![summary.clone()],
         partitions: vec![PartitionId(2)],
     }]);
-    survives::<pb::GroupAnswer, _>([
+    survives::<pb::GroupResponse, _>([
         Ok(GroupResponse::Done),
         Ok(GroupResponse::Assigned(Assignment { generation, partitions })),
         Ok(GroupResponse::Offsets(positions)),
@@ -293,7 +299,7 @@ fn a_call_written_straight_from_the_model_is_read_by_the_generated_code() {
             .add(Key::new("t", "k"), Add { delta: 1, floor: None, ceiling: Some(-1) });
         batch.events[0].partition = Some(StreamPartition(0));
         batch.events[0].event.headers.push(Header { name: "h".into(), value: Some("v".into()) });
-        Call { number: u64::MAX, options: OPTIONS, request: Request::Batch(batch) }
+        Call { correlation_id: u64::MAX, options: OPTIONS, request: Request::Batch(batch) }
     });
     for call in calls().into_iter().chain(large) {
         let mut bytes = Vec::new();
@@ -305,19 +311,25 @@ fn a_call_written_straight_from_the_model_is_read_by_the_generated_code() {
 
 #[test]
 fn an_answer_written_straight_from_the_model_is_read_by_the_generated_code() {
-    for answer in answers().into_iter().flat_map(|it| [Answer { minted: None, ..it.clone() }, it]) {
+    for answer in
+        answers().into_iter().flat_map(|it| [CallResponse { generated_id: None, ..it.clone() }, it])
+    {
         let mut bytes = Vec::new();
-        framed::put_answer(answer.clone(), &mut bytes);
+        framed::put_response(answer.clone(), &mut bytes);
         let message = framed::take(&mut &bytes[..]).unwrap().unwrap();
-        assert_eq!(decode::<pb::Answer, _>(message), Some(answer));
+        assert_eq!(decode::<pb::CallResponse, _>(message), Some(answer));
     }
 }
 
 #[test]
 fn a_call_read_straight_into_the_model_is_what_the_generated_code_reads_whatever_the_damage() {
     let compare = |bytes: &[u8]| {
-        let expected = pb::Call::decode(bytes).ok().map(Inquiry::from);
-        assert_eq!(codec::decode_inquiry(bytes.to_vec().into()).ok(), expected, "{bytes:?}");
+        let expected = pb::Call::decode(bytes).ok().map(PipelineRequest::from);
+        assert_eq!(
+            codec::decode_pipeline_request(bytes.to_vec().into()).ok(),
+            expected,
+            "{bytes:?}"
+        );
     };
     for whole in calls().into_iter().map(encode::<pb::Call, _>) {
         compare(&whole.repeat(2));
@@ -336,22 +348,22 @@ fn no_client_can_ask_for_a_join_or_fill_the_control_log() {
     let name = "n".repeat(1 << 20).into();
     let huge = MetadataProposal { token: 1, change: MetadataChange::DropTable { name } };
     for proposal in proposals().filter(is_join).chain([huge]) {
-        let request = pb::AmendRequest::from(Amend { proposal, options: OPTIONS });
-        assert!(Amend::try_from(request).is_err());
+        let request = pb::AlterClusterRequest::from(AlterCluster { proposal, options: OPTIONS });
+        assert!(AlterCluster::try_from(request).is_err());
     }
 }
 
 #[test]
 fn a_subscription_cannot_have_a_huge_name_repeated_to_it() {
     let tail = pb::TailRequest { stream: "n".repeat(1 << 20), ..Default::default() };
-    assert!(kore_wire::Subscription::try_from(tail).is_err());
+    assert!(kore_wire::TailRequest::try_from(tail).is_err());
 }
 
 #[test]
 fn an_answer_that_says_nothing_known_is_no_answer() {
     let from_a_later_version = [0x08, 7, 0x7a, 0];
-    assert_eq!(decode::<pb::Answer, Answer>(&from_a_later_version), None);
-    assert_eq!(decode::<pb::Answer, Answer>(&[]), None);
+    assert_eq!(decode::<pb::CallResponse, CallResponse>(&from_a_later_version), None);
+    assert_eq!(decode::<pb::CallResponse, CallResponse>(&[]), None);
     assert_eq!(decode::<pb::FetchResponse, Result<Page, NotAttempted>>(&[]), None);
 }
 
@@ -375,13 +387,13 @@ proptest! {
             decode::<pb::Call, Call>(&damaged(encode::<pb::Call, _>(call)));
         }
         for answer in answers() {
-            decode::<pb::Answer, Answer>(&damaged(encode::<pb::Answer, _>(answer)));
+            decode::<pb::CallResponse, CallResponse>(&damaged(encode::<pb::CallResponse, _>(answer)));
         }
         let push = decode::<pb::Push, Push>(&damaged(encode::<pb::Push, _>(push())));
         push.into_iter().flat_map(|push| push.pages).for_each(|page| drop(page.decoded()));
 
-        let bytes = damaged(encode::<pb::Description, _>(description()));
-        if let Some(Description { map: Some(map), .. }) = decode::<pb::Description, _>(&bytes) {
+        let bytes = damaged(encode::<pb::ClusterDescription, _>(description()));
+        if let Some(ClusterDescription { map: Some(map), .. }) = decode::<pb::ClusterDescription, _>(&bytes) {
             map.catalog.route(&calls()[2].request).ok();
             map.catalog.home(&Batch::new().append("s", Event::default())).ok();
         }

@@ -104,7 +104,8 @@ async fn page(
     };
     match node.fetch(Fetch { decoded: true, direct: true, ..fetch }.into()).await? {
         pb::fetch_response::Result::Page(page) => Ok(Some(node::events(page))),
-        pb::fetch_response::Result::Refused(refusal) => match NotAttempted::try_from(refusal)? {
+        pb::fetch_response::Result::NotAttempted(refusal) => match NotAttempted::try_from(refusal)?
+        {
             NotAttempted::NotLeader { .. } => Ok(None),
             other => Err(other.into()),
         },

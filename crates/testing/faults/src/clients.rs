@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use kore_check::record::{self, Answer, Call, Delivered, Delivery, Micros, Record, Terms};
-use kore_client::{Builder, Client, Error};
+use kore_client::{ClientBuilder, Client, Error};
 use kore_control::ClusterMap;
 use kore_model::{
     UnknownOutcome, Invalid, Key, Name, NotAttempted, Request, Response, Retention, StreamPartition,
 };
-use kore_wire::Options;
+use kore_wire::CallOptions;
 use parking_lot::Mutex;
 use rand::Rng;
 use smol_str::format_smolstr;
@@ -114,7 +114,7 @@ impl Names {
 impl Clients {
     pub async fn connect(
         servers: &[String],
-        settings: &Builder,
+        settings: &ClientBuilder,
         naming: &Naming,
         out: &Path,
     ) -> Result<Arc<Self>> {
@@ -184,7 +184,7 @@ impl Clients {
                 let response = self.nodes[node]
                     .call(
                         request,
-                        Options { timeout, direct, coordinator: None, unconfirmed: false },
+                        CallOptions { timeout, direct, coordinator: None, unconfirmed: false },
                     )
                     .await;
                 (format_smolstr!("{}/node{}", self.name, node + 1), response)

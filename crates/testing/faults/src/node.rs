@@ -4,9 +4,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use kore_client::{Builder, Grpc};
+use kore_client::{ClientBuilder, Grpc};
 use kore_model::{UnknownOutcome, Event, Request, Response};
-use kore_wire::{Answer, Call, NodeStatus, Options, pb};
+use kore_wire::{CallResponse, Call, NodeStatus, CallOptions, pb};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use tonic::transport::Endpoint;
@@ -20,12 +20,12 @@ pub type Stamped = (u64, u64, Event);
 
 pub struct Node {
     pub address: String,
-    settings: Builder,
+    settings: ClientBuilder,
     grpc: Mutex<Grpc>,
 }
 
 impl Node {
-    pub fn new(address: &str, settings: &Builder) -> Result<Self> {
+    pub fn new(address: &str, settings: &ClientBuilder) -> Result<Self> {
         Ok(Self {
             address: address.into(),
             settings: settings.clone(),
@@ -43,9 +43,9 @@ impl Node {
         self.grpc.lock().clone()
     }
 
-    pub async fn call(&self, request: Request, options: Options) -> Response {
+    pub async fn call(&self, request: Request, options: CallOptions) -> Response {
         let mut grpc = self.grpc();
-        let call = pb::Call::from(Call { number: 0, options, request });
+        let call = pb::Call::from(Call { correlation_id: 0, options, request });
         let exchange = async {
             let options = call.options;
             let answer = match call.request? {
@@ -59,10 +59,10 @@ impl Node {
                     grpc.get(pb::GetRequest { key: Some(key), options }).await
                 }
                 pb::call::Request::EndOffset(of) => {
-                    grpc.end_offset(pb::EndOffsetRequest { of: Some(of), options }).await
+                    grpc.end_offset(pb::EndOffsetRequest { partition: Some(of), options }).await
                 }
             };
-            Some(Answer::try_from(answer.ok()?.into_inner()).ok()?.response)
+            Some(CallResponse::try_from(answer.ok()?.into_inner()).ok()?.response)
         };
         let response = timeout(options.timeout + GRACE, exchange).await;
         response.ok().flatten().unwrap_or(Response::Unknown(UnknownOutcome::Interrupted))
@@ -83,7 +83,7 @@ impl Node {
     }
 }
 
-fn connect(address: &str, settings: &Builder) -> Result<Grpc> {
+fn connect(address: &str, settings: &ClientBuilder) -> Result<Grpc> {
     let endpoint = Endpoint::from_shared(format!("http://{address}"))?
         .connect_timeout(Duration::from_secs(1))
         .http2_keep_alive_interval(Duration::from_secs(1))

@@ -28,7 +28,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mut framed = Vec::new();
     _ = block_on(login::log_in(&mut join(&[][..], &mut framed), Some(&token)));
     let mut refused = Vec::new();
-    _ = block_on(login::answer(&mut refused, Some(Invalid::Unauthenticated.into())));
+    _ = block_on(login::respond(&mut refused, Some(Invalid::Unauthenticated.into())));
 
     let plain = format!("\0app\0{}", token.expose());
     let handshake = SaslHandshakeRequest::default().with_mechanism("PLAIN".into());

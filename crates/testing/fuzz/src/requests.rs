@@ -4,14 +4,14 @@ use std::time::Duration;
 
 use arbitrary::Unstructured;
 use kore_model::{Offset, StreamPartition};
-use kore_wire::{Amend, Call, Fetch, GroupCall, Options, Role, Start, Subscription, pb};
+use kore_wire::{AlterCluster, Call, Fetch, GroupCall, CallOptions, TailRole, Start, TailRequest, pb};
 use prost::Message;
 
 use crate::hostile::Hostile;
 use crate::rig::{EPOCH, Rig, STREAM};
 
 pub fn run(bytes: &[u8]) {
-    let inquiry = kore_wire::codec::decode_inquiry(bytes.to_vec().into()).ok();
+    let inquiry = kore_wire::codec::decode_pipeline_request(bytes.to_vec().into()).ok();
     assert_eq!(inquiry, decode::<pb::Call>(bytes).map(Into::into), "the two readers differ");
     let calls = [
         decode::<pb::Call>(bytes),
@@ -20,9 +20,10 @@ pub fn run(bytes: &[u8]) {
         decode::<pb::EndOffsetRequest>(bytes).map(Into::into),
     ];
     let calls: Vec<Call> = calls.into_iter().flatten().flat_map(Call::try_from).collect();
-    let amend = decode::<pb::AmendRequest>(bytes).and_then(|it| Amend::try_from(it).ok());
+    let amend =
+        decode::<pb::AlterClusterRequest>(bytes).and_then(|it| AlterCluster::try_from(it).ok());
     decode::<pb::FetchRequest>(bytes).map(Fetch::try_from);
-    decode::<pb::TailRequest>(bytes).map(Subscription::try_from);
+    decode::<pb::TailRequest>(bytes).map(TailRequest::try_from);
     decode::<pb::GroupRequest>(bytes).map(GroupCall::try_from);
     decode::<pb::DescribeRequest>(bytes);
     if !calls.is_empty() || amend.is_some() {
@@ -34,7 +35,7 @@ pub fn run(bytes: &[u8]) {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let options = Options {
+    let options = CallOptions {
         timeout: Duration::from_secs(1),
         direct: false,
         coordinator: None,
@@ -42,15 +43,15 @@ pub fn seeds() -> Vec<Vec<u8>> {
     };
     let fetch = Fetch::new(STREAM, StreamPartition(1), Start::Offset(Offset(7)));
     let (stream, from) = (STREAM.into(), vec![fetch.from]);
-    let tail = Subscription { stream, stream_id: None, from, decoded: true, role: Role::Leader };
+    let tail = TailRequest { stream, stream_id: None, from, decoded: true, role: TailRole::Leader };
     let mut seeds = vec![
         pb::FetchRequest::from(fetch).encode_to_vec(),
         pb::TailRequest::from(tail).encode_to_vec(),
     ];
     for bytes in crate::noise(32, 200) {
         let mut hostile = Hostile(Unstructured::new(&bytes));
-        let call = |request| pb::Call::from(Call { number: 1, options, request });
-        let amend = |proposal| pb::AmendRequest::from(Amend { proposal, options });
+        let call = |request| pb::Call::from(Call { correlation_id: 1, options, request });
+        let amend = |proposal| pb::AlterClusterRequest::from(AlterCluster { proposal, options });
         seeds.extend(hostile.request(EPOCH).map(|it| call(it).encode_to_vec()));
         seeds.extend(hostile.proposal().map(|it| amend(it).encode_to_vec()));
     }

@@ -1,7 +1,7 @@
 //! Any bytes, as the files that people write: a node's config, and a batch in JSON.
 
-use kore_cli::data::{Data, is_hazard};
-use kore_cli::document::Document;
+use kore_cli::data::{JsonBytes, is_hazard};
+use kore_cli::document::JsonBatch;
 use kore_model::{Batch, limits};
 use kore_server::ServeArgs;
 
@@ -35,10 +35,10 @@ const BATCH: &str = r#"{"home": 1, "parts": [
 
 pub fn run(bytes: &[u8]) {
     _ = toml::from_slice(bytes).map(ServeArgs::resolve);
-    if let Ok(document) = serde_json::from_slice::<Document>(bytes) {
+    if let Ok(document) = serde_json::from_slice::<JsonBatch>(bytes) {
         _ = limits::check_batch(&Batch::from(document));
     }
-    let shown = Data(bytes.to_vec().into()).to_string();
+    let shown = JsonBytes(bytes.to_vec().into()).to_string();
     assert!(!shown.contains(is_hazard), "stored bytes cannot command a terminal");
 }
 

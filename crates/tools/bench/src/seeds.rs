@@ -1,12 +1,12 @@
 //! How the benchmark's clients find a cluster, and log in to it.
 
-use kore_client::{Builder, Client};
+use kore_client::{ClientBuilder, Client};
 
 /// Some nodes of a cluster, with the settings of every client that connects to them.
 #[derive(Clone, Debug)]
 pub struct Seeds {
     pub addresses: Vec<String>,
-    pub settings: Builder,
+    pub settings: ClientBuilder,
 }
 
 impl Seeds {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use kore_model::limits;
 
-use crate::data::Data;
+use crate::data::JsonBytes;
 use crate::failure::Failure;
 
 /// The largest batch, with every byte spelt as a JSON escape, and room to spare.
@@ -18,20 +18,20 @@ const INPUT_BYTES_MAX: usize = 8 * limits::BATCH_BYTES;
 pub struct Value {
     /// Taken byte for byte
     #[arg(allow_negative_numbers = true)]
-    value: Option<Data>,
+    value: Option<JsonBytes>,
     /// Take the value from this file, or from stdin if it is `-`
     #[arg(long, short, value_name = "FILE")]
     file: Option<PathBuf>,
 }
 
 impl Value {
-    pub fn read(self) -> Result<Data, Failure> {
+    pub fn read(self) -> Result<JsonBytes, Failure> {
         self.file.map_or(Ok(self.value.unwrap_or_default()), |path| read_input(&path))
     }
 }
 
 /// The contents of a file, or of stdin if the path is `-`.
-pub fn read_input(path: &Path) -> Result<Data, Failure> {
+pub fn read_input(path: &Path) -> Result<JsonBytes, Failure> {
     let read = || {
         let source: Box<dyn Read> = if path == Path::new("-") {
             Box::new(io::stdin())
@@ -42,7 +42,7 @@ pub fn read_input(path: &Path) -> Result<Data, Failure> {
         if source.take(INPUT_BYTES_MAX as u64 + 1).read_to_end(&mut bytes)? > INPUT_BYTES_MAX {
             return Err(io::Error::other("it is far larger than any batch may be"));
         }
-        Ok(Data(bytes.into()))
+        Ok(JsonBytes(bytes.into()))
     };
     read().map_err(|why| Failure::usage(format!("cannot read `{}`: {why}", path.display())))
 }

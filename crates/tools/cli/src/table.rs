@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::batch::{Lookup, Retry};
 use crate::connection::Connection;
-use crate::data::Data;
+use crate::data::JsonBytes;
 use crate::document::table_key;
 use crate::failure::Failure;
 use crate::input::Value;
@@ -31,10 +31,10 @@ pub enum Verb {
     Get {
         table: Name,
         #[arg(required = true, value_name = "KEY")]
-        keys: Vec<Data>,
+        keys: Vec<JsonBytes>,
         /// The routing key with which the keys were written
         #[arg(long, value_name = "KEY")]
-        routing_key: Option<Data>,
+        routing_key: Option<JsonBytes>,
     },
     /// Store a value
     #[command(after_help = "\
@@ -74,10 +74,10 @@ Examples:
 #[derive(clap::Args)]
 pub struct Target {
     table: Name,
-    key: Data,
+    key: JsonBytes,
     /// Place the key by this, and not by its own bytes. Every use of the key must give it
     #[arg(long, value_name = "KEY")]
-    routing_key: Option<Data>,
+    routing_key: Option<JsonBytes>,
     #[command(flatten)]
     condition: Condition,
     #[command(flatten)]
@@ -98,7 +98,7 @@ struct Condition {
     if_version: Option<u64>,
     /// Only if the key holds this value
     #[arg(long, value_name = "VALUE", allow_negative_numbers = true, help_heading = "Conditions")]
-    if_value: Option<Data>,
+    if_value: Option<JsonBytes>,
 }
 
 impl Verb {

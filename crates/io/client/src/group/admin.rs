@@ -7,7 +7,7 @@ use kore_model::group::{GroupResponse, GroupDescription, StreamPartitionRef, Gro
 use kore_model::{
     UnknownOutcome, Name, Offset, PartitionId, NotAttempted, CommittedOffset, StreamPartition,
 };
-use kore_wire::{Fetch, GroupList, NativeGroupRequest, Position, Start};
+use kore_wire::{Fetch, GroupList, NativeGroupRequest, ReadPosition, Start};
 
 use crate::{Client, Error};
 
@@ -18,27 +18,27 @@ const LOOKUPS_IN_FLIGHT: usize = 256;
 pub struct GroupStatus {
     pub description: GroupDescription,
     /// Those that have a position or a holder.
-    pub lanes: BTreeMap<StreamPartitionRef, LaneStatus>,
+    pub partitions: BTreeMap<StreamPartitionRef, GroupPartitionStatus>,
 }
 
 #[derive(Clone, Debug, Default)]
-pub struct LaneStatus {
-    pub position: Option<Offset>,
+pub struct GroupPartitionStatus {
+    pub committed: Option<Offset>,
     /// Read after the position. `None` if the partition did not answer.
     pub end: Option<Offset>,
     pub member: Option<Name>,
 }
 
-impl LaneStatus {
+impl GroupPartitionStatus {
     /// How many events lie beyond the position, or beyond offset 0 if there is none.
     pub fn lag(&self) -> Option<u64> {
-        Some(self.end?.0.saturating_sub(self.position.unwrap_or_default().0))
+        Some(self.end?.0.saturating_sub(self.committed.unwrap_or_default().0))
     }
 }
 
 impl GroupStatus {
     pub fn lag(&self) -> Option<u64> {
-        self.lanes.values().map(LaneStatus::lag).sum()
+        self.partitions.values().map(GroupPartitionStatus::lag).sum()
     }
 }
 
@@ -56,13 +56,13 @@ impl Client {
     pub async fn describe_group(&self, group: impl Into<Name>) -> Result<GroupStatus, Error> {
         let group = group.into();
         let GroupResponse::Described(description) =
-            self.ask_group(&group, NativeGroupRequest::Describe).await?
+            self.call_group(&group, NativeGroupRequest::Describe).await?
         else {
             return Err(UnknownOutcome::Interrupted.into());
         };
-        let mut lanes = BTreeMap::<StreamPartitionRef, LaneStatus>::new();
-        for (lane, position) in self.positions(group).await? {
-            lanes.entry(lane).or_default().position = Some(position);
+        let mut lanes = BTreeMap::<StreamPartitionRef, GroupPartitionStatus>::new();
+        for (lane, position) in self.committed_offsets(group).await? {
+            lanes.entry(lane).or_default().committed = Some(position);
         }
         for profile in &description.members {
             for lane in &profile.partitions {
@@ -71,20 +71,20 @@ impl Client {
         }
         let ends = stream::iter(lanes).map(async |(lane, status)| {
             let end = self.end_offset(lane.stream.clone(), lane.partition).await.ok();
-            (lane, LaneStatus { end, ..status })
+            (lane, GroupPartitionStatus { end, ..status })
         });
         Ok(GroupStatus {
             description,
-            lanes: ends.buffer_unordered(LOOKUPS_IN_FLIGHT).collect().await,
+            partitions: ends.buffer_unordered(LOOKUPS_IN_FLIGHT).collect().await,
         })
     }
 
     /// Linearizable. A group that does not exist has none.
-    pub async fn positions(
+    pub async fn committed_offsets(
         &self,
         group: impl Into<Name>,
     ) -> Result<BTreeMap<StreamPartitionRef, Offset>, Error> {
-        self.positions_of(&group.into(), Vec::new()).await
+        self.committed_offsets_of(&group.into(), Vec::new()).await
     }
 
     /// Moves the group's position in every partition of the stream, forwards or back, and returns
@@ -97,14 +97,14 @@ impl Client {
     ) -> Result<BTreeMap<StreamPartition, Offset>, Error> {
         let stream = stream.into();
         let partitions = self.stream(&stream).await?.partitions;
-        let all = (0..partitions).map(|p| Position { partition: StreamPartition(p), start });
-        let offsets = self.resolve(&stream, all.collect()).await?;
-        self.set_positions(group, stream, &offsets).await?;
+        let all = (0..partitions).map(|p| ReadPosition { partition: StreamPartition(p), start });
+        let offsets = self.resolve_offsets(&stream, all.collect()).await?;
+        self.set_committed_offsets(group, stream, &offsets).await?;
         Ok(offsets)
     }
 
     /// Like [`Self::reset_group`], for just these partitions.
-    pub async fn set_positions(
+    pub async fn set_committed_offsets(
         &self,
         group: impl Into<Name>,
         stream: Name,
@@ -114,21 +114,21 @@ impl Client {
             (StreamPartitionRef { stream: stream.clone(), partition }, CommittedOffset::at(offset))
         };
         let reset = NativeGroupRequest::ResetOffsets(offsets.iter().map(position).collect());
-        Ok(self.ask_group(&group.into(), reset).await.map(drop)?)
+        Ok(self.call_group(&group.into(), reset).await.map(drop)?)
     }
 
     /// With its positions. It is denied while the group has members.
     pub async fn delete_group(&self, group: impl Into<Name>) -> Result<(), Error> {
-        Ok(self.ask_group(&group.into(), NativeGroupRequest::Delete).await.map(drop)?)
+        Ok(self.call_group(&group.into(), NativeGroupRequest::Delete).await.map(drop)?)
     }
 
     /// The offsets that these starts come to now. One past the end counts as the end.
-    pub async fn resolve(
+    pub async fn resolve_offsets(
         &self,
         stream: &Name,
-        starts: Vec<Position>,
+        starts: Vec<ReadPosition>,
     ) -> Result<BTreeMap<StreamPartition, Offset>, Error> {
-        let lookups = stream::iter(starts).map(|Position { partition, start }| async move {
+        let lookups = stream::iter(starts).map(|ReadPosition { partition, start }| async move {
             let offset = match start {
                 Start::End => self.end_offset(stream.clone(), partition).await?,
                 Start::Offset(it) => it.min(self.end_offset(stream.clone(), partition).await?),
@@ -143,12 +143,12 @@ impl Client {
         lookups.buffer_unordered(LOOKUPS_IN_FLIGHT).try_collect().await
     }
 
-    pub(super) async fn positions_of(
+    pub(super) async fn committed_offsets_of(
         &self,
         group: &Name,
         lanes: Vec<StreamPartitionRef>,
     ) -> Result<BTreeMap<StreamPartitionRef, Offset>, Error> {
-        match self.ask_group(group, NativeGroupRequest::FetchOffsets(lanes)).await? {
+        match self.call_group(group, NativeGroupRequest::FetchOffsets(lanes)).await? {
             GroupResponse::Offsets(saved) => {
                 Ok(saved.into_iter().map(|(at, it)| (at, it.offset)).collect())
             }

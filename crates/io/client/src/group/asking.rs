@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use kore_control::GroupId;
 use kore_model::group::{GroupResponse, GroupError, GroupHeartbeat, GroupResult};
 use kore_model::{Name, NodeId, PartitionId, NotAttempted};
-use kore_wire::{GroupCall, GroupList, NativeGroupRequest, Options};
+use kore_wire::{GroupCall, GroupList, NativeGroupRequest, CallOptions};
 use tokio::time::{sleep, timeout};
 
 use crate::Client;
@@ -19,15 +19,19 @@ pub(super) const PAUSE: Duration = Duration::from_millis(50);
 
 impl Client {
     /// What the other calls on groups are made of. A heartbeat may be held on top of the timeout.
-    pub async fn ask_group(&self, group: &Name, request: NativeGroupRequest) -> GroupResult {
+    pub async fn call_group(&self, group: &Name, request: NativeGroupRequest) -> GroupResult {
         let hold = match &request {
             NativeGroupRequest::Heartbeat(beat) => GroupHeartbeat::max_wait(beat.session_timeout),
             _ => Duration::ZERO,
         };
         let is_change =
             matches!(request, NativeGroupRequest::ResetOffsets(_) | NativeGroupRequest::Delete);
-        let options =
-            Options { timeout: self.timeout, direct: true, coordinator: None, unconfirmed: false };
+        let options = CallOptions {
+            timeout: self.timeout,
+            direct: true,
+            coordinator: None,
+            unconfirmed: false,
+        };
         let (call, mut is_in_doubt) = (GroupCall { group: group.clone(), options, request }, false);
         let partition = self.map().catalog.partition_of_group(group);
         let asking = self.keep_asking(partition, &call, hold, &mut is_in_doubt);
@@ -44,8 +48,12 @@ impl Client {
     pub async fn list_groups(&self) -> GroupList {
         let all = (0..self.map().catalog.partitions).map(PartitionId);
         let (mut missing, mut groups) = (BTreeSet::from_iter(all.clone()), BTreeMap::new());
-        let options =
-            Options { timeout: self.timeout, direct: true, coordinator: None, unconfirmed: false };
+        let options = CallOptions {
+            timeout: self.timeout,
+            direct: true,
+            coordinator: None,
+            unconfirmed: false,
+        };
         let gathering = async {
             let mut patience = self.patience();
             while !missing.is_empty() {
@@ -90,7 +98,7 @@ impl Client {
         let (group, mut patience) = (GroupId::from(partition), self.patience());
         loop {
             self.driver.with(|dispatcher| dispatcher.check_login())?;
-            if let Some(node) = self.driver.with(|dispatcher| dispatcher.locate(group)) {
+            if let Some(node) = self.driver.with(|dispatcher| dispatcher.find_leader(group)) {
                 let was_in_doubt = *is_in_doubt;
                 let asked = async {
                     let connection = self.driver.grpc(node).await?;

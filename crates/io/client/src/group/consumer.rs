@@ -14,17 +14,17 @@ use kore_model::{
     PartitionCommit, Batch, Generation, Name, Offset, Outcome, OffsetCommit, Receipt,
     StreamPartition,
 };
-use kore_wire::{NativeGroupRequest, Page, Position, Start};
+use kore_wire::{NativeGroupRequest, Page, ReadPosition, Start};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::Joining;
+use super::ConsumerBuilder;
 use super::asking::PAUSE;
 use super::saver::Saver;
 use super::session::{Session, Standing};
-use crate::policy::Holdings;
+use crate::policy::OwnedPartitions;
 use crate::transport::Child;
-use crate::{Delivery, Error};
+use crate::{ConsumerRecord, Error};
 
 /// In one poll.
 const PAGES_MAX: usize = 1024;
@@ -48,9 +48,9 @@ type Places = BTreeMap<StreamPartition, Option<Offset>>;
 ///
 /// One that is dropped without [`Self::leave`] keeps its partitions until its session ends.
 pub struct Consumer {
-    terms: Arc<Joining>,
+    terms: Arc<ConsumerBuilder>,
     member: Name,
-    holdings: Holdings,
+    holdings: OwnedPartitions,
     /// The reading of the positions that the holdings lack.
     places: BoxFuture<'static, Result<Places, Error>>,
     /// Of the partitions that have been placed.
@@ -65,7 +65,7 @@ pub struct Consumer {
 }
 
 impl Consumer {
-    pub(super) async fn join(terms: Joining) -> Result<Self, Error> {
+    pub(super) async fn join(terms: ConsumerBuilder) -> Result<Self, Error> {
         let terms = Arc::new(terms);
         let session = Session::begin(terms.clone()).await?;
         let (first, saver) = (session.standing.clone(), Arc::new(Saver::new(terms.clone())));
@@ -75,7 +75,7 @@ impl Consumer {
         let mut consumer = Self {
             terms,
             member: Name::default(),
-            holdings: Holdings::default(),
+            holdings: OwnedPartitions::default(),
             places: pending().boxed(),
             pages: stream::pending().boxed(),
             leftover: None,
@@ -91,7 +91,7 @@ impl Consumer {
 
     /// Waits for events, each partition's in order. It returns none if [`Self::partitions`] may
     /// have changed. It can be cancelled without loss, and waits out any outage.
-    pub async fn poll(&mut self) -> Result<Vec<Delivery>, Error> {
+    pub async fn poll(&mut self) -> Result<Vec<ConsumerRecord>, Error> {
         let (mut events, mut next) = (Vec::new(), self.wait().await?);
         while let Some(page) = next {
             let (partition, room) = (page.partition, self.terms.events_per_poll - events.len());
@@ -105,7 +105,7 @@ impl Consumer {
             let first = Offset(page.first.0 + records.len() as u64);
             self.holdings.deliver(partition, first);
             self.leftover = Some(Page { first, ..page }).filter(|rest| !rest.is_empty()).map(Ok);
-            events.extend(records.into_iter().map(|record| Delivery { partition, record }));
+            events.extend(records.into_iter().map(|record| ConsumerRecord { partition, record }));
             next = (events.len() < self.terms.events_per_poll).then(|| self.ready()).flatten();
         }
         Ok(events)
@@ -126,27 +126,27 @@ impl Consumer {
     /// whatever did not take effect comes again, here or at another member, and nothing else does.
     /// Until that poll, the same batch or another can be tried.
     pub async fn commit(&mut self, mut batch: Batch) -> Outcome {
-        batch.offset_commits.extend(self.progress());
+        batch.offset_commits.extend(self.offset_commit());
         if batch.parts() == 0 {
             return Outcome::Committed(Receipt::default());
         }
-        self.holdings.stake();
+        self.holdings.begin_commit();
         let outcome = self.terms.client.commit(batch).await;
         if matches!(outcome, Outcome::Committed(_)) {
-            self.holdings.settle();
+            self.holdings.mark_committed();
         }
         outcome
     }
 
     /// Takes back all that has been polled and neither committed nor saved, so that it comes again.
     pub fn rewind(&mut self) {
-        self.holdings.stake();
+        self.holdings.begin_commit();
         self.catch_up();
     }
 
     /// Saves the positions after all that has been polled, with nothing else.
-    pub async fn save(&mut self) -> Result<(), Error> {
-        self.saver.note(&self.member, self.holdings.settle());
+    pub async fn commit_offsets(&mut self) -> Result<(), Error> {
+        self.saver.note(&self.member, self.holdings.mark_committed());
         self.saver.flush().await
     }
 
@@ -160,7 +160,7 @@ impl Consumer {
         match self
             .terms
             .client
-            .ask_group(&self.terms.group, NativeGroupRequest::Leave(member))
+            .call_group(&self.terms.group, NativeGroupRequest::Leave(member))
             .await
         {
             Ok(_) | Err(GroupError::UnknownMember) => saved,
@@ -174,14 +174,14 @@ impl Consumer {
     }
 
     /// The partitions that it is reading, and where each goes on.
-    pub fn partitions(&self) -> Vec<Position> {
+    pub fn partitions(&self) -> Vec<ReadPosition> {
         self.holdings.positions()
     }
 
     /// What [`Self::commit`] would add to a batch now.
-    pub fn progress(&self) -> Option<OffsetCommit> {
-        let advances: Vec<_> = self.holdings.unsaved().collect();
-        (!advances.is_empty()).then(|| self.terms.progress(&self.member, advances))
+    pub fn offset_commit(&self) -> Option<OffsetCommit> {
+        let advances: Vec<_> = self.holdings.uncommitted().collect();
+        (!advances.is_empty()).then(|| self.terms.offset_commit(&self.member, advances))
     }
 
     /// The next page that has events, or `None` once the partitions have changed.
@@ -202,7 +202,7 @@ impl Consumer {
                     return Ok(None);
                 }
                 places = &mut self.places => {
-                    places.iter().flatten().for_each(|(&p, &saved)| self.holdings.place(p, saved));
+                    places.iter().flatten().for_each(|(&p, &saved)| self.holdings.initialize(p, saved));
                     self.read_afresh();
                     return places.map(|_| None);
                 }
@@ -237,8 +237,8 @@ impl Consumer {
     fn catch_up(&mut self) {
         if self.holdings.rewind() {
             self.read_afresh();
-        } else if self.terms.save_every.is_some() {
-            self.saver.note(&self.member, self.holdings.settle());
+        } else if self.terms.auto_commit_interval.is_some() {
+            self.saver.note(&self.member, self.holdings.mark_committed());
         }
     }
 
@@ -265,7 +265,7 @@ impl Consumer {
             tail.try_flatten_stream().boxed()
         };
         let (terms, member) = (self.terms.clone(), self.member.clone());
-        let unplaced: BTreeMap<_, _> = self.holdings.unplaced().collect();
+        let unplaced: BTreeMap<_, _> = self.holdings.uninitialized().collect();
         self.places = Box::pin(async move {
             if unplaced.is_empty() {
                 return pending().await;
@@ -282,7 +282,7 @@ impl Consumer {
     }
 }
 
-impl Joining {
+impl ConsumerBuilder {
     /// Where the group has no position, the start is saved as one. Otherwise the end would have
     /// moved on for whoever holds the partition next, and events would be skipped.
     async fn find_places(
@@ -292,8 +292,10 @@ impl Joining {
     ) -> Result<Places, Error> {
         let stream = &self.subscription.stream;
         let lane = |&partition: &_| StreamPartitionRef { stream: stream.clone(), partition };
-        let saved =
-            self.client.positions_of(&self.group, partitions.keys().map(lane).collect()).await?;
+        let saved = self
+            .client
+            .committed_offsets_of(&self.group, partitions.keys().map(lane).collect())
+            .await?;
         let mut places: Places =
             partitions.keys().map(|p| (*p, saved.get(&lane(p)).copied())).collect();
         if self.start == Start::OLDEST {
@@ -301,7 +303,7 @@ impl Joining {
         }
         let fresh = places.iter().filter(|(_, saved)| saved.is_none());
         let starts =
-            fresh.map(|(&partition, _)| Position { partition, start: self.start }).collect();
+            fresh.map(|(&partition, _)| ReadPosition { partition, start: self.start }).collect();
         let advance = |(partition, offset)| PartitionCommit {
             partition,
             generation: partitions[&partition],
@@ -309,10 +311,10 @@ impl Joining {
             offset,
         };
         let advances: Vec<_> =
-            self.client.resolve(stream, starts).await?.into_iter().map(advance).collect();
+            self.client.resolve_offsets(stream, starts).await?.into_iter().map(advance).collect();
         for some in advances.chunks(kore_model::limits::BATCH_PARTS) {
             self.client
-                .receipt(Batch::new().commit_offsets(self.progress(member, some.to_vec())))
+                .receipt(Batch::new().commit_offsets(self.offset_commit(member, some.to_vec())))
                 .await?;
         }
         places.extend(advances.iter().map(|it| (it.partition, Some(it.offset))));

@@ -11,7 +11,7 @@ use crate::{Client, Error};
 
 #[derive(Clone, Debug)]
 #[must_use = "nothing happens until `join`"]
-pub struct Joining {
+pub struct ConsumerBuilder {
     pub(super) client: Client,
     pub(super) group: Name,
     pub(super) subscription: GroupSubscription,
@@ -19,15 +19,15 @@ pub struct Joining {
     pub(super) start: Start,
     pub(super) session_timeout: Duration,
     pub(super) release_timeout: Duration,
-    pub(super) save_every: Option<Duration>,
+    pub(super) auto_commit_interval: Option<Duration>,
     pub(super) events_per_poll: usize,
 }
 
 impl Client {
     /// Prepares a member of `group`, which is created if it does not exist. The stream's partitions
     /// are shared out among the members that follow it.
-    pub fn consumer(&self, group: impl Into<Name>, stream: impl Into<Name>) -> Joining {
-        Joining {
+    pub fn consumer(&self, group: impl Into<Name>, stream: impl Into<Name>) -> ConsumerBuilder {
+        ConsumerBuilder {
             client: self.clone(),
             group: group.into(),
             subscription: GroupSubscription { stream: stream.into(), partitions: Vec::new() },
@@ -35,20 +35,20 @@ impl Client {
             start: Start::OLDEST,
             session_timeout: Duration::from_secs(10),
             release_timeout: Duration::from_secs(30),
-            save_every: None,
+            auto_commit_interval: None,
             events_per_poll: 500,
         }
     }
 }
 
-impl Joining {
+impl ConsumerBuilder {
     /// What an operator sees it as.
     pub fn name(self, name: impl Into<Name>) -> Self {
         Self { name: name.into(), ..self }
     }
 
     /// The group follows just these partitions. All its members must name the same ones.
-    pub fn only(mut self, partitions: impl IntoIterator<Item = StreamPartition>) -> Self {
+    pub fn partitions(mut self, partitions: impl IntoIterator<Item = StreamPartition>) -> Self {
         self.subscription.partitions = partitions.into_iter().collect();
         self
     }
@@ -70,8 +70,8 @@ impl Joining {
 
     /// Each poll then says that the events of earlier ones have been dealt with. Their positions
     /// are saved this often, and before a partition is given up. Events come at least once.
-    pub fn save_every(self, period: Duration) -> Self {
-        Self { save_every: Some(period), ..self }
+    pub fn auto_commit_interval(self, period: Duration) -> Self {
+        Self { auto_commit_interval: Some(period), ..self }
     }
 
     /// The most that [`Consumer::poll`] returns. The default is 500, which leaves room in one batch
@@ -85,7 +85,11 @@ impl Joining {
         Consumer::join(self).await
     }
 
-    pub(super) fn progress(&self, member: &Name, partitions: Vec<PartitionCommit>) -> OffsetCommit {
+    pub(super) fn offset_commit(
+        &self,
+        member: &Name,
+        partitions: Vec<PartitionCommit>,
+    ) -> OffsetCommit {
         let (group, stream) = (self.group.clone(), self.subscription.stream.clone());
         OffsetCommit { group, member: member.clone(), stream, partitions }
     }

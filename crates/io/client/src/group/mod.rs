@@ -7,6 +7,6 @@ mod joining;
 mod saver;
 mod session;
 
-pub use admin::{GroupStatus, LaneStatus};
+pub use admin::{GroupStatus, GroupPartitionStatus};
 pub use consumer::Consumer;
-pub use joining::Joining;
+pub use joining::ConsumerBuilder;

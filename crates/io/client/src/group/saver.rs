@@ -11,12 +11,12 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::Joining;
+use super::ConsumerBuilder;
 use super::session::Standing;
 use crate::Error;
 
 pub struct Saver {
-    terms: Arc<Joining>,
+    terms: Arc<ConsumerBuilder>,
     due: Mutex<Due>,
     /// Held from reading what is due until its partitions may be given up.
     turn: tokio::sync::Mutex<()>,
@@ -29,7 +29,7 @@ struct Due {
 }
 
 impl Saver {
-    pub fn new(terms: Arc<Joining>) -> Self {
+    pub fn new(terms: Arc<ConsumerBuilder>) -> Self {
         Self { terms, due: Mutex::default(), turn: Default::default() }
     }
 
@@ -47,7 +47,8 @@ impl Saver {
         let _turn = self.turn.lock().await;
         let Due { member, advances } = self.due.lock().clone();
         for some in Vec::from_iter(advances.into_values()).chunks(limits::BATCH_PARTS) {
-            let batch = Batch::new().commit_offsets(self.terms.progress(&member, some.to_vec()));
+            let batch =
+                Batch::new().commit_offsets(self.terms.offset_commit(&member, some.to_vec()));
             let outcome = self.terms.client.receipt(batch).await;
             // Only a member that has been replaced is fenced here, and it holds nothing.
             if matches!(outcome, Ok(_) | Err(Error::Aborted(AbortReason::Fenced { .. }))) {
@@ -70,7 +71,7 @@ impl Saver {
         mut applied: watch::Receiver<Standing>,
         obeyed: watch::Sender<Standing>,
     ) {
-        let period = self.terms.save_every.unwrap_or(Duration::MAX);
+        let period = self.terms.auto_commit_interval.unwrap_or(Duration::MAX);
         loop {
             let is_news = match timeout(period, applied.changed()).await {
                 Ok(Err(_consumer_is_gone)) => return,

@@ -11,7 +11,7 @@ use kore_wire::NativeGroupRequest;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use super::Joining;
+use super::ConsumerBuilder;
 use super::asking::PAUSE;
 
 /// Who a consumer is, and what it is to hold.
@@ -22,7 +22,7 @@ pub struct Standing {
 }
 
 pub struct Session {
-    terms: Arc<Joining>,
+    terms: Arc<ConsumerBuilder>,
     pub standing: Standing,
 }
 
@@ -34,7 +34,7 @@ impl Standing {
 }
 
 impl Session {
-    pub async fn begin(terms: Arc<Joining>) -> Result<Self, GroupError> {
+    pub async fn begin(terms: Arc<ConsumerBuilder>) -> Result<Self, GroupError> {
         let mut session = Self { terms, standing: Standing::newcomer() };
         session.standing.assignment = session.beat(Generation(0)).await?;
         Ok(session)
@@ -79,7 +79,7 @@ impl Session {
     }
 
     async fn beat(&self, acked_generation: Generation) -> Result<Assignment, GroupError> {
-        let Joining { client, group, .. } = &*self.terms;
+        let ConsumerBuilder { client, group, .. } = &*self.terms;
         let beat = GroupHeartbeat {
             member: self.standing.member.clone(),
             client: ClientInfo { id: self.terms.name.clone(), host: Name::default() },
@@ -89,7 +89,7 @@ impl Session {
             known_generation: self.heard(),
             acked_generation,
         };
-        match client.ask_group(group, NativeGroupRequest::Heartbeat(beat)).await? {
+        match client.call_group(group, NativeGroupRequest::Heartbeat(beat)).await? {
             GroupResponse::Assigned(assignment) => Ok(assignment),
             _ => Err(GroupError::UnknownOutcome),
         }

@@ -12,7 +12,7 @@ use kore_model::{
     Batch, UnknownOutcome, Instant, Invalid, GeneratedId, NodeId, NotAttempted, Request, RequestId,
     Response, Timestamp, limits,
 };
-use kore_wire::{Amend, Call, Description, Leadership};
+use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -24,7 +24,7 @@ use super::id_clock::IdClock;
 use super::router::Router;
 use super::shedding::Shedding;
 use super::surveys::Surveys;
-use super::{Counts, Effect, Input, Task};
+use super::{ClientStats, Effect, Input, ClientTask};
 
 /// A node that owes an answer and says nothing at all for this long is suspected.
 /// Its peers take about as long to replace it, so looking any sooner would find nothing.
@@ -57,7 +57,7 @@ pub struct Dispatcher<W> {
     awake_since: Instant,
     /// The nodes that have refused our token, since any last accepted it.
     refused_by: BTreeSet<NodeId>,
-    counts: Counts,
+    counts: ClientStats,
     rng: SmallRng,
 }
 
@@ -82,7 +82,7 @@ impl<W> Dispatcher<W> {
             next_review: None,
             awake_since: Instant(0),
             refused_by: BTreeSet::new(),
-            counts: Counts::default(),
+            counts: ClientStats::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -98,15 +98,15 @@ impl<W> Dispatcher<W> {
                 }
                 self.proceed(now, call, refusal.map(Response::NotAttempted), effects);
             }
-            Input::Answered { node, number, response } => {
+            Input::Responded { node, correlation_id: number, response } => {
                 self.answered(now, node, number, response, effects);
             }
             Input::Described { node, description } => {
                 self.described(now, node, description, effects);
             }
-            Input::News { node, leaders } => self.take_news(now, node, leaders),
+            Input::LeaderUpdates { node, leaders } => self.take_news(now, node, leaders),
             Input::Capacity { node, has_spare } => self.confirmers.note_capacity(node, has_spare),
-            Input::Hot(partitions) => self.hot_homes.learn(now, partitions),
+            Input::HotPartitions(partitions) => self.hot_homes.learn(now, partitions),
             Input::Broken(node) => {
                 self.surveys.note_break(now, node);
                 self.lose(now, node, INTERRUPTED, effects);
@@ -116,16 +116,16 @@ impl<W> Dispatcher<W> {
                 self.lose(now, node, Response::NotAttempted(unsent), effects);
             }
             Input::LoginRefused { node, why } => self.login_refused(now, node, why, effects),
-            Input::Alarm => self.ring(now, effects),
+            Input::Timer => self.ring(now, effects),
         }
         for node in self.surveys.start(now, &self.router, &mut self.rng) {
-            self.counts.surveys += 1;
-            effects.push(Effect::Survey { node, known_version: self.map().version });
+            self.counts.metadata_refreshes += 1;
+            effects.push(Effect::RefreshMetadata { node, known_version: self.map().version });
         }
     }
 
     /// When [`Input::Alarm`] is next due. It may change with any use of `&mut self`.
-    pub fn alarm(&self) -> Option<Instant> {
+    pub fn next_timer(&self) -> Option<Instant> {
         self.next_review.into_iter().chain(self.surveys.alarm()).min()
     }
 
@@ -133,13 +133,13 @@ impl<W> Dispatcher<W> {
         self.router.map()
     }
 
-    pub fn counts(&self) -> Counts {
+    pub fn stats(&self) -> ClientStats {
         self.counts
     }
 
     /// An ID that is remembered on the batch's home. Any other partition would only be slower,
     /// so one is made even if the home is not known yet.
-    pub fn mint_id(&mut self, now: Instant, batch: &Batch, wall: Timestamp) -> RequestId {
+    pub fn generate_id(&mut self, now: Instant, batch: &Batch, wall: Timestamp) -> RequestId {
         let home = self.map().catalog.home(batch).unwrap_or_default();
         RequestId::Generated(GeneratedId::new(
             self.id_clock.date(now, wall),
@@ -149,7 +149,7 @@ impl<W> Dispatcher<W> {
     }
 
     /// The group's leader. If none is known, a search begins.
-    pub fn locate(&mut self, group: GroupId) -> Option<NodeId> {
+    pub fn find_leader(&mut self, group: GroupId) -> Option<NodeId> {
         let leader = self.router.leader(group);
         if leader.is_none() {
             self.surveys.want(self.router.informants(group));
@@ -159,7 +159,7 @@ impl<W> Dispatcher<W> {
 
     /// The group's replicas: the leader first, and suspects last.
     pub fn replicas(&mut self, group: GroupId) -> Vec<NodeId> {
-        let (leader, mut nodes) = (self.locate(group), self.router.informants(group));
+        let (leader, mut nodes) = (self.find_leader(group), self.router.informants(group));
         nodes.sort_by_key(|&node| (Some(node) != leader, self.router.is_suspect(node)));
         nodes
     }
@@ -180,7 +180,7 @@ impl<W> Dispatcher<W> {
     }
 
     /// Has some node asked for news, though nothing is wrong.
-    pub fn keep_in_touch(&mut self) {
+    pub fn request_refresh(&mut self) {
         self.surveys.want(self.router.map().nodes().map(|(node, _)| node));
     }
 
@@ -196,12 +196,12 @@ impl<W> Dispatcher<W> {
             return Ok(());
         }
         // In case it is valid after all.
-        self.keep_in_touch();
+        self.request_refresh();
         Err(Invalid::Unauthenticated.into())
     }
 
     /// Takes a description that was not asked for by a survey.
-    pub fn learn(&mut self, now: Instant, description: Description) {
+    pub fn learn(&mut self, now: Instant, description: ClusterDescription) {
         self.id_clock.learn(now, description.time);
         self.router.learn(description);
     }
@@ -210,18 +210,18 @@ impl<W> Dispatcher<W> {
     fn admit(
         &mut self,
         now: Instant,
-        task: &mut Task,
+        task: &mut ClientTask,
         wall: Timestamp,
     ) -> Result<(), NotAttempted> {
         if self.calls.len() >= CALLS_MAX {
             return Err(NotAttempted::Busy { retry_after: SILENCE });
         }
-        if let Task::Request(request) = task {
+        if let ClientTask::Request(request) = task {
             check(request)?;
             if let Request::Batch(batch @ Batch { id: None, .. }) = Arc::make_mut(request)
                 && !batch.is_read_only()
             {
-                batch.id = Some(self.mint_id(now, batch, wall));
+                batch.id = Some(self.generate_id(now, batch, wall));
             }
         }
         Ok(())
@@ -317,7 +317,7 @@ impl<W> Dispatcher<W> {
         &mut self,
         now: Instant,
         node: NodeId,
-        description: Description,
+        description: ClusterDescription,
         effects: &mut Vec<Effect<W>>,
     ) {
         if description.cluster != self.map().cluster {
@@ -379,7 +379,7 @@ impl<W> Dispatcher<W> {
     }
 
     fn hang_up(&mut self, now: Instant, node: NodeId, effects: &mut Vec<Effect<W>>) {
-        effects.push(Effect::Hangup(node));
+        effects.push(Effect::Disconnect(node));
         self.lose(now, node, INTERRUPTED, effects);
     }
 
@@ -510,7 +510,7 @@ impl<W> Dispatcher<W> {
                 self.hot_homes.coordinator(now, home, batch, errand.coordinator, &self.router)
             });
         let group = errand.coordinator.map_or(group, Into::into);
-        let Some(node) = self.locate(group) else {
+        let Some(node) = self.find_leader(group) else {
             errand.is_displaced = true;
             return self.surveys.next_round();
         };
@@ -518,19 +518,21 @@ impl<W> Dispatcher<W> {
             errand.is_fresh_get().then(|| self.begin_confirmation(now, node, group)).flatten();
         let (number, options) = (self.last_number, errand.send(now, node, group));
         effects.extend(match errand.message() {
-            Task::Request(request) => {
-                Some(Effect::Call { node, call: Call { number, options, request } })
+            ClientTask::Request(request) => {
+                Some(Effect::Call { node, call: Call { correlation_id: number, options, request } })
             }
-            Task::Amend(proposal) => {
-                Some(Effect::Amend { node, number, amend: Amend { proposal, options } })
-            }
-            Task::Refresh => None,
+            ClientTask::AlterCluster(proposal) => Some(Effect::AlterCluster {
+                node,
+                correlation_id: number,
+                request: AlterCluster { proposal, options },
+            }),
+            ClientTask::Refresh => None,
         });
         if let Some((confirmation, partition)) = errand.confirmation.as_ref().zip(group.partition())
         {
             effects.extend(confirmation.asked().iter().map(|&node| Effect::AskTerm {
                 node,
-                number,
+                correlation_id: number,
                 partition,
             }));
         }

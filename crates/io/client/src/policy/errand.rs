@@ -10,10 +10,10 @@ use kore_model::{
     Batch, Catalog, UnknownOutcome, Instant, Invalid, NodeId, PartitionId, NotAttempted, Request,
     Response,
 };
-use kore_wire::Options;
+use kore_wire::CallOptions;
 use rand::Rng;
 
-use super::Task;
+use super::ClientTask;
 use super::backoff::{Budget, backoff};
 use super::confirming::Confirmation;
 use super::shedding::Kind;
@@ -26,7 +26,7 @@ const STAGGER_MAX: Duration = Duration::from_millis(400);
 
 #[derive(Debug)]
 pub struct Errand {
-    pub task: Task,
+    pub task: ClientTask,
     pub stage: Stage,
     pub deadline: Instant,
     pub attempts: u32,
@@ -72,9 +72,13 @@ pub enum Stage {
 }
 
 impl Errand {
-    pub fn new(now: Instant, task: Task, timeout: Duration) -> Self {
+    pub fn new(now: Instant, task: ClientTask, timeout: Duration) -> Self {
         Self {
-            stage: if task == Task::Refresh { Stage::Refreshing(now) } else { Stage::Ready(now) },
+            stage: if task == ClientTask::Refresh {
+                Stage::Refreshing(now)
+            } else {
+                Stage::Ready(now)
+            },
             task,
             deadline: now + timeout,
             attempts: 0,
@@ -94,17 +98,20 @@ impl Errand {
     /// Worked out afresh for each attempt, as a stream may have been made anew elsewhere.
     pub fn group(&self, catalog: &Catalog) -> Result<GroupId, Invalid> {
         match &self.task {
-            Task::Request(request) if !self.is_asking() => catalog.route(request).map(Into::into),
+            ClientTask::Request(request) if !self.is_asking() => {
+                catalog.route(request).map(Into::into)
+            }
             _ => Ok(GroupId::Control),
         }
     }
 
     /// What to send: the task itself, or a question about a name that it needs.
-    pub fn message(&self) -> Task {
+    pub fn message(&self) -> ClientTask {
         match self.latest {
-            Latest::Asking { token } => {
-                Task::Amend(MetadataProposal { token, change: MetadataChange::Barrier })
-            }
+            Latest::Asking { token } => ClientTask::AlterCluster(MetadataProposal {
+                token,
+                change: MetadataChange::Barrier,
+            }),
             Latest::Unasked | Latest::Version(_) => self.task.clone(),
         }
     }
@@ -118,12 +125,12 @@ impl Errand {
     /// leader to confirm.
     pub fn is_fresh_get(&self) -> bool {
         self.attempts == 0
-            && matches!(&self.task, Task::Request(it) if matches!(**it, Request::Get(_)))
+            && matches!(&self.task, ClientTask::Request(it) if matches!(**it, Request::Get(_)))
     }
 
     /// Its batch, if the next copy may go to a remote coordinator.
     pub fn batch_for_remote(&self) -> Option<&Batch> {
-        let Task::Request(request) = &self.task else { return None };
+        let ClientTask::Request(request) = &self.task else { return None };
         let Request::Batch(batch) = &**request else { return None };
         (!self.must_go_home && !self.is_asking()).then_some(batch)
     }
@@ -142,7 +149,7 @@ impl Errand {
 
     /// What it would count as, were it sent there.
     pub fn kind(&self, node: NodeId, group: GroupId) -> Option<(Kind, PartitionId)> {
-        let (Task::Request(request), partition) = (&self.task, group.partition()?) else {
+        let (ClientTask::Request(request), partition) = (&self.task, group.partition()?) else {
             return None;
         };
         let is_batch = matches!(**request, Request::Batch(_));
@@ -163,11 +170,11 @@ impl Errand {
     }
 
     /// The node gets less time than is left, so that its refusal can arrive before the deadline.
-    pub fn send(&mut self, now: Instant, node: NodeId, group: GroupId) -> Options {
+    pub fn send(&mut self, now: Instant, node: NodeId, group: GroupId) -> CallOptions {
         self.stage = Stage::Sent { node, group, at: now };
         self.attempts += 1;
         let left = self.deadline - now;
-        Options {
+        CallOptions {
             timeout: left - left / 10,
             direct: true,
             coordinator: self.coordinator,
@@ -222,7 +229,7 @@ impl Errand {
     /// An unknown name may only mean that the node has not heard of it yet.
     fn invalid(&mut self, now: Instant, invalid: &Invalid) -> Option<Response> {
         let is_name = matches!(invalid, Invalid::UnknownTable(_) | Invalid::UnknownStream(_));
-        if !is_name || matches!(self.task, Task::Amend(_)) {
+        if !is_name || matches!(self.task, ClientTask::AlterCluster(_)) {
             return Some(self.refuse(invalid.clone().into()));
         }
         self.refusal = Some(invalid.clone().into());
@@ -237,7 +244,7 @@ impl Errand {
         map: &ClusterMap,
         rng: &mut impl Rng,
     ) -> Option<Response> {
-        if self.task == Task::Refresh {
+        if self.task == ClientTask::Refresh {
             return Some(Response::Changed { map_version: map.version });
         }
         let catalog = &map.catalog;

@@ -9,10 +9,10 @@ use std::mem::take;
 
 use kore_model::group::{Assignment};
 use kore_model::{PartitionCommit, Generation, Offset, StreamPartition};
-use kore_wire::{Position, Start};
+use kore_wire::{ReadPosition, Start};
 
 #[derive(Debug, Default)]
-pub struct Holdings {
+pub struct OwnedPartitions {
     held: BTreeMap<StreamPartition, Holding>,
     unsaved: BTreeMap<StreamPartition, PartitionCommit>,
     /// A batch was sent for the unsaved events, and is not known to have committed.
@@ -32,7 +32,7 @@ struct Cursor {
     next: Start,
 }
 
-impl Holdings {
+impl OwnedPartitions {
     /// A partition that was given again in a later generation has had other holders in between.
     pub fn assign(&mut self, assignment: &Assignment) {
         self.held
@@ -43,21 +43,21 @@ impl Holdings {
     }
 
     /// The partitions whose positions must be read before their events can be.
-    pub fn unplaced(&self) -> impl Iterator<Item = (StreamPartition, Generation)> {
+    pub fn uninitialized(&self) -> impl Iterator<Item = (StreamPartition, Generation)> {
         self.held.iter().filter(|(_, it)| it.cursor.is_none()).map(|(&p, it)| (p, it.generation))
     }
 
     /// `saved` must have been read since the partition was last [`Self::unplaced`].
-    pub fn place(&mut self, partition: StreamPartition, saved: Option<Offset>) {
+    pub fn initialize(&mut self, partition: StreamPartition, saved: Option<Offset>) {
         let next = saved.map_or(Start::OLDEST, Start::Offset);
         let cursor = Cursor { saved: saved.unwrap_or_default(), next };
         self.held.entry(partition).and_modify(|holding| holding.cursor = Some(cursor));
     }
 
     /// Where each partition that has been placed goes on.
-    pub fn positions(&self) -> Vec<Position> {
+    pub fn positions(&self) -> Vec<ReadPosition> {
         let position = |(&partition, holding): (_, &Holding)| {
-            Some(Position { partition, start: holding.cursor?.next })
+            Some(ReadPosition { partition, start: holding.cursor?.next })
         };
         self.held.iter().filter_map(position).collect()
     }
@@ -77,17 +77,17 @@ impl Holdings {
         unsaved.offset = unsaved.offset.max(offset);
     }
 
-    pub fn unsaved(&self) -> impl Iterator<Item = PartitionCommit> {
+    pub fn uncommitted(&self) -> impl Iterator<Item = PartitionCommit> {
         self.unsaved.values().copied()
     }
 
     /// A batch is about to be sent with what is [`Self::unsaved`].
-    pub fn stake(&mut self) {
+    pub fn begin_commit(&mut self) {
         self.is_staked = true;
     }
 
     /// Takes what is unsaved to have been saved. Returns as much of it as is still this member's.
-    pub fn settle(&mut self) -> Vec<PartitionCommit> {
+    pub fn mark_committed(&mut self) -> Vec<PartitionCommit> {
         self.is_staked = false;
         let settle = |advance: PartitionCommit| {
             let holding = self.held.get_mut(&advance.partition)?;

@@ -8,18 +8,18 @@ use std::time::Duration;
 
 use kore_control::MetadataProposal;
 use kore_model::{NodeId, PartitionId, NotAttempted, Request, Response, Timestamp};
-use kore_wire::{Amend, Call, Description, Leadership};
+use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Task {
+pub enum ClientTask {
     Request(Arc<Request>),
-    Amend(MetadataProposal),
+    AlterCluster(MetadataProposal),
     /// Brings the map up to date, from the control group's leader if there is one. It is answered
     /// by [`Response::Changed`].
     Refresh,
 }
 
-impl From<Request> for Task {
+impl From<Request> for ClientTask {
     fn from(request: Request) -> Self {
         Self::Request(Arc::new(request))
     }
@@ -29,15 +29,15 @@ impl From<Request> for Task {
 #[derive(Debug)]
 pub enum Input<W> {
     /// Gets exactly one [`Effect::Finish`]. `wall` dates the ID of a batch that needs one.
-    Submit { waiter: W, task: Task, timeout: Duration, wall: Timestamp },
-    /// For an [`Effect::Call`], an [`Effect::AskTerm`] or an [`Effect::Amend`].
-    Answered { node: NodeId, number: u64, response: Response },
+    Submit { waiter: W, task: ClientTask, timeout: Duration, wall: Timestamp },
+    /// For an [`Effect::Call`], an [`Effect::AskTerm`] or an [`Effect::AlterCluster`].
+    Responded { node: NodeId, correlation_id: u64, response: Response },
     /// For an [`Effect::Survey`].
-    Described { node: NodeId, description: Description },
+    Described { node: NodeId, description: ClusterDescription },
     /// Elections that the node has lately heard of. Nobody asked.
-    News { node: NodeId, leaders: Vec<Leadership> },
+    LeaderUpdates { node: NodeId, leaders: Vec<Leadership> },
     /// Partitions that a node says are hot.
-    Hot(Vec<PartitionId>),
+    HotPartitions(Vec<PartitionId>),
     /// Whether the node invites gets that their clients confirm. Nobody asked.
     Capacity { node: NodeId, has_spare: bool },
     /// The connection failed. What was sent on it may have arrived.
@@ -47,7 +47,7 @@ pub enum Input<W> {
     /// The node did not let this client log in, so nothing sent on the connection arrived.
     LoginRefused { node: NodeId, why: NotAttempted },
     /// The time that [`super::Dispatcher::alarm`] gave has come. An early one does no harm.
-    Alarm,
+    Timer,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -59,21 +59,21 @@ pub enum Effect<W> {
     /// Ask a follower for its term. `number` is that of the get that its answer is to confirm.
     AskTerm {
         node: NodeId,
-        number: u64,
+        correlation_id: u64,
         partition: PartitionId,
     },
-    Amend {
+    AlterCluster {
         node: NodeId,
-        number: u64,
-        amend: Amend,
+        correlation_id: u64,
+        request: AlterCluster,
     },
     /// Ask the node to describe the cluster.
-    Survey {
+    RefreshMetadata {
         node: NodeId,
         known_version: u64,
     },
     /// Drop the connection. The next thing sent makes a new one.
-    Hangup(NodeId),
+    Disconnect(NodeId),
     /// `attempts` is how many copies were sent.
     Finish {
         waiter: W,
@@ -84,7 +84,7 @@ pub enum Effect<W> {
 
 /// What a client has done since it was made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Counts {
+pub struct ClientStats {
     /// Batches that have finished, whatever their outcome.
     pub batches: u64,
     /// Copies sent of those batches.
@@ -92,17 +92,19 @@ pub struct Counts {
     /// Gets, end offsets and amendments that have finished.
     pub others: u64,
     pub other_attempts: u64,
-    pub surveys: u64,
+    pub metadata_refreshes: u64,
 }
 
-impl Counts {
-    pub(super) fn record(&mut self, task: &Task, attempts: u32) {
+impl ClientStats {
+    pub(super) fn record(&mut self, task: &ClientTask, attempts: u32) {
         let (calls, copies) = match task {
-            Task::Request(request) if matches!(**request, Request::Batch(_)) => {
+            ClientTask::Request(request) if matches!(**request, Request::Batch(_)) => {
                 (&mut self.batches, &mut self.batch_attempts)
             }
-            Task::Request(_) | Task::Amend(_) => (&mut self.others, &mut self.other_attempts),
-            Task::Refresh => return,
+            ClientTask::Request(_) | ClientTask::AlterCluster(_) => {
+                (&mut self.others, &mut self.other_attempts)
+            }
+            ClientTask::Refresh => return,
         };
         *calls += 1;
         *copies += u64::from(attempts);

@@ -28,6 +28,6 @@ mod tests;
 
 pub use dispatcher::Dispatcher;
 pub use follower_choice::FollowerChoice;
-pub use holdings::Holdings;
-pub use io::{Counts, Effect, Input, Task};
-pub use subscriptions::{Opening, SubscriptionId, Subscriptions};
+pub use holdings::OwnedPartitions;
+pub use io::{ClientStats, Effect, Input, ClientTask};
+pub use subscriptions::{NewSubscription, SubscriptionId, TailSubscriptions};

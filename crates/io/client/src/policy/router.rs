@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId};
-use kore_wire::{Description, Leadership};
+use kore_wire::{ClusterDescription, Leadership};
 
 #[derive(Debug)]
 pub struct Router {
@@ -114,7 +114,7 @@ impl Router {
         }
     }
 
-    pub fn learn(&mut self, description: Description) {
+    pub fn learn(&mut self, description: ClusterDescription) {
         if let Some(map) = description.map.filter(|map| map.version > self.map.version) {
             let placed = map.partitions.iter().skip(self.partitions.len());
             self.partitions.extend(placed.map(|placement| Route::guess(&placement.replicas)));

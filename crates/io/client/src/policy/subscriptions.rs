@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use kore_model::{NodeId, StreamPartition};
-use kore_wire::{Page, Position, Role, Start};
+use kore_wire::{Page, ReadPosition, TailRole, Start};
 
 /// Partitions that move to a node get a new subscription, so as not to disturb those already
 /// there. Beyond this many on one node, they are merged.
@@ -23,17 +23,17 @@ pub struct SubscriptionId(u64);
 
 /// A subscription to open.
 #[derive(Debug, PartialEq, Eq)]
-pub struct Opening {
+pub struct NewSubscription {
     pub id: SubscriptionId,
     pub node: NodeId,
-    pub role: Role,
-    pub from: Vec<Position>,
+    pub role: TailRole,
+    pub from: Vec<ReadPosition>,
 }
 
 #[derive(Debug)]
-pub struct Subscriptions {
+pub struct TailSubscriptions {
     cursors: BTreeMap<StreamPartition, Cursor>,
-    nodes: BTreeMap<SubscriptionId, (NodeId, Role)>,
+    nodes: BTreeMap<SubscriptionId, (NodeId, TailRole)>,
     silent: BTreeSet<SubscriptionId>,
     last_id: u64,
 }
@@ -46,9 +46,9 @@ struct Cursor {
     referral: Option<NodeId>,
 }
 
-impl Subscriptions {
-    pub fn new(from: impl IntoIterator<Item = Position>) -> Self {
-        let cursor = |from: Position| {
+impl TailSubscriptions {
+    pub fn new(from: impl IntoIterator<Item = ReadPosition>) -> Self {
+        let cursor = |from: ReadPosition| {
             (from.partition, Cursor { next: from.start, server: None, referral: None })
         };
         let cursors = from.into_iter().map(cursor).collect();
@@ -59,7 +59,7 @@ impl Subscriptions {
     pub fn assign(
         &mut self,
         mut leader: impl FnMut(StreamPartition) -> Option<NodeId>,
-    ) -> Vec<Opening> {
+    ) -> Vec<NewSubscription> {
         self.silent.retain(|id| self.nodes.contains_key(id));
         for id in self.silent.clone() {
             for partition in self.served_by(Some(id)) {
@@ -71,8 +71,8 @@ impl Subscriptions {
         let mut arrivals = BTreeMap::<_, Vec<StreamPartition>>::new();
         for partition in self.served_by(None) {
             let referral = self.cursors.get_mut(&partition).and_then(|it| it.referral.take());
-            let follower = referral.map(|node| (node, Role::Follower));
-            if let Some(host) = follower.or_else(|| Some((leader(partition)?, Role::Leader))) {
+            let follower = referral.map(|node| (node, TailRole::Follower));
+            if let Some(host) = follower.or_else(|| Some((leader(partition)?, TailRole::Leader))) {
                 arrivals.entry(host).or_default().push(partition);
             }
         }
@@ -80,7 +80,7 @@ impl Subscriptions {
     }
 
     /// Whether the page is the next one of its partition. If not, it must be thrown away.
-    pub fn take(&mut self, id: SubscriptionId, page: &Page) -> bool {
+    pub fn accept_page(&mut self, id: SubscriptionId, page: &Page) -> bool {
         let Some(cursor) = self.cursors.get_mut(&page.partition) else { return false };
         if cursor.server != Some(id) {
             return false;
@@ -93,11 +93,11 @@ impl Subscriptions {
         true
     }
 
-    pub fn fall_silent(&mut self, id: SubscriptionId) {
+    pub fn mark_silent(&mut self, id: SubscriptionId) {
         self.silent.insert(id);
     }
 
-    pub fn hear(&mut self, id: SubscriptionId) {
+    pub fn mark_live(&mut self, id: SubscriptionId) {
         self.silent.remove(&id);
     }
 
@@ -112,7 +112,12 @@ impl Subscriptions {
     }
 
     /// The subscription is about to stop serving the partition, which this follower then should.
-    pub fn refer(&mut self, id: SubscriptionId, partition: StreamPartition, follower: NodeId) {
+    pub fn prefer_follower(
+        &mut self,
+        id: SubscriptionId,
+        partition: StreamPartition,
+        follower: NodeId,
+    ) {
         if let Some(cursor) = self.cursors.get_mut(&partition).filter(|it| it.server == Some(id)) {
             cursor.referral = Some(follower);
         }
@@ -135,7 +140,11 @@ impl Subscriptions {
         self.cursors.values().all(|cursor| cursor.server.is_some_and(is_live))
     }
 
-    fn open(&mut self, host: (NodeId, Role), mut partitions: Vec<StreamPartition>) -> Opening {
+    fn open(
+        &mut self,
+        host: (NodeId, TailRole),
+        mut partitions: Vec<StreamPartition>,
+    ) -> NewSubscription {
         let siblings = self.nodes.iter().filter(|(_, on)| **on == host).map(|(&id, _)| id);
         let siblings: Vec<SubscriptionId> = siblings.collect();
         if siblings.len() >= PER_NODE_MAX {
@@ -150,9 +159,9 @@ impl Subscriptions {
         let from = partitions.into_iter().filter_map(|partition| {
             let cursor = self.cursors.get_mut(&partition)?;
             cursor.server = Some(id);
-            Some(Position { partition, start: cursor.next })
+            Some(ReadPosition { partition, start: cursor.next })
         });
-        Opening { id, node: host.0, role: host.1, from: from.collect() }
+        NewSubscription { id, node: host.0, role: host.1, from: from.collect() }
     }
 
     fn served_by(&self, server: Option<SubscriptionId>) -> Vec<StreamPartition> {

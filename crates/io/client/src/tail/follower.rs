@@ -11,11 +11,11 @@ use std::time::Duration;
 use futures::{StreamExt, TryFutureExt, stream};
 use kore_control::GroupId;
 use kore_model::{Invalid, Name, NodeId, NotAttempted, StreamInfo};
-use kore_wire::{KEEP_ALIVE, Page, Position, Push, Role, Stop, Subscription};
+use kore_wire::{KEEP_ALIVE, Page, ReadPosition, Push, TailRole, PartitionStop, TailRequest};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::policy::{FollowerChoice, Opening, SubscriptionId, Subscriptions};
+use crate::policy::{FollowerChoice, NewSubscription, SubscriptionId, TailSubscriptions};
 use crate::transport::{Child, Pushes, Target};
 use crate::{Client, Error};
 
@@ -43,7 +43,7 @@ pub struct Follower {
     client: Client,
     name: Name,
     stream: StreamInfo,
-    subscriptions: Subscriptions,
+    subscriptions: TailSubscriptions,
     listeners: BTreeMap<SubscriptionId, Child>,
     /// When to look for leaders, if some partition lacks a subscription.
     next_assign: Option<Instant>,
@@ -51,8 +51,8 @@ pub struct Follower {
 }
 
 impl Follower {
-    pub fn new(client: Client, name: Name, stream: StreamInfo, from: Vec<Position>) -> Self {
-        let (subscriptions, next_assign) = (Subscriptions::new(from), Some(Instant::now()));
+    pub fn new(client: Client, name: Name, stream: StreamInfo, from: Vec<ReadPosition>) -> Self {
+        let (subscriptions, next_assign) = (TailSubscriptions::new(from), Some(Instant::now()));
         let (listeners, choice) = Default::default();
         Self { client, name, stream, subscriptions, listeners, next_assign, choice }
     }
@@ -79,15 +79,16 @@ impl Follower {
         let map = self.client.map();
         let openings = self.client.driver.with(|dispatcher| {
             self.subscriptions.assign(|partition| {
-                dispatcher.locate(map.catalog.raft_partition(&self.stream, partition).ok()?.into())
+                dispatcher
+                    .find_leader(map.catalog.raft_partition(&self.stream, partition).ok()?.into())
             })
         });
-        for Opening { id, node, role, from } in openings {
+        for NewSubscription { id, node, role, from } in openings {
             let (stream, stream_id) = (self.name.clone(), Some(self.stream.id));
-            let request = Subscription { stream, stream_id, from, decoded: false, role };
+            let request = TailRequest { stream, stream_id, from, decoded: false, role };
             let (target, news) = (self.client.driver.member(&map, node), news.clone());
             let stall =
-                (role == Role::Follower).then(|| self.choice.timeout(self.client.driver.now()));
+                (role == TailRole::Follower).then(|| self.choice.timeout(self.client.driver.now()));
             let listener = Child::spawn(async move {
                 listen(&target, request, stall, id, &news).await;
                 news.send((id, News::End)).await.ok();
@@ -108,7 +109,7 @@ impl Follower {
         let Some(node) = self.subscriptions.node(id) else { return Ok(()) };
         match news {
             News::Push(push) => return self.deliver(id, node, push, reader).await,
-            News::Silence => self.subscriptions.fall_silent(id),
+            News::Silence => self.subscriptions.mark_silent(id),
             // That is too little to suspect the node of anything, and so hold up calls to it.
             News::FollowerStalled { had_pushed } => {
                 self.choice.record_liveness(self.client.driver.now(), node, had_pushed);
@@ -130,9 +131,9 @@ impl Follower {
         Push { mut pages, stops }: Push,
         reader: &Reader,
     ) -> Result<(), Error> {
-        self.subscriptions.hear(id);
+        self.subscriptions.mark_live(id);
         let offered = pages.len();
-        pages.retain(|page| self.subscriptions.take(id, page));
+        pages.retain(|page| self.subscriptions.accept_page(id, page));
         let is_disturbed = pages.len() < offered || !stops.is_empty();
         if !pages.is_empty() {
             reader.send(Ok(pages)).await.ok();
@@ -148,19 +149,19 @@ impl Follower {
         &mut self,
         id: SubscriptionId,
         node: NodeId,
-        stops: Vec<Stop>,
+        stops: Vec<PartitionStop>,
     ) -> Result<(), Error> {
         let mut is_disowned = false;
-        for Stop { partition, why, follower } in stops {
+        for PartitionStop { partition, reason, preferred_follower: follower } in stops {
             let group = GroupId::Partition(
                 self.client.map().catalog.raft_partition(&self.stream, partition)?,
             );
-            match why {
+            match reason {
                 NotAttempted::Busy { .. } => {
                     let followers = self.client.driver.with(|it| it.followers(group));
                     let now = self.client.driver.now();
                     if let Some(follower) = self.choice.choose(now, follower, &followers) {
-                        self.subscriptions.refer(id, partition, follower);
+                        self.subscriptions.prefer_follower(id, partition, follower);
                         self.next_assign = Some(Instant::now());
                     }
                 }
@@ -195,7 +196,7 @@ impl Follower {
 /// reader does not count as silence. `stall` is the timeout of a follower, unless it serves a replay.
 async fn listen(
     target: &Target,
-    request: Subscription,
+    request: TailRequest,
     stall: Option<Duration>,
     id: SubscriptionId,
     news: &Newsline,

@@ -13,7 +13,7 @@ use futures::future::try_join_all;
 use futures::{Stream, StreamExt};
 use kore_model::{Name, StreamPartition};
 use kore_records::Record;
-use kore_wire::{Page, PageRecords, Position, Start};
+use kore_wire::{Page, PageRecords, ReadPosition, Start};
 use tokio::sync::mpsc;
 
 use self::follower::Follower;
@@ -32,7 +32,7 @@ pub struct Tail {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Delivery {
+pub struct ConsumerRecord {
     pub partition: StreamPartition,
     pub record: Record,
 }
@@ -51,7 +51,7 @@ impl Client {
     pub async fn tail(&self, stream: impl Into<Name>, start: Start) -> Result<Tail, Error> {
         let name = stream.into();
         let partitions = self.stream(&name).await?.partitions;
-        let all = (0..partitions).map(|p| Position { partition: StreamPartition(p), start });
+        let all = (0..partitions).map(|p| ReadPosition { partition: StreamPartition(p), start });
         self.tail_from(name, all.collect()).await
     }
 
@@ -59,7 +59,7 @@ impl Client {
     pub async fn tail_from(
         &self,
         stream: impl Into<Name>,
-        from: Vec<Position>,
+        from: Vec<ReadPosition>,
     ) -> Result<Tail, Error> {
         Ok(Tail { pages: Some(self.tail_pages(stream, from).await?), current: None })
     }
@@ -67,7 +67,7 @@ impl Client {
     pub async fn tail_pages(
         &self,
         stream: impl Into<Name>,
-        from: Vec<Position>,
+        from: Vec<ReadPosition>,
     ) -> Result<Pages, Error> {
         let name = stream.into();
         let (stream, map) = (self.stream(&name).await?, self.map());
@@ -83,12 +83,12 @@ impl Client {
     }
 
     /// Left to a subscription, the end would move on if that had to be opened twice.
-    async fn pin_end(&self, stream: &Name, from: Position) -> Result<Position, Error> {
+    async fn pin_end(&self, stream: &Name, from: ReadPosition) -> Result<ReadPosition, Error> {
         if from.start != Start::End {
             return Ok(from);
         }
         let end = self.end_offset(stream.clone(), from.partition).await?;
-        Ok(Position { start: Start::Offset(end), ..from })
+        Ok(ReadPosition { start: Start::Offset(end), ..from })
     }
 }
 
@@ -109,7 +109,7 @@ impl Stream for Pages {
 }
 
 impl Stream for Tail {
-    type Item = Result<Delivery, Error>;
+    type Item = Result<ConsumerRecord, Error>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         let Self { pages, current } = &mut *self;
@@ -118,7 +118,7 @@ impl Stream for Tail {
                 && let Some(record) = records.next()
             {
                 let record = record.inspect_err(|_| *pages = None)?;
-                return Poll::Ready(Some(Ok(Delivery { partition: *partition, record })));
+                return Poll::Ready(Some(Ok(ConsumerRecord { partition: *partition, record })));
             }
             let Some(pages) = pages else { return Poll::Ready(None) };
             match ready!(pages.poll_next_unpin(context)?) {

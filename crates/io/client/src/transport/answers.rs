@@ -10,7 +10,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 
 use kore_tls::MaybeTlsStream;
-use kore_wire::{Answer, framed, pb};
+use kore_wire::{CallResponse, framed, pb};
 use prost::Message;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
@@ -61,7 +61,7 @@ impl<R: Fn(Report)> Answers<R> {
     /// Reports the answers that are whole, and returns the rest.
     fn take<'a>(&self, mut bytes: &'a [u8]) -> io::Result<&'a [u8]> {
         while let Some(message) = framed::take(&mut bytes)? {
-            let answer = pb::Answer::decode(message)?;
+            let answer = pb::CallResponse::decode(message)?;
             if let Some(has_spare) = answer.has_spare_capacity {
                 (self.report)(Report::Capacity { has_spare });
             }
@@ -71,19 +71,19 @@ impl<R: Fn(Report)> Answers<R> {
     }
 }
 
-fn translate(answer: pb::Answer) -> Result<Report, kore_model::Invalid> {
+fn translate(answer: pb::CallResponse) -> Result<Report, kore_model::Invalid> {
     Ok(match answer.response {
-        Some(pb::answer::Response::Description(description)) => {
+        Some(pb::call_response::Response::Description(description)) => {
             Report::Described(maps::share((*description).try_into()?))
         }
-        Some(pb::answer::Response::News(news)) if news.leaders.is_empty() => {
+        Some(pb::call_response::Response::LeaderUpdates(news)) if news.leaders.is_empty() => {
             Report::Hot(news.hot_partitions.into_iter().map(kore_model::PartitionId).collect())
         }
-        Some(pb::answer::Response::News(news)) => {
+        Some(pb::call_response::Response::LeaderUpdates(news)) => {
             Report::News(news.leaders.into_iter().map(Into::into).collect())
         }
         _ => {
-            let Answer { number, response, .. } = answer.try_into()?;
+            let CallResponse { correlation_id: number, response, .. } = answer.try_into()?;
             Report::Answered { number, response }
         }
     })
@@ -113,8 +113,12 @@ mod tests {
             (MaybeTlsStream::plain(near).into_split(), mpsc::channel());
         let answering = async move {
             for number in 0..70 {
-                let answer = Answer { number, minted: None, response: response(number) };
-                far.send(pb::Answer::from(answer)).await.unwrap();
+                let answer = CallResponse {
+                    correlation_id: number,
+                    generated_id: None,
+                    response: response(number),
+                };
+                far.send(pb::CallResponse::from(answer)).await.unwrap();
             }
         };
         tokio::join!(answering, read(reading, move |it| report.send(it).unwrap()));

@@ -14,8 +14,8 @@ use kore_model::{Invalid, Name, NotAttempted, Response};
 use kore_tls::MaybeTlsStream;
 use kore_wire::pb::kore_client::KoreClient;
 use kore_wire::{
-    Amend, Answer, Description, Fetch, GroupCall, GroupList, MESSAGE_BYTES_MAX, NodeStatus,
-    Options, Page, login, pb,
+    AlterCluster, CallResponse, ClusterDescription, Fetch, GroupCall, GroupList, MESSAGE_BYTES_MAX,
+    NodeStatus, CallOptions, Page, login, pb,
 };
 use tonic::Status;
 use tonic::metadata::AsciiMetadataValue;
@@ -95,11 +95,11 @@ impl Connection {
         }
     }
 
-    pub async fn amend(mut self, amend: Amend) -> Result<Response, Error> {
-        let answer = self.grpc.amend(pb::AmendRequest::from(amend)).await;
+    pub async fn amend(mut self, amend: AlterCluster) -> Result<Response, Error> {
+        let answer = self.grpc.alter_cluster(pb::AlterClusterRequest::from(amend)).await;
         match self.received(answer) {
             Err(Error::NotAttempted(refusal)) => Ok(Response::NotAttempted(refusal)),
-            answer => self.translate(Ok(answer?)).map(|answer: Answer| answer.response),
+            answer => self.translate(Ok(answer?)).map(|answer: CallResponse| answer.response),
         }
     }
 
@@ -116,13 +116,13 @@ impl Connection {
         self.translate(Ok(self.received(list)?))
     }
 
-    pub async fn list_groups(mut self, options: Options) -> Result<GroupList, Error> {
+    pub async fn list_groups(mut self, options: CallOptions) -> Result<GroupList, Error> {
         let request = pb::ListGroupsRequest { options: Some(options.into()) };
         let list = self.grpc.list_groups(request).await;
         self.translate(Ok(self.received(list)?))
     }
 
-    pub async fn describe(mut self, known_version: u64) -> Result<Description, Error> {
+    pub async fn describe(mut self, known_version: u64) -> Result<ClusterDescription, Error> {
         let description = self.grpc.describe(pb::DescribeRequest { known_version }).await;
         self.translate(Ok(self.received(description)?)).map(maps::share)
     }
@@ -162,7 +162,8 @@ impl Connection {
 
     fn received<M>(&self, response: Result<tonic::Response<M>, Status>) -> Result<M, Error> {
         response.map(tonic::Response::into_inner).map_err(|status| {
-            login::refusal(&status).map_or_else(|| unreachable(&self.address, &status), Into::into)
+            login::from_status(&status)
+                .map_or_else(|| unreachable(&self.address, &status), Into::into)
         })
     }
 

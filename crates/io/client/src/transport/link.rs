@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use kore_model::{Instant, PartitionId, NotAttempted, Request, Response};
 use kore_wire::framed::MAGIC;
-use kore_wire::{Amend, Call, Description, Leadership};
+use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use tokio::sync::mpsc;
 
 use super::outbox::{Message, Outbox};
@@ -25,7 +25,7 @@ pub enum Report {
         number: u64,
         response: Response,
     },
-    Described(Description),
+    Described(ClusterDescription),
     News(Vec<Leadership>),
     Hot(Vec<PartitionId>),
     Capacity {
@@ -44,7 +44,7 @@ pub struct Link {
     is_tls: bool,
     grpc: Grpc,
     outbox: Arc<Outbox>,
-    amendments: mpsc::Sender<(u64, Amend)>,
+    amendments: mpsc::Sender<(u64, AlterCluster)>,
     _task: Child,
 }
 
@@ -91,7 +91,7 @@ impl Link {
 
     /// Like those below, returns a report at once if the queue is full.
     pub fn call(&self, now: Instant, call: Call<Arc<Request>>) -> Option<Report> {
-        let number = call.number;
+        let number = call.correlation_id;
         self.outbox.post(now, Message::Call(call)).err().map(|_| busy(number))
     }
 
@@ -99,7 +99,7 @@ impl Link {
         self.outbox.post(now, Message::AskTerm { number, partition }).err().map(|_| busy(number))
     }
 
-    pub fn amend(&self, number: u64, amend: Amend) -> Option<Report> {
+    pub fn amend(&self, number: u64, amend: AlterCluster) -> Option<Report> {
         self.amendments.try_send((number, amend)).err().map(|_| busy(number))
     }
 
@@ -116,7 +116,7 @@ fn busy(number: u64) -> Report {
 /// Ends when one gets no answer.
 async fn make_amendments(
     grpc: Grpc,
-    mut amendments: mpsc::Receiver<(u64, Amend)>,
+    mut amendments: mpsc::Receiver<(u64, AlterCluster)>,
     report: &impl Fn(Report),
 ) -> Option<()> {
     let make = |(number, amend)| {

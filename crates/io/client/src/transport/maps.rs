@@ -5,13 +5,13 @@
 use std::sync::{Arc, Weak};
 
 use kore_control::ClusterMap;
-use kore_wire::Description;
+use kore_wire::ClusterDescription;
 use parking_lot::Mutex;
 
 static IN_USE: Mutex<Vec<Weak<ClusterMap>>> = Mutex::new(Vec::new());
 
 /// Swaps the description's map for an equal one, if some client has that already.
-pub fn share(mut description: Description) -> Description {
+pub fn share(mut description: ClusterDescription) -> ClusterDescription {
     if let Some(map) = &mut description.map {
         let mut in_use = IN_USE.lock();
         in_use.retain(|known| known.strong_count() > 0);

@@ -158,7 +158,7 @@ fn put_back(mut buffer: Vec<u8>) {
 mod tests {
     use futures::{StreamExt, TryStreamExt};
     use kore_model::Batch;
-    use kore_wire::{Options, pb};
+    use kore_wire::{CallOptions, pb};
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
@@ -167,20 +167,21 @@ mod tests {
     fn call(number: u64) -> Call<Arc<Request>> {
         let size = if number.is_multiple_of(7) { 1 << 20 } else { 100 };
         let batch = Batch::new().put(kore_model::Key::new("t", "k"), vec![number as u8; size]);
-        let options = Options {
+        let options = CallOptions {
             timeout: Duration::from_secs(1),
             direct: true,
             coordinator: None,
             unconfirmed: false,
         };
-        Call { number, options, request: Arc::new(Request::Batch(batch)) }
+        Call { correlation_id: number, options, request: Arc::new(Request::Batch(batch)) }
     }
 
     #[tokio::test]
     async fn calls_arrive_whole_and_in_order_though_the_socket_fills() {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let (far, _) = framed::split::<pb::Call, pb::Answer>(listener.accept().await.unwrap().0);
+        let (far, _) =
+            framed::split::<pb::Call, pb::CallResponse>(listener.accept().await.unwrap().0);
         let outbox = Arc::new(Outbox::default());
         let (draining, (_reading, socket)) =
             (outbox.clone(), MaybeTlsStream::plain(near).into_split());

@@ -5,7 +5,7 @@ use std::io;
 
 use bytes::{Buf, BytesMut};
 use kore_tls::MaybeTlsStream;
-use kore_wire::{Push, Subscription, codec, framed, pb, pushes};
+use kore_wire::{Push, TailRequest, codec, framed, pb, pushes};
 use tokio::io::AsyncReadExt;
 
 use super::{Target, log_in};
@@ -24,7 +24,7 @@ pub struct Pushes {
 }
 
 impl Pushes {
-    pub async fn open(target: &Target, subscription: Subscription) -> io::Result<Self> {
+    pub async fn open(target: &Target, subscription: TailRequest) -> io::Result<Self> {
         let socket =
             log_in(target, &pushes::opening(subscription)).await?.map_err(io::Error::other)?;
         Ok(Self { socket, buffer: BytesMut::new(), usual_bytes: 0 })

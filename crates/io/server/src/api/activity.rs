@@ -38,9 +38,9 @@ impl Api {
         NodeActivity {
             uptime_us: clock::instant().0,
             batches_committed: count(batch, Outcome::Ok),
-            batches_rejected: count(batch, Outcome::Rejected),
+            batches_aborted: count(batch, Outcome::Rejected),
             gets: count(get, Outcome::Ok),
-            requests_refused: refusals.map(|reason| total(|it| &it.refusals[reason])).sum(),
+            requests_not_attempted: refusals.map(|reason| total(|it| &it.refusals[reason])).sum(),
             requests_unknown: (0..KINDS.len()).map(|kind| count(kind, Outcome::Unknown)).sum(),
             batch_durations: total_distribution(|it| &it.latency[batch]).buckets.into(),
             sync_durations: total_distribution(|it| &it.syncs).buckets.into(),

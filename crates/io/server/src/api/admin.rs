@@ -5,16 +5,16 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use kore_model::PartitionId;
 use kore_node::WorkerStatus;
-use kore_wire::{Description, NodeStatus, ReplicaStatus};
+use kore_wire::{ClusterDescription, NodeStatus, ReplicaStatus};
 use rustix::time::{ClockId, clock_gettime};
 
 use crate::os::machine;
 use crate::shared::node::Node;
 
-pub fn describe(node: &Node, known_version: u64) -> Description {
+pub fn describe(node: &Node, known_version: u64) -> ClusterDescription {
     // In this order, so that a claim to lead the control group comes with that leader's map.
     let (leaders, map) = (node.view.leaders(), node.view.map());
-    Description {
+    ClusterDescription {
         cluster: map.cluster,
         node: node.id,
         leaders,

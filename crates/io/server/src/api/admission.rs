@@ -66,7 +66,7 @@ impl Entrance {
             token => node.authenticate(token.as_deref(), from, Protocol::Framed).await,
         };
         let principal = principal.and_then(|it| node.count_connection(&it).and(Ok(it)));
-        login::answer(socket, principal.as_ref().err().cloned()).await?;
+        login::respond(socket, principal.as_ref().err().cloned()).await?;
         let principal = principal.map_err(io::Error::other)?;
         Ok((principal, socket.peek_byte().await?.ok_or(ErrorKind::UnexpectedEof)?))
     }

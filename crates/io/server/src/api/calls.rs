@@ -8,7 +8,9 @@ use kore_control::{ClusterMap, Permission, Right};
 use kore_model::group::{GroupError, GroupResult};
 use kore_model::{Batch, GeneratedId, NotAttempted, Request, RequestId, Response};
 use kore_node::Job;
-use kore_wire::{Amend, Answer, Call, GroupCall, GroupList, NativeGroupRequest, Options};
+use kore_wire::{
+    AlterCluster, CallResponse, Call, GroupCall, GroupList, NativeGroupRequest, CallOptions,
+};
 
 use super::{Api, Room};
 use crate::metrics::{self, hot_keys};
@@ -18,17 +20,17 @@ use crate::security::{Principal, describe};
 use crate::shared::inbox::Charge;
 
 impl Api {
-    pub(super) async fn call(&self, principal: &Principal, call: Call, room: Room) -> Answer {
-        let Call { number, options, mut request } = call;
-        let mut minted = None;
+    pub(super) async fn call(&self, principal: &Principal, call: Call, room: Room) -> CallResponse {
+        let Call { correlation_id: number, options, mut request } = call;
+        let mut generated_id = None;
         let response = async {
             self.node.authorize_request(principal, &request)?;
             self.node.charge(principal, room.charge.request_bytes())?;
-            self.respond(principal, &mut request, options, &mut minted, room.charge).await
+            self.respond(principal, &mut request, options, &mut generated_id, room.charge).await
         };
         let response =
             response.await.inspect_err(metrics::refused).unwrap_or_else(Response::NotAttempted);
-        Answer { number, minted, response }
+        CallResponse { correlation_id: number, generated_id, response }
     }
 
     /// For a request that has been authorized. Its ID becomes private to the `owner`.
@@ -36,7 +38,7 @@ impl Api {
         &self,
         owner: &Principal,
         request: &mut Request,
-        Options { timeout, direct, .. }: Options,
+        CallOptions { timeout, direct, .. }: CallOptions,
         minted: &mut Option<RequestId>,
         charge: Charge,
     ) -> Result<Response, NotAttempted> {
@@ -100,7 +102,7 @@ impl Api {
     }
 
     async fn ask_coordinator(&self, mut call: GroupCall, from: Option<SocketAddr>) -> GroupResult {
-        let Options { timeout, direct, .. } = call.options;
+        let CallOptions { timeout, direct, .. } = call.options;
         let mut streams = BTreeSet::new();
         match &mut call.request {
             NativeGroupRequest::Heartbeat(beat) => {
@@ -121,21 +123,25 @@ impl Api {
         self.look_up(timeout / 2, false, find).await?;
         match self.groups.ask(call.group.clone(), call.request.clone().into()).await {
             Err(GroupError::NotAttempted(NotAttempted::NotLeader { .. })) if !direct => {
-                self.forwarder().with_timeout(timeout).ask_group(&call.group, call.request).await
+                self.forwarder().with_timeout(timeout).call_group(&call.group, call.request).await
             }
             reply => reply,
         }
     }
 
     /// Those that the principal may read.
-    pub(super) async fn list_groups(&self, principal: &Principal, options: Options) -> GroupList {
+    pub(super) async fn list_groups(
+        &self,
+        principal: &Principal,
+        options: CallOptions,
+    ) -> GroupList {
         let mut list = self.all_groups(options).await;
         list.groups
             .retain(|it| self.node.allows(principal, Permission::group(Right::Read, &it.group)));
         list
     }
 
-    async fn all_groups(&self, Options { timeout, direct, .. }: Options) -> GroupList {
+    async fn all_groups(&self, CallOptions { timeout, direct, .. }: CallOptions) -> GroupList {
         if !direct {
             return self.forwarder().with_timeout(timeout).list_groups().await;
         }
@@ -147,7 +153,7 @@ impl Api {
     pub(super) async fn amend(
         &self,
         principal: &Principal,
-        amend: Amend,
+        amend: AlterCluster,
         charge: Charge,
     ) -> Response {
         let change = amend.proposal.change.clone();
@@ -168,8 +174,8 @@ impl Api {
         response.await.unwrap_or_else(Response::NotAttempted)
     }
 
-    async fn propose(&self, amend: Amend, charge: Charge) -> Response {
-        let Amend { mut proposal, options: Options { timeout, direct, .. } } = amend;
+    async fn propose(&self, amend: AlterCluster, charge: Charge) -> Response {
+        let AlterCluster { mut proposal, options: CallOptions { timeout, direct, .. } } = amend;
         let deadline = clock::instant() + timeout;
         if proposal.token == 0 {
             proposal.token = rand::random_range(1..=u64::MAX);
@@ -177,7 +183,7 @@ impl Api {
         let job = Job::alter_cluster(proposal.clone());
         let response = match self.node.run(job, charge, deadline).await {
             Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
-                self.forwarder().amend(proposal, deadline - clock::instant()).await
+                self.forwarder().alter_cluster(proposal, deadline - clock::instant()).await
             }
             response => response,
         };

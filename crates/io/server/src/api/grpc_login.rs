@@ -135,7 +135,7 @@ fn cluster_right(path: &str) -> Option<Right> {
     match path.strip_prefix("/kore.v1.Kore/").unwrap_or_default() {
         // These check what each request names.
         "Batch" | "Get" | "EndOffset" | "Pipeline" | "Fetch" | "Tail" | "Group" | "ListGroups"
-        | "Amend" => None,
+        | "AlterCluster" => None,
         // Every client needs it to find its leaders.
         "Describe" => None,
         "NodeStatus" => Some(Right::Read),
@@ -180,7 +180,7 @@ where
             };
             match principal.await {
                 Ok(principal) => _ = head.extensions.insert(principal),
-                Err(refusal) => return Ok(kore_wire::login::status(refusal).into_http()),
+                Err(refusal) => return Ok(kore_wire::login::to_status(refusal).into_http()),
             }
             inner.call(Request::from_parts(head, body)).await
         })

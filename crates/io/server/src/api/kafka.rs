@@ -12,7 +12,7 @@ use kore_model::{
     Invalid, Name, NodeId, Offset, PartitionId, NotAttempted, Request, Response, StreamId,
     Timestamp,
 };
-use kore_wire::{Amend, Leadership, Options, Page, Start};
+use kore_wire::{AlterCluster, Leadership, CallOptions, Page, Start};
 use tokio::time::{sleep, timeout};
 
 use super::Api;
@@ -99,7 +99,7 @@ impl BrokerBackend for KafkaHost {
             Request::Batch(batch) => batch.events.iter().map(|it| it.event.size()).sum(),
             _ => 0,
         };
-        let options = Options { timeout, direct: false, coordinator: None, unconfirmed: false };
+        let options = CallOptions { timeout, direct: false, coordinator: None, unconfirmed: false };
         let response = self
             .0
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, Charge::of(size))
@@ -110,9 +110,9 @@ impl BrokerBackend for KafkaHost {
     async fn alter_cluster(&self, change: MetadataChange, timeout: Duration) -> Response {
         let (proposal, options) = (
             MetadataProposal { token: 0, change },
-            Options { timeout, direct: false, coordinator: None, unconfirmed: false },
+            CallOptions { timeout, direct: false, coordinator: None, unconfirmed: false },
         );
-        self.0.amend(&self.1, Amend { proposal, options }, Charge::of(0)).await
+        self.0.amend(&self.1, AlterCluster { proposal, options }, Charge::of(0)).await
     }
 
     async fn call_coordinator(

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, stream};
 use kore_model::group::{GroupResponse, StreamPartitionRef, GroupRequest, GroupSummary};
 use kore_model::{Name, Offset, Request, Response};
-use kore_wire::Options;
+use kore_wire::CallOptions;
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
@@ -107,8 +107,12 @@ impl Api {
     async fn end_of(&self, lane: StreamPartitionRef) -> Option<(StreamPartitionRef, Offset)> {
         let mut request =
             Request::EndOffset { stream: lane.stream.clone(), partition: lane.partition };
-        let options =
-            Options { timeout: STEP_TIMEOUT, direct: false, coordinator: None, unconfirmed: false };
+        let options = CallOptions {
+            timeout: STEP_TIMEOUT,
+            direct: false,
+            coordinator: None,
+            unconfirmed: false,
+        };
         match self
             .respond(&Principal::UNCHECKED, &mut request, options, &mut None, Charge::of(0))
             .await

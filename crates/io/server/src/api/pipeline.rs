@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use kore_model::{UnknownOutcome, Instant, NotAttempted, Request, Response};
 use kore_node::Job;
-use kore_wire::{Answer, Call, DEFAULT_TIMEOUT, Inquiry};
+use kore_wire::{CallResponse, Call, DEFAULT_TIMEOUT, PipelineRequest};
 
 use super::{Api, Room};
 use crate::metrics::{self, hot_keys};
@@ -31,18 +31,26 @@ impl Api {
     pub(super) fn begin(
         self: &Arc<Self>,
         principal: &Principal,
-        inquiry: Inquiry,
+        inquiry: PipelineRequest,
         charge: Charge,
         unanswered: usize,
         now: Instant,
         outlet: Outlet,
     ) -> Option<Offer> {
         let (number, route) = match inquiry {
-            Inquiry::Call(call) if unanswered >= UNANSWERED_MAX => (call.number, Err(BUSY)),
-            Inquiry::Call(call) => (call.number, self.route(principal, call, charge, now)),
-            Inquiry::Term { number, .. } if unanswered >= UNANSWERED_MAX => (number, Err(BUSY)),
+            PipelineRequest::Call(call) if unanswered >= UNANSWERED_MAX => {
+                (call.correlation_id, Err(BUSY))
+            }
+            PipelineRequest::Call(call) => {
+                (call.correlation_id, self.route(principal, call, charge, now))
+            }
+            PipelineRequest::Term { correlation_id: number, .. }
+                if unanswered >= UNANSWERED_MAX =>
+            {
+                (number, Err(BUSY))
+            }
             // The get that it confirms has been charged to the quota.
-            Inquiry::Term { number, partition } => {
+            PipelineRequest::Term { correlation_id: number, partition } => {
                 let job = self
                     .node
                     .check_token(principal)
@@ -50,15 +58,17 @@ impl Api {
                 let deadline = now + DEFAULT_TIMEOUT;
                 (number, job.map(|job| Route::Worker { job, deadline }).map_err(Into::into))
             }
-            Inquiry::Invalid { number, why } => (number, Err(why.into())),
+            PipelineRequest::Invalid { correlation_id: number, why } => (number, Err(why.into())),
             // No quota applies, or a client that is over its own could not find its leaders.
-            Inquiry::Describe { number, known_version } => match self.node.check_token(principal) {
-                Ok(()) => {
-                    outlet.deliver(Due::Description { number, known_version });
-                    return None;
+            PipelineRequest::Describe { correlation_id: number, known_version } => {
+                match self.node.check_token(principal) {
+                    Ok(()) => {
+                        outlet.deliver(Due::Description { number, known_version });
+                        return None;
+                    }
+                    Err(why) => (number, Err(why.into())),
                 }
-                Err(why) => (number, Err(why.into())),
-            },
+            }
         };
         match route {
             Ok(Route::Worker { job, deadline }) => {
@@ -82,7 +92,7 @@ impl Api {
     }
 
     /// A forwarded call of a few bytes can bring back megabytes, faster than they are passed on.
-    fn count_copy(&self, mut answer: Answer, is_read: bool) -> Due {
+    fn count_copy(&self, mut answer: CallResponse, is_read: bool) -> Due {
         let bytes = copied_bytes(&answer.response);
         if bytes > UNCOUNTED_BYTES {
             match self.copies.clone().try_acquire_many_owned(bytes as u32) {

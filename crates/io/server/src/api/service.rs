@@ -9,9 +9,9 @@ use futures::stream::BoxStream;
 use kore_control::{Permission, Right};
 use kore_model::{Invalid, NotAttempted, Response};
 use kore_node::{Input, WorkerId};
-use kore_wire::login::status;
+use kore_wire::login::to_status;
 use kore_wire::pb::kore_server::Kore;
-use kore_wire::{Amend, Answer, Call, Fetch, GroupCall, Page, Push, Subscription, pb};
+use kore_wire::{AlterCluster, CallResponse, Call, Fetch, GroupCall, Page, Push, TailRequest, pb};
 use prost::Message;
 use tonic::{Request, Status, Streaming};
 use tracing::warn;
@@ -41,7 +41,7 @@ impl Service {
         match request.extensions().get::<Principal>() {
             Some(principal) => Ok(principal.clone()),
             None if !self.0.node.security.is_on() => Ok(Principal::UNCHECKED),
-            None => Err(status(Invalid::Unauthenticated.into())),
+            None => Err(to_status(Invalid::Unauthenticated.into())),
         }
     }
 
@@ -55,11 +55,11 @@ impl Service {
         let (principal, needed) = (self.principal(request)?, Permission::cluster(Right::Admin));
         let done =
             self.0.node.audited(&principal, needed, action, async { act() }, |()| "done".into());
-        done.await.map_err(|why| status(why.into()))?;
+        done.await.map_err(|why| to_status(why.into()))?;
         reply(pb::Unit {})
     }
 
-    async fn call(&self, request: Request<impl Into<pb::Call>>) -> Reply<pb::Answer> {
+    async fn call(&self, request: Request<impl Into<pb::Call>>) -> Reply<pb::CallResponse> {
         let principal = self.principal(&request)?;
         match self.admit::<pb::Call, Call>(request.into_inner().into()) {
             Ok((call, room)) => {
@@ -72,18 +72,18 @@ impl Service {
 
 #[tonic::async_trait]
 impl Kore for Service {
-    type PipelineStream = BoxStream<'static, Result<pb::Answer, Status>>;
+    type PipelineStream = BoxStream<'static, Result<pb::CallResponse, Status>>;
     type TailStream = BoxStream<'static, Result<pb::Push, Status>>;
 
-    async fn batch(&self, request: Request<pb::BatchRequest>) -> Reply<pb::Answer> {
+    async fn batch(&self, request: Request<pb::BatchRequest>) -> Reply<pb::CallResponse> {
         self.call(request).await
     }
 
-    async fn get(&self, request: Request<pb::GetRequest>) -> Reply<pb::Answer> {
+    async fn get(&self, request: Request<pb::GetRequest>) -> Reply<pb::CallResponse> {
         self.call(request).await
     }
 
-    async fn end_offset(&self, request: Request<pb::EndOffsetRequest>) -> Reply<pb::Answer> {
+    async fn end_offset(&self, request: Request<pb::EndOffsetRequest>) -> Reply<pb::CallResponse> {
         self.call(request).await
     }
 
@@ -106,7 +106,7 @@ impl Kore for Service {
 
     async fn tail(&self, request: Request<pb::TailRequest>) -> Reply<Self::TailStream> {
         let principal = self.principal(&request)?;
-        let subscription = Subscription::try_from(request.into_inner())
+        let subscription = TailRequest::try_from(request.into_inner())
             .map_err(|invalid| Status::invalid_argument(invalid.to_string()))?;
         let decoded = subscription.decoded;
         let pushes =
@@ -118,7 +118,7 @@ impl Kore for Service {
         reply(pushes.boxed())
     }
 
-    async fn group(&self, request: Request<pb::GroupRequest>) -> Reply<pb::GroupAnswer> {
+    async fn group(&self, request: Request<pb::GroupRequest>) -> Reply<pb::GroupResponse> {
         let principal = self.principal(&request)?;
         let from = request.extensions().get::<GrpcCaller>().map(|caller| caller.from);
         reply(match self.admit::<_, GroupCall>(request.into_inner()) {
@@ -129,13 +129,16 @@ impl Kore for Service {
 
     async fn list_groups(&self, request: Request<pb::ListGroupsRequest>) -> Reply<pb::GroupList> {
         let principal = self.principal(&request)?;
-        self.0.node.charge(&principal, 0).map_err(status)?;
+        self.0.node.charge(&principal, 0).map_err(to_status)?;
         reply(self.0.list_groups(&principal, request.into_inner().options.into()).await)
     }
 
-    async fn amend(&self, request: Request<pb::AmendRequest>) -> Reply<pb::Answer> {
+    async fn alter_cluster(
+        &self,
+        request: Request<pb::AlterClusterRequest>,
+    ) -> Reply<pb::CallResponse> {
         let principal = self.principal(&request)?;
-        answer(match self.admit::<_, Amend>(request.into_inner()) {
+        answer(match self.admit::<_, AlterCluster>(request.into_inner()) {
             Ok((amend, room)) => self.0.amend(&principal, amend, room.charge).await,
             Err(refusal) => Response::NotAttempted(refusal),
         })
@@ -145,7 +148,10 @@ impl Kore for Service {
         reply(BTreeMap::clone(&self.0.node.view.map().users))
     }
 
-    async fn describe(&self, request: Request<pb::DescribeRequest>) -> Reply<pb::Description> {
+    async fn describe(
+        &self,
+        request: Request<pb::DescribeRequest>,
+    ) -> Reply<pb::ClusterDescription> {
         reply(admin::describe(&self.0.node, request.get_ref().known_version))
     }
 
@@ -179,8 +185,8 @@ fn reply<T>(value: impl Into<T>) -> Reply<T> {
     Ok(tonic::Response::new(value.into()))
 }
 
-fn answer(response: Response) -> Reply<pb::Answer> {
-    reply(Answer { number: 0, minted: None, response })
+fn answer(response: Response) -> Reply<pb::CallResponse> {
+    reply(CallResponse { correlation_id: 0, generated_id: None, response })
 }
 
 fn render(page: Page, decoded: bool) -> Result<pb::Page, Status> {

@@ -79,7 +79,7 @@ impl PipelineStream {
 }
 
 impl Stream for PipelineStream {
-    type Item = Result<pb::Answer, Status>;
+    type Item = Result<pb::CallResponse, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
         self.dues.waker.register(cx.waker());

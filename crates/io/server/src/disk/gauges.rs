@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use kore_model::Resource;
 use kore_node::{Input, WorkerId};
-use kore_wire::Gauge;
+use kore_wire::ResourceUsage;
 use parking_lot::Mutex;
 use tracing::{info, warn};
 
@@ -35,8 +35,8 @@ pub struct Gauges(Mutex<Readings>);
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Readings {
-    pub memory: Gauge,
-    pub disk: Gauge,
+    pub memory: ResourceUsage,
+    pub disk: ResourceUsage,
     pub at_disk_limit: bool,
 }
 
@@ -96,7 +96,7 @@ fn record(node: &Node, resource: Resource, used: u64, excused: u64, limit: u64) 
     };
     let was_near = gauge.is_near;
     let is_near = is_near(used, excused, limit, was_near);
-    *gauge = Gauge { used, limit, is_near };
+    *gauge = ResourceUsage { used, limit, is_near };
     match (was_near, is_near) {
         (false, true) => warn!(used, limit, "near the {resource} limit"),
         (true, false) => info!(used, limit, "clear of the {resource} limit again"),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Name, NodeId, PartitionId, NotAttempted, StreamId};
-use kore_wire::{KEEP_ALIVE, Page, Push, Role, Start, Stop};
+use kore_wire::{KEEP_ALIVE, Page, Push, TailRole, Start, PartitionStop};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
@@ -27,7 +27,7 @@ pub struct Feed {
     api: Arc<Api>,
     name: Name,
     stream: StreamId,
-    role: Role,
+    role: TailRole,
     /// Whether it is in the share of a crowd that a leader keeps.
     is_kept: bool,
     /// In the order of the bell's marks. `None` once stopped.
@@ -57,7 +57,7 @@ impl Feed {
         name: Name,
         stream: StreamId,
         cursors: Vec<Cursor>,
-        role: Role,
+        role: TailRole,
     ) -> Self {
         let bell = api.node.bells.hang(stream, cursors.iter().map(|it| it.carrier).collect());
         let follow = |cursor| Some(Followed { cursor, gait: Gait::default(), is_lacking: false });
@@ -112,7 +112,7 @@ impl Feed {
     }
 
     /// Stops what should be served here no longer. Until then a former leader still has events.
-    fn review(&mut self, stops: &mut Vec<Stop>) {
+    fn review(&mut self, stops: &mut Vec<PartitionStop>) {
         let changes = self.api.node.view.changes();
         if self.reviewed.replace(changes) == Some(changes) {
             return;
@@ -125,18 +125,18 @@ impl Feed {
             let has_left = !node.has_replica(&map, cursor.carrier.into());
             let why = match dropped.clone() {
                 Some(invalid) => invalid.into(),
-                None if has_left || (self.role == Role::Leader && leader != Some(node.id)) => {
+                None if has_left || (self.role == TailRole::Leader && leader != Some(node.id)) => {
                     NotAttempted::NotLeader { partition: Some(cursor.carrier), leader }
                 }
                 None => continue,
             };
-            stops.push(Stop::new(cursor.partition, why));
+            stops.push(PartitionStop::new(cursor.partition, why));
             *slot = None;
         }
     }
 
     /// Stops what another replica would serve better.
-    fn refer(&mut self, stops: &mut Vec<Stop>) {
+    fn refer(&mut self, stops: &mut Vec<PartitionStop>) {
         let (node, now) = (&self.api.node, self.api.node.view.now());
         for (nth, slot) in self.followed.iter_mut().enumerate() {
             let Some(Followed { cursor, gait, .. }) = slot else { continue };
@@ -144,12 +144,14 @@ impl Feed {
             let crowd = || if self.is_kept { 0 } else { self.bell.crowd(nth) };
             let leader = || node.view.leader(carrier.into());
             stops.push(match self.role {
-                Role::Leader if gait.should_refer(crowd, || node.hot_homes.contains(carrier)) => {
+                TailRole::Leader
+                    if gait.should_refer(crowd, || node.hot_homes.contains(carrier)) =>
+                {
                     let Some(follower) = self.api.next_follower(carrier) else { continue };
-                    Stop { partition, why: BUSY, follower: Some(follower) }
+                    PartitionStop { partition, reason: BUSY, preferred_follower: Some(follower) }
                 }
                 // A follower that has been elected has its guests come back as a leader's readers.
-                Role::Follower
+                TailRole::Follower
                     if gait.should_return(now)
                         || gait.should_rebalance(rand::random())
                         || leader() == Some(node.id)
@@ -157,7 +159,7 @@ impl Feed {
                 {
                     let why =
                         NotAttempted::NotLeader { partition: Some(carrier), leader: leader() };
-                    Stop::new(partition, why)
+                    PartitionStop::new(partition, why)
                 }
                 _ => continue,
             });
@@ -213,13 +215,13 @@ impl Feed {
                     self.bell.ring(nth);
                 }
                 let is_news = !followed.gait.has_begun() || !page.is_empty();
-                followed.gait.note(&page, self.role == Role::Follower);
+                followed.gait.note(&page, self.role == TailRole::Follower);
                 if is_news {
                     push.pages.push(page);
                 }
             }
             Err(why) => {
-                push.stops.push(Stop::new(followed.cursor.partition, why));
+                push.stops.push(PartitionStop::new(followed.cursor.partition, why));
                 self.followed[nth] = None;
             }
         }

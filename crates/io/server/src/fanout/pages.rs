@@ -5,7 +5,7 @@ use std::sync::Arc;
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Name, Offset, PartitionId, NotAttempted, StreamId, StreamPartition};
 use kore_storage::{ReadMiss, Error, FetchedEvents, Hole, EventLookup};
-use kore_wire::{Page, Position, Start};
+use kore_wire::{Page, ReadPosition, Start};
 use tracing::warn;
 
 use super::tail_cache::Board;
@@ -27,8 +27,8 @@ pub struct Cursor {
 }
 
 impl Cursor {
-    pub fn new(map: &ClusterMap, name: &Name, from: Position) -> Result<Self, Invalid> {
-        let (stream, Position { partition, start }) = (map.catalog.stream(name)?, from);
+    pub fn new(map: &ClusterMap, name: &Name, from: ReadPosition) -> Result<Self, Invalid> {
+        let (stream, ReadPosition { partition, start }) = (map.catalog.stream(name)?, from);
         let carrier = map.catalog.raft_partition(stream, partition)?;
         Ok(Self { name: name.clone(), stream: stream.id, partition, carrier, at: start })
     }
@@ -38,7 +38,8 @@ impl Cursor {
         let (name, stream) = map.catalog.streams.iter().find(|(_, it)| it.id == hole.stream)?;
         let all = map.catalog.partitions;
         let partition = StreamPartition((all + hole.partition.0 - stream.first.0) % all);
-        Self::new(map, name, Position { partition, start: Start::Offset(hole.offsets.start) }).ok()
+        Self::new(map, name, ReadPosition { partition, start: Start::Offset(hole.offsets.start) })
+            .ok()
     }
 
     /// The next page, if the cursor is among the partition's newest events. It does not move on.

@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use kore_budget::{MemoryClaim, Evictor};
 use kore_tls::MaybeTlsStream;
-use kore_wire::pushes::{Frame, MAGIC};
-use kore_wire::{Subscription, codec, pb};
+use kore_wire::pushes::{PushFrame, MAGIC};
+use kore_wire::{TailRequest, codec, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
@@ -56,7 +56,7 @@ impl Api {
         let subscription = timeout(OPENING_PATIENCE, opening).await??;
         let mut pushes = self.tail(principal, subscription).await;
         while let Some(push) = pushes.next().await {
-            self.write(&Frame::new(push), &mut socket, evictor).await?;
+            self.write(&PushFrame::new(push), &mut socket, evictor).await?;
         }
         Ok(())
     }
@@ -64,7 +64,7 @@ impl Api {
     /// Only what the kernel does not take at once counts against the budget.
     async fn write(
         &self,
-        frame: &Frame,
+        frame: &PushFrame,
         socket: &mut MaybeTlsStream,
         evictor: &Evictor,
     ) -> io::Result<()> {
@@ -90,7 +90,7 @@ impl Api {
 async fn read_opening(
     socket: &mut MaybeTlsStream,
     mut claim: MemoryClaim,
-) -> io::Result<Subscription> {
+) -> io::Result<TailRequest> {
     let (mut magic, mut request) = ([0; MAGIC.len()], Vec::new());
     socket.read_exact(&mut magic).await?;
     let length: u64 = socket.read_u32().await?.into();

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryFutureExt};
 use kore_client::Client;
 use kore_control::{Permission, Right};
 use kore_model::{Name, NotAttempted};
-use kore_wire::{KEEP_ALIVE, Page, Position, Push, Role, Stop, Subscription};
+use kore_wire::{KEEP_ALIVE, Page, ReadPosition, Push, TailRole, PartitionStop, TailRequest};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
@@ -28,10 +28,10 @@ impl Api {
     pub async fn tail(
         self: &Arc<Self>,
         principal: &Principal,
-        subscription: Subscription,
+        subscription: TailRequest,
     ) -> Pushes {
-        let Subscription { stream: name, stream_id, from, role, .. } = subscription;
-        let direct = role != Role::Any;
+        let TailRequest { stream: name, stream_id, from, role, .. } = subscription;
+        let direct = role != TailRole::Any;
         let allowed = self.node.authorize(principal, Permission::stream(Right::Read, &name));
         let charged = allowed.map_err(Into::into).and_then(|()| self.node.charge(principal, 0));
         // Over gRPC, one connection could otherwise take a quarter of the node's tails.
@@ -54,7 +54,7 @@ impl Api {
                     cursors.push(cursor);
                 }
                 Ok(_) => elsewhere.push(position),
-                Err(why) => stops.push(Stop::new(position.partition, why.into())),
+                Err(why) => stops.push(PartitionStop::new(position.partition, why.into())),
             }
         }
         let relayed =
@@ -88,7 +88,7 @@ fn while_allowed(
     node: Arc<Node>,
     principal: Principal,
     stream: Name,
-    from: Vec<Position>,
+    from: Vec<ReadPosition>,
     pushes: Pushes,
 ) -> Pushes {
     let check =
@@ -107,7 +107,7 @@ fn while_allowed(
 }
 
 /// The partitions of which this node has no replica.
-fn relay(client: Client, name: Name, from: Vec<Position>) -> Pushes {
+fn relay(client: Client, name: Name, from: Vec<ReadPosition>) -> Pushes {
     let positions = from.clone();
     let pages = async move { client.tail_pages(name, positions).await };
     let push = move |page: Result<Page, _>| match page {
@@ -117,8 +117,8 @@ fn relay(client: Client, name: Name, from: Vec<Position>) -> Pushes {
     pages.try_flatten_stream().map(push).boxed()
 }
 
-fn stop_all(from: &[Position], why: NotAttempted) -> Push {
-    let stop = |position: &Position| Stop::new(position.partition, why.clone());
+fn stop_all(from: &[ReadPosition], why: NotAttempted) -> Push {
+    let stop = |position: &ReadPosition| PartitionStop::new(position.partition, why.clone());
     Push { pages: Vec::new(), stops: from.iter().map(stop).collect() }
 }
 

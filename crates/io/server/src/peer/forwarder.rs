@@ -65,7 +65,7 @@ impl Api {
 
     pub async fn latest_map(&self, patience: Duration) -> Option<Arc<ClusterMap>> {
         let question = MetadataProposal { token: rand::random(), change: MetadataChange::Barrier };
-        let answer = self.forwarder().amend(question, patience).await;
+        let answer = self.forwarder().alter_cluster(question, patience).await;
         let Response::Changed { map_version } = answer else { return None };
         Some(self.node.view.map_after(map_version.saturating_sub(1)).await)
     }

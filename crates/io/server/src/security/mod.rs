@@ -24,7 +24,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwapOption;
-use kore_client::{Builder, Client};
+use kore_client::{ClientBuilder, Client};
 use kore_control::{ROOT_HASH_FILE, TokenHash};
 use kore_model::Name;
 use kore_tls::{Connector, NodeCertificates, MaybeTlsStream};
@@ -169,7 +169,7 @@ impl Security {
     }
 
     /// For a client that acts as this node, with every right.
-    pub fn client(&self) -> Builder {
+    pub fn client(&self) -> ClientBuilder {
         Client::builder().tls(self.connector())
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use kore_model::Response;
-use kore_wire::{Answer, pb};
+use kore_wire::{CallResponse, pb};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::inbox::Inbox;
@@ -25,9 +25,9 @@ pub enum Outlet {
 
 /// An answer that has yet to be encoded. Until then it is small, or shares its values.
 pub enum Due {
-    Answer(Answer),
+    Answer(CallResponse),
     /// One with values of its own, which count against the node until its connection has it.
-    Copied(Box<(Answer, OwnedSemaphorePermit)>),
+    Copied(Box<(CallResponse, OwnedSemaphorePermit)>),
     Description {
         number: u64,
         known_version: u64,
@@ -64,7 +64,7 @@ impl Outlet {
 
 impl Due {
     pub fn of(number: u64, response: Response) -> Self {
-        Self::Answer(Answer { number, minted: None, response })
+        Self::Answer(CallResponse { correlation_id: number, generated_id: None, response })
     }
 
     pub fn without_permit(self) -> Self {
@@ -74,14 +74,14 @@ impl Due {
         }
     }
 
-    pub fn into_answer(self, node: &Node) -> pb::Answer {
+    pub fn into_answer(self, node: &Node) -> pb::CallResponse {
         match self {
             Self::Answer(answer) => answer.into(),
             Self::Copied(copied) => copied.0.into(),
             Self::Description { number, known_version } => {
                 let description = Box::new(admin::describe(node, known_version).into());
-                let response = Some(pb::answer::Response::Description(description));
-                pb::Answer { number, response, ..Default::default() }
+                let response = Some(pb::call_response::Response::Description(description));
+                pb::CallResponse { correlation_id: number, response, ..Default::default() }
             }
         }
     }

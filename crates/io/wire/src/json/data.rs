@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "Json", try_from = "Json")]
-pub struct Data(pub Bytes);
+pub struct JsonBytes(pub Bytes);
 
 #[derive(Serialize, Deserialize)]
 #[serde(untagged, deny_unknown_fields, expecting = r#"expected a string or {"base64": "..."}"#)]
@@ -21,8 +21,8 @@ enum Json {
     Binary { base64: String },
 }
 
-impl From<Data> for Json {
-    fn from(Data(bytes): Data) -> Self {
+impl From<JsonBytes> for Json {
+    fn from(JsonBytes(bytes): JsonBytes) -> Self {
         match str::from_utf8(&bytes) {
             Ok(text) => Self::Text(text.into()),
             Err(_) => Self::Binary { base64: BASE64_STANDARD.encode(bytes) },
@@ -30,7 +30,7 @@ impl From<Data> for Json {
     }
 }
 
-impl TryFrom<Json> for Data {
+impl TryFrom<Json> for JsonBytes {
     type Error = base64::DecodeError;
 
     fn try_from(json: Json) -> Result<Self, Self::Error> {
@@ -41,20 +41,20 @@ impl TryFrom<Json> for Data {
     }
 }
 
-impl From<OsString> for Data {
+impl From<OsString> for JsonBytes {
     fn from(argument: OsString) -> Self {
         Self(argument.into_encoded_bytes().into())
     }
 }
 
-impl From<Data> for Bytes {
-    fn from(data: Data) -> Self {
+impl From<JsonBytes> for Bytes {
+    fn from(data: JsonBytes) -> Self {
         data.0
     }
 }
 
 /// One line of text, with backslash escapes, from which the bytes can be told exactly.
-impl fmt::Display for Data {
+impl fmt::Display for JsonBytes {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for chunk in self.0.utf8_chunks() {
             for c in chunk.valid().chars() {
@@ -84,16 +84,16 @@ mod tests {
 
     #[test]
     fn text_shows_hostile_bytes_as_escapes() {
-        let hostile = Data(Bytes::from_static(b"caf\xc3\xa9 \x1b[2J\r\n\\ \xc2\x9b \xff"));
+        let hostile = JsonBytes(Bytes::from_static(b"caf\xc3\xa9 \x1b[2J\r\n\\ \xc2\x9b \xff"));
         assert_eq!(hostile.to_string(), r"café \u{1b}[2J\r\n\\ \u{9b} \xff");
     }
 
     #[test]
     fn any_bytes_survive_json() {
         for (bytes, json) in [(&b"paid"[..], r#""paid""#), (b"\xff\0", r#"{"base64":"/wA="}"#)] {
-            let data = Data(Bytes::from_static(bytes));
+            let data = JsonBytes(Bytes::from_static(bytes));
             assert_eq!(serde_json::to_string(&data).unwrap(), json);
-            assert_eq!(serde_json::from_str::<Data>(json).unwrap(), data);
+            assert_eq!(serde_json::from_str::<JsonBytes>(json).unwrap(), data);
         }
     }
 }

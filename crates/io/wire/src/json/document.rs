@@ -9,11 +9,11 @@ use kore_model::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::data::Data;
+use super::data::JsonBytes;
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Document {
+pub struct JsonBatch {
     home: Option<PartitionId>,
     parts: Vec<Part>,
 }
@@ -23,25 +23,25 @@ pub struct Document {
 enum Part {
     IfAbsent {
         table: Name,
-        key: Data,
-        routing_key: Option<Data>,
+        key: JsonBytes,
+        routing_key: Option<JsonBytes>,
     },
     IfPresent {
         table: Name,
-        key: Data,
-        routing_key: Option<Data>,
+        key: JsonBytes,
+        routing_key: Option<JsonBytes>,
     },
     IfVersion {
         table: Name,
-        key: Data,
-        routing_key: Option<Data>,
+        key: JsonBytes,
+        routing_key: Option<JsonBytes>,
         version: Version,
     },
     IfValue {
         table: Name,
-        key: Data,
-        routing_key: Option<Data>,
-        value: Data,
+        key: JsonBytes,
+        routing_key: Option<JsonBytes>,
+        value: JsonBytes,
     },
     IfNextOffset {
         stream: Name,
@@ -50,26 +50,26 @@ enum Part {
     },
     Get {
         table: Name,
-        key: Data,
-        routing_key: Option<Data>,
+        key: JsonBytes,
+        routing_key: Option<JsonBytes>,
     },
     Put {
         table: Name,
-        key: Data,
-        routing_key: Option<Data>,
-        value: Data,
+        key: JsonBytes,
+        routing_key: Option<JsonBytes>,
+        value: JsonBytes,
         #[serde(default, with = "humantime_serde")]
         ttl: Option<Duration>,
     },
     Delete {
         table: Name,
-        key: Data,
-        routing_key: Option<Data>,
+        key: JsonBytes,
+        routing_key: Option<JsonBytes>,
     },
     Add {
         table: Name,
-        key: Data,
-        routing_key: Option<Data>,
+        key: JsonBytes,
+        routing_key: Option<JsonBytes>,
         delta: i64,
         floor: Option<i64>,
         ceiling: Option<i64>,
@@ -77,8 +77,8 @@ enum Part {
     Append {
         stream: Name,
         partition: Option<StreamPartition>,
-        key: Option<Data>,
-        value: Option<Data>,
+        key: Option<JsonBytes>,
+        value: Option<JsonBytes>,
         #[serde(default)]
         headers: Vec<EventHeader>,
     },
@@ -89,16 +89,16 @@ enum Part {
 #[serde(deny_unknown_fields)]
 pub struct EventHeader {
     pub name: String,
-    pub value: Option<Data>,
+    pub value: Option<JsonBytes>,
 }
 
-impl From<Document> for Batch {
-    fn from(Document { home, parts }: Document) -> Self {
+impl From<JsonBatch> for Batch {
+    fn from(JsonBatch { home, parts }: JsonBatch) -> Self {
         parts.into_iter().fold(Self { home, ..Self::new() }, with_part)
     }
 }
 
-pub fn table_key(table: Name, key: Data, routing_key: Option<Data>) -> Key {
+pub fn table_key(table: Name, key: JsonBytes, routing_key: Option<JsonBytes>) -> Key {
     Key { table, bytes: key.into(), routing_key: routing_key.map(Into::into) }
 }
 

@@ -102,7 +102,7 @@ impl Lab {
     /// Every node must get an answer from every partition, by forwarding if it does not lead.
     pub async fn expect_forwarding(&self) -> Result<()> {
         let clients = &self.load.clients;
-        let options = kore_wire::Options {
+        let options = kore_wire::CallOptions {
             timeout: Duration::from_secs(2),
             direct: false,
             coordinator: None,

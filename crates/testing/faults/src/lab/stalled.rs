@@ -4,14 +4,14 @@ use std::net::TcpStream;
 
 use anyhow::Result;
 use kore_local::stalled::{Transport, half_sent_request};
-use kore_wire::Gauge;
+use kore_wire::ResourceUsage;
 use rand::seq::IndexedRandom;
 
 use super::{Lab, say};
 use crate::patience;
 
 impl Lab {
-    pub async fn memory_of(&self, node: usize) -> Result<Gauge> {
+    pub async fn memory_of(&self, node: usize) -> Result<ResourceUsage> {
         let node = &self.load.clients.nodes[node];
         Ok(patience::until("the node answers", || node.status()).await?.memory)
     }

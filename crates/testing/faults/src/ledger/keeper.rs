@@ -132,7 +132,7 @@ impl Keeper {
 /// Until every partition is held by some other member.
 async fn await_replacement(client: Client, member: String) -> Result<()> {
     patience::until(&format!("{member} is replaced"), || async {
-        let lanes = client.describe_group(GROUP).await?.lanes;
+        let lanes = client.describe_group(GROUP).await?.partitions;
         let kept =
             lanes.iter().find(|(_, lane)| lane.member.as_ref().is_none_or(|it| *it == member));
         ensure!(kept.is_none(), "{kept:?}");

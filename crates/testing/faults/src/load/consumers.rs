@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
-use kore_client::{Position, Start};
+use kore_client::{ReadPosition, Start};
 use kore_model::{Name, Offset, StreamPartition};
 use kore_wire::pb;
 use parking_lot::Mutex;
@@ -100,11 +100,11 @@ impl Progress {
 }
 
 impl Consumer {
-    fn positions(&self) -> Vec<Position> {
+    fn positions(&self) -> Vec<ReadPosition> {
         let progress = self.progress.lock();
         let position = |partition| {
             let next = Offset(progress.next(self.reader, &self.stream, partition));
-            Position { partition, start: Start::Offset(next) }
+            ReadPosition { partition, start: Start::Offset(next) }
         };
         self.stage.clients.partitions(&self.stream).map(position).collect()
     }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::FutureExt;
 use kore_check::record::{self, Advance, Grant, Record};
-use kore_client::{Consumer, Delivery};
+use kore_client::{Consumer, ConsumerRecord};
 use kore_model::{Add, Batch, Key, Name, Outcome, OffsetCommit, Request, Response, StreamPartition};
 use tokio::time::{sleep, timeout};
 
@@ -76,12 +76,13 @@ pub async fn live(clients: &Clients, group: &Name, fate: impl Future<Output = Ex
 }
 
 impl Folder<'_> {
-    fn fold(&mut self, consumer: &Consumer, events: Vec<Delivery>) -> Result<Option<Fold>> {
+    fn fold(&mut self, consumer: &Consumer, events: Vec<ConsumerRecord>) -> Result<Option<Fold>> {
         let (clients, names) = (self.clients, &self.clients.names);
         if events.is_empty() {
             return Ok(None);
         }
-        let progress = consumer.progress().context("a poll gave events, and made no progress")?;
+        let progress =
+            consumer.offset_commit().context("a poll gave events, and made no progress")?;
         let mut advances = Vec::new();
         for (partition, taken) in self.take(events) {
             let saving = progress.partitions.iter().find(|it| it.partition == partition);
@@ -111,7 +112,7 @@ impl Folder<'_> {
             .add(counter, Add::unbounded(events as i64))
             .append(names.notices.clone(), payload::event(&clients.label(), &clients.label()));
         let id = clients.libraries[self.library]
-            .mint_id(&batch.clone().commit_offsets(progress.clone()));
+            .generate_id(&batch.clone().commit_offsets(progress.clone()));
         let batch = batch.with_id(id);
         let transcript = transcribe::batch(&batch, &clients.map.catalog);
         let transcript = record::Batch { advances: advances.clone(), ..transcript };
@@ -127,9 +128,9 @@ impl Folder<'_> {
     }
 
     /// Records the deliveries, and says which offsets of each partition they span.
-    fn take(&self, events: Vec<Delivery>) -> BTreeMap<StreamPartition, Range<u64>> {
+    fn take(&self, events: Vec<ConsumerRecord>) -> BTreeMap<StreamPartition, Range<u64>> {
         let mut taken = BTreeMap::new();
-        for Delivery { partition, record } in events {
+        for ConsumerRecord { partition, record } in events {
             let (log, offset) = ((&self.clients.names.payments, partition), record.offset.0);
             taken.entry(partition).or_insert(offset..offset).end = offset + 1;
             let event = (offset, record.time.0, record.event);

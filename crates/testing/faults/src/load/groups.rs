@@ -185,7 +185,7 @@ async fn watch_positions(
 async fn positions(clients: &Clients, group: &Name) -> Result<Vec<u64>> {
     let (stream, sent) = (&clients.names.payments, clients.recorder.now());
     let library = rand::random_range(0..clients.libraries.len());
-    let saved = clients.libraries[library].positions(group.clone()).await?;
+    let saved = clients.libraries[library].committed_offsets(group.clone()).await?;
     let read = |partition| {
         let position = saved.iter().find(|(lane, _)| lane.partition == partition);
         let offset = position.map_or(0, |(_, offset)| offset.0);

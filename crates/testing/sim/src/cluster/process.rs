@@ -12,7 +12,7 @@ use kore_node::{
     Worker, WorkerId,
 };
 use kore_storage::EventStore;
-use kore_wire::{Description, Leadership};
+use kore_wire::{ClusterDescription, Leadership};
 use tracing::{debug, info};
 
 use super::checkpoints::{Checkpointer, Task};
@@ -66,8 +66,8 @@ impl Process {
         self.lines.contains_key(&peer)
     }
 
-    pub fn describe(&self, known_version: u64) -> Description {
-        Description {
+    pub fn describe(&self, known_version: u64) -> ClusterDescription {
+        ClusterDescription {
             cluster: self.map.cluster,
             node: self.node,
             map: (self.map.version > known_version).then(|| self.map.clone()),

@@ -4,7 +4,7 @@ use std::mem::take;
 use std::ops::Range;
 use std::time::Duration;
 
-use kore_client::policy::Holdings;
+use kore_client::policy::OwnedPartitions;
 use kore_model::group::{
     GroupResponse, Assignment, GroupError, GroupHeartbeat, ClientInfo, GroupResult, GroupRequest,
     GroupSubscription,
@@ -13,7 +13,7 @@ use kore_model::{
     Batch, Event, Generation, GeneratedId, Name, Offset, OffsetCommit, RequestId, Response,
     StreamPartition,
 };
-use kore_wire::{Position, Start};
+use kore_wire::{ReadPosition, Start};
 
 use super::{Fate, SESSION_TIMEOUT, Thread, lane};
 use crate::chance::Chance;
@@ -29,7 +29,7 @@ pub struct Native {
     heard: (Name, Assignment),
     /// The same, as of its last poll.
     obeyed: (Name, Generation),
-    holdings: Holdings,
+    holdings: OwnedPartitions,
     /// The events that it has polled since its last batch.
     in_hand: Vec<(StreamPartition, Range<u64>)>,
     stage: Stage,
@@ -52,10 +52,11 @@ impl Native {
     }
 
     pub fn has_reached(&self, partition: StreamPartition, end: Offset) -> bool {
-        let is_there = |it: &Position| {
+        let is_there = |it: &ReadPosition| {
             it.partition == partition && matches!(it.start, Start::Offset(next) if next >= end)
         };
-        self.holdings.unsaved().next().is_none() && self.holdings.positions().iter().any(is_there)
+        self.holdings.uncommitted().next().is_none()
+            && self.holdings.positions().iter().any(is_there)
     }
 
     pub fn act(&mut self, fate: &mut Fate, world: &mut World) {
@@ -69,7 +70,7 @@ impl Native {
             })
         {
             if matches!(response, Response::Final(Ok(_))) {
-                self.holdings.settle();
+                self.holdings.mark_committed();
             }
             self.work.sleep(fate.chance.millis(1..300), world);
         }
@@ -78,7 +79,7 @@ impl Native {
             (Stage::Placing(partitions), Some(Ok(GroupResponse::Offsets(saved)))) => {
                 for partition in partitions {
                     let saved = saved.iter().find(|(lane, _)| lane.partition == partition);
-                    self.holdings.place(partition, saved.map(|(_, saved)| saved.offset));
+                    self.holdings.initialize(partition, saved.map(|(_, saved)| saved.offset));
                 }
             }
             (_, Some(_denied)) => self.work.sleep(fate.chance.millis(20..200), world),
@@ -118,14 +119,15 @@ impl Native {
         }
         self.holdings.assign(assignment);
         self.obeyed = (member.clone(), assignment.generation);
-        let unplaced: Vec<_> = self.holdings.unplaced().map(|(partition, _)| partition).collect();
+        let unplaced: Vec<_> =
+            self.holdings.uninitialized().map(|(partition, _)| partition).collect();
         if !unplaced.is_empty() {
             let request =
                 GroupRequest::FetchOffsets(Some(unplaced.iter().copied().map(lane).collect()));
             self.stage = Stage::Placing(unplaced);
             return self.work.ask(GROUP, request, fate, world);
         }
-        for Position { partition, start } in self.holdings.positions() {
+        for ReadPosition { partition, start } in self.holdings.positions() {
             let first = if let Start::Offset(first) = start { first } else { Offset(0) };
             let end = world.end_of(partition);
             if first < end && fate.chance.percent(70) {
@@ -147,7 +149,7 @@ impl Native {
             return;
         }
         let (id, catalog) = (world.history.next_id(), &world.cluster.map().catalog);
-        let (member, partitions) = (self.obeyed.0.clone(), self.holdings.unsaved().collect());
+        let (member, partitions) = (self.obeyed.0.clone(), self.holdings.uncommitted().collect());
         let progress =
             OffsetCommit { group: GROUP.into(), member, stream: STREAM.into(), partitions };
         let event = Event { value: Some(id.label(0)), ..Event::default() };
@@ -161,7 +163,7 @@ impl Native {
         for (partition, offsets) in self.in_hand.drain(..) {
             world.history.groups.consumed(id, partition, offsets);
         }
-        self.holdings.stake();
+        self.holdings.begin_commit();
         // A short one leaves the batch in flight while the member goes on.
         let timeout = Duration::from_millis(fate.chance.pick(&[2, 40, 1000, 1000, 3000]));
         self.stage = Stage::Committing(world.begin_call(0, id, timeout));

@@ -7,11 +7,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_client::policy::{Dispatcher, Effect, Input, Task};
+use kore_client::policy::{Dispatcher, Effect, Input, ClientTask};
 use kore_control::{ClusterMap, MetadataProposal};
 use kore_model::{Instant, NodeId, PartitionId, Response};
 use kore_node::{Incarnation, Job};
-use kore_wire::Options;
+use kore_wire::CallOptions;
 use tracing::debug;
 
 use super::groups::GroupDue;
@@ -85,9 +85,9 @@ pub(super) enum Due {
 }
 
 pub(super) enum Question {
-    Call { number: u64, operation: OperationId, options: Options, sent: Time },
+    Call { number: u64, operation: OperationId, options: CallOptions, sent: Time },
     Term { number: u64, partition: PartitionId },
-    Amend { number: u64, proposal: MetadataProposal, timeout: Duration },
+    AlterCluster { number: u64, proposal: MetadataProposal, timeout: Duration },
     Survey { known_version: u64 },
 }
 
@@ -139,7 +139,7 @@ impl World {
     pub(super) fn submit(
         &mut self,
         client: usize,
-        task: Task,
+        task: ClientTask,
         operation: Option<OperationId>,
         timeout: Duration,
     ) -> CallId {
@@ -161,7 +161,7 @@ impl World {
             Due::Alarm(client) => {
                 let now = self.now();
                 if self.clients.all[client].alarm.take_if(|alarm| *alarm <= now).is_some() {
-                    self.dispatch(client, Input::Alarm);
+                    self.dispatch(client, Input::Timer);
                 }
             }
             Due::Submit(client, input) => self.dispatch(client, *input),
@@ -173,8 +173,8 @@ impl World {
                     }
                     // Only on an answer that is not a row does the library confirm one.
                     let reader = match *input {
-                        Input::Answered { response: Response::Row(_), .. } => None,
-                        Input::Answered { number, .. } => {
+                        Input::Responded { response: Response::Row(_), .. } => None,
+                        Input::Responded { correlation_id: number, .. } => {
                             Some(Reader::Library(route.client, number))
                         }
                         _ => None,
@@ -195,7 +195,10 @@ impl World {
 
     pub(super) fn answer(&mut self, path: Option<ReturnPath>, response: Response) {
         if let Some(ReturnPath(route, number)) = path {
-            self.send_back(route, Input::Answered { node: route.node, number, response });
+            self.send_back(
+                route,
+                Input::Responded { node: route.node, correlation_id: number, response },
+            );
         }
     }
 
@@ -204,9 +207,10 @@ impl World {
         for client in 0..self.clients.all.len() {
             if self.chance.percent(70) {
                 let delay = self.chance.millis(1..50);
-                self.clients
-                    .agenda
-                    .after(delay, Due::Submit(client, Input::Hot(vec![partition]).into()));
+                self.clients.agenda.after(
+                    delay,
+                    Due::Submit(client, Input::HotPartitions(vec![partition]).into()),
+                );
             }
         }
     }
@@ -229,7 +233,7 @@ impl World {
         let (now, mut effects) = (self.now(), Vec::new());
         let Client { dispatcher, alarm, .. } = &mut self.clients.all[client];
         dispatcher.step(Instant(0) + now, input, &mut effects);
-        let wanted = dispatcher.alarm().map(|at| at - Instant(0));
+        let wanted = dispatcher.next_timer().map(|at| at - Instant(0));
         if let Some(wanted) = wanted.filter(|&wanted| alarm.is_none_or(|set| wanted < set)) {
             *alarm = Some(wanted);
             self.clients.agenda.at(wanted, Due::Alarm(client));
@@ -246,24 +250,24 @@ impl World {
                 let mut sent = calls.filter_map(|open| open.operation);
                 let operation = sent.find(|&id| self.history[id] == *call.request);
                 let operation = operation.expect("a client sends only what it was given");
-                let (number, options) = (call.number, call.options);
+                let (number, options) = (call.correlation_id, call.options);
                 self.send(
                     client,
                     node,
                     Question::Call { number, operation, options, sent: self.now() },
                 );
             }
-            Effect::AskTerm { node, number, partition } => {
+            Effect::AskTerm { node, correlation_id: number, partition } => {
                 self.send(client, node, Question::Term { number, partition });
             }
-            Effect::Amend { node, number, amend } => {
+            Effect::AlterCluster { node, correlation_id: number, request: amend } => {
                 let (proposal, timeout) = (amend.proposal, amend.options.timeout);
-                self.send(client, node, Question::Amend { number, proposal, timeout });
+                self.send(client, node, Question::AlterCluster { number, proposal, timeout });
             }
-            Effect::Survey { node, known_version } => {
+            Effect::RefreshMetadata { node, known_version } => {
                 self.send(client, node, Question::Survey { known_version });
             }
-            Effect::Hangup(node) => drop(self.clients.all[client].connections.remove(&node)),
+            Effect::Disconnect(node) => drop(self.clients.all[client].connections.remove(&node)),
             Effect::Finish { waiter, response, .. } => {
                 let call = self.clients.calls.remove(&waiter).expect("a call finishes once");
                 if let Some(operation) = call.operation {
@@ -357,12 +361,12 @@ impl World {
             Question::Call {
                 number,
                 operation,
-                options: Options { timeout, coordinator, .. },
+                options: CallOptions { timeout, coordinator, .. },
                 ..
             } => {
                 self.admit(host, operation, coordinator, timeout, Some(ReturnPath(route, number)));
             }
-            Question::Amend { number, proposal, timeout } => {
+            Question::AlterCluster { number, proposal, timeout } => {
                 let caller = self.cluster.submit(host, Job::alter_cluster(proposal), timeout);
                 let reply_to = Some(ReturnPath(route, number));
                 self.jobs.insert(caller, OpenJob { reply_to, ..OpenJob::at(host) });

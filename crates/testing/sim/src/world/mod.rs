@@ -10,7 +10,7 @@ mod settling;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use kore_client::policy::Task;
+use kore_client::policy::ClientTask;
 use kore_control::{MetadataChange, MetadataProposal};
 use kore_groups::{Chore, Coordinator};
 use kore_model::group::{GroupResult};
@@ -224,7 +224,7 @@ impl World {
         }
         debug!("client {client} asks for {change:?}");
         let proposal = MetadataProposal { token: self.chance.bits(), change };
-        self.submit(client, Task::Amend(proposal), None, timeout)
+        self.submit(client, ClientTask::AlterCluster(proposal), None, timeout)
     }
 
     pub fn begin_call(
@@ -236,7 +236,7 @@ impl World {
         self.history.called(operation);
         let request = self.history[operation].clone();
         debug!("client {client} sends {operation}: {request:?}");
-        self.submit(client, Task::from(request), Some(operation), timeout)
+        self.submit(client, ClientTask::from(request), Some(operation), timeout)
     }
 
     /// Whether a node has a copy of the operation that it has yet to answer.

@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use bytes::Buf;
 use futures::{StreamExt, TryStreamExt};
-use kore_client::{Error, Position, Start};
+use kore_client::{Error, ReadPosition, Start};
 use kore_model::Instant;
 
 use super::digest::{PARTITION, Reading};
@@ -18,7 +18,7 @@ pub async fn read(
 ) -> Result<Reading, Error> {
     let client = patiently(|| seeds.connect()).await?;
     let first = patiently(|| client.end_offset(STREAM, PARTITION)).await?;
-    let from = vec![Position { partition: PARTITION, start: Start::Offset(first) }];
+    let from = vec![ReadPosition { partition: PARTITION, start: Start::Offset(first) }];
     let mut pages = pin!(client.tail_pages(STREAM, from).await?.take_until(is_over.changed()));
     let mut reading = Reading::from(first);
     while let Some(page) = pages.try_next().await? {

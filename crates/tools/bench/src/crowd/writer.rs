@@ -63,7 +63,7 @@ fn value(intended: Instant, bytes: usize, rng: &mut SmallRng) -> Vec<u8> {
 async fn append(client: &Client, event: Event) -> Result<Appended, Error> {
     let fingerprint = fingerprint(event.key.as_deref(), event.value.as_deref());
     let batch = Batch::new().append(STREAM, event);
-    let batch = Batch { id: Some(client.mint_id(&batch)), ..batch };
+    let batch = Batch { id: Some(client.generate_id(&batch)), ..batch };
     let commit = || async {
         match client.commit(batch.clone()).await {
             Outcome::Committed(receipt) => Ok(receipt.events[0]),

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kore_client::{Client, Consumer, Error, RecordRef, Joining, Page};
+use kore_client::{Client, Consumer, Error, RecordRef, ConsumerBuilder, Page};
 use kore_model::{Invalid, Name, Offset, NotAttempted};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -51,8 +51,10 @@ impl Group {
         let (client, name) = (audit::patiently(|| seeds.connect()).await?, new_name(number));
         let starts: BTreeMap<_, _> =
             audience.partitions_of(number).map(|it| (it, starts[it.0 as usize])).collect();
-        audit::patiently(|| client.set_positions(name.clone(), STREAM.into(), &starts)).await?;
-        let mut consumer = joining(&client, &name).only(starts.keys().copied()).join().await?;
+        audit::patiently(|| client.set_committed_offsets(name.clone(), STREAM.into(), &starts))
+            .await?;
+        let mut consumer =
+            joining(&client, &name).partitions(starts.keys().copied()).join().await?;
         while consumer.partitions().len() < starts.len() {
             // A poll that changes its partitions has no events.
             consumer.poll_pages().await?;
@@ -96,7 +98,7 @@ impl Group {
     async fn close(self, shared: &Shared) -> Result<(), Error> {
         let Self { number, name, client, consumer } = self;
         consumer.leave().await?;
-        let saved = audit::patiently(|| client.positions(name.clone())).await?;
+        let saved = audit::patiently(|| client.committed_offsets(name.clone())).await?;
         shared
             .verifier
             .saved(number, &saved.into_iter().map(|(at, to)| (at.partition, to)).collect());
@@ -138,8 +140,8 @@ pub fn new_name(number: usize) -> Name {
     format!("bench-{number}-{:08x}", rand::random::<u32>()).into()
 }
 
-pub fn joining(client: &Client, group: &Name) -> Joining {
-    client.consumer(group.clone(), STREAM).name("kore-bench").save_every(SAVE_PERIOD)
+pub fn joining(client: &Client, group: &Name) -> ConsumerBuilder {
+    client.consumer(group.clone(), STREAM).name("kore-bench").auto_commit_interval(SAVE_PERIOD)
 }
 
 /// It has a label only if this run wrote it.

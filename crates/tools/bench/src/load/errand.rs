@@ -145,7 +145,7 @@ impl Errand {
         let at = shared.clock.now();
         let update = shared.payloads.update(&order, at, &mut self.rng);
         let expect = winner.expect.clone();
-        let id = clients[0].mint_id(&update.batch(expect.clone()));
+        let id = clients[0].generate_id(&update.batch(expect.clone()));
         let loser = Sent { update, expect, id, at };
         let outcome = self.send(&loser).await;
         match self.settle(&loser, outcome).await {
@@ -223,7 +223,7 @@ async fn read_and_commit(
     let expect = found.map_or(Expect::Absent, |row| Expect::Version(row.version));
     let mut batch = update.batch(expect.clone());
     shared.saboteur.spoil(&mut batch, at);
-    let id = client.mint_id(&batch);
+    let id = client.generate_id(&batch);
     let outcome = commit(shared, client, batch.with_id(id.clone())).await;
     Ok((Sent { update, expect, id, at }, outcome))
 }

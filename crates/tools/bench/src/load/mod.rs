@@ -259,7 +259,7 @@ impl Load {
     /// Since the run began.
     pub fn attempts(&self) -> Attempts {
         let undecided = self.shared.undecided.load(Ordering::Relaxed);
-        let counts = self.gateways.iter().flat_map(|gateway| &gateway.clients).map(Client::counts);
+        let counts = self.gateways.iter().flat_map(|gateway| &gateway.clients).map(Client::stats);
         let (copies, batches) = counts.fold((0, 0), |(copies, batches), counts| {
             (copies + counts.batch_attempts, batches + counts.batches)
         });

@@ -71,7 +71,7 @@ impl Run<'_> {
         rejoin.transfers_restarted = Some(status.transfers_restarted);
         rejoin.one_pass = Some(is_one_pass(&status));
 
-        self.wait_for(address, |status| status.replicas.iter().all(|it| it.is_whole())).await;
+        self.wait_for(address, |status| status.replicas.iter().all(|it| it.is_complete())).await;
         rejoin.history_whole_s = Some(figures::seconds(self.load.shared.clock.now() - started));
         self.kill(&another(address, testbed), testbed, meter).await?;
         rejoin.killed_another = true;

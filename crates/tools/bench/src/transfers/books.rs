@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicI64, AtomicU64};
 
 use bytes::Bytes;
-use kore_client::Delivery;
+use kore_client::ConsumerRecord;
 use kore_model::{Event, Key, Name, EventOffset, Receipt, Row, Version, WriteResult};
 use parking_lot::Mutex;
 use rand::rngs::SmallRng;
@@ -129,7 +129,7 @@ impl Books {
         }
     }
 
-    pub fn delivered(&self, Delivery { partition, record }: &Delivery) {
+    pub fn delivered(&self, ConsumerRecord { partition, record }: &ConsumerRecord) {
         let placed = EventOffset { partition: *partition, offset: record.offset };
         self.unmatched.fetch_sub(hash(placed, &record.event), Relaxed);
     }

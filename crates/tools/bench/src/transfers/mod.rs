@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use humantime::parse_duration;
-use kore_client::{Client, Position, Start};
+use kore_client::{Client, ReadPosition, Start};
 use kore_model::{Instant, Offset, Retention, StreamPartition, limits};
 use serde::Serialize;
 
@@ -171,7 +171,8 @@ async fn close(client: &Client, books: &Books) -> Result<(), kore_client::Error>
 
     let ends = audit::end_offsets(client).await?;
     let start = Start::Offset(Offset(0));
-    let from = (0..ends.len() as u32).map(|it| Position { partition: StreamPartition(it), start });
+    let from =
+        (0..ends.len() as u32).map(|it| ReadPosition { partition: StreamPartition(it), start });
     let mut tail = client.tail_from(STREAM, from.collect()).await?;
     for _ in 0..ends.iter().map(|end| end.0).sum::<u64>() {
         let Ok(Some(delivery)) = tokio::time::timeout(EVENT_PATIENCE, tail.next()).await else {

@@ -84,7 +84,7 @@ impl Teller {
             Ok(batch) => batch.append(STREAM, event.clone()),
             Err(turn) => return turn,
         };
-        let (id, sent) = (client.mint_id(&batch), self.clock.now());
+        let (id, sent) = (client.generate_id(&batch), self.clock.now());
         let batch = batch.with_id(id);
         let mut outcome = client.commit(batch.clone()).await;
         let is_in_doubt = matches!(outcome, Outcome::Unknown(_));

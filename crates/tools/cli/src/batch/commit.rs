@@ -41,7 +41,7 @@ impl Retry {
     ) -> Result<(), Failure> {
         let given = self.id()?;
         let client = connection.open().await?;
-        batch.id = given.or_else(|| (!batch.is_read_only()).then(|| client.mint_id(&batch)));
+        batch.id = given.or_else(|| (!batch.is_read_only()).then(|| client.generate_id(&batch)));
         let outcome = tokio::select! {
             outcome = client.commit(batch.clone()) => outcome,
             Ok(()) = ctrl_c() => Outcome::Unknown(UnknownOutcome::Interrupted),

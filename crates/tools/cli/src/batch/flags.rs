@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use kore_model::{Add, Batch, Condition, Event, Expect, Key, Name, Offset, StreamPartition, Version};
 
-use crate::data::Data;
+use crate::data::JsonBytes;
 use crate::failure::Failure;
 
 /// Each flag may be repeated.
@@ -13,51 +13,51 @@ use crate::failure::Failure;
 pub struct Flags {
     /// The key must be absent
     #[arg(long, value_names = ["TABLE", "KEY"], help_heading = "Conditions")]
-    if_absent: Vec<Data>,
+    if_absent: Vec<JsonBytes>,
     /// The key must be present
     #[arg(long, value_names = ["TABLE", "KEY"], help_heading = "Conditions")]
-    if_present: Vec<Data>,
+    if_present: Vec<JsonBytes>,
     /// The key must be at this version
     #[arg(long, value_names = ["TABLE", "KEY", "VERSION"], help_heading = "Conditions")]
-    if_version: Vec<Data>,
+    if_version: Vec<JsonBytes>,
     /// The key must hold this value
     #[arg(long, value_names = ["TABLE", "KEY", "VALUE"], help_heading = "Conditions")]
     #[arg(allow_negative_numbers = true)]
-    if_value: Vec<Data>,
+    if_value: Vec<JsonBytes>,
     /// The stream partition's next event must be due at this offset
     #[arg(long, value_names = ["STREAM", "PARTITION", "OFFSET"], help_heading = "Conditions")]
-    if_next_offset: Vec<Data>,
+    if_next_offset: Vec<JsonBytes>,
 
     /// Read a key, as it is just before the batch's writes
     #[arg(long, value_names = ["TABLE", "KEY"], help_heading = "Parts")]
-    get: Vec<Data>,
+    get: Vec<JsonBytes>,
     /// Store a value
     #[arg(long, value_names = ["TABLE", "KEY", "VALUE"], help_heading = "Parts")]
     #[arg(allow_negative_numbers = true)]
-    put: Vec<Data>,
+    put: Vec<JsonBytes>,
     /// Store a value that expires
     #[arg(long, value_names = ["TABLE", "KEY", "VALUE", "TTL"], help_heading = "Parts")]
     #[arg(allow_negative_numbers = true)]
-    put_for: Vec<Data>,
+    put_for: Vec<JsonBytes>,
     /// Delete a key
     #[arg(long, value_names = ["TABLE", "KEY"], help_heading = "Parts")]
-    delete: Vec<Data>,
+    delete: Vec<JsonBytes>,
     /// Add to a counter
     #[arg(long, value_names = ["TABLE", "KEY", "DELTA"], help_heading = "Parts")]
     #[arg(allow_negative_numbers = true)]
-    add: Vec<Data>,
+    add: Vec<JsonBytes>,
     /// Add to a counter that must stay within bounds, such as `0..`, `..100` or `-5..5`
     #[arg(long, value_names = ["TABLE", "KEY", "DELTA", "BOUNDS"], help_heading = "Parts")]
     #[arg(allow_hyphen_values = true)]
-    add_within: Vec<Data>,
+    add_within: Vec<JsonBytes>,
     /// Append an event to a stream
     #[arg(long, value_names = ["STREAM", "KEY", "VALUE"], help_heading = "Parts")]
     #[arg(allow_negative_numbers = true)]
-    append: Vec<Data>,
+    append: Vec<JsonBytes>,
 
     /// Give a routing key to a key, wherever the other flags name it
     #[arg(long, value_names = ["TABLE", "KEY", "ROUTING_KEY"], help_heading = "Routing")]
-    routing_key: Vec<Data>,
+    routing_key: Vec<JsonBytes>,
 }
 
 impl Flags {
@@ -65,7 +65,7 @@ impl Flags {
         let routed: Vec<Key> = uses(&self.routing_key)
             .map(|[table, bytes, routing_key]| Key::new(name(table), bytes).routed_by(routing_key))
             .collect();
-        let key = |table: Data, bytes: Data| {
+        let key = |table: JsonBytes, bytes: JsonBytes| {
             let plain = Key::new(name(table), bytes);
             let is_same = |it: &&Key| (&it.table, &it.bytes) == (&plain.table, &plain.bytes);
             routed.iter().find(is_same).cloned().unwrap_or(plain)
@@ -115,7 +115,7 @@ impl Flags {
             batch = batch.append(name(stream), Event::new(key, value));
         }
         if let Some(unused) = routed.iter().find(|&it| !batch.keys().any(|key| key == it)) {
-            let key = Data(unused.bytes.clone());
+            let key = JsonBytes(unused.bytes.clone());
             let why = format!("--routing-key names `{key}` twice, or no other flag names it");
             return Err(Failure::usage(why));
         }
@@ -141,14 +141,14 @@ impl FromStr for Bounds {
 }
 
 /// The words of each use of a flag that takes `N`.
-fn uses<const N: usize>(words: &[Data]) -> impl Iterator<Item = [Data; N]> {
+fn uses<const N: usize>(words: &[JsonBytes]) -> impl Iterator<Item = [JsonBytes; N]> {
     words.as_chunks().0.iter().cloned()
 }
 
-fn name(word: Data) -> Name {
+fn name(word: JsonBytes) -> Name {
     word.to_string().into()
 }
 
-fn parse<T: FromStr<Err: Display>>(word: Data, what: &str) -> Result<T, Failure> {
+fn parse<T: FromStr<Err: Display>>(word: JsonBytes, what: &str) -> Result<T, Failure> {
     word.to_string().parse().map_err(|why| Failure::usage(format!("`{word}` is not {what}: {why}")))
 }

@@ -13,7 +13,7 @@ pub use self::commit::Retry;
 use self::flags::Flags;
 pub use self::receipt::Lookup;
 use crate::connection::Connection;
-use crate::document::Document;
+use crate::document::JsonBatch;
 use crate::failure::Failure;
 use crate::input::read_input;
 use crate::output::Output;
@@ -61,7 +61,7 @@ impl Args {
 }
 
 fn read(path: &Path) -> Result<Batch, Failure> {
-    let document = serde_json::from_slice::<Document>(&read_input(path)?.0);
+    let document = serde_json::from_slice::<JsonBatch>(&read_input(path)?.0);
     let not_a_batch = |why| Failure::usage(format!("the JSON is not a batch: {why}"));
     document.map(Batch::from).map_err(not_a_batch)
 }

@@ -8,7 +8,7 @@ use kore_model::{
 };
 use serde::Serialize;
 
-use crate::data::Data;
+use crate::data::JsonBytes;
 use crate::output::{Time, columns, or_dash};
 
 #[derive(Serialize)]
@@ -24,10 +24,10 @@ pub struct Committed {
 #[derive(Serialize)]
 pub struct Lookup {
     pub table: Name,
-    pub key: Data,
+    pub key: JsonBytes,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub routing_key: Option<Data>,
-    pub value: Option<Data>,
+    pub routing_key: Option<JsonBytes>,
+    pub value: Option<JsonBytes>,
     pub version: Option<Version>,
     pub expires: Option<Time>,
 }
@@ -36,9 +36,9 @@ pub struct Lookup {
 struct Stored {
     change: &'static str,
     table: Name,
-    key: Data,
+    key: JsonBytes,
     #[serde(skip_serializing_if = "Option::is_none")]
-    routing_key: Option<Data>,
+    routing_key: Option<JsonBytes>,
     version: Option<Version>,
     sum: Option<i64>,
 }
@@ -46,7 +46,7 @@ struct Stored {
 #[derive(Serialize)]
 struct Published {
     stream: Name,
-    key: Option<Data>,
+    key: Option<JsonBytes>,
     partition: StreamPartition,
     offset: Offset,
 }
@@ -67,11 +67,11 @@ impl From<(Key, Option<Row>)> for Lookup {
     fn from((key, row): (Key, Option<Row>)) -> Self {
         Self {
             table: key.table,
-            key: Data(key.bytes),
-            routing_key: key.routing_key.map(Data),
+            key: JsonBytes(key.bytes),
+            routing_key: key.routing_key.map(JsonBytes),
             version: row.as_ref().map(|row| row.version),
             expires: row.as_ref().and_then(|row| row.expires).map(Time),
-            value: row.map(|row| Data(row.value)),
+            value: row.map(|row| JsonBytes(row.value)),
         }
     }
 }
@@ -91,8 +91,8 @@ impl From<(Write, WriteResult)> for Stored {
         Self {
             change,
             table: key.table,
-            key: Data(key.bytes),
-            routing_key: key.routing_key.map(Data),
+            key: JsonBytes(key.bytes),
+            routing_key: key.routing_key.map(JsonBytes),
             version,
             sum,
         }
@@ -101,7 +101,7 @@ impl From<(Write, WriteResult)> for Stored {
 
 impl From<(Append, EventOffset)> for Published {
     fn from((append, EventOffset { partition, offset }): (Append, EventOffset)) -> Self {
-        Self { stream: append.stream, key: append.event.key.map(Data), partition, offset }
+        Self { stream: append.stream, key: append.event.key.map(JsonBytes), partition, offset }
     }
 }
 

@@ -3,7 +3,7 @@
 use kore_model::{Batch, Condition, Expect, FoundState, Key, AbortReason};
 use serde_json::json;
 
-use crate::data::Data;
+use crate::data::JsonBytes;
 use crate::failure::{Failure, Kind};
 
 pub fn explain(batch: &Batch, rejection: AbortReason) -> Failure {
@@ -17,7 +17,7 @@ pub fn explain(batch: &Batch, rejection: AbortReason) -> Failure {
             match found {
                 FoundState::Absent => json!(null),
                 FoundState::Present { version, value } => {
-                    json!({ "version": version, "value": value.map(Data) })
+                    json!({ "version": version, "value": value.map(JsonBytes) })
                 }
                 FoundState::NextOffset(offset) => json!({ "next_offset": offset }),
             },
@@ -40,7 +40,7 @@ fn describe(batch: &Batch, rejection: &AbortReason) -> Option<String> {
             let expected = expectation(batch.conditions.get(*condition as usize)?);
             match found {
                 FoundState::Present { value: Some(value), .. } => {
-                    format!("{expected}, but {found} and holds `{}`", Data(value.clone()))
+                    format!("{expected}, but {found} and holds `{}`", JsonBytes(value.clone()))
                 }
                 _ => format!("{expected}, but {found}"),
             }
@@ -68,7 +68,7 @@ fn expectation(condition: &Condition) -> String {
                 Expect::Absent => "be absent".into(),
                 Expect::Present => "be present".into(),
                 Expect::Version(version) => format!("be at version {version}"),
-                Expect::Value(value) => format!("hold `{}`", Data(value.clone())),
+                Expect::Value(value) => format!("hold `{}`", JsonBytes(value.clone())),
             };
             format!("{} had to {state}", name(key))
         }
@@ -79,5 +79,5 @@ fn expectation(condition: &Condition) -> String {
 }
 
 fn name(key: &Key) -> String {
-    format!("`{}` in {}", Data(key.bytes.clone()), key.table)
+    format!("`{}` in {}", JsonBytes(key.bytes.clone()), key.table)
 }

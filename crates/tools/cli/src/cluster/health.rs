@@ -4,7 +4,7 @@ use std::fmt;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
-use kore_client::{ClusterStatus, Gauge, MemberStatus, NodeStatus, ReplicaStatus};
+use kore_client::{ClusterStatus, ResourceUsage, MemberStatus, NodeStatus, ReplicaStatus};
 use kore_control::{GroupId, ClusterMember, NodeState};
 use kore_health::Problem;
 use kore_model::NodeId;
@@ -66,8 +66,8 @@ struct Node {
     leads: Option<usize>,
     keys: Option<u64>,
     intents: Option<u64>,
-    memory: Option<Gauge>,
-    disk: Option<Gauge>,
+    memory: Option<ResourceUsage>,
+    disk: Option<ResourceUsage>,
 }
 
 impl Health {
@@ -138,7 +138,7 @@ impl Node {
     }
 }
 
-fn share(Gauge { used, limit, .. }: Gauge) -> String {
+fn share(ResourceUsage { used, limit, .. }: ResourceUsage) -> String {
     format!("{} of {}", ByteSize(used), ByteSize(limit))
 }
 

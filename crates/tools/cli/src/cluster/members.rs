@@ -48,7 +48,7 @@ impl Target {
         output: Output,
     ) -> Result<(), Failure> {
         let node = find(&*client.describe().await?, &self.node)?;
-        client.set_standing(node, standing).await.map_err(failure)?;
+        client.set_node_state(node, standing).await.map_err(failure)?;
         let held = |map: &ClusterMap| map.groups().filter(|(_, it)| it.is_held_by(node)).count();
         if !self.no_wait && standing != NodeState::Active {
             let left = |map: &ClusterMap| {

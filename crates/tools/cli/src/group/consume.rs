@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_client::{Client, Consumer, Delivery, Start};
+use kore_client::{Client, Consumer, ConsumerRecord, Start};
 use kore_model::{Name, Timestamp};
 
 use crate::failure::Failure;
@@ -28,7 +28,8 @@ impl Consume {
         let joining = client.consumer(self.group.clone(), self.stream.clone()).name("kore-cli");
         let joining = joining.start(self.since.map_or(Start::OLDEST, Start::Time));
         // One at a time, so that no event counts as dealt with that has not been printed.
-        let mut consumer = joining.events_per_poll(1).save_every(SAVE_PERIOD).join().await?;
+        let mut consumer =
+            joining.events_per_poll(1).auto_commit_interval(SAVE_PERIOD).join().await?;
         let printed = tokio::select! {
             printed = self.print(&mut consumer, output) => printed,
             _ = tokio::signal::ctrl_c() => Ok(()),
@@ -41,7 +42,7 @@ impl Consume {
         let (mut wanted, mut held) = (self.limit.unwrap_or(usize::MAX), 0);
         while wanted > 0 {
             match consumer.poll().await?.pop() {
-                Some(Delivery { partition, record }) => {
+                Some(ConsumerRecord { partition, record }) => {
                     output
                         .print(&Line::new(partition, record))
                         .inspect_err(|_| consumer.rewind())?;

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use kore_client::{Client, Error, StreamPartitionRef, Position, Start};
+use kore_client::{Client, Error, StreamPartitionRef, ReadPosition, Start};
 use kore_model::{Name, Offset, StreamPartition, Timestamp};
 use serde::Serialize;
 
@@ -60,11 +60,14 @@ impl Reset {
         let (group, stream, start) =
             (self.group, self.selection.stream.clone(), self.target.start());
         let partitions = self.selection.partitions(client).await?;
-        let starts = partitions.into_iter().map(|partition| Position { partition, start });
-        let offsets = client.resolve(&stream, starts.collect()).await?;
-        let before = client.positions(group.clone()).await?;
+        let starts = partitions.into_iter().map(|partition| ReadPosition { partition, start });
+        let offsets = client.resolve_offsets(&stream, starts.collect()).await?;
+        let before = client.committed_offsets(group.clone()).await?;
         if !self.dry_run {
-            client.set_positions(group.clone(), stream.clone(), &offsets).await.map_err(explain)?;
+            client
+                .set_committed_offsets(group.clone(), stream.clone(), &offsets)
+                .await
+                .map_err(explain)?;
         }
         let moved = |(partition, to)| {
             let from =

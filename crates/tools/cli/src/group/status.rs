@@ -3,7 +3,8 @@
 use std::fmt;
 
 use kore_client::{
-    GroupState, GroupStatus, GroupSummary, StreamPartitionRef, LaneStatus, MemberDescription,
+    GroupState, GroupStatus, GroupSummary, StreamPartitionRef, GroupPartitionStatus,
+    MemberDescription,
 };
 use kore_model::{Generation, Name, Offset, StreamPartition};
 use serde::Serialize;
@@ -75,7 +76,7 @@ impl From<GroupSummary> for Listed {
 
 impl From<GroupStatus> for Described {
     fn from(status: GroupStatus) -> Self {
-        let (lag, GroupStatus { description, lanes }) = (status.lag(), status);
+        let (lag, GroupStatus { description, partitions: lanes }) = (status.lag(), status);
         let Listed { name, state, protocol_type, .. } = description.summary.into();
         let member =
             |MemberDescription { member, instance, client: origin, partitions: lanes, .. }| {
@@ -87,10 +88,12 @@ impl From<GroupStatus> for Described {
                     partitions: lanes.len(),
                 }
             };
-        let partition = |(StreamPartitionRef { stream, partition }, status): (_, LaneStatus)| {
-            let (lag, LaneStatus { position, end, member }) = (status.lag(), status);
-            Partition { stream, partition, position, end, lag, member }
-        };
+        let partition =
+            |(StreamPartitionRef { stream, partition }, status): (_, GroupPartitionStatus)| {
+                let (lag, GroupPartitionStatus { committed: position, end, member }) =
+                    (status.lag(), status);
+                Partition { stream, partition, position, end, lag, member }
+            };
         let members = description.members.into_iter().map(member).collect();
         let (generation, partitions) =
             (description.generation, lanes.into_iter().map(partition).collect());

@@ -13,7 +13,7 @@ use self::read::Reading;
 pub use self::read::{Line, Selection, moment};
 use crate::batch::Retry;
 use crate::connection::Connection;
-use crate::data::Data;
+use crate::data::JsonBytes;
 use crate::failure::Failure;
 use crate::input::Value;
 use crate::names;
@@ -53,7 +53,7 @@ Example:
         value: Value,
         /// Events of one key share a partition, and so keep their order
         #[arg(long)]
-        key: Option<Data>,
+        key: Option<JsonBytes>,
         /// Overrides the partition that the key would choose
         #[arg(long, value_name = "N")]
         partition: Option<u32>,

@@ -4,13 +4,13 @@ use std::fmt;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use kore_client::{Client, Delivery, Error, Fetch, Position, Record, Start};
+use kore_client::{Client, ConsumerRecord, Error, Fetch, ReadPosition, Record, Start};
 use kore_model::{Header, Name, Offset, StreamPartition, Timestamp};
 use serde::Serialize;
 
 use super::End;
 use crate::connection::Connection;
-use crate::data::Data;
+use crate::data::JsonBytes;
 use crate::document::EventHeader;
 use crate::failure::{CHECK_NODES, Failure, Kind};
 use crate::output::{Output, Time, count, note, or_dash};
@@ -26,7 +26,7 @@ pub struct Selection {
     partition: Option<u32>,
     /// Only the partition that this key's events go to
     #[arg(long, value_name = "KEY", conflicts_with = "partition")]
-    partition_of: Option<Data>,
+    partition_of: Option<JsonBytes>,
 }
 
 #[derive(clap::Args)]
@@ -93,11 +93,11 @@ impl Reading {
         let client = connection.open().await?;
         let (name, start) = (&self.selection.stream, self.start().unwrap_or(Start::End));
         let partitions = self.selection.partitions(&client).await?;
-        let from = partitions.iter().map(|&partition| Position { partition, start }).collect();
+        let from = partitions.iter().map(|&partition| ReadPosition { partition, start }).collect();
         let tail = client.tail_from(name.clone(), from).await?;
         note(format!("Following {} of {name}.", count(partitions.len(), "partition")));
         let mut deliveries = tail.take(self.limit.unwrap_or(usize::MAX));
-        while let Some(Delivery { partition, record }) = deliveries.try_next().await? {
+        while let Some(ConsumerRecord { partition, record }) = deliveries.try_next().await? {
             output.print(&Line::new(partition, record))?;
         }
         Ok(())
@@ -120,16 +120,16 @@ pub struct Line {
     partition: StreamPartition,
     offset: Offset,
     time: Time,
-    key: Option<Data>,
-    value: Option<Data>,
+    key: Option<JsonBytes>,
+    value: Option<JsonBytes>,
     headers: Vec<EventHeader>,
 }
 
 impl Line {
     pub fn new(partition: StreamPartition, Record { offset, time, event }: Record) -> Self {
-        let header = |Header { name, value }| EventHeader { name, value: value.map(Data) };
+        let header = |Header { name, value }| EventHeader { name, value: value.map(JsonBytes) };
         let headers = event.headers.into_iter().map(header).collect();
-        let (key, value) = (event.key.map(Data), event.value.map(Data));
+        let (key, value) = (event.key.map(JsonBytes), event.value.map(JsonBytes));
         Self { partition, offset, time: Time(time), key, value, headers }
     }
 }
@@ -140,7 +140,7 @@ impl fmt::Display for Line {
         let (key, value) = (or_dash(key.as_ref()), or_dash(value.as_ref()));
         write!(f, "{partition}\t{offset}\t{time}\t{key}\t{value}")?;
         for EventHeader { name, value } in headers {
-            write!(f, "\t{}={}", Data(name.clone().into()), or_dash(value.as_ref()))?;
+            write!(f, "\t{}={}", JsonBytes(name.clone().into()), or_dash(value.as_ref()))?;
         }
         writeln!(f)
     }

@@ -11,7 +11,7 @@ use kore_model::{
     Add, Batch, Event, Header, Invalid, Key, GeneratedId, Offset, Outcome, PartitionId,
     NotAttempted, AbortReason, RequestId, Response, Retention, StreamPartition, Timestamp, limits,
 };
-use kore_wire::{Answer, pb};
+use kore_wire::{CallResponse, pb};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -29,7 +29,7 @@ async fn assert_untouched(kore: &Kore) {
 
 async fn refusal(kore: &Kore, batch: impl Into<pb::Batch>) -> Invalid {
     let options = Some(
-        kore_wire::Options {
+        kore_wire::CallOptions {
             timeout: PATIENCE,
             direct: false,
             coordinator: None,
@@ -39,7 +39,7 @@ async fn refusal(kore: &Kore, batch: impl Into<pb::Batch>) -> Invalid {
     );
     let request = pb::BatchRequest { batch: Some(batch.into()), options };
     let answer = kore.plain(0).await.batch(request).await.unwrap().into_inner();
-    match Answer::try_from(answer).unwrap().response {
+    match CallResponse::try_from(answer).unwrap().response {
         Response::NotAttempted(NotAttempted::Invalid(invalid)) => invalid,
         other => panic!("it was not refused as invalid: {other:?}"),
     }
@@ -128,7 +128,7 @@ async fn a_batch_that_makes_no_sense_is_refused() {
         pb::Batch { id: Some(pb::RequestId::default()), ..sound() },
         pb::Batch { conditions: vec![pb::Condition::default()], ..sound() },
         pb::Batch {
-            writes: vec![pb::Write { key: Some(key("k").into()), change: None }],
+            writes: vec![pb::Write { key: Some(key("k").into()), mutation: None }],
             ..sound()
         },
     ]);
@@ -209,7 +209,7 @@ async fn a_frame_that_is_not_a_message_is_an_error() {
     let mut grpc = tonic::client::Grpc::new(channel);
     // This is sent as field 1, where a message is due.
     let noise = || tonic::Request::new(vec![0xff_u8; 40]);
-    for call in ["Batch", "Get", "EndOffset", "Fetch", "Amend", "NoSuchCall"] {
+    for call in ["Batch", "Get", "EndOffset", "Fetch", "AlterCluster", "NoSuchCall"] {
         let path = format!("/kore.v1.Kore/{call}").parse().unwrap();
         grpc.ready().await.unwrap();
         let answer =

@@ -60,7 +60,7 @@ async fn a_cluster_that_was_founded_ahead_serves_once_its_clocks_are_put_right()
     let (client, count) =
         (kore.stranger().await, Batch::new().add(key("count"), Add::unbounded(1)));
     committed(client.commit(count.clone()).await);
-    let once = count.clone().with_id(client.mint_id(&count));
+    let once = count.clone().with_id(client.generate_id(&count));
     assert_eq!(committed(client.commit(once.clone()).await), committed(client.commit(once).await));
     assert_eq!(kore.value(&key("count")).await.unwrap(), "2");
     kore.run(&format!("table put {TABLE} order paid")).text();

@@ -11,33 +11,33 @@ use kore_model::{
     Batch, Event, Invalid, Key, Offset, NotAttempted, Request, Response, StreamPartition, limits,
 };
 use kore_wire::pb::kore_client::KoreClient;
-use kore_wire::{Answer, Call, Fetch, Position, Push, Role, Start, Subscription, pb};
+use kore_wire::{CallResponse, Call, Fetch, ReadPosition, Push, TailRole, Start, TailRequest, pb};
 use tonic::Streaming;
 use tonic::transport::Channel;
 
 use crate::support::{BINARY, Kore, PATIENCE, STREAM, key, soon};
 
-async fn call(node: &mut KoreClient<Channel>, request: Request) -> Answer {
-    let options = kore_wire::Options {
+async fn call(node: &mut KoreClient<Channel>, request: Request) -> CallResponse {
+    let options = kore_wire::CallOptions {
         timeout: PATIENCE,
         direct: false,
         coordinator: None,
         unconfirmed: false,
     };
-    let call = pb::Call::from(Call { number: 1, options, request });
+    let call = pb::Call::from(Call { correlation_id: 1, options, request });
     let mut answers = node.pipeline(futures::stream::iter([call])).await.unwrap().into_inner();
     soon(answers.message()).await.unwrap().unwrap().try_into().unwrap()
 }
 
 async fn subscribe(node: &mut KoreClient<Channel>) -> Streaming<pb::Push> {
-    let position = |p| Position { partition: StreamPartition(p), start: Start::OLDEST };
+    let position = |p| ReadPosition { partition: StreamPartition(p), start: Start::OLDEST };
     let from = (0..Kore::PARTITIONS).map(position).collect();
-    let all = Subscription {
+    let all = TailRequest {
         stream: STREAM.into(),
         stream_id: None,
         from,
         decoded: false,
-        role: Role::Any,
+        role: TailRole::Any,
     };
     node.tail(pb::TailRequest::from(all)).await.unwrap().into_inner()
 }
@@ -78,7 +78,8 @@ async fn one_node_serves_partitions_that_it_neither_leads_nor_holds() {
         batch.events[0].partition = Some(partition);
         let first = call(&mut node, Request::Batch(batch.clone())).await;
         assert!(matches!(first.response, Response::Final(Ok(_))), "{first:?}");
-        let again = call(&mut node, Request::Batch(batch.with_id(first.minted.unwrap()))).await;
+        let again =
+            call(&mut node, Request::Batch(batch.with_id(first.generated_id.unwrap()))).await;
         assert_eq!(again.response, first.response);
         assert!(matches!(
             call(&mut node, Request::Get(key)).await.response,
@@ -109,7 +110,7 @@ async fn a_stalled_consumer_stops_no_writer_and_misses_nothing() {
     client.drop_stream(STREAM).await.unwrap();
     let mut stops = Vec::new();
     while let Some(push) = soon(pushes.message()).await.unwrap() {
-        stops.extend(Push::try_from(push).unwrap().stops.into_iter().map(|stop| stop.why));
+        stops.extend(Push::try_from(push).unwrap().stops.into_iter().map(|stop| stop.reason));
     }
     assert_eq!(
         stops,

@@ -24,9 +24,9 @@ async fn terms_reported(kore: &Kore) -> f64 {
 async fn write_and_read(kore: &Kore) -> u64 {
     let (key, value) = (kore.key_on(0, "order"), rand::random::<u64>().to_string());
     kore.client.put(key.clone(), value.clone()).await.unwrap();
-    let before = kore.client.counts().other_attempts;
+    let before = kore.client.stats().other_attempts;
     assert_eq!(kore.value(&key).await.unwrap(), value);
-    kore.client.counts().other_attempts - before
+    kore.client.stats().other_attempts - before
 }
 
 #[tokio::test]

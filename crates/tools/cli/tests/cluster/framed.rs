@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use kore_model::{Request, Response};
-use kore_wire::{Answer, Call, Options, framed, pb};
+use kore_wire::{CallResponse, Call, CallOptions, framed, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -17,13 +17,13 @@ async fn send_all_then_read(gets: u64, value_bytes: usize, step: usize) {
     kore.client.put(key("k"), vec![7; value_bytes]).await.unwrap();
     let mut calls = framed::MAGIC.to_vec();
     for number in 0..gets {
-        let options = Options {
+        let options = CallOptions {
             timeout: PATIENCE,
             direct: number % 2 == 0,
             coordinator: None,
             unconfirmed: false,
         };
-        let call = Call { number, options, request: Request::Get(key("k")) };
+        let call = Call { correlation_id: number, options, request: Request::Get(key("k")) };
         framed::put_message(&pb::Call::from(call), &mut calls);
     }
     let mut socket = TcpStream::connect(kore.nodes.address(0)).await.unwrap();
@@ -37,8 +37,8 @@ async fn send_all_then_read(gets: u64, value_bytes: usize, step: usize) {
     soon(socket.read_to_end(&mut answers)).await.unwrap();
     let (mut rest, mut unanswered) = (&answers[..], BTreeSet::from_iter(0..gets));
     while let Some(message) = framed::take(&mut rest).unwrap() {
-        let answer: pb::Answer = prost::Message::decode(message).unwrap();
-        let Answer { number, response, .. } = answer.try_into().unwrap();
+        let answer: pb::CallResponse = prost::Message::decode(message).unwrap();
+        let CallResponse { correlation_id: number, response, .. } = answer.try_into().unwrap();
         assert!(matches!(response, Response::Row(Some(row)) if row.value.len() == value_bytes));
         assert!(unanswered.remove(&number));
     }

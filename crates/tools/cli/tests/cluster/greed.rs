@@ -7,7 +7,7 @@ use kore_model::{
     Batch, Expect, FoundState, Outcome, PartitionId, NotAttempted, AbortReason, Request, RequestId,
     Response, StreamPartition, limits,
 };
-use kore_wire::{Answer, Call, MESSAGE_BYTES_MAX, Options, framed, pb};
+use kore_wire::{CallResponse, Call, MESSAGE_BYTES_MAX, CallOptions, framed, pb};
 use socket2::SockRef;
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpSocket;
@@ -38,14 +38,17 @@ async fn assert_modest(kore: &Kore, bound: u64) {
 /// Sends all the copies down one pipeline, with no regard for their answers, and then reads those.
 async fn flood(kore: &Kore, request: Request, copies: u64) {
     let options =
-        Options { timeout: PATIENCE, direct: true, coordinator: None, unconfirmed: false };
-    let call = move |number| pb::Call::from(Call { number, options, request: request.clone() });
+        CallOptions { timeout: PATIENCE, direct: true, coordinator: None, unconfirmed: false };
+    let call = move |number| {
+        pb::Call::from(Call { correlation_id: number, options, request: request.clone() })
+    };
     let mut node = kore.plain(0).await.max_decoding_message_size(MESSAGE_BYTES_MAX);
     let mut answers =
         node.pipeline(stream::iter((0..copies).map(call))).await.unwrap().into_inner();
     let mut refused = 0;
     for _ in 0..copies {
-        let answer = Answer::try_from(soon(answers.message()).await.unwrap().unwrap()).unwrap();
+        let answer =
+            CallResponse::try_from(soon(answers.message()).await.unwrap().unwrap()).unwrap();
         refused += u64::from(matches!(answer.response, Response::NotAttempted(_)));
         match answer.response {
             Response::Row(_) | Response::Final(Ok(_)) => {}
@@ -70,7 +73,8 @@ async fn millions_of_empty_parts_are_refused_before_they_are_decoded() {
     node.ready().await.unwrap();
     let (path, codec) =
         ("/kore.v1.Kore/Batch".parse().unwrap(), tonic_prost::ProstCodec::default());
-    let answer = node.unary::<_, pb::Answer, _>(tonic::Request::new(empty_events), path, codec);
+    let answer =
+        node.unary::<_, pb::CallResponse, _>(tonic::Request::new(empty_events), path, codec);
     let answer = answer.await;
     assert_modest(&kore, 400 * MIB).await;
     assert_eq!(answer.unwrap_err().code(), Code::OutOfRange);
@@ -165,8 +169,8 @@ async fn framed_answers_that_nobody_reads_do_not_pile_up() {
     kore.client.put(large.clone(), vec![7; 1_000_000]).await.unwrap();
     let reads = vec![large.clone(); 4].into_iter().fold(Batch::new(), Batch::read);
     let options =
-        Options { timeout: PATIENCE, direct: true, coordinator: None, unconfirmed: false };
-    let call = pb::Call::from(Call { number: 0, options, request: Request::Batch(reads) });
+        CallOptions { timeout: PATIENCE, direct: true, coordinator: None, unconfirmed: false };
+    let call = pb::Call::from(Call { correlation_id: 0, options, request: Request::Batch(reads) });
     let mut unread = Vec::new();
     for _ in 0..400 {
         // Or the kernel would hold the answers in the node's place.
@@ -175,7 +179,7 @@ async fn framed_answers_that_nobody_reads_do_not_pile_up() {
         SockRef::from(&socket).set_tcp_mss(1000).unwrap();
         let mut socket = socket.connect(kore.nodes.address(0).parse().unwrap()).await.unwrap();
         socket.write_all(&framed::MAGIC).await.unwrap();
-        let (mut answers, mut calls) = framed::split::<pb::Answer, _>(socket);
+        let (mut answers, mut calls) = framed::split::<pb::CallResponse, _>(socket);
         calls.send(call.clone()).await.unwrap();
         // The answer has begun, or the node has hung up.
         _ = soon(answers.get_mut().peek(&mut [0])).await;

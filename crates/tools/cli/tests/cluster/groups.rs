@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use kore_client::{Consumer, Delivery, GroupError, Error, GroupState, Joining, Start};
+use kore_client::{Consumer, ConsumerRecord, GroupError, Error, GroupState, ConsumerBuilder, Start};
 use kore_model::{
     Add, PartitionCommit, Batch, GroupTable, Invalid, Key, Offset, Outcome, OffsetCommit,
     NotAttempted, AbortReason, Retention, StreamPartition,
@@ -17,7 +17,7 @@ const GROUP: &str = "ledger";
 
 impl Kore {
     /// It is never replaced for being slow, unless a test says so.
-    fn member(&self) -> Joining {
+    fn member(&self) -> ConsumerBuilder {
         self.client.consumer(GROUP, STREAM).session_timeout(PATIENCE).release_timeout(PATIENCE)
     }
 
@@ -28,7 +28,13 @@ impl Kore {
     }
 
     async fn positions(&self) -> Vec<u64> {
-        self.client.positions(GROUP).await.unwrap().values().map(|offset| offset.0).collect()
+        self.client
+            .committed_offsets(GROUP)
+            .await
+            .unwrap()
+            .values()
+            .map(|offset| offset.0)
+            .collect()
     }
 
     async fn count(&self) -> usize {
@@ -38,7 +44,7 @@ impl Kore {
     }
 }
 
-async fn take(consumer: &mut Consumer, count: usize) -> Vec<Delivery> {
+async fn take(consumer: &mut Consumer, count: usize) -> Vec<ConsumerRecord> {
     let mut events = Vec::new();
     while events.len() < count {
         events.extend(soon(consumer.poll()).await.unwrap());
@@ -52,17 +58,17 @@ async fn poll_until_it_holds(consumer: &mut Consumer, count: usize) {
     }
 }
 
-fn counting(events: &[Delivery]) -> Batch {
+fn counting(events: &[ConsumerRecord]) -> Batch {
     Batch::new().add(key("count"), Add::unbounded(events.len() as i64))
 }
 
 #[tokio::test]
 async fn a_newcomer_takes_its_share_and_the_rest_stay_put() {
     let kore = Kore::start(3).await;
-    let mut first = kore.member().save_every(PATIENCE).join().await.unwrap();
+    let mut first = kore.member().auto_commit_interval(PATIENCE).join().await.unwrap();
     kore.append_to_each(2).await;
     take(&mut first, 10).await;
-    let before = first.progress();
+    let before = first.offset_commit();
 
     let mut second = kore.member().join().await.unwrap();
     poll_until_it_holds(&mut first, 3).await;
@@ -75,10 +81,10 @@ async fn a_newcomer_takes_its_share_and_the_rest_stay_put() {
     assert!(events.iter().all(|event| event.record.offset == Offset(2)));
     assert_eq!(BTreeSet::from_iter(events.iter().map(|event| event.partition)).len(), 5);
     let generation = |progress: Option<OffsetCommit>| progress.unwrap().partitions[0].generation;
-    assert_eq!(generation(first.progress()), generation(before));
+    assert_eq!(generation(first.offset_commit()), generation(before));
 
     first.leave().await.unwrap();
-    second.save().await.unwrap();
+    second.commit_offsets().await.unwrap();
     poll_until_it_holds(&mut second, 5).await;
     assert_eq!(kore.positions().await, [3; 5]);
     assert_eq!(kore.client.describe_group(GROUP).await.unwrap().lag(), Some(0));
@@ -119,7 +125,9 @@ async fn events_come_again_until_their_batch_commits_and_then_no_more() {
 
     // As if an attempt had committed unbeknown to the consumer.
     committed(
-        kore.client.commit(counting(&events).commit_offsets(consumer.progress().unwrap())).await,
+        kore.client
+            .commit(counting(&events).commit_offsets(consumer.offset_commit().unwrap()))
+            .await,
     );
     let moved = AbortReason::OffsetMoved { index: 0, found: Offset(1) };
     assert_eq!(consumer.commit(counting(&events)).await, Outcome::Aborted(moved));
@@ -185,7 +193,7 @@ async fn a_silent_member_is_replaced_and_a_start_at_the_end_is_kept() {
     let kore = Kore::start(1).await;
     kore.append_to_each(1).await;
     let only = [StreamPartition(1), StreamPartition(3)];
-    let member = || kore.member().only(only).start(Start::End);
+    let member = || kore.member().partitions(only).start(Start::End);
     let mut doomed = member().session_timeout(Duration::from_secs(2)).join().await.unwrap();
     poll_until_it_holds(&mut doomed, 2).await;
     assert_eq!(kore.member().join().await.err(), Some(Error::Group(GroupError::Incompatible)));
@@ -203,7 +211,7 @@ async fn positions_are_out_of_reach_but_for_their_holder() {
     let mut consumer = kore.member().join().await.unwrap();
     kore.append_to_each(1).await;
     take(&mut consumer, 5).await;
-    let progress = consumer.progress().unwrap();
+    let progress = consumer.offset_commit().unwrap();
     let forged =
         Batch::new().commit_offsets(OffsetCommit { member: "other".into(), ..progress.clone() });
     assert_eq!(
@@ -225,7 +233,7 @@ async fn positions_are_out_of_reach_but_for_their_holder() {
         assert!(kore.client.create_table(table).await.is_err());
     }
 
-    consumer.save().await.unwrap();
+    consumer.commit_offsets().await.unwrap();
     consumer.leave().await.unwrap();
     kore.client.drop_stream(STREAM).await.unwrap();
     kore.client.create_stream(STREAM, None, Retention::default()).await.unwrap();
@@ -240,7 +248,7 @@ async fn any_node_answers_for_any_group() {
         kore.client.reset_group(name, STREAM, Start::End).await.unwrap();
     }
     let mut node = kore.plain(0).await;
-    let options = Some(pb::Options {
+    let options = Some(pb::CallOptions {
         timeout_ms: 60_000,
         direct: false,
         coordinator: None,
@@ -251,7 +259,10 @@ async fn any_node_answers_for_any_group() {
     for group in names.map(String::from) {
         let request = Some(pb::group_request::Request::Delete(pb::Unit {}));
         let answer = node.group(pb::GroupRequest { group, options, request }).await.unwrap();
-        assert!(matches!(answer.into_inner().response, Some(pb::group_answer::Response::Done(_))));
+        assert!(matches!(
+            answer.into_inner().response,
+            Some(pb::group_response::Response::Done(_))
+        ));
     }
     assert_eq!(kore.client.groups().await, Ok(vec![]));
 }

@@ -94,7 +94,7 @@ async fn a_rolling_replacement_may_go_on_as_soon_as_a_node_is_ready() {
         block_in_place(|| kore.nodes.wait_ready()).unwrap();
         let status = kore.client.node_status(kore.nodes.address(node)).await.unwrap();
         for replica in status.replicas {
-            assert!(replica.is_whole() && replica.voters.contains(&status.node), "{replica:?}");
+            assert!(replica.is_complete() && replica.voters.contains(&status.node), "{replica:?}");
         }
     }
     for n in 0..20 {

@@ -3,7 +3,7 @@
 use kore_client::Client;
 use kore_local::{Cluster, Options};
 use kore_model::{Batch, Response};
-use kore_wire::{Answer, pb};
+use kore_wire::{CallResponse, pb};
 
 use crate::support::command::{command, finish};
 use crate::support::load::Load;
@@ -51,7 +51,7 @@ async fn a_node_that_joins_a_formed_cluster_takes_any_request() {
     let address = format!("http://{}", late.address(0));
     let mut late = pb::kore_client::KoreClient::connect(address).await.unwrap();
     let options = Some(
-        kore_wire::Options {
+        kore_wire::CallOptions {
             timeout: PATIENCE,
             direct: false,
             coordinator: None,
@@ -66,7 +66,10 @@ async fn a_node_that_joins_a_formed_cluster_takes_any_request() {
         let row = kore.client.get(key.clone()).await.unwrap();
         assert!(row.is_some());
         let answer = late.get(pb::GetRequest { key: Some(key.into()), options }).await.unwrap();
-        assert_eq!(Answer::try_from(answer.into_inner()).unwrap().response, Response::Row(row));
+        assert_eq!(
+            CallResponse::try_from(answer.into_inner()).unwrap().response,
+            Response::Row(row)
+        );
     }
     assert_eq!(kore.client.status().await.members.len(), 6);
 }

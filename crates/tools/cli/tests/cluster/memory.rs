@@ -9,7 +9,7 @@ use kafka_protocol::messages::join_group_request::JoinGroupRequestProtocol;
 use kore_local::Options;
 use kore_local::stalled::{Transport, half_sent_request};
 use kore_model::{Batch, NotAttempted, Request, Response, limits};
-use kore_wire::{Answer, Call, framed, pb};
+use kore_wire::{CallResponse, Call, framed, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -89,13 +89,13 @@ async fn a_sender_that_stalls_is_disconnected_though_there_is_room() {
 }
 
 fn get_through_a_follower(kore: &Kore, number: u64) -> pb::Call {
-    let options = kore_wire::Options {
+    let options = kore_wire::CallOptions {
         timeout: PATIENCE,
         direct: false,
         coordinator: None,
         unconfirmed: false,
     };
-    Call { number, options, request: Request::Get(kore.key_on(1, "large")) }.into()
+    Call { correlation_id: number, options, request: Request::Get(kore.key_on(1, "large")) }.into()
 }
 
 /// Answers that nobody reads pile up while the leader serves a client that does read.
@@ -108,7 +108,7 @@ async fn pipelined_large_gets_through_a_follower() {
     let open = async || {
         let mut socket = TcpStream::connect(kore.nodes.address(0)).await.unwrap();
         socket.write_all(&framed::MAGIC).await.unwrap();
-        let (answers, mut sink) = framed::split::<pb::Answer, pb::Call>(socket);
+        let (answers, mut sink) = framed::split::<pb::CallResponse, pb::Call>(socket);
         sink.send_all(&mut stream::iter(calls.clone()).map(Ok)).await.unwrap();
         (answers, sink)
     };
@@ -118,7 +118,8 @@ async fn pipelined_large_gets_through_a_follower() {
     let ((mut answers, _sink), mut answered, mut rows) = (open().await, 0, 0);
     while answered < GETS {
         // News of a leader is no answer.
-        let Ok(answer) = Answer::try_from(soon(answers.next()).await.unwrap().unwrap()) else {
+        let Ok(answer) = CallResponse::try_from(soon(answers.next()).await.unwrap().unwrap())
+        else {
             continue;
         };
         answered += 1;

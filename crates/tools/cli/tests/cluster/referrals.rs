@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
-use kore_client::{Position, Start};
+use kore_client::{ReadPosition, Start};
 use kore_model::{Batch, Offset, NotAttempted, StreamPartition};
-use kore_wire::{Push, Role, Subscription, pb};
+use kore_wire::{Push, TailRole, TailRequest, pb};
 use tokio::time::sleep;
 
 use crate::support::{Kore, STREAM, committed, soon};
@@ -27,19 +27,19 @@ async fn start_with_history() -> Kore {
     kore
 }
 
-fn from(offset: Offset) -> Vec<Position> {
-    vec![Position { partition: StreamPartition(0), start: Start::Offset(offset) }]
+fn from(offset: Offset) -> Vec<ReadPosition> {
+    vec![ReadPosition { partition: StreamPartition(0), start: Start::Offset(offset) }]
 }
 
 /// Reads from one node until it stops the partition. Returns how far that was, and why.
 async fn read_until_stopped(
     kore: &Kore,
     node: usize,
-    role: Role,
+    role: TailRole,
     mut next: Offset,
 ) -> (Offset, NotAttempted) {
     let (stream, from) = (STREAM.into(), from(next));
-    let request = Subscription { stream, stream_id: None, from, decoded: false, role };
+    let request = TailRequest { stream, stream_id: None, from, decoded: false, role };
     let pushes = kore.plain(node).await.tail(pb::TailRequest::from(request)).await;
     let mut pushes = pushes.unwrap().into_inner();
     sleep(DAWDLE).await;
@@ -49,7 +49,7 @@ async fn read_until_stopped(
             assert_eq!(std::mem::replace(&mut next, page.next), page.first);
         }
         if let Some(stop) = push.stops.pop() {
-            return (next, stop.why);
+            return (next, stop.reason);
         }
     }
 }
@@ -57,9 +57,9 @@ async fn read_until_stopped(
 #[tokio::test]
 async fn a_leader_refers_a_replay_to_a_follower_which_sends_it_back_once_it_has_caught_up() {
     let kore = start_with_history().await;
-    let (referred_at, why) = read_until_stopped(&kore, 0, Role::Leader, Offset(0)).await;
+    let (referred_at, why) = read_until_stopped(&kore, 0, TailRole::Leader, Offset(0)).await;
     assert!(matches!(why, NotAttempted::Busy { .. }) && referred_at > Offset(0), "{why}");
-    let (returned_at, why) = read_until_stopped(&kore, 1, Role::Follower, referred_at).await;
+    let (returned_at, why) = read_until_stopped(&kore, 1, TailRole::Follower, referred_at).await;
     assert!(matches!(why, NotAttempted::NotLeader { .. }) && returned_at > referred_at, "{why}");
 }
 
@@ -71,7 +71,7 @@ async fn a_replay_that_is_referred_to_a_frozen_follower_misses_nothing() {
     let replays = (0..6).map(async |_| {
         let tail = kore.stranger().await.tail_from(STREAM, from(Offset(0))).await.unwrap();
         sleep(DAWDLE).await;
-        let follows = async |due, it: kore_client::Delivery| {
+        let follows = async |due, it: kore_client::ConsumerRecord| {
             assert_eq!(it.record.offset, Offset(due));
             Ok(due + 1)
         };

@@ -25,7 +25,7 @@ fn payment(kore: &Kore, name: &str) -> Batch {
 /// One with a minted ID, and one with a chosen ID that lives away from home.
 fn payments(kore: &Kore) -> [Batch; 2] {
     let (minted, chosen) = (payment(kore, "minted"), payment(kore, "chosen"));
-    let (id, name) = (kore.client.mint_id(&minted), kore.key_on(3, "id").bytes);
+    let (id, name) = (kore.client.generate_id(&minted), kore.key_on(3, "id").bytes);
     [minted.with_id(id), chosen.with_id(RequestId::chosen(name, HOUR))]
 }
 
@@ -103,7 +103,7 @@ async fn a_minted_id_past_the_window_is_too_old_and_is_never_run_again() {
     let id_window = Some(Duration::from_secs(5));
     let kore = Kore::start_with(Options { id_window, ..Kore::options(3) }).await;
     let count = Batch::new().add(key("total"), Add::unbounded(1));
-    let [sent, unsent] = [(); 2].map(|()| count.clone().with_id(kore.client.mint_id(&count)));
+    let [sent, unsent] = [(); 2].map(|()| count.clone().with_id(kore.client.generate_id(&count)));
     let first = Outcome::Committed(committed(kore.client.commit(sent.clone()).await));
 
     until("it is forgotten", async || kore.client.commit(sent.clone()).await != first).await;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
-use kore_client::{Delivery, Fetch, Position, Start};
+use kore_client::{ConsumerRecord, Fetch, ReadPosition, Start};
 use kore_model::{Event, Header, Invalid, Offset, EventOffset, Retention, StreamPartition, Timestamp};
 
 use crate::support::{Kore, PATIENCE, STREAM, soon, until};
@@ -82,13 +82,13 @@ async fn a_tail_goes_from_the_past_into_the_present() {
     };
     append(0, "older").await;
     append(0, "old").await;
-    let second = vec![Position { partition: FIRST, start: Start::Offset(Offset(1)) }];
+    let second = vec![ReadPosition { partition: FIRST, start: Start::Offset(Offset(1)) }];
     let one = kore.client.tail_from(STREAM, second).await.unwrap();
     let all = kore.client.tail(STREAM, Start::End).await.unwrap();
     append(1, "elsewhere").await;
     append(0, "new").await;
 
-    let value = |delivery: Delivery| delivery.record.event.value.unwrap();
+    let value = |delivery: ConsumerRecord| delivery.record.event.value.unwrap();
     let one: Vec<_> = soon(one.take(2).map_ok(value).try_collect()).await.unwrap();
     assert_eq!(one, ["old", "new"]);
     let mut all: Vec<_> = soon(all.take(2).map_ok(value).try_collect()).await.unwrap();
@@ -110,7 +110,8 @@ async fn a_narrow_stream_numbers_its_own_partitions() {
         places.push(kore.client.append("audit", Event::new(n.to_string(), "")).await.unwrap());
     }
     assert!(places.iter().all(|placed| placed.partition.0 < 2));
-    for Delivery { partition, record } in soon(tail.take(20).try_collect::<Vec<_>>()).await.unwrap()
+    for ConsumerRecord { partition, record } in
+        soon(tail.take(20).try_collect::<Vec<_>>()).await.unwrap()
     {
         let n =
             places.iter().position(|&it| it == EventOffset { partition, offset: record.offset });

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use kore_client::Error;
 use kore_model::{Add, Batch, Expect, FoundState, Invalid, Key, AbortReason, Response, Row, limits};
-use kore_wire::{Answer, pb};
+use kore_wire::{CallResponse, pb};
 
 use crate::support::{Kore, TABLE, key, until};
 
@@ -160,7 +160,7 @@ async fn a_leader_that_slept_through_the_remaking_of_a_table_does_not_write_to_t
             kore.nodes.thaw(1);
         };
         let (answer, ()) = tokio::join!(put, wake);
-        let response = Answer::try_from(answer.unwrap().into_inner()).unwrap().response;
+        let response = CallResponse::try_from(answer.unwrap().into_inner()).unwrap().response;
         kore.settle().await;
         if let Response::Final(Ok(_)) = response {
             assert_eq!(kore.value(&key).await, Some("new".into()), "in round {round}");

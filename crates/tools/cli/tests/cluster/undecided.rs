@@ -9,7 +9,7 @@ use futures::StreamExt;
 use kore_client::Start;
 use kore_local::Cluster;
 use kore_model::{Batch, Key, Offset, Outcome, PartitionId, RequestId, Response};
-use kore_wire::{Answer, pb};
+use kore_wire::{CallResponse, pb};
 
 use crate::support::{Kore, PATIENCE, STREAM, committed, soon, until};
 
@@ -37,7 +37,7 @@ impl Stuck {
             kore.drain().await;
             let (stuck, mut leader) = (Self::plan(kore, round), kore.plain(0).await);
             let options = Some(
-                kore_wire::Options {
+                kore_wire::CallOptions {
                     timeout: PATIENCE,
                     direct: true,
                     coordinator: None,
@@ -48,7 +48,7 @@ impl Stuck {
             let request = pb::BatchRequest { batch: Some(stuck.batch.clone().into()), options };
             set_followers(&mut kore.nodes, Cluster::freeze);
             let answer = tokio::time::timeout(BRIEFLY, leader.batch(request)).await;
-            let answer = answer.map(|it| Answer::try_from(it.unwrap().into_inner()).unwrap());
+            let answer = answer.map(|it| CallResponse::try_from(it.unwrap().into_inner()).unwrap());
             // An intent outlives its batch's verdict for a moment.
             let is_decided = answer.is_ok_and(|it| matches!(it.response, Response::Final(_)));
             if !is_decided && kore.replica(3, 3).await.intents == 1 {

@@ -98,7 +98,7 @@ fn every_call_ends_in_time_under_one_id_and_is_refused_only_if_it_never_ran() {
     let mut refusals = 0;
     for seed in 0..300 {
         let chaos = Chaos::run(seed);
-        assert_eq!(chaos.story.dispatcher.alarm(), None, "seed {seed}");
+        assert_eq!(chaos.story.dispatcher.next_timer(), None, "seed {seed}");
         for (call, (start, key)) in &chaos.calls {
             let ((end, response), copies) = (&chaos.story.finished[call], chaos.copies_of(key));
             assert!(*end <= *start + TIMEOUT, "seed {seed}: call {call} was late");

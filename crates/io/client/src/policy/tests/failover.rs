@@ -29,7 +29,7 @@ fn news_moves_a_call_from_a_frozen_leader_with_no_survey() {
     story.tell(B, C, 2);
     story.wait_ms(1);
     assert_eq!(story.sent_to(), [A, C]);
-    assert_eq!(story.dispatcher.counts().surveys, 0);
+    assert_eq!(story.dispatcher.stats().metadata_refreshes, 0);
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn a_backlog_waits_for_the_election_and_is_then_sent_once() {
         story.wait_ms(1);
     }
     assert_eq!(story.sent_to(), [], "the survivors still name the dead leader");
-    assert!(story.dispatcher.counts().surveys < 15);
+    assert!(story.dispatcher.stats().metadata_refreshes < 15);
 
     story.elect(B, 2);
     story.wait_ms(200);

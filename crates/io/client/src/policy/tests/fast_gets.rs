@@ -29,9 +29,9 @@ impl Story {
     /// Answers the latest question about a term.
     fn report_term(&mut self, term: u64) {
         let &(node, number) = self.asked_terms.last().expect("a follower was asked");
-        self.step(Input::Answered {
+        self.step(Input::Responded {
             node,
-            number,
+            correlation_id: number,
             response: Response::Term(report(node, term).into()),
         });
     }
@@ -64,7 +64,11 @@ fn a_report_for_an_earlier_get_confirms_nothing() {
     let (node, number) = story.asked_terms[0];
     let call = story.get();
     story.answer(unconfirmed());
-    story.step(Input::Answered { node, number, response: Response::Term(report(node, 1).into()) });
+    story.step(Input::Responded {
+        node,
+        correlation_id: number,
+        response: Response::Term(report(node, 1).into()),
+    });
     assert_eq!(story.response(call), None);
 }
 
@@ -76,10 +80,10 @@ fn a_later_term_or_a_refusal_leaves_it_to_the_leader_at_once() {
         story.answer(unconfirmed());
         let (node, number) = story.asked_terms[0];
         let response = if is_refusal { busy(0) } else { Response::Term(report(node, 2).into()) };
-        story.step(Input::Answered { node, number, response });
-        story.step(Input::Answered {
+        story.step(Input::Responded { node, correlation_id: number, response });
+        story.step(Input::Responded {
             node,
-            number,
+            correlation_id: number,
             response: Response::Term(report(node, 1).into()),
         });
         assert_eq!((story.response(call), story.unconfirmed_copies()), (None, vec![true, false]));

@@ -21,7 +21,7 @@ fn one_batch_renews_the_hint_and_without_an_answer_it_lapses() {
     let mut story = Story::new();
     let participant = Some(story.map.catalog.partition_of_key(b"7"));
     assert_eq!(story.commit_one(), None);
-    story.step(Input::Hot(vec![P0]));
+    story.step(Input::HotPartitions(vec![P0]));
     assert_eq!(story.commit_one(), participant);
 
     story.wait_ms(5000);
@@ -33,12 +33,12 @@ fn one_batch_renews_the_hint_and_without_an_answer_it_lapses() {
 #[test]
 fn a_batch_that_is_sent_home_goes_there_at_once_and_alone() {
     let mut story = Story::new();
-    story.step(Input::Hot(vec![P0]));
+    story.step(Input::HotPartitions(vec![P0]));
     let call = story.put();
     story.answer(not_leader(None));
     assert_eq!((story.sent_to(), story.coordinator()), (vec![A, A], None));
     story.answer(committed());
     assert_eq!(story.response(call), Some(committed()));
-    assert_eq!(story.dispatcher.counts().surveys, 0);
+    assert_eq!(story.dispatcher.stats().metadata_refreshes, 0);
     assert!(story.commit_one().is_some());
 }

@@ -7,7 +7,7 @@ use super::*;
 const AHEAD: Timestamp = Timestamp(3_600_000);
 
 fn date(story: &mut Story, wall: Timestamp) -> Timestamp {
-    match story.dispatcher.mint_id(story.now, &Batch::new(), wall) {
+    match story.dispatcher.generate_id(story.now, &Batch::new(), wall) {
         RequestId::Generated(id) => id.created(),
         chosen => panic!("{chosen:?}"),
     }

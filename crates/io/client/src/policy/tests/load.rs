@@ -8,8 +8,8 @@ fn a_client_with_nothing_to_do_sets_no_alarm() {
     story.put();
     story.answer(committed());
     story.wait_ms(400);
-    assert_eq!(story.dispatcher.alarm(), None);
-    assert_eq!(story.dispatcher.counts().surveys, 0);
+    assert_eq!(story.dispatcher.next_timer(), None);
+    assert_eq!(story.dispatcher.stats().metadata_refreshes, 0);
 }
 
 #[test]
@@ -32,9 +32,9 @@ fn a_leader_with_a_long_queue_is_checked_on_once_a_second() {
         story.wait_ms(10);
         story.answer_copy(copy, committed());
     }
-    let counts = story.dispatcher.counts();
+    let counts = story.dispatcher.stats();
     assert_eq!(story.sent.len(), 1200);
-    assert!((1..=10).contains(&counts.surveys), "{counts:?}");
+    assert!((1..=10).contains(&counts.metadata_refreshes), "{counts:?}");
 }
 
 #[test]
@@ -42,9 +42,9 @@ fn a_client_that_was_itself_held_up_blames_no_node() {
     let mut story = Story::new();
     story.put();
     story.now = story.now + Duration::from_millis(900);
-    story.step(Input::Alarm);
+    story.step(Input::Timer);
     story.put();
-    assert_eq!((story.sent_to(), story.dispatcher.counts().surveys), (vec![A, A], 0));
+    assert_eq!((story.sent_to(), story.dispatcher.stats().metadata_refreshes), (vec![A, A], 0));
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn a_leader_that_refuses_everything_sees_few_calls() {
             answered += 1;
         }
     }
-    let counts = story.dispatcher.counts();
+    let counts = story.dispatcher.stats();
     assert_eq!((counts.batches, counts.batch_attempts), (10_000, story.sent.len() as u64));
     assert!((1000..=1400).contains(&counts.batch_attempts), "{counts:?}");
     let is_busy = |it: &Response| matches!(it, Response::NotAttempted(NotAttempted::Busy { .. }));

@@ -22,9 +22,9 @@ use kore_model::{
     Batch, UnknownOutcome, Instant, Key, NodeId, PartitionId, Receipt, NotAttempted, Request,
     RequestId, Response, Timestamp,
 };
-use kore_wire::{Call, Description, Leadership};
+use kore_wire::{Call, ClusterDescription, Leadership};
 
-use super::{Dispatcher, Effect, Input, Task};
+use super::{Dispatcher, Effect, Input, ClientTask};
 
 /// The first replica of partition 0 and of the control group.
 const A: NodeId = NodeId(1);
@@ -85,17 +85,19 @@ impl Story {
         for effect in effects {
             match effect {
                 Effect::Call { node, call } => self.sent.push((node, call)),
-                Effect::Amend { node, number, amend } => {
+                Effect::AlterCluster { node, correlation_id: number, request: amend } => {
                     assert_eq!(amend.proposal.change, MetadataChange::Barrier);
                     let term = self.beliefs.values().map(|&(_, term)| term).max();
                     if self.beliefs.get(&node).copied() == term.map(|term| (Some(node), term)) {
                         let response = Response::Changed { map_version: self.map.version };
-                        self.step(Input::Answered { node, number, response });
+                        self.step(Input::Responded { node, correlation_id: number, response });
                     }
                 }
-                Effect::AskTerm { node, number, .. } => self.asked_terms.push((node, number)),
-                Effect::Hangup(node) => self.hangups.push(node),
-                Effect::Survey { node, .. } => {
+                Effect::AskTerm { node, correlation_id: number, .. } => {
+                    self.asked_terms.push((node, number))
+                }
+                Effect::Disconnect(node) => self.hangups.push(node),
+                Effect::RefreshMetadata { node, .. } => {
                     if let Some(description) = self.description(node) {
                         self.step(Input::Described { node, description });
                     }
@@ -108,20 +110,20 @@ impl Story {
         }
     }
 
-    fn description(&self, node: NodeId) -> Option<Description> {
+    fn description(&self, node: NodeId) -> Option<ClusterDescription> {
         let &(leader, term) = self.beliefs.get(&node)?;
         let groups = (0..6).map(|p| PartitionId(p).into()).chain([GroupId::Control]);
         let leaders = groups.map(|group| Leadership { group, leader, term }).collect();
         let map = Some(Arc::new(self.map.clone()));
-        Some(Description { cluster: self.map.cluster, node, map, leaders, time: self.time })
+        Some(ClusterDescription { cluster: self.map.cluster, node, map, leaders, time: self.time })
     }
 
     fn tell(&mut self, node: NodeId, leader: NodeId, term: u64) {
         let leaders = vec![Leadership { group: P0.into(), leader: Some(leader), term }];
-        self.step(Input::News { node, leaders });
+        self.step(Input::LeaderUpdates { node, leaders });
     }
 
-    fn submit(&mut self, task: Task) -> u32 {
+    fn submit(&mut self, task: ClientTask) -> u32 {
         self.submitted += 1;
         let wall = Timestamp(self.now.0 / 1000);
         self.step(Input::Submit { waiter: self.submitted, task, timeout: self.timeout, wall });
@@ -143,15 +145,15 @@ impl Story {
     }
 
     fn answer_copy(&mut self, copy: usize, response: Response) {
-        let (node, number) = (self.sent[copy].0, self.sent[copy].1.number);
-        self.step(Input::Answered { node, number, response });
+        let (node, number) = (self.sent[copy].0, self.sent[copy].1.correlation_id);
+        self.step(Input::Responded { node, correlation_id: number, response });
     }
 
     fn wait_ms(&mut self, millis: u64) {
         let until = self.now + Duration::from_millis(millis);
-        while let Some(alarm) = self.dispatcher.alarm().filter(|&alarm| alarm <= until) {
+        while let Some(alarm) = self.dispatcher.next_timer().filter(|&alarm| alarm <= until) {
             self.now = self.now.max(alarm);
-            self.step(Input::Alarm);
+            self.step(Input::Timer);
         }
         self.now = until;
     }

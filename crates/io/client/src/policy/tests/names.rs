@@ -73,7 +73,7 @@ fn a_table_that_is_in_no_map_is_refused() {
 fn one_refresh_does_not_slow_the_next() {
     let mut story = Story::new();
     for _ in 0..10 {
-        let call = story.submit(Task::Refresh);
+        let call = story.submit(ClientTask::Refresh);
         story.wait_ms(5);
         assert!(story.response(call).is_some());
     }
@@ -83,7 +83,7 @@ fn one_refresh_does_not_slow_the_next() {
 fn a_map_comes_even_while_the_control_group_is_frozen() {
     let mut story = Story::new();
     story.freeze(A);
-    let call = story.submit(Task::Refresh);
+    let call = story.submit(ClientTask::Refresh);
     story.wait_ms(600);
     assert_eq!(story.response(call), Some(Response::Changed { map_version: 1 }));
 }

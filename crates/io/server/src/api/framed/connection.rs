@@ -15,7 +15,7 @@ use kore_budget::{MemoryClaim, ClientMemory, Evictor};
 use kore_model::Instant;
 use kore_tls::{ACK_PAUSE, MaybeTlsStream, delay_acks};
 use kore_wire::framed::{self, MAGIC};
-use kore_wire::{Inquiry, codec};
+use kore_wire::{PipelineRequest, codec};
 use mio::event::Event;
 use mio::net::TcpStream;
 
@@ -133,7 +133,7 @@ impl Connection {
     pub fn read(
         &mut self,
         buffer: &mut [u8],
-        begin: impl FnMut(&Principal, Inquiry, Charge, usize),
+        begin: impl FnMut(&Principal, PipelineRequest, Charge, usize),
     ) -> io::Result<()> {
         if !self.is_readable || self.is_behind() || self.phase == Phase::Draining {
             return Ok(());
@@ -199,11 +199,11 @@ impl Connection {
             && let Some(due) = self.dues.pop().or_else(|| fresh.next())
         {
             if let Some(leaders) = api.node.view.news(&mut self.told) {
-                framed::put_news(leaders, buffer);
+                framed::put_leader_updates(leaders, buffer);
             }
             let hot = api.node.hot_homes.news(&mut self.told_hot);
             if !hot.is_empty() {
-                framed::put_hot(hot, buffer);
+                framed::put_hot_partitions(hot, buffer);
             }
             let has_spare = api.node.load.has_spare_capacity();
             let is_news = self.told_capacity.replace(has_spare) != Some(has_spare);
@@ -213,7 +213,7 @@ impl Connection {
                     answer.has_spare_capacity = Some(has_spare);
                     framed::put_message(&answer, buffer);
                 }
-                Due::Answer(answer) => framed::put_answer(answer, buffer),
+                Due::Answer(answer) => framed::put_response(answer, buffer),
                 other => framed::put_message(&other.into_answer(&api.node), buffer),
             }
             self.unanswered -= 1;
@@ -233,7 +233,7 @@ impl Connection {
     fn take_calls<'a>(
         &mut self,
         mut bytes: &'a [u8],
-        mut begin: impl FnMut(&Principal, Inquiry, Charge, usize),
+        mut begin: impl FnMut(&Principal, PipelineRequest, Charge, usize),
     ) -> io::Result<&'a [u8]> {
         if self.phase == Phase::Greeting {
             match bytes.split_off(..MAGIC.len()) {
@@ -243,7 +243,7 @@ impl Connection {
             }
         }
         while let Some(message) = framed::take(&mut bytes)? {
-            let inquiry = codec::decode_inquiry(Bytes::copy_from_slice(message));
+            let inquiry = codec::decode_pipeline_request(Bytes::copy_from_slice(message));
             begin(
                 &self.principal,
                 inquiry.map_err(io::Error::other)?,

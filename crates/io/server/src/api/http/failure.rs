@@ -11,7 +11,7 @@ use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::{HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use kore_model::{UnknownOutcome, FoundState, Invalid, NotAttempted, AbortReason};
-use kore_wire::json::data::Data;
+use kore_wire::json::data::JsonBytes;
 use serde_json::{Value, json};
 
 use crate::metrics;
@@ -58,7 +58,7 @@ impl From<AbortReason> for HttpError {
                 let found = match found {
                     FoundState::Absent => Value::Null,
                     FoundState::Present { version, value } => {
-                        json!({ "version": version, "value": value.map(Data) })
+                        json!({ "version": version, "value": value.map(JsonBytes) })
                     }
                     FoundState::NextOffset(offset) => json!({ "next_offset": offset }),
                 };

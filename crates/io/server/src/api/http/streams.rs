@@ -15,9 +15,9 @@ use futures::{StreamExt, stream};
 use kore_control::{Permission, Right};
 use kore_model::{Header, Name, Offset, StreamPartition, Timestamp, limits};
 use kore_records::{DecodeError, Record};
-use kore_wire::json::data::Data;
+use kore_wire::json::data::JsonBytes;
 use kore_wire::json::document::EventHeader;
-use kore_wire::{Fetch, Page, Position, Push, Role, Start, Subscription};
+use kore_wire::{Fetch, Page, ReadPosition, Push, TailRole, Start, TailRequest};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -54,8 +54,8 @@ struct EventJson {
     partition: StreamPartition,
     offset: Offset,
     time: String,
-    key: Option<Data>,
-    value: Option<Data>,
+    key: Option<JsonBytes>,
+    value: Option<JsonBytes>,
     headers: Vec<EventHeader>,
 }
 
@@ -138,12 +138,12 @@ pub async fn tail(
     let from = parameters.positions(found.partitions)?;
     let stream_id = Some(found.id);
     let subscription =
-        Subscription { stream: name, stream_id, from, decoded: false, role: Role::Any };
+        TailRequest { stream: name, stream_id, from, decoded: false, role: TailRole::Any };
     let mut pushes = api.tail(&principal, subscription).await;
     // A refusal that comes at once gets its status code.
     let first = pushes.next().await.unwrap_or_default();
     if let Some(stop) = first.stops.first() {
-        return Err(HttpError::from(stop.why.clone()).with("partition", stop.partition));
+        return Err(HttpError::from(stop.reason.clone()).with("partition", stop.partition));
     }
     let encoder =
         TailEncoder { started: BTreeSet::new(), last_sent: Instant::now(), has_ended: false };
@@ -162,7 +162,7 @@ pub async fn tail(
 }
 
 impl TailParameters {
-    fn positions(&self, count: u32) -> Result<Vec<Position>, HttpError> {
+    fn positions(&self, count: u32) -> Result<Vec<ReadPosition>, HttpError> {
         let start = parse_start(self.from.as_deref().unwrap_or("end"))?;
         let mut starts = BTreeMap::new();
         for item in self.partitions.iter().flat_map(|list| list.split(',')) {
@@ -184,7 +184,7 @@ impl TailParameters {
             starts.extend((0..count).map(|partition| (partition, start)));
         }
         let position =
-            |(partition, start)| Position { partition: StreamPartition(partition), start };
+            |(partition, start)| ReadPosition { partition: StreamPartition(partition), start };
         Ok(starts.into_iter().map(position).collect())
     }
 }
@@ -220,7 +220,7 @@ impl TailEncoder {
             }
         }
         match stops.into_iter().next() {
-            Some(stop) => Err(HttpError::from(stop.why).with("partition", stop.partition)),
+            Some(stop) => Err(HttpError::from(stop.reason).with("partition", stop.partition)),
             None => Ok(()),
         }
     }
@@ -236,13 +236,13 @@ fn events_of(page: &Page) -> impl Iterator<Item = Result<EventJson, HttpError>> 
         |why: DecodeError| HttpError::refused(StatusCode::INTERNAL_SERVER_ERROR, "damaged", why);
     page.records().map(move |record| {
         let Record { offset, time, event } = record.map_err(damaged)?;
-        let header = |Header { name, value }| EventHeader { name, value: value.map(Data) };
+        let header = |Header { name, value }| EventHeader { name, value: value.map(JsonBytes) };
         Ok(EventJson {
             partition: page.partition,
             offset,
             time: rfc3339(time),
-            key: event.key.map(Data),
-            value: event.value.map(Data),
+            key: event.key.map(JsonBytes),
+            value: event.value.map(JsonBytes),
             headers: event.headers.into_iter().map(header).collect(),
         })
     })

@@ -15,9 +15,9 @@ use futures::StreamExt;
 use kore_budget::MemoryClaim;
 use kore_control::{Permission, Right};
 use kore_model::{Batch, Key, Receipt, Request, RequestId, Response, Row, WriteResult, limits};
-use kore_wire::json::data::Data;
-use kore_wire::json::document::Document;
-use kore_wire::{Answer, Call, DEFAULT_TIMEOUT, MESSAGE_BYTES_MAX, Options};
+use kore_wire::json::data::JsonBytes;
+use kore_wire::json::document::JsonBatch;
+use kore_wire::{CallResponse, Call, DEFAULT_TIMEOUT, MESSAGE_BYTES_MAX, CallOptions};
 use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -60,8 +60,9 @@ pub async fn batch(
     let id = request_id(&headers)?;
     let (batch, size) = read_batch(body, api.memory.requests.claim(&connection.evictor)).await?;
     let request = Request::Batch(Batch { id: id.clone(), ..batch });
-    let Answer { minted, response, .. } = call(api, &principal, request, size, time).await?;
-    let id = id.or(minted).map(|id| id.to_string());
+    let CallResponse { generated_id, response, .. } =
+        call(api, &principal, request, size, time).await?;
+    let id = id.or(generated_id).map(|id| id.to_string());
     match response {
         Response::Final(Ok(receipt)) => Ok(json_response(&committed(id, receipt))),
         other => Err(HttpError::from(other).with("request_id", id)),
@@ -111,12 +112,12 @@ async fn call(
     request: Request,
     size: usize,
     timeout: Option<Duration>,
-) -> Result<Answer, HttpError> {
+) -> Result<CallResponse, HttpError> {
     let room = api.make_room(Charge::of(size)).inspect_err(crate::metrics::refused)?;
     let timeout = timeout.unwrap_or(DEFAULT_TIMEOUT).min(limits::TIMEOUT);
     let call = Call {
-        number: 0,
-        options: Options { timeout, direct: false, coordinator: None, unconfirmed: false },
+        correlation_id: 0,
+        options: CallOptions { timeout, direct: false, coordinator: None, unconfirmed: false },
         request,
     };
     Ok(api.call(principal, call, room).await)
@@ -166,7 +167,7 @@ async fn read_batch(body: Body, mut claim: MemoryClaim) -> Result<(Batch, usize)
         let buffer_bytes = bytes.capacity().min(MESSAGE_BYTES_MAX);
         claim.set_receiving(buffer_bytes, bytes.len()).map_err(|_| BUSY)?;
     }
-    let document: Document = serde_json::from_slice(&bytes).map_err(malformed)?;
+    let document: JsonBatch = serde_json::from_slice(&bytes).map_err(malformed)?;
     let batch = Batch::from(document);
     // Now, because tiny parts take far more memory than their JSON, by which it is counted.
     limits::check_batch(&batch)?;
@@ -191,5 +192,5 @@ fn committed(request_id: Option<String>, Receipt { reads, writes, events }: Rece
 }
 
 fn row(Row { value, version, expires }: Row) -> Value {
-    json!({ "value": Data(value), "version": version, "expires": expires.map(rfc3339) })
+    json!({ "value": JsonBytes(value), "version": version, "expires": expires.map(rfc3339) })
 }

@@ -187,7 +187,7 @@ async fn a_negative_offset_is_kept_for_kafka_and_is_no_position_to_a_native_cons
         assert_eq!(member.commit(offset).await, Ok(()));
         let answer = member.call(fetch.clone()).await;
         assert_eq!(answer.topics[0].partitions[0].committed_offset, offset);
-        let positions = kore.client.positions("ledger-7").await.unwrap();
+        let positions = kore.client.committed_offsets("ledger-7").await.unwrap();
         assert_eq!(positions.into_values().next(), native);
     }
 

@@ -126,7 +126,7 @@ async fn every_request_needs_its_right() {
     let kore = Kore::secured(1).await;
     kore.client.append(STREAM, kore.event_on(0, "secret")).await.unwrap();
     kore.client.reset_group("ledger", STREAM, Start::End).await.unwrap();
-    let positions = kore.client.positions("ledger").await.unwrap();
+    let positions = kore.client.committed_offsets("ledger").await.unwrap();
     let rights = "admin:table:* admin:stream:pay read,write:group:own";
     let mut wire = SecureWire::log_in(&kore, &kore.create_user("other", rights).await).await;
     let (topic, ledger) = (|| text::<TopicName>(STREAM), || text::<GroupId>("ledger"));
@@ -195,7 +195,7 @@ async fn every_request_needs_its_right() {
     assert_eq!(wire.call(4, &ListGroupsRequest::default()).await.groups, []);
 
     assert_eq!((kore.end(0).await, kore.client.streams().await.unwrap().len()), (Offset(1), 1));
-    assert_eq!(kore.client.positions("ledger").await.unwrap(), positions);
+    assert_eq!(kore.client.committed_offsets("ledger").await.unwrap(), positions);
 }
 
 #[tokio::test]

@@ -6,7 +6,9 @@ use std::time::Instant;
 use futures::StreamExt;
 use kore_client::{Quotas, Start, UserChange};
 use kore_model::{Offset, NotAttempted, Request, Response, StreamPartition};
-use kore_wire::{Answer, Call, Options, Position, Role, Subscription, framed, login, pb};
+use kore_wire::{
+    CallResponse, Call, CallOptions, ReadPosition, TailRole, TailRequest, framed, login, pb,
+};
 use tokio::io::AsyncWriteExt;
 
 use crate::support::{Kore, PATIENCE, STREAM, key, soon, until};
@@ -44,12 +46,15 @@ async fn requests_and_bytes_are_held_to_their_rates() {
     let quotas = Quotas { requests_per_second: NonZero::new(20), ..Quotas::default() };
     kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
     let served = async |token, direct| {
-        let options = Options { timeout: PATIENCE, direct, coordinator: None, unconfirmed: false };
-        let get = move |number| Call { number, options, request: Request::Get(key("k")) }.into();
+        let options =
+            CallOptions { timeout: PATIENCE, direct, coordinator: None, unconfirmed: false };
+        let get = move |number| {
+            Call { correlation_id: number, options, request: Request::Get(key("k")) }.into()
+        };
         let mut grpc = kore.grpc(0, &kore.settings(token));
         let answers = grpc.pipeline(futures::stream::iter((0..500).map(get))).await.unwrap();
         let answers =
-            answers.into_inner().map(|it| Answer::try_from(it.unwrap()).unwrap().response);
+            answers.into_inner().map(|it| CallResponse::try_from(it.unwrap()).unwrap().response);
         answers.filter(|it| std::future::ready(*it == Response::Row(None))).count().await as f64
     };
     let began = Instant::now();
@@ -78,9 +83,12 @@ async fn each_tail_over_grpc_counts_as_a_connection() {
     kore.alter_user("app", UserChange::SetQuotas(quotas)).await;
     let grpc = kore.grpc(0, &kore.settings(&token));
     let open = async || {
-        let (stream, from) =
-            (STREAM.into(), vec![Position { partition: StreamPartition(0), start: Start::End }]);
-        let tail = Subscription { stream, stream_id: None, from, decoded: false, role: Role::Any };
+        let (stream, from) = (
+            STREAM.into(),
+            vec![ReadPosition { partition: StreamPartition(0), start: Start::End }],
+        );
+        let tail =
+            TailRequest { stream, stream_id: None, from, decoded: false, role: TailRole::Any };
         let mut pushes = grpc.clone().tail(pb::TailRequest::from(tail)).await.unwrap().into_inner();
         soon(pushes.message()).await.unwrap().unwrap().stops.is_empty().then_some(pushes)
     };

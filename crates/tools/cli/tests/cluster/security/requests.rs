@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use futures::stream;
 use kore_client::{
-    Client, GroupError, Fetch, Grpc, StreamPartitionRef, Position, Start, Token, User, UserChange,
+    Client, GroupError, Fetch, Grpc, StreamPartitionRef, ReadPosition, Start, Token, User,
+    UserChange,
 };
 use kore_control::{MetadataChange, MetadataProposal, NodeState};
 use kore_model::{
@@ -13,8 +14,8 @@ use kore_model::{
     Retention, CommittedOffset, StreamPartition,
 };
 use kore_wire::{
-    Amend, Answer, Call, GroupCall, NativeGroupRequest, Options, Page, Push, Role, Subscription,
-    framed, login, pb, pushes,
+    AlterCluster, CallResponse, Call, GroupCall, NativeGroupRequest, CallOptions, Page, Push,
+    TailRole, TailRequest, framed, login, pb, pushes,
 };
 use serde_json::json;
 use tokio::io::AsyncWriteExt;
@@ -26,8 +27,8 @@ use crate::support::users::grants;
 use crate::support::{Kore, PATIENCE, STREAM, TABLE, committed, key, until};
 
 const FIRST: StreamPartition = StreamPartition(0);
-const OPTIONS: Options =
-    Options { timeout: PATIENCE, direct: false, coordinator: None, unconfirmed: false };
+const OPTIONS: CallOptions =
+    CallOptions { timeout: PATIENCE, direct: false, coordinator: None, unconfirmed: false };
 
 enum Rpc {
     Call(Request),
@@ -35,7 +36,7 @@ enum Rpc {
     Fetch,
     Tail,
     Group(NativeGroupRequest),
-    Amend(MetadataChange),
+    AlterCluster(MetadataChange),
     ListGroups,
     Describe,
     ListUsers,
@@ -45,13 +46,19 @@ enum Rpc {
     AcceptClocks,
 }
 
-fn subscription() -> Subscription {
-    let from = vec![Position { partition: FIRST, start: Start::Offset(Offset(0)) }];
-    Subscription { stream: STREAM.into(), stream_id: None, from, decoded: false, role: Role::Any }
+fn subscription() -> TailRequest {
+    let from = vec![ReadPosition { partition: FIRST, start: Start::Offset(Offset(0)) }];
+    TailRequest {
+        stream: STREAM.into(),
+        stream_id: None,
+        from,
+        decoded: false,
+        role: TailRole::Any,
+    }
 }
 
 fn call(request: Request) -> pb::Call {
-    Call { number: 1, options: OPTIONS, request }.into()
+    Call { correlation_id: 1, options: OPTIONS, request }.into()
 }
 
 /// Each with the first right that it needs, unless any user may make it.
@@ -65,8 +72,9 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
     let (retention, state) = (Retention::default(), NodeState::Draining);
     let create_stream =
         MetadataChange::CreateStream { name: "new".into(), partitions: None, retention };
-    let alter =
-        |name: &str, change| Rpc::Amend(MetadataChange::AlterUser { name: name.into(), change });
+    let alter = |name: &str, change| {
+        Rpc::AlterCluster(MetadataChange::AlterUser { name: name.into(), change })
+    };
     let admin = Some("admin:cluster");
     vec![
         (Rpc::Call(put()), Some("write:table:orders")),
@@ -80,18 +88,24 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
         (Rpc::Group(NativeGroupRequest::Leave("member".into())), Some("write:group:ledger")),
         (Rpc::Group(NativeGroupRequest::ResetOffsets(vec![position])), Some("write:group:ledger")),
         (Rpc::Group(NativeGroupRequest::Delete), Some("admin:group:ledger")),
-        (Rpc::Amend(MetadataChange::CreateTable { name: "new".into() }), Some("admin:table:new")),
-        (Rpc::Amend(MetadataChange::DropTable { name: TABLE.into() }), Some("admin:table:orders")),
-        (Rpc::Amend(create_stream), Some("admin:stream:new")),
         (
-            Rpc::Amend(MetadataChange::DropStream { name: STREAM.into() }),
+            Rpc::AlterCluster(MetadataChange::CreateTable { name: "new".into() }),
+            Some("admin:table:new"),
+        ),
+        (
+            Rpc::AlterCluster(MetadataChange::DropTable { name: TABLE.into() }),
+            Some("admin:table:orders"),
+        ),
+        (Rpc::AlterCluster(create_stream), Some("admin:stream:new")),
+        (
+            Rpc::AlterCluster(MetadataChange::DropStream { name: STREAM.into() }),
             Some("admin:stream:payments"),
         ),
-        (Rpc::Amend(MetadataChange::SetNodeState { node: NodeId(1), state }), admin),
-        (Rpc::Amend(MetadataChange::ChooseVoters(Vec::new())), admin),
+        (Rpc::AlterCluster(MetadataChange::SetNodeState { node: NodeId(1), state }), admin),
+        (Rpc::AlterCluster(MetadataChange::ChooseVoters(Vec::new())), admin),
         (alter("mole", UserChange::Create(User::default())), admin),
         (alter("other", UserChange::Grant(grants("admin:cluster"))), admin),
-        (Rpc::Amend(MetadataChange::Barrier), None),
+        (Rpc::AlterCluster(MetadataChange::Barrier), None),
         (Rpc::ListGroups, None),
         (Rpc::Describe, None),
         (Rpc::ListUsers, admin),
@@ -104,10 +118,11 @@ fn every_rpc() -> Vec<(Rpc, Option<&'static str>)> {
 
 /// The refusal, whether it comes as a status or inside an answer.
 async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
-    let of_answer = |answer: pb::Answer| match Answer::try_from(answer).unwrap().response {
-        Response::NotAttempted(refusal) => Some(refusal),
-        _ => None,
-    };
+    let of_answer =
+        |answer: pb::CallResponse| match CallResponse::try_from(answer).unwrap().response {
+            Response::NotAttempted(refusal) => Some(refusal),
+            _ => None,
+        };
     let unit = pb::Unit {};
     let tried: Result<_, tonic::Status> = async {
         Ok(match rpc {
@@ -124,7 +139,7 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
             Rpc::Tail => {
                 let mut tail = grpc.tail(pb::TailRequest::from(subscription())).await?.into_inner();
                 let push = Push::try_from(tail.message().await?.unwrap()).unwrap();
-                push.stops.first().filter(|_| push.pages.is_empty()).map(|stop| stop.why.clone())
+                push.stops.first().filter(|_| push.pages.is_empty()).map(|stop| stop.reason.clone())
             }
             Rpc::Group(request) => {
                 let call = GroupCall { group: "ledger".into(), options: OPTIONS, request };
@@ -134,10 +149,14 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
                     _ => None,
                 }
             }
-            Rpc::Amend(change) => {
-                let amend =
-                    Amend { proposal: MetadataProposal { token: 0, change }, options: OPTIONS };
-                of_answer(grpc.amend(pb::AmendRequest::from(amend)).await?.into_inner())
+            Rpc::AlterCluster(change) => {
+                let amend = AlterCluster {
+                    proposal: MetadataProposal { token: 0, change },
+                    options: OPTIONS,
+                };
+                of_answer(
+                    grpc.alter_cluster(pb::AlterClusterRequest::from(amend)).await?.into_inner(),
+                )
             }
             Rpc::ListGroups => {
                 let list = grpc.list_groups(pb::ListGroupsRequest::default()).await?.into_inner();
@@ -153,16 +172,18 @@ async fn try_rpc(mut grpc: Grpc, rpc: Rpc) -> Option<NotAttempted> {
         })
     }
     .await;
-    tried.unwrap_or_else(|status| Some(login::refusal(&status).expect("a refusal")))
+    tried.unwrap_or_else(|status| Some(login::from_status(&status).expect("a refusal")))
 }
 
-async fn unary(grpc: &mut Grpc, request: Request) -> Result<pb::Answer, tonic::Status> {
+async fn unary(grpc: &mut Grpc, request: Request) -> Result<pb::CallResponse, tonic::Status> {
     use pb::call::Request::{Batch, EndOffset, Get};
     let pb::Call { options, request, .. } = call(request);
     let answer = match request.unwrap() {
         Batch(batch) => grpc.batch(pb::BatchRequest { batch: Some(batch), options }).await,
         Get(key) => grpc.get(pb::GetRequest { key: Some(key), options }).await,
-        EndOffset(of) => grpc.end_offset(pb::EndOffsetRequest { of: Some(of), options }).await,
+        EndOffset(of) => {
+            grpc.end_offset(pb::EndOffsetRequest { partition: Some(of), options }).await
+        }
         other => panic!("{other:?}"),
     };
     Ok(answer?.into_inner())
@@ -172,7 +193,8 @@ async fn unary(grpc: &mut Grpc, request: Request) -> Result<pb::Answer, tonic::S
 async fn state(kore: &Kore) -> String {
     let (root, map) = (&kore.client, kore.client.describe().await.unwrap());
     let standings: Vec<_> = map.nodes().map(|(_, member)| member.state).collect();
-    let (users, positions) = (root.users().await.unwrap(), root.positions("ledger").await.unwrap());
+    let (users, positions) =
+        (root.users().await.unwrap(), root.committed_offsets("ledger").await.unwrap());
     let (value, end) = (kore.value(&key("k")).await, kore.end(0).await);
     format!("{:?}", (&map.catalog, standings, users, positions, value, end))
 }
@@ -314,15 +336,15 @@ async fn a_request_id_is_private_to_its_user_by_every_route_and_token() {
     let send = async |token: &Token, node, batch: Batch| {
         let answer =
             unary(&mut kore.grpc(node, &kore.settings(token)), Request::Batch(batch)).await;
-        Answer::try_from(answer.unwrap()).unwrap()
+        CallResponse::try_from(answer.unwrap()).unwrap()
     };
     // The node mints this one.
-    let Answer { minted, response, .. } = send(&ann, 1, batch("ann")).await;
-    let by_node = minted.unwrap();
+    let CallResponse { generated_id, response, .. } = send(&ann, 1, batch("ann")).await;
+    let by_node = generated_id.unwrap();
     assert_eq!(send(&ann, 2, batch("ann").with_id(by_node.clone())).await.response, response);
 
     let chosen = RequestId::chosen("pay/7".into(), Duration::from_secs(600));
-    for id in [by_node, kore.client.mint_id(&batch("")), chosen] {
+    for id in [by_node, kore.client.generate_id(&batch("")), chosen] {
         let with_id = |value| batch(value).with_id(id.clone());
         let first = committed(kore.log_in(&ann).await.commit(with_id("ann")).await);
         let bobs = committed(kore.log_in(&bob).await.commit(with_id("ann")).await);

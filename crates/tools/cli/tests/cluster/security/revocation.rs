@@ -1,7 +1,7 @@
 //! What is taken away is gone on open connections too, and no fault brings it back.
 
 use futures::StreamExt;
-use kore_client::{Consumer, Delivery, Error, Fetch, Start, UserChange};
+use kore_client::{Consumer, ConsumerRecord, Error, Fetch, Start, UserChange};
 use kore_model::{Offset, StreamPartition};
 use kore_wire::{framed, login, pb};
 use tokio::io::AsyncWriteExt;
@@ -13,7 +13,7 @@ use crate::support::{Kore, PATIENCE, STREAM, key, soon, until};
 
 const OLDEST: Start = Start::Offset(Offset(0));
 
-async fn next_events(consumer: &mut Consumer) -> Result<Vec<Delivery>, Error> {
+async fn next_events(consumer: &mut Consumer) -> Result<Vec<ConsumerRecord>, Error> {
     loop {
         let events = soon(consumer.poll()).await?;
         if !events.is_empty() {
@@ -90,7 +90,7 @@ async fn an_old_disk_does_not_bring_a_revoked_token_back() {
     kore.nodes.restart(2).unwrap();
     let describe = async |kore: &Kore, settings| {
         let described = kore.grpc(2, &settings).describe(pb::DescribeRequest::default()).await;
-        described.map(drop).map_err(|status| login::refusal(&status))
+        described.map(drop).map_err(|status| login::from_status(&status))
     };
     until("root is let in", async || describe(&kore, kore.client.to_builder()).await.is_ok()).await;
     let alone = describe(&kore, kore.settings(&token)).await;

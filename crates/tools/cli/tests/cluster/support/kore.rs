@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 use std::thread::{available_parallelism, panicking};
 
 use bytes::Bytes;
-use kore_client::{Builder, Client, Fetch, Record, ReplicaStatus, Start};
+use kore_client::{ClientBuilder, Client, Fetch, Record, ReplicaStatus, Start};
 use kore_control::GroupId;
 use kore_local::{Cluster, Options};
 use kore_model::{Event, Key, Offset, PartitionId, Retention, StreamPartition};
@@ -140,7 +140,7 @@ impl Kore {
 }
 
 /// On a cluster without security, as anyone.
-fn as_root(nodes: &Cluster) -> Builder {
+fn as_root(nodes: &Cluster) -> ClientBuilder {
     let [ca, token] =
         [nodes.ca_file(), nodes.root_token_file()].map(|it| it.exists().then_some(it));
     Client::builder().timeout(PATIENCE).with_files(ca, token).unwrap()

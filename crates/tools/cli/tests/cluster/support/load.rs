@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use kore_client::{Client, Delivery, Record, Start, Tail};
+use kore_client::{Client, ConsumerRecord, Record, Start, Tail};
 use kore_model::{Add, Batch, Event, Expect, Key, Outcome, EventOffset, StreamPartition, WriteResult};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, JoinSet};
@@ -27,7 +27,7 @@ const COMMITS_PER_STEP: usize = 300;
 pub struct Load {
     progress: Arc<Progress>,
     writers: JoinSet<Vec<(String, Outcome)>>,
-    reader: JoinHandle<Vec<Delivery>>,
+    reader: JoinHandle<Vec<ConsumerRecord>>,
     /// Tells the reader how many events there are in all.
     last_event: oneshot::Sender<usize>,
 }
@@ -100,7 +100,7 @@ impl Load {
 
         self.last_event.send(replay.places.len()).ok();
         let mut delivered = vec![Vec::new(); replay.partitions.len()];
-        for Delivery { partition, record } in soon(self.reader).await.unwrap() {
+        for ConsumerRecord { partition, record } in soon(self.reader).await.unwrap() {
             delivered[partition.0 as usize].push(record);
         }
         assert!(delivered == replay.partitions, "the live tail differs from the replay");
@@ -150,7 +150,7 @@ async fn write(client: Client, writer: usize, progress: Arc<Progress>) -> Vec<(S
     answers
 }
 
-async fn read(mut tail: Tail, mut count: oneshot::Receiver<usize>) -> Vec<Delivery> {
+async fn read(mut tail: Tail, mut count: oneshot::Receiver<usize>) -> Vec<ConsumerRecord> {
     let (mut deliveries, mut all) = (Vec::new(), None);
     while all.is_none_or(|all| deliveries.len() < all) {
         tokio::select! {

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use kore_client::{Builder, Client, Connector, Grant, Grpc, Quotas, Token, UserChange};
+use kore_client::{ClientBuilder, Client, Connector, Grant, Grpc, Quotas, Token, UserChange};
 use kore_local::Options;
 use kore_tls::MaybeTlsStream;
 use serde_json::Value;
@@ -46,11 +46,11 @@ impl Kore {
     }
 
     /// With TLS, and no token.
-    pub fn anonymous(&self) -> Builder {
+    pub fn anonymous(&self) -> ClientBuilder {
         Client::builder().timeout(PATIENCE).tls(self.connector())
     }
 
-    pub fn settings(&self, token: &Token) -> Builder {
+    pub fn settings(&self, token: &Token) -> ClientBuilder {
         self.anonymous().token(token.clone())
     }
 
@@ -58,7 +58,7 @@ impl Kore {
         self.settings(token).connect(self.nodes.addresses()).await.unwrap()
     }
 
-    pub fn grpc(&self, node: usize, settings: &Builder) -> Grpc {
+    pub fn grpc(&self, node: usize, settings: &ClientBuilder) -> Grpc {
         let address = format!("http://{}", self.nodes.address(node));
         settings.grpc(&Endpoint::from_shared(address).unwrap())
     }

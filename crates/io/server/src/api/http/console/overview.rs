@@ -8,8 +8,8 @@ use bytes::Bytes;
 use kore_control::{ClusterMap, NodeState};
 use kore_health::{ProblemCause, Health};
 use kore_model::{Key, Name, NodeId, PartitionId};
-use kore_wire::json::data::Data;
-use kore_wire::{Gauge, NodeStatus, ReplicaStatus};
+use kore_wire::json::data::JsonBytes;
+use kore_wire::{ResourceUsage, NodeStatus, ReplicaStatus};
 use serde::Serialize;
 
 use super::ClusterSample;
@@ -50,8 +50,8 @@ struct NodeRow {
     state: String,
     leads: Option<usize>,
     replicas: Option<usize>,
-    memory: Option<Gauge>,
-    disk: Option<Gauge>,
+    memory: Option<ResourceUsage>,
+    disk: Option<ResourceUsage>,
     committed: Option<f64>,
     p99_ms: Option<f64>,
     sync_p99_ms: Option<f64>,
@@ -72,8 +72,8 @@ struct PartitionTile {
 pub struct HotKeyRow {
     pub name: Name,
     pub is_event: bool,
-    key: Data,
-    routing_key: Option<Data>,
+    key: JsonBytes,
+    routing_key: Option<JsonBytes>,
     /// The stream's own number, for an event's key.
     partition: Option<u32>,
     requests: f64,
@@ -269,8 +269,8 @@ impl<'a> Findings<'a> {
             let name = Name::new(name);
             HotKeyRow {
                 partition: self.partition_of(&name, is_event, key, routing_key),
-                key: Data(key.clone()),
-                routing_key: routing_key.clone().map(Data),
+                key: JsonBytes(key.clone()),
+                routing_key: routing_key.clone().map(JsonBytes),
                 name,
                 is_event,
                 requests,

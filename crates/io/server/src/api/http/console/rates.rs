@@ -90,9 +90,9 @@ impl Rates {
         Self {
             time_ms: 0,
             committed: rate(|it| it.batches_committed),
-            rejected: rate(|it| it.batches_rejected),
+            rejected: rate(|it| it.batches_aborted),
             gets: rate(|it| it.gets),
-            refused: rate(|it| it.requests_refused),
+            refused: rate(|it| it.requests_not_attempted),
             unknown: rate(|it| it.requests_unknown),
             p50_ms: percentile_ms(durations, 0.5),
             p99_ms: percentile_ms(durations, 0.99),
