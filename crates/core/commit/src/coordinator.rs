@@ -212,8 +212,8 @@ impl<C> Coordinator<C> {
     ) -> Option<TxnRecord> {
         let batch = self.batch_mut(attempt).filter(|batch| batch.is_sent())?;
         let record = match &result {
-            DecideResult::Final(verdict) => {
-                Some(TxnRecord::resolving(batch.participants(), verdict))
+            DecideResult::Final(outcome) => {
+                Some(TxnRecord::resolving(batch.participants(), outcome))
             }
             DecideResult::Duplicate(_) | DecideResult::Conflict => None,
             DecideResult::AwaitingOffsets | DecideResult::Queued | DecideResult::Reserved => {
@@ -417,8 +417,8 @@ impl<C> Coordinator<C> {
 }
 
 fn reply_to_all<C>(batch: InflightBatch<C>, response: Response, cx: &mut TxnContext<C>) {
-    let is_refusal = matches!(response, Response::NotAttempted(_));
-    let response = if is_refusal && batch.is_in_doubt { INTERRUPTED } else { response };
+    let is_not_attempted = matches!(response, Response::NotAttempted(_));
+    let response = if is_not_attempted && batch.is_in_doubt { INTERRUPTED } else { response };
     let responses = std::iter::repeat_n(response, batch.callers.len());
     for ((caller, _), response) in batch.callers.into_iter().zip(responses) {
         cx.reply(caller, response);

@@ -162,7 +162,7 @@ impl<C> InflightBatch<C> {
             let read = results.read_bytes();
             if self.read_bytes + read > self.plan.read_bytes_max {
                 let position = self.plan.away[index].has_id.then_some(position);
-                vote = Vote::No { position, rejection: AbortReason::ReadsTooLarge };
+                vote = Vote::No { position, reason: AbortReason::ReadsTooLarge };
             } else if read > room {
                 self.abort_attempt(cx);
                 return NextStep::Answer(BUSY);
@@ -193,11 +193,11 @@ impl<C> InflightBatch<C> {
 
     pub fn on_decide_result(&mut self, result: DecideResult, cx: &mut TxnContext<C>) -> NextStep {
         match (std::mem::replace(&mut self.stage, Stage::AwaitingOffsets), result) {
-            (_, DecideResult::Final(verdict)) => {
-                if verdict.is_err() {
+            (_, DecideResult::Final(outcome)) => {
+                if outcome.is_err() {
                     self.abort_away(|has_id| !has_id, cx);
                 }
-                return NextStep::Answer(Response::Final(verdict));
+                return NextStep::Answer(Response::Final(outcome));
             }
             (_, DecideResult::Duplicate(duplicate)) => return self.on_duplicate(duplicate, cx),
             (_, DecideResult::Conflict) => return self.on_conflict(cx),
@@ -250,7 +250,7 @@ impl<C> InflightBatch<C> {
         }
         self.is_in_doubt = true;
         match self.plan.id.map(|id| id.lifetime) {
-            Some(IdLifetime::Minted { .. } | IdLifetime::Lookup { .. }) => NextStep::Retry,
+            Some(IdLifetime::Generated { .. } | IdLifetime::Lookup { .. }) => NextStep::Retry,
             // A chosen ID may have been kept for less time than this took.
             Some(IdLifetime::Chosen { .. }) | None => NextStep::Answer(INTERRUPTED),
         }
@@ -330,17 +330,17 @@ impl<C> InflightBatch<C> {
 
     /// What the votes come to.
     fn build_decide(&self) -> Decide {
-        let (mut results, mut first_rejection) = (PartResults::default(), None);
+        let (mut results, mut first_reason) = (PartResults::default(), None);
         for vote in self.votes.iter().flatten() {
             match vote {
                 Vote::Yes { results: theirs, .. } => results.merge(theirs),
-                Vote::No { rejection, .. } => _ = first_rejection.get_or_insert(rejection),
+                Vote::No { reason, .. } => _ = first_reason.get_or_insert(reason),
                 Vote::Duplicate(_) | Vote::Conflict => unreachable!("these end the voting"),
             }
         }
-        let (combined, sub_batch) = match first_rejection {
+        let (combined, sub_batch) = match first_reason {
             None => (Ok(results), self.plan.sub_batch(&self.plan.own)),
-            Some(rejection) => (Err(rejection.clone()), SubBatch::id_only(self.plan.id_at_home())),
+            Some(reason) => (Err(reason.clone()), SubBatch::id_only(self.plan.id_at_home())),
         };
         let (attempt, priority) = (self.attempt, self.priority);
         Decide { attempt, priority, sub_batch, votes: combined, participants: self.participants() }
@@ -397,7 +397,7 @@ pub(crate) fn redirect_to_home(home: PartitionId) -> Response {
 
 pub(crate) fn response_to_duplicate(duplicate: Duplicate) -> Response {
     match duplicate {
-        Duplicate::Answered(verdict) => Response::Final(verdict),
+        Duplicate::Final(outcome) => Response::Final(outcome),
         Duplicate::Reused => Response::NotAttempted(Invalid::IdReused.into()),
         Duplicate::FromFuture => Response::NotAttempted(Invalid::IdFromFuture.into()),
         Duplicate::TooOld => Response::Unknown(UnknownOutcome::TooOld),

@@ -57,8 +57,8 @@ type Qualified<'a> = BTreeMap<&'a Key, Bytes>;
 struct OffsetCommitParts {
     partition: PartitionId,
     key: Bytes,
-    claim: Bytes,
-    advance: PartitionCommit,
+    owner: Bytes,
+    partition_commit: PartitionCommit,
 }
 
 impl BatchPlan {
@@ -68,12 +68,14 @@ impl BatchPlan {
         if batch.id.is_none() && !batch.is_read_only() {
             return Err(Invalid::Malformed("a batch that writes needs a request ID".into()));
         }
-        let positions = OffsetCommitParts::all(catalog, batch)?;
+        let offset_commits = OffsetCommitParts::all(catalog, batch)?;
         let qualified: Qualified =
             batch.keys().filter_map(|key| Some((key, key.qualified()?))).collect();
         let (home, mut parts) = (catalog.home(batch)?, Parts::new());
         locate_parts(catalog, batch, &qualified, &mut parts)?;
-        (0..).zip(&positions).for_each(|(number, position)| position.add(number, &mut parts));
+        (0..)
+            .zip(&offset_commits)
+            .for_each(|(number, parts_of_commit)| parts_of_commit.add(number, &mut parts));
         let id_at = batch.id.as_ref().map(|id| catalog.partition_of_id(id)).transpose()?;
         let mut sub_batches = Vec::with_capacity(size + (batch.parts() + 1) * FRAMING_BYTES);
         let id = batch.id.as_ref().map(|id| request_id_part(id, batch, &mut sub_batches));
@@ -137,7 +139,7 @@ impl BatchPlan {
 
     /// A plan that changes nothing, and only asks for the verdict of this one's minted ID.
     pub fn lookup(&self) -> Self {
-        let Some(id @ RequestIdPart { lifetime: IdLifetime::Minted { created }, .. }) = self.id
+        let Some(id @ RequestIdPart { lifetime: IdLifetime::Generated { created }, .. }) = self.id
         else {
             panic!("only a minted ID is looked up");
         };
@@ -244,14 +246,14 @@ impl SubBatchMeta {
 impl OffsetCommitParts {
     fn all(catalog: &Catalog, batch: &Batch) -> Result<Vec<Self>, Invalid> {
         let mut all = Vec::new();
-        for progress in &batch.offset_commits {
-            let stream = catalog.stream(&progress.stream)?;
-            let partition = catalog.partition_of_group(&progress.group);
-            for &advance in &progress.partitions {
-                catalog.raft_partition(stream, advance.partition)?;
-                let key = GroupTable::key(&progress.group, stream.id, advance.partition);
-                let claim = GroupTable::owner(&progress.member, advance.generation);
-                all.push(Self { partition, key, claim, advance });
+        for commit in &batch.offset_commits {
+            let stream = catalog.stream(&commit.stream)?;
+            let partition = catalog.partition_of_group(&commit.group);
+            for &partition_commit in &commit.partitions {
+                catalog.raft_partition(stream, partition_commit.partition)?;
+                let key = GroupTable::key(&commit.group, stream.id, partition_commit.partition);
+                let owner = GroupTable::owner(&commit.member, partition_commit.generation);
+                all.push(Self { partition, key, owner, partition_commit });
             }
         }
         Ok(all)
@@ -259,13 +261,13 @@ impl OffsetCommitParts {
 
     fn add<'a>(&'a self, number: u32, parts: &mut Parts<'a>) {
         let row = |table: GroupTable| KeyRef { table: table.id(), bytes: &self.key };
-        let claim = BatchPart::CheckOwner(row(GroupTable::Owners), &self.claim);
-        let advance = BatchPart::CommitOffset(
+        let owner = BatchPart::CheckOwner(row(GroupTable::Owners), &self.owner);
+        let partition_commit = BatchPart::CommitOffset(
             row(GroupTable::Offsets),
-            self.advance.expected,
-            self.advance.offset,
+            self.partition_commit.expected,
+            self.partition_commit.offset,
         );
-        parts.extend([claim, advance].map(|part| (self.partition, (number, part))));
+        parts.extend([owner, partition_commit].map(|part| (self.partition, (number, part))));
     }
 }
 
@@ -324,7 +326,7 @@ fn request_id_part(id: &RequestId, batch: &Batch, scratch: &mut Vec<u8>) -> Requ
     };
     let body = body.expect("memory has no limit");
     let lifetime = match *id {
-        RequestId::Generated(id) => IdLifetime::Minted { created: id.created() },
+        RequestId::Generated(id) => IdLifetime::Generated { created: id.created() },
         RequestId::Chosen { keep, .. } => IdLifetime::Chosen { keep },
     };
     let (digest, fingerprint) = (id.digest().to_be_bytes(), xxh3_64(body).to_le_bytes());

@@ -143,20 +143,20 @@ impl<C> Session<C> {
     }
 
     /// Returns how many batches were waiting, and their bytes.
-    pub fn refuse_all(&mut self, refusal: &Response, cx: &mut TxnContext<C>) -> (usize, usize) {
-        refuse(take(&mut self.waiting), |_| refusal.clone(), cx)
+    pub fn refuse_all(&mut self, reason: &Response, cx: &mut TxnContext<C>) -> (usize, usize) {
+        refuse(take(&mut self.waiting), |_| reason.clone(), cx)
     }
 }
 
 fn refuse<C>(
     refused: VecDeque<(Instant, Submission<C>)>,
-    refusal: impl Fn(&Submission<C>) -> Response,
+    reason: impl Fn(&Submission<C>) -> Response,
     cx: &mut TxnContext<C>,
 ) -> (usize, usize) {
     let (count, mut bytes) = (refused.len(), 0);
     for (_, submission) in refused {
         bytes += submission.plan.bytes;
-        let response = refusal(&submission);
+        let response = reason(&submission);
         cx.reply(submission.caller, response);
     }
     (count, bytes)

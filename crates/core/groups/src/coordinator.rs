@@ -9,127 +9,134 @@ use kore_model::{Name, PartitionId, NotAttempted};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::office::{Business, Context, Office, Ousted};
-use crate::{Caller, Chore, Effect, Input, Outlook, footprint, limits};
+use crate::partition_coordinator::{Operation, CoordinatorContext, PartitionCoordinator, Unloaded};
+use crate::{GroupCaller, GroupBatchTag, Effect, Input, CoordinatorView, footprint, limits};
 
 #[derive(Debug)]
-pub struct Coordinator {
-    offices: Offices,
+pub struct GroupCoordinator {
+    partitions: LoadedPartitions,
     rng: ChaCha8Rng,
 }
 
 #[derive(Debug, Default)]
-struct Offices {
-    open: BTreeMap<PartitionId, Office>,
-    last_number: u64,
+struct LoadedPartitions {
+    loaded: BTreeMap<PartitionId, PartitionCoordinator>,
+    last_incarnation: u64,
     /// For all the groups together.
     bytes_max: Option<usize>,
 }
 
-impl Coordinator {
+impl GroupCoordinator {
     pub fn new(seed: u64) -> Self {
-        Self { offices: Offices::default(), rng: ChaCha8Rng::seed_from_u64(seed) }
+        Self { partitions: LoadedPartitions::default(), rng: ChaCha8Rng::seed_from_u64(seed) }
     }
 
     /// Members that would take its groups beyond this much memory are refused as busy.
     pub fn with_bytes_max(mut self, bytes: usize) -> Self {
-        self.offices.bytes_max = Some(bytes);
+        self.partitions.bytes_max = Some(bytes);
         self
     }
 
     /// Whether it has no use for ticks.
     pub fn is_idle(&self) -> bool {
-        self.offices.open.is_empty()
+        self.partitions.loaded.is_empty()
     }
 
-    pub fn step(&mut self, outlook: &Outlook, input: Input, effects: &mut Vec<Effect>) {
-        let (offices, cx) =
-            (&mut self.offices, &mut Context { map: outlook.map, rng: &mut self.rng, effects });
+    pub fn step(&mut self, view: &CoordinatorView, input: Input, effects: &mut Vec<Effect>) {
+        let (partitions, cx) = (
+            &mut self.partitions,
+            &mut CoordinatorContext { map: view.map, rng: &mut self.rng, effects },
+        );
         match input {
-            Input::Ask { caller, group, request } => match limits::check_group(&group) {
+            Input::Request { caller, group, request } => match limits::check_group(&group) {
                 Ok(()) => {
-                    let partition = outlook.map.catalog.partition_of_group(&group);
-                    offices.serve(
-                        outlook,
+                    let partition = view.map.catalog.partition_of_group(&group);
+                    partitions.serve(
+                        view,
                         partition,
                         caller,
-                        Business::Ask(group, request.into()),
+                        Operation::Request(group, request.into()),
                         cx,
                     );
                 }
-                Err(denial) => cx.effects.push(Effect::Reply(caller, Err(denial))),
+                Err(error) => cx.effects.push(Effect::Reply(caller, Err(error))),
             },
             Input::List { caller, partition } => {
-                offices.serve(outlook, partition, caller, Business::List, cx);
+                partitions.serve(view, partition, caller, Operation::List, cx);
             }
-            Input::Ran(Chore { partition, office, purpose }, response) => {
-                let office = offices.open.get_mut(&partition).filter(|it| it.number == office);
-                if let Some(Err(ousted)) = office.map(|it| it.ran(purpose, response, cx)) {
-                    offices.close(partition, ousted, cx);
+            Input::BatchDone(GroupBatchTag { partition, incarnation, purpose }, response) => {
+                let coordinator = partitions
+                    .loaded
+                    .get_mut(&partition)
+                    .filter(|it| it.incarnation == incarnation);
+                if let Some(Err(unloaded)) =
+                    coordinator.map(|it| it.on_batch_done(purpose, response, cx))
+                {
+                    partitions.unload(partition, unloaded, cx);
                 }
             }
             Input::Tick => {
-                for partition in offices.open.keys().copied().collect::<Vec<_>>() {
-                    _ = offices.review(outlook, partition, cx);
+                for partition in partitions.loaded.keys().copied().collect::<Vec<_>>() {
+                    _ = partitions.check_leadership(view, partition, cx);
                 }
-                offices.open.values_mut().for_each(|office| office.tick(cx));
+                partitions.loaded.values_mut().for_each(|coordinator| coordinator.tick(cx));
             }
         }
     }
 }
 
-impl Offices {
+impl LoadedPartitions {
     fn serve(
         &mut self,
-        outlook: &Outlook,
+        view: &CoordinatorView,
         partition: PartitionId,
-        caller: Caller,
-        business: Business,
-        cx: &mut Context,
+        caller: GroupCaller,
+        operation: Operation,
+        cx: &mut CoordinatorContext,
     ) {
-        let term = match self.review(outlook, partition, cx) {
+        let term = match self.check_leadership(view, partition, cx) {
             Ok(term) => term,
-            Err(refusal) => return cx.effects.push(Effect::Reply(caller, Err(refusal.into()))),
+            Err(reason) => return cx.effects.push(Effect::Reply(caller, Err(reason.into()))),
         };
-        if let Business::Ask(group, request) = &business
+        if let Operation::Request(group, request) = &operation
             && !self.has_room(partition, group, request)
         {
             return cx.effects.push(Effect::Reply(caller, Err(limits::BUSY)));
         }
-        let office = self.open.entry(partition).or_insert_with(|| {
-            self.last_number += 1;
-            Office::open(partition, term, self.last_number, cx)
+        let coordinator = self.loaded.entry(partition).or_insert_with(|| {
+            self.last_incarnation += 1;
+            PartitionCoordinator::load(partition, term, self.last_incarnation, cx)
         });
-        office.serve(caller, business, cx);
+        coordinator.serve(caller, operation, cx);
     }
 
     fn has_room(&self, partition: PartitionId, group: &Name, request: &GroupRequest) -> bool {
-        let group = self.open.get(&partition).and_then(|office| office.group(group));
+        let group = self.loaded.get(&partition).and_then(|coordinator| coordinator.group(group));
         let growth = footprint::growth(group, request);
         let Some(bytes_max) = self.bytes_max.filter(|_| growth > 0) else { return true };
-        let bytes: usize = self.open.values().map(Office::bytes).sum();
+        let bytes: usize = self.loaded.values().map(PartitionCoordinator::bytes).sum();
         bytes + growth <= footprint::ceiling(group, growth, bytes_max)
     }
 
     /// Closes an office whose term is over, and returns the term that this node leads in now.
-    fn review(
+    fn check_leadership(
         &mut self,
-        outlook: &Outlook,
+        view: &CoordinatorView,
         partition: PartitionId,
-        cx: &mut Context,
+        cx: &mut CoordinatorContext,
     ) -> Result<u64, NotAttempted> {
-        let led = (outlook.term_led)(partition);
-        if self.open.get(&partition).is_some_and(|office| Ok(office.term) != led) {
-            let why = led
+        let led = (view.term_led)(partition);
+        if self.loaded.get(&partition).is_some_and(|coordinator| Ok(coordinator.term) != led) {
+            let reason = led
                 .clone()
                 .err()
                 .unwrap_or(NotAttempted::Unavailable { partition: Some(partition) });
-            self.close(partition, Ousted(why), cx);
+            self.unload(partition, Unloaded(reason), cx);
         }
         led
     }
 
-    fn close(&mut self, partition: PartitionId, why: Ousted, cx: &mut Context) {
-        self.open.remove(&partition).expect("it is open").close(why, cx.effects);
+    fn unload(&mut self, partition: PartitionId, reason: Unloaded, cx: &mut CoordinatorContext) {
+        self.loaded.remove(&partition).expect("it is open").unload(reason, cx.effects);
     }
 }

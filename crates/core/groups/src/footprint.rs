@@ -9,7 +9,7 @@ use crate::group::{Group, Members};
 /// What a member takes besides its opaque bytes.
 pub const MEMBER_BYTES: usize = 256;
 /// A member's right to one position, which has a row of its own.
-const CLAIM_BYTES: usize = 64;
+const OWNER_BYTES: usize = 64;
 const SMALL_GROUP_BYTES: usize = 64 << 10;
 
 pub fn of_group(group: &Group) -> usize {
@@ -17,7 +17,7 @@ pub fn of_group(group: &Group) -> usize {
         Members::Native(native) => native.len() * MEMBER_BYTES,
         Members::Classic(classic) => classic.bytes(),
     };
-    MEMBER_BYTES + members + group.claims().count() * CLAIM_BYTES
+    MEMBER_BYTES + members + group.owners().count() * OWNER_BYTES
 }
 
 pub fn of_protocols(protocols: &[GroupProtocol]) -> usize {
@@ -39,7 +39,7 @@ pub fn growth(group: Option<&Group>, request: &GroupRequest) -> usize {
             let assigned: usize = sync.assignments.iter().map(|it| it.assignment.len()).sum();
             assigned.saturating_sub(classic.map_or(0, |classic| classic.assigned_bytes()))
         }
-        GroupRequest::Heartbeat(beat) if beat.known_generation == Default::default() => {
+        GroupRequest::Heartbeat(heartbeat) if heartbeat.known_generation == Default::default() => {
             MEMBER_BYTES
         }
         _ => 0,

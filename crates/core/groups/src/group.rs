@@ -12,36 +12,36 @@ use kore_model::limits::at_most;
 use kore_model::{Generation, Name, CommittedOffset};
 use serde::{Deserialize, Serialize};
 
-use crate::classic::Classic;
-use crate::native::Native;
-use crate::streams::LaneId;
-use crate::turn::{Estate, Turn};
-use crate::{Caller, limits};
+use crate::classic::ClassicMembers;
+use crate::native::NativeMembers;
+use crate::streams::StreamPartitionId;
+use crate::context::{GroupMetadata, GroupContext};
+use crate::{GroupCaller, limits};
 
 /// The value of a group's own row.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Group {
     pub name: Name,
-    pub estate: Estate,
+    pub metadata: GroupMetadata,
     pub members: Members,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Members {
-    Native(Native),
-    Classic(Classic),
+    Native(NativeMembers),
+    Classic(ClassicMembers),
 }
 
 /// A member's right to move one position.
-pub struct Claim<'a> {
-    pub lane: LaneId,
+pub struct Ownership<'a> {
+    pub stream_partition: StreamPartitionId,
     pub member: &'a Name,
     pub generation: Generation,
 }
 
 impl Group {
-    pub fn claims(&self) -> impl Iterator<Item = Claim<'_>> {
-        self.members.claims().filter(|claim| self.estate.streams.has(claim.lane.0))
+    pub fn owners(&self) -> impl Iterator<Item = Ownership<'_>> {
+        self.members.owners().filter(|owner| self.metadata.streams.has(owner.stream_partition.0))
     }
 
     pub fn summary(&self) -> GroupSummary {
@@ -55,10 +55,14 @@ impl Group {
     }
 
     pub fn describe(&self) -> GroupDescription {
-        let Estate { generation, streams } = &self.estate;
+        let GroupMetadata { generation, streams } = &self.metadata;
         let (protocol, members) = match &self.members {
-            Members::Native(native) => (Name::new_static("sticky"), native.profiles(streams)),
-            Members::Classic(classic) => (classic.protocol.clone(), classic.profiles(streams)),
+            Members::Native(native) => {
+                (Name::new_static("sticky"), native.describe_members(streams))
+            }
+            Members::Classic(classic) => {
+                (classic.protocol.clone(), classic.describe_members(streams))
+            }
         };
         GroupDescription { summary: self.summary(), generation: *generation, protocol, members }
     }
@@ -66,90 +70,103 @@ impl Group {
 
 impl Default for Members {
     fn default() -> Self {
-        Self::Classic(Classic::default())
+        Self::Classic(ClassicMembers::default())
     }
 }
 
 impl Members {
     /// For the requests that may change something. On an error the caller has not been answered.
-    pub fn ask(
+    pub fn handle_request(
         &mut self,
-        caller: Caller,
+        caller: GroupCaller,
         request: GroupRequest,
-        turn: &mut Turn,
+        cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
         match request {
-            GroupRequest::Heartbeat(beat) => return self.native()?.heartbeat(caller, &beat, turn),
-            GroupRequest::Join(join) => return self.classic()?.join(caller, &join, turn),
-            GroupRequest::Sync(sync) => return self.kafka_members()?.sync(caller, sync, turn),
+            GroupRequest::Heartbeat(heartbeat) => {
+                return self.native_for_join()?.heartbeat(caller, &heartbeat, cx);
+            }
+            GroupRequest::Join(join) => return self.classic_for_join()?.join(caller, &join, cx),
+            GroupRequest::Sync(sync) => return self.classic_mut()?.sync(caller, sync, cx),
             GroupRequest::ClassicHeartbeat(identity) => {
-                self.kafka_members()?.beat(&identity, turn)?
+                self.classic_mut()?.heartbeat(&identity, cx)?
             }
             GroupRequest::Leave { member, instance } => match self {
-                Self::Native(native) => native.leave(&member, turn)?,
-                Self::Classic(classic) => classic.leave(&member, instance.as_ref(), turn)?,
+                Self::Native(native) => native.leave(&member, cx)?,
+                Self::Classic(classic) => classic.leave(&member, instance.as_ref(), cx)?,
             },
             GroupRequest::CommitOffsets { identity, offsets } => {
-                self.save(identity, offsets, turn)?
+                self.commit_offsets(identity, offsets, cx)?
             }
-            GroupRequest::DeleteOffsets(lanes) => self.unsave(&lanes, turn)?,
+            GroupRequest::DeleteOffsets(stream_partitions) => {
+                self.delete_offsets(&stream_partitions, cx)?
+            }
             GroupRequest::Delete => {
-                self.require_none()?;
-                let streams = take(&mut turn.estate.streams);
-                turn.forget(&streams);
-                turn.change();
+                self.require_empty()?;
+                let streams = take(&mut cx.metadata.streams);
+                cx.delete_offsets_of(&streams);
+                cx.mark_changed();
                 *self = Self::default();
             }
             GroupRequest::FetchOffsets(_) | GroupRequest::Describe => {
                 unreachable!("these change nothing")
             }
         }
-        turn.reply(caller, Ok(GroupResponse::Done));
+        cx.reply(caller, Ok(GroupResponse::Done));
         Ok(())
     }
 
-    pub fn tick(&mut self, turn: &mut Turn) {
+    pub fn tick(&mut self, cx: &mut GroupContext) {
         match self {
-            Self::Native(native) => native.tick(turn),
-            Self::Classic(classic) => classic.tick(turn),
+            Self::Native(native) => native.tick(cx),
+            Self::Classic(classic) => classic.tick(cx),
         }
     }
 
-    fn save(
+    fn commit_offsets(
         &mut self,
-        by: Option<MemberIdentity>,
-        positions: Vec<(StreamPartitionRef, CommittedOffset)>,
-        turn: &mut Turn,
+        identity: Option<MemberIdentity>,
+        offsets: Vec<(StreamPartitionRef, CommittedOffset)>,
+        cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
-        match by {
-            Some(by) => self.kafka_members()?.may_save(&by, turn)?,
-            None => self.require_none()?,
+        match identity {
+            Some(identity) => self.classic_mut()?.check_offset_commit(&identity, cx)?,
+            None => self.require_empty()?,
         }
-        let bytes = positions.iter().map(|(_, saved)| saved.metadata.len()).sum();
+        let bytes = offsets.iter().map(|(_, offset)| offset.metadata.len()).sum();
         at_most("the size in bytes of the notes saved at once", bytes, limits::OPAQUE_BYTES)?;
-        let locate = |(lane, saved): (StreamPartitionRef, CommittedOffset)| {
-            at_most("a note's size in bytes", saved.metadata.len(), limits::NOTE_BYTES)?;
-            Ok((turn.follow_lane(&lane)?, Some(saved)))
+        let locate = |(stream_partition, offset): (StreamPartitionRef, CommittedOffset)| {
+            at_most(
+                "a note's size in bytes",
+                offset.metadata.len(),
+                limits::OFFSET_METADATA_BYTES,
+            )?;
+            Ok((cx.track_partition(&stream_partition)?, Some(offset)))
         };
-        let positions =
-            positions.into_iter().map(locate).collect::<Result<Vec<_>, GroupError>>()?;
-        turn.upshot.positions.extend(positions);
+        let offsets = offsets.into_iter().map(locate).collect::<Result<Vec<_>, GroupError>>()?;
+        cx.changes.offsets.extend(offsets);
         Ok(())
     }
 
-    fn unsave(&self, lanes: &[StreamPartitionRef], turn: &mut Turn) -> Result<(), GroupError> {
-        let lanes = turn.estate.streams.find(lanes);
-        if self.claims().any(|claim| lanes.contains(&claim.lane)) {
+    fn delete_offsets(
+        &self,
+        stream_partitions: &[StreamPartitionRef],
+        cx: &mut GroupContext,
+    ) -> Result<(), GroupError> {
+        let stream_partitions = cx.metadata.streams.find(stream_partitions);
+        if self.owners().any(|owner| stream_partitions.contains(&owner.stream_partition)) {
             return Err(GroupError::NotEmpty);
         }
-        turn.upshot.positions.extend(lanes.into_iter().map(|lane| (lane, None)));
+        cx.changes
+            .offsets
+            .extend(stream_partitions.into_iter().map(|stream_partition| (stream_partition, None)));
         Ok(())
     }
 
-    fn claims(&self) -> Box<dyn Iterator<Item = Claim<'_>> + '_> {
+    fn owners(&self) -> Box<dyn Iterator<Item = Ownership<'_>> + '_> {
         match self {
-            Self::Native(native) => Box::new(native.claims()),
-            Self::Classic(classic) => Box::new(classic.claims()),
+            Self::Native(native) => Box::new(native.owners()),
+            Self::Classic(classic) => Box::new(classic.owners()),
         }
     }
 
@@ -164,27 +181,27 @@ impl Members {
         self.len() == 0
     }
 
-    fn require_none(&self) -> Result<(), GroupError> {
+    fn require_empty(&self) -> Result<(), GroupError> {
         if self.is_empty() { Ok(()) } else { Err(GroupError::NotEmpty) }
     }
 
     /// For one who may be joining, as is the next.
-    fn native(&mut self) -> Result<&mut Native, GroupError> {
+    fn native_for_join(&mut self) -> Result<&mut NativeMembers, GroupError> {
         if self.is_empty() {
-            *self = Self::Native(Native::default());
+            *self = Self::Native(NativeMembers::default());
         }
         if let Self::Native(native) = self { Ok(native) } else { Err(GroupError::Incompatible) }
     }
 
-    fn classic(&mut self) -> Result<&mut Classic, GroupError> {
+    fn classic_for_join(&mut self) -> Result<&mut ClassicMembers, GroupError> {
         if matches!(self, Self::Native(native) if native.len() == 0) {
             *self = Self::default();
         }
-        self.kafka_members().or(Err(GroupError::Incompatible))
+        self.classic_mut().or(Err(GroupError::Incompatible))
     }
 
     /// For one who claims to be among them.
-    fn kafka_members(&mut self) -> Result<&mut Classic, GroupError> {
+    fn classic_mut(&mut self) -> Result<&mut ClassicMembers, GroupError> {
         if let Self::Classic(classic) = self { Ok(classic) } else { Err(GroupError::UnknownMember) }
     }
 }

@@ -10,14 +10,14 @@ use kore_model::{Batch, Name, PartitionId, NotAttempted, Response};
 /// every member has been silent for too long.
 pub const TICK: Duration = Duration::from_millis(100);
 /// Short, because a batch that waits for a lock makes others wait behind it.
-pub const CHORE_TIMEOUT: Duration = Duration::from_secs(2);
+pub const GROUP_BATCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Of the driver's choosing. Each gets exactly one reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Caller(pub u64);
+pub struct GroupCaller(pub u64);
 
 /// What this node knows of the cluster.
-pub struct Outlook<'a> {
+pub struct CoordinatorView<'a> {
     pub map: &'a ClusterMap,
     /// The term in which this node leads the partition, or else who does. A wrong belief is safe.
     pub term_led: &'a dyn Fn(PartitionId) -> Result<u64, NotAttempted>,
@@ -25,41 +25,41 @@ pub struct Outlook<'a> {
 
 #[derive(Debug)]
 pub enum Input {
-    Ask {
-        caller: Caller,
+    Request {
+        caller: GroupCaller,
         group: Name,
         request: GroupRequest,
     },
     /// Asks which groups have their rows on the partition.
     List {
-        caller: Caller,
+        caller: GroupCaller,
         partition: PartitionId,
     },
-    Ran(Chore, Response),
+    BatchDone(GroupBatchTag, Response),
     Tick,
 }
 
 #[derive(Debug)]
 pub enum Effect {
-    Reply(Caller, GroupResult),
+    Reply(GroupCaller, GroupResult),
     /// Run it once, on this node alone, and say how it went.
-    Run(Chore, Batch),
+    RunBatch(GroupBatchTag, Batch),
 }
 
 /// Why the coordinator runs a batch.
 #[derive(Debug)]
-pub struct Chore {
+pub struct GroupBatchTag {
     pub partition: PartitionId,
     /// Tells an office from an earlier one, whose chores may still be ending.
-    pub(crate) office: u64,
-    pub(crate) purpose: Purpose,
+    pub(crate) incarnation: u64,
+    pub(crate) purpose: BatchPurpose,
 }
 
 #[derive(Debug)]
-pub(crate) enum Purpose {
-    TakeOver,
+pub(crate) enum BatchPurpose {
+    Load,
     Save(Name),
-    Read(Caller, Vec<StreamPartitionRef>),
+    Read(GroupCaller, Vec<StreamPartitionRef>),
     /// Finds out whether an idle group has any position.
-    Sweep(Name),
+    CheckForOffsets(Name),
 }

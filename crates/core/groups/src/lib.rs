@@ -18,16 +18,16 @@
 
 mod classic;
 mod coordinator;
-mod desk;
+mod store;
 mod footprint;
 mod group;
 mod io;
 mod limits;
 mod native;
-mod office;
+mod partition_coordinator;
 mod streams;
-mod turn;
+mod context;
 
-pub use coordinator::Coordinator;
-pub use io::{CHORE_TIMEOUT, Caller, Chore, Effect, Input, Outlook, TICK};
-pub use limits::NOTE_BYTES;
+pub use coordinator::GroupCoordinator;
+pub use io::{GROUP_BATCH_TIMEOUT, GroupCaller, GroupBatchTag, Effect, Input, CoordinatorView, TICK};
+pub use limits::OFFSET_METADATA_BYTES;

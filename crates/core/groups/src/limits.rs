@@ -7,9 +7,9 @@ use kore_model::limits::{NAME_BYTES, at_most};
 use kore_model::{Invalid, Name, NotAttempted};
 
 /// Of what a Kafka consumer saves with a position.
-pub const NOTE_BYTES: usize = 4096;
+pub const OFFSET_METADATA_BYTES: usize = 4096;
 /// Of all the streams that a group has positions in, together.
-pub const LANES: usize = 16_384;
+pub const STREAM_PARTITIONS: usize = 16_384;
 /// For all members' metadata together, for their assignments, and for notes that wait to be saved.
 pub const OPAQUE_BYTES: usize = 1 << 20;
 pub const BUSY: GroupError =
@@ -33,17 +33,17 @@ pub fn check_session(timeout: Duration) -> Result<(), GroupError> {
     (SESSION_MIN..=SESSION_MAX).contains(&timeout).then_some(()).ok_or(GroupError::InvalidTimeout)
 }
 
-pub fn check_newcomer(member: &str, others: usize) -> Result<(), Invalid> {
+pub fn check_new_member(member: &str, others: usize) -> Result<(), Invalid> {
     at_most("a member's ID's size in bytes", member.len(), MEMBER_BYTES)?;
     at_most("a group's number of members", others + 1, MEMBERS).map(drop)
 }
 
 /// As much of `text` as fits in `bytes`.
-pub fn clip(text: &str, bytes: usize) -> Name {
+pub fn truncate(text: &str, bytes: usize) -> Name {
     text.char_indices().take_while(|(at, c)| at + c.len_utf8() <= bytes).map(|(_, c)| c).collect()
 }
 
-/// `origin`, with its names cut to the sizes that a group keeps.
-pub fn clip_origin(origin: &ClientInfo) -> ClientInfo {
-    ClientInfo { id: clip(&origin.id, NAME_BYTES), host: clip(&origin.host, MEMBER_BYTES) }
+/// `client`, with its names cut to the sizes that a group keeps.
+pub fn truncate_client_info(client: &ClientInfo) -> ClientInfo {
+    ClientInfo { id: truncate(&client.id, NAME_BYTES), host: truncate(&client.host, MEMBER_BYTES) }
 }

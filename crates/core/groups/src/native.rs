@@ -15,26 +15,26 @@ use kore_model::group::{
 use kore_model::{Generation, Name, StreamId, StreamPartition};
 use serde::{Deserialize, Serialize};
 
-use crate::group::Claim;
-use crate::streams::Streams;
-use crate::turn::Turn;
-use crate::{Caller, TICK, limits};
+use crate::group::Ownership;
+use crate::streams::TrackedStreams;
+use crate::context::GroupContext;
+use crate::{GroupCaller, TICK, limits};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Native {
-    teams: BTreeMap<StreamId, Team>,
+pub struct NativeMembers {
+    by_stream: BTreeMap<StreamId, Subscribers>,
 }
 
 /// The members that follow one stream. There is at least one.
 #[derive(Debug, Serialize, Deserialize)]
-struct Team {
+struct Subscribers {
     partitions: BTreeSet<StreamPartition>,
     members: BTreeMap<Name, Member>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 struct Member {
-    origin: ClientInfo,
+    client: ClientInfo,
     session_timeout: Duration,
     release_timeout: Duration,
     assignment: Assignment,
@@ -48,63 +48,74 @@ struct Member {
     releasing_for: Duration,
     /// Its heartbeat, which waits for news.
     #[serde(skip)]
-    parked: Option<Caller>,
+    parked: Option<GroupCaller>,
 }
 
-impl Native {
+impl NativeMembers {
     pub fn len(&self) -> usize {
-        self.teams.values().map(|team| team.members.len()).sum()
+        self.by_stream.values().map(|subscribers| subscribers.members.len()).sum()
     }
 
     pub fn heartbeat(
         &mut self,
-        caller: Caller,
-        beat: &GroupHeartbeat,
-        turn: &mut Turn,
+        caller: GroupCaller,
+        heartbeat: &GroupHeartbeat,
+        cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
-        let stream = turn.map.catalog.stream(&beat.subscription.stream)?.id;
-        if !self.teams.get(&stream).is_some_and(|team| team.members.contains_key(&beat.member)) {
-            self.admit(beat, turn)?;
+        let stream = cx.map.catalog.stream(&heartbeat.subscription.stream)?.id;
+        if !self
+            .by_stream
+            .get(&stream)
+            .is_some_and(|subscribers| subscribers.members.contains_key(&heartbeat.member))
+        {
+            self.admit(heartbeat, cx)?;
         }
-        let team = self.teams.get_mut(&stream).expect("it has this member");
-        let member = team.members.get_mut(&beat.member).expect("it was there, or was admitted");
-        member.answer(turn);
+        let subscribers = self.by_stream.get_mut(&stream).expect("it has this member");
+        let member =
+            subscribers.members.get_mut(&heartbeat.member).expect("it was there, or was admitted");
+        member.answer(cx);
         (member.silence, member.parked) = (Duration::ZERO, Some(caller));
-        if beat.known_generation != member.assignment.generation {
-            member.answer(turn);
+        if heartbeat.known_generation != member.assignment.generation {
+            member.answer(cx);
         }
-        if !member.releasing.is_empty() && beat.acked_generation >= member.revoked_in {
+        if !member.releasing.is_empty() && heartbeat.acked_generation >= member.revoked_in {
             member.releasing.clear();
             member.releasing_for = Duration::ZERO;
-            team.balance(turn);
+            subscribers.balance(cx);
         }
         Ok(())
     }
 
-    pub fn leave(&mut self, member: &Name, turn: &mut Turn) -> Result<(), GroupError> {
+    pub fn leave(&mut self, member: &Name, cx: &mut GroupContext) -> Result<(), GroupError> {
         let before = self.len();
-        self.expel(turn, |name, _| name == member);
+        self.remove_members(cx, |name, _| name == member);
         (self.len() < before).then_some(()).ok_or(GroupError::UnknownMember)
     }
 
-    pub fn tick(&mut self, turn: &mut Turn) {
-        for member in self.teams.values_mut().flat_map(|team| team.members.values_mut()) {
+    pub fn tick(&mut self, cx: &mut GroupContext) {
+        for member in
+            self.by_stream.values_mut().flat_map(|subscribers| subscribers.members.values_mut())
+        {
             member.silence += TICK;
             if !member.releasing.is_empty() {
                 member.releasing_for += TICK;
             }
             if member.silence >= GroupHeartbeat::max_wait(member.session_timeout) {
-                member.answer(turn);
+                member.answer(cx);
             }
         }
-        self.expel(turn, |_, member| {
+        self.remove_members(cx, |_, member| {
             member.silence > member.session_timeout || member.releasing_for > member.release_timeout
         });
     }
 
-    pub fn claims(&self) -> impl Iterator<Item = Claim<'_>> {
+    pub fn owners(&self) -> impl Iterator<Item = Ownership<'_>> {
         self.members().flat_map(|(stream, member, it)| {
-            it.held().map(move |(&p, &generation)| Claim { lane: (stream, p), member, generation })
+            it.held().map(move |(&p, &generation)| Ownership {
+                stream_partition: (stream, p),
+                member,
+                generation,
+            })
         })
     }
 
@@ -113,92 +124,107 @@ impl Native {
         if is_settled { GroupState::Stable } else { GroupState::Assigning }
     }
 
-    pub fn profiles(&self, streams: &Streams) -> Vec<MemberDescription> {
-        let profile = |(stream, name, member): (_, &Name, &Member)| MemberDescription {
+    pub fn describe_members(&self, streams: &TrackedStreams) -> Vec<MemberDescription> {
+        let describe = |(stream, name, member): (_, &Name, &Member)| MemberDescription {
             member: name.clone(),
-            client: member.origin.clone(),
+            client: member.client.clone(),
             partitions: member.held().filter_map(|(&p, _)| streams.name((stream, p))).collect(),
             ..MemberDescription::default()
         };
-        self.members().map(profile).collect()
+        self.members().map(describe).collect()
     }
 
     fn members(&self) -> impl Iterator<Item = (StreamId, &Name, &Member)> {
-        let teams = self.teams.iter();
-        teams.flat_map(|(&id, team)| team.members.iter().map(move |(name, it)| (id, name, it)))
+        let by_stream = self.by_stream.iter();
+        by_stream.flat_map(|(&id, subscribers)| {
+            subscribers.members.iter().map(move |(name, it)| (id, name, it))
+        })
     }
 
-    fn admit(&mut self, beat: &GroupHeartbeat, turn: &mut Turn) -> Result<(), GroupError> {
-        if beat.known_generation != Generation(0) {
+    fn admit(
+        &mut self,
+        heartbeat: &GroupHeartbeat,
+        cx: &mut GroupContext,
+    ) -> Result<(), GroupError> {
+        if heartbeat.known_generation != Generation(0) {
             return Err(GroupError::UnknownMember);
         }
-        limits::check_session(beat.session_timeout)?;
-        limits::check_newcomer(&beat.member, self.len())?;
-        let stream = turn.map.catalog.stream(&beat.subscription.stream)?;
+        limits::check_session(heartbeat.session_timeout)?;
+        limits::check_new_member(&heartbeat.member, self.len())?;
+        let stream = cx.map.catalog.stream(&heartbeat.subscription.stream)?;
         let mut partitions = BTreeSet::new();
-        for &partition in &beat.subscription.partitions {
-            turn.map.catalog.raft_partition(stream, partition)?;
+        for &partition in &heartbeat.subscription.partitions {
+            cx.map.catalog.raft_partition(stream, partition)?;
             partitions.insert(partition);
         }
         if partitions.is_empty() {
             partitions.extend((0..stream.partitions).map(StreamPartition));
         }
-        if self.teams.get(&stream.id).is_some_and(|team| team.partitions != partitions) {
+        if self
+            .by_stream
+            .get(&stream.id)
+            .is_some_and(|subscribers| subscribers.partitions != partitions)
+        {
             return Err(GroupError::Incompatible);
         }
-        turn.follow(&beat.subscription.stream)?;
+        cx.track(&heartbeat.subscription.stream)?;
         let member = Member {
-            origin: limits::clip_origin(&beat.client),
-            session_timeout: beat.session_timeout,
-            release_timeout: beat.release_timeout,
+            client: limits::truncate_client_info(&heartbeat.client),
+            session_timeout: heartbeat.session_timeout,
+            release_timeout: heartbeat.release_timeout,
             ..Member::default()
         };
-        let team = self.teams.entry(stream.id);
-        let team = team.or_insert(Team { partitions, members: BTreeMap::new() });
-        team.members.insert(beat.member.clone(), member);
-        team.balance(turn);
+        let subscribers = self.by_stream.entry(stream.id);
+        let subscribers =
+            subscribers.or_insert(Subscribers { partitions, members: BTreeMap::new() });
+        subscribers.members.insert(heartbeat.member.clone(), member);
+        subscribers.balance(cx);
         Ok(())
     }
 
-    fn expel(&mut self, turn: &mut Turn, is_out: impl Fn(&Name, &Member) -> bool) {
-        self.teams.retain(|_, team| {
-            let before = team.members.len();
-            team.members.retain(|name, member| {
-                let stays = !is_out(name, member);
-                turn.reply(member.parked.take_if(|_| !stays), Err(GroupError::UnknownMember));
+    fn remove_members(
+        &mut self,
+        cx: &mut GroupContext,
+        must_leave: impl Fn(&Name, &Member) -> bool,
+    ) {
+        self.by_stream.retain(|_, subscribers| {
+            let before = subscribers.members.len();
+            subscribers.members.retain(|name, member| {
+                let stays = !must_leave(name, member);
+                cx.reply(member.parked.take_if(|_| !stays), Err(GroupError::UnknownMember));
                 stays
             });
-            if team.members.len() < before {
-                team.balance(turn);
+            if subscribers.members.len() < before {
+                subscribers.balance(cx);
             }
-            !team.members.is_empty()
+            !subscribers.members.is_empty()
         });
     }
 }
 
-impl Team {
+impl Subscribers {
     /// Takes every member as near to its share as it can get now. Those that hold most get the
     /// larger shares, so that as few partitions move as can be.
-    fn balance(&mut self, turn: &mut Turn) {
-        let generation = turn.next_generation();
+    fn balance(&mut self, cx: &mut GroupContext) {
+        let generation = cx.next_generation();
         let taken: BTreeSet<_> =
             self.members.values().flat_map(Member::held).map(|(&p, _)| p).collect();
         let mut free = self.partitions.difference(&taken);
         let mut members: Vec<_> = self.members.values_mut().collect();
         members.sort_by_key(|member| Reverse(member.assignment.partitions.len()));
-        let (partitions, sharers) = (self.partitions.len(), members.len());
+        let (partitions, member_count) = (self.partitions.len(), members.len());
         for (rank, member) in members.into_iter().enumerate() {
-            let share = partitions / sharers + usize::from(rank < partitions % sharers);
+            let quota = partitions / member_count + usize::from(rank < partitions % member_count);
             let held = &mut member.assignment.partitions;
             let before = held.len();
-            while held.len() > share {
+            while held.len() > quota {
                 member.releasing.extend(held.pop_last());
                 member.revoked_in = generation;
             }
-            held.extend(free.by_ref().take(share - held.len()).map(|&p| (p, generation)));
+            held.extend(free.by_ref().take(quota - held.len()).map(|&p| (p, generation)));
             if held.len() != before || member.assignment.generation == Generation(0) {
                 member.assignment.generation = generation;
-                member.answer(turn);
+                member.answer(cx);
             }
         }
     }
@@ -209,9 +235,9 @@ impl Member {
         self.assignment.partitions.iter().chain(&self.releasing)
     }
 
-    fn answer(&mut self, turn: &mut Turn) {
+    fn answer(&mut self, cx: &mut GroupContext) {
         if let Some(caller) = self.parked.take() {
-            turn.reply(caller, Ok(GroupResponse::Assigned(self.assignment.clone())));
+            cx.reply(caller, Ok(GroupResponse::Assigned(self.assignment.clone())));
         }
     }
 }

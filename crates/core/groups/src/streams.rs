@@ -14,43 +14,49 @@ use serde::{Deserialize, Serialize};
 use crate::{limits};
 
 /// A [`StreamPartitionRef`], by number.
-pub type LaneId = (StreamId, StreamPartition);
+pub type StreamPartitionId = (StreamId, StreamPartition);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Streams(BTreeMap<StreamId, Followed>);
+pub struct TrackedStreams(BTreeMap<StreamId, TrackedStream>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-struct Followed {
+struct TrackedStream {
     name: Name,
     partitions: u32,
 }
 
-impl Streams {
+impl TrackedStreams {
     /// Returns whether the stream is new to the group.
-    pub fn follow(&mut self, map: &ClusterMap, name: &Name) -> Result<bool, Invalid> {
+    pub fn track(&mut self, map: &ClusterMap, name: &Name) -> Result<bool, Invalid> {
         let stream = map.catalog.stream(name)?;
         if self.0.contains_key(&stream.id) {
             return Ok(false);
         }
-        let lanes = self.0.values().map(|it| it.partitions).sum::<u32>() + stream.partitions;
-        at_most("the number of partitions of a group's streams", lanes as usize, limits::LANES)?;
-        self.0.insert(stream.id, Followed { name: name.clone(), partitions: stream.partitions });
+        let stream_partitions =
+            self.0.values().map(|it| it.partitions).sum::<u32>() + stream.partitions;
+        at_most(
+            "the number of partitions of a group's streams",
+            stream_partitions as usize,
+            limits::STREAM_PARTITIONS,
+        )?;
+        self.0
+            .insert(stream.id, TrackedStream { name: name.clone(), partitions: stream.partitions });
         Ok(true)
     }
 
     /// Takes out the streams that have been dropped, and not those that the map has yet to hear of.
     pub fn take_dropped(&mut self, map: &ClusterMap) -> Self {
-        let is_dropped = |id: &StreamId, followed: &Followed| {
-            let named = map.catalog.streams.get(&followed.name);
+        let is_dropped = |id: &StreamId, tracked: &TrackedStream| {
+            let named = map.catalog.streams.get(&tracked.name);
             id.0 <= map.last_name_id && named.is_none_or(|stream| stream.id != *id)
         };
-        let dropped = self.0.iter().filter(|(id, followed)| is_dropped(id, followed));
+        let dropped = self.0.iter().filter(|(id, tracked)| is_dropped(id, tracked));
         let dropped: BTreeMap<_, _> = dropped.map(|(id, it)| (*id, it.clone())).collect();
         self.0.retain(|id, _| !dropped.contains_key(id));
         Self(dropped)
     }
 
-    pub fn lanes(&self) -> impl Iterator<Item = LaneId> {
+    pub fn stream_partitions(&self) -> impl Iterator<Item = StreamPartitionId> {
         self.0
             .iter()
             .flat_map(|(&id, it)| (0..it.partitions).map(move |p| (id, StreamPartition(p))))
@@ -61,17 +67,17 @@ impl Streams {
     }
 
     /// Those of the lanes that are in these streams, in order and each once.
-    pub fn find(&self, lanes: &[StreamPartitionRef]) -> BTreeSet<LaneId> {
+    pub fn find(&self, stream_partitions: &[StreamPartitionRef]) -> BTreeSet<StreamPartitionId> {
         let by_name: BTreeMap<_, _> =
             self.0.iter().map(|(&id, it)| (&it.name, (id, it.partitions))).collect();
-        let find = |lane: &StreamPartitionRef| {
-            let &(id, partitions) = by_name.get(&lane.stream)?;
-            (lane.partition.0 < partitions).then_some((id, lane.partition))
+        let find = |stream_partition: &StreamPartitionRef| {
+            let &(id, partitions) = by_name.get(&stream_partition.stream)?;
+            (stream_partition.partition.0 < partitions).then_some((id, stream_partition.partition))
         };
-        lanes.iter().filter_map(find).collect()
+        stream_partitions.iter().filter_map(find).collect()
     }
 
-    pub fn name(&self, (stream, partition): LaneId) -> Option<StreamPartitionRef> {
+    pub fn name(&self, (stream, partition): StreamPartitionId) -> Option<StreamPartitionRef> {
         Some(StreamPartitionRef { stream: self.0.get(&stream)?.name.clone(), partition })
     }
 }

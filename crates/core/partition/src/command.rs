@@ -135,5 +135,5 @@ pub enum Decision {
     /// Committed: apply the share and release it. The ID's partition gets the receipt to keep.
     Commit(Option<Receipt>),
     /// To the ID's partition: keep this answer, and drop the rest.
-    Reject(AbortReason),
+    RecordAbort(AbortReason),
 }

@@ -20,7 +20,7 @@ use crate::{Attempt, IdLifetime, KeyRef, BatchPart, Partition, Duplicate, PartRe
 
 #[derive(Debug, From)]
 pub(crate) enum EvalError {
-    Rejection(AbortReason),
+    Abort(AbortReason),
     Duplicate(Duplicate),
     /// The answer depends on how undecided batches end.
     Conflict,

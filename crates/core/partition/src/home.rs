@@ -42,14 +42,14 @@ impl Partition {
                 return DecideResult::Queued;
             }
         }
-        let evaluated = votes.map_err(EvalError::Rejection).and_then(|away| {
+        let evaluated = votes.map_err(EvalError::Abort).and_then(|away| {
             let own = self.evaluate(attempt, sub_batch)?;
             if own.read_bytes() + away.read_bytes() > sub_batch.read_bytes_max {
                 return Err(AbortReason::ReadsTooLarge.into());
             }
             Ok((own, away))
         });
-        let verdict = match evaluated {
+        let outcome = match evaluated {
             Ok((mut own, away)) => {
                 let offsets = self.apply_sub_batch(sub_batch, &own, out);
                 if participants.iter().any(|participant| participant.has_events) {
@@ -68,7 +68,7 @@ impl Partition {
                 }
                 Ok(PartResults::receipt(&[&own, &offsets, &away]))
             }
-            Err(EvalError::Rejection(rejection)) => Err(rejection),
+            Err(EvalError::Abort(reason)) => Err(reason),
             Err(EvalError::Duplicate(duplicate)) => {
                 self.release(attempt);
                 return DecideResult::Duplicate(duplicate);
@@ -81,9 +81,9 @@ impl Partition {
         self.release(attempt);
         // A rejection is kept too, or a copy still on its way could commit after it.
         if let Some(id) = &sub_batch.id {
-            self.request_ids.remember(id, &verdict, self.time_bounds);
+            self.request_ids.remember(id, &outcome, self.time_bounds);
         }
-        self.record_outcome(attempt, participants, verdict)
+        self.record_outcome(attempt, participants, outcome)
     }
 
     /// Does nothing the second time.
@@ -94,23 +94,23 @@ impl Partition {
     ) -> Option<DecideResult> {
         let record = self.records.get_mut(&attempt)?;
         let Phase::AwaitingOffsets(results) = &mut record.phase else { return None };
-        let verdict = Ok(PartResults::receipt(&[results, &offsets]));
+        let outcome = Ok(PartResults::receipt(&[results, &offsets]));
         let participants = take(&mut record.participants);
         let intent = self.intents.take(attempt).expect("home's share was kept closed");
-        self.finish_intent(attempt, &intent.sub_batch.open(), Some(&verdict));
-        Some(self.record_outcome(attempt, participants, verdict))
+        self.finish_intent(attempt, &intent.sub_batch.open(), Some(&outcome));
+        Some(self.record_outcome(attempt, participants, outcome))
     }
 
     fn record_outcome(
         &mut self,
         attempt: Attempt,
         participants: Participants,
-        verdict: FinalOutcome,
+        outcome: FinalOutcome,
     ) -> DecideResult {
-        let record = TxnRecord::resolving(participants, &verdict);
+        let record = TxnRecord::resolving(participants, &outcome);
         if !record.participants.is_empty() {
             self.records.insert(attempt, record);
         }
-        DecideResult::Final(verdict)
+        DecideResult::Final(outcome)
     }
 }

@@ -42,7 +42,7 @@ pub enum Vote {
     /// The intent at `position` holds the share, and nothing can now stop it from applying.
     Yes { position: ApplyPosition, results: PartResults },
     /// If the share has the request ID, the intent at `position` holds it for the rejection.
-    No { position: Option<ApplyPosition>, rejection: AbortReason },
+    No { position: Option<ApplyPosition>, reason: AbortReason },
     /// The request ID settles the matter, whatever the other votes say.
     Duplicate(Duplicate),
     /// An older batch is in the way. This says nothing of the conditions: that batch may abort.

@@ -61,8 +61,8 @@ impl Partition {
         let position = intent.position;
         let vote = match self.evaluate(attempt, sub_batch) {
             Ok(results) => Vote::Yes { position, results },
-            Err(EvalError::Rejection(rejection)) => {
-                Vote::No { position: sub_batch.id.map(|_| position), rejection }
+            Err(EvalError::Abort(reason)) => {
+                Vote::No { position: sub_batch.id.map(|_| position), reason }
             }
             Err(EvalError::Duplicate(duplicate)) => Vote::Duplicate(duplicate),
             Err(EvalError::Conflict) => Vote::Conflict,
@@ -96,7 +96,7 @@ impl Partition {
         if self.intents.get(attempt).map(|intent| intent.position).filter(ours).is_none() {
             rare!("a resolve found its intent gone");
             return match decision {
-                Decision::Commit(_) | Decision::Reject(_) => Some(Ack::Resolved),
+                Decision::Commit(_) | Decision::RecordAbort(_) => Some(Ack::Resolved),
                 // This is a late copy, and home has logged the offsets and ignores the answer. Or
                 // else a trusted disk lost entries, and home would keep the batch's keys locked.
                 Decision::AssignOffsets => Some(Ack::OffsetsAssigned(PartResults::default())),
@@ -134,8 +134,8 @@ impl Partition {
                 self.finish_intent(attempt, sub_batch, receipt.map(Ok).as_ref());
                 Some(Ack::Resolved)
             }
-            Decision::Reject(rejection) => {
-                self.finish_intent(attempt, sub_batch, Some(&Err(rejection)));
+            Decision::RecordAbort(reason) => {
+                self.finish_intent(attempt, sub_batch, Some(&Err(reason)));
                 Some(Ack::Resolved)
             }
         }
@@ -162,12 +162,12 @@ impl Partition {
         &mut self,
         attempt: Attempt,
         sub_batch: &SubBatchRef,
-        verdict: Option<&FinalOutcome>,
+        outcome: Option<&FinalOutcome>,
     ) {
         self.unlock(attempt, sub_batch.locks());
         if let Some(id) = &sub_batch.id {
-            let verdict = verdict.expect("the ID's partition is told the verdict");
-            self.request_ids.remember(id, verdict, self.time_bounds);
+            let outcome = outcome.expect("the ID's partition is told the verdict");
+            self.request_ids.remember(id, outcome, self.time_bounds);
         }
     }
 }
@@ -184,7 +184,7 @@ mod tests {
     /// The hash of a lock is not secret, so a client can make a key collide with its own ID.
     #[test]
     fn a_vote_against_frees_a_key_that_collides_with_the_id() {
-        let lifetime = IdLifetime::Minted { created: Timestamp(0) };
+        let lifetime = IdLifetime::Generated { created: Timestamp(0) };
         let id = RequestIdPart { digest: [0; 16], fingerprint: [0; 8], lifetime };
         let key = KeyRef { table: TableId(1), bytes: &0xfc68_cca3_6bd4_aac8_u64.to_le_bytes() };
         assert_eq!(LockTarget::row(key), Lock::of_id(id).target);

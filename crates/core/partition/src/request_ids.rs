@@ -26,7 +26,7 @@ const INLINE_BYTES: usize = 24;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Duplicate {
     /// It was run before, with this result.
-    Answered(FinalOutcome),
+    Final(FinalOutcome),
     /// Another batch was run under its ID.
     Reused,
     /// It may have been run, and forgotten.
@@ -74,7 +74,7 @@ pub(crate) struct StoredOutcome {
     digest: Digest,
     #[serde(with = "serde_bytes")]
     fingerprint: [u8; 8],
-    verdict: PackedOutcome,
+    outcome: PackedOutcome,
 }
 
 /// A verdict, encoded.
@@ -89,7 +89,7 @@ pub(crate) enum RequestIdDelta {
 
 impl StoredOutcome {
     fn bytes(&self) -> usize {
-        size_of::<Self>() + self.verdict.len().saturating_sub(self.verdict.inline_size())
+        size_of::<Self>() + self.outcome.len().saturating_sub(self.outcome.inline_size())
     }
 }
 
@@ -123,11 +123,11 @@ impl RequestIds {
     pub fn duplicate(&self, id: &RequestIdPart, now: Timestamp) -> Option<Duplicate> {
         match (self.find(id), id.lifetime) {
             (Some(stored), _) if stored.fingerprint == id.fingerprint => {
-                let verdict = postcard::from_bytes(&stored.verdict).expect("we encoded it");
-                Some(Duplicate::Answered(verdict))
+                let outcome = postcard::from_bytes(&stored.outcome).expect("we encoded it");
+                Some(Duplicate::Final(outcome))
             }
             (Some(_), _) => Some(Duplicate::Reused),
-            (None, IdLifetime::Minted { created } | IdLifetime::Lookup { created })
+            (None, IdLifetime::Generated { created } | IdLifetime::Lookup { created })
                 if created + self.window < now =>
             {
                 Some(Duplicate::TooOld)
@@ -139,20 +139,20 @@ impl RequestIds {
     pub fn remember(
         &mut self,
         id: &RequestIdPart,
-        verdict: &FinalOutcome,
+        outcome: &FinalOutcome,
         time_bounds: TimeBounds,
     ) {
         assert!(self.find(id).is_none(), "a request ID gets one verdict");
         let (key, until, is_chosen) = match id.lifetime {
-            IdLifetime::Minted { created } | IdLifetime::Lookup { created } => {
+            IdLifetime::Generated { created } | IdLifetime::Lookup { created } => {
                 (BucketKey::after(created + self.window), time_bounds.latest + self.window, false)
             }
             IdLifetime::Chosen { keep } => {
                 (BucketKey::after(time_bounds.latest + keep), time_bounds.latest, true)
             }
         };
-        let verdict = pack(verdict);
-        let stored = StoredOutcome { digest: id.digest, fingerprint: id.fingerprint, verdict };
+        let outcome = pack(outcome);
+        let stored = StoredOutcome { digest: id.digest, fingerprint: id.fingerprint, outcome };
         let bucket = self.insert(key, until, is_chosen, stored);
         if bucket.saved + 1 == bucket.outcomes.len() {
             self.dirty.insert(key);
@@ -220,7 +220,7 @@ impl RequestIds {
 
     fn find(&self, id: &RequestIdPart) -> Option<&StoredOutcome> {
         let key = match id.lifetime {
-            IdLifetime::Minted { created } | IdLifetime::Lookup { created } => {
+            IdLifetime::Generated { created } | IdLifetime::Lookup { created } => {
                 BucketKey::after(created + self.window)
             }
             IdLifetime::Chosen { .. } => *self.chosen.get(&id.digest)?,
@@ -280,12 +280,12 @@ impl RequestIds {
 }
 
 /// With no room to spare, for it is kept as long as its ID.
-fn pack(verdict: &FinalOutcome) -> PackedOutcome {
+fn pack(outcome: &FinalOutcome) -> PackedOutcome {
     let mut inline = [0; INLINE_BYTES];
-    match postcard::to_slice(verdict, &mut inline).map(|packed| packed.len()) {
+    match postcard::to_slice(outcome, &mut inline).map(|packed| packed.len()) {
         Ok(len) => PackedOutcome::from_buf_and_len(inline, len),
         Err(_) => {
-            PackedOutcome::from_slice(&postcard::to_stdvec(verdict).expect("memory has no limit"))
+            PackedOutcome::from_slice(&postcard::to_stdvec(outcome).expect("memory has no limit"))
         }
     }
 }

@@ -44,7 +44,7 @@ pub struct RequestIdPart {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum IdLifetime {
-    Minted {
+    Generated {
         created: Timestamp,
     },
     Chosen {

@@ -35,10 +35,10 @@ pub(crate) enum Phase {
 
 impl TxnRecord {
     /// It has no participants if nobody need be told.
-    pub fn resolving(mut participants: Participants, verdict: &FinalOutcome) -> Self {
-        participants.retain(|participant| verdict.is_ok() || participant.has_id);
+    pub fn resolving(mut participants: Participants, outcome: &FinalOutcome) -> Self {
+        participants.retain(|participant| outcome.is_ok() || participant.has_id);
         let kept = participants.iter().any(|participant| participant.has_id);
-        Self { participants, phase: Phase::Resolving(kept.then(|| verdict.clone().into())) }
+        Self { participants, phase: Phase::Resolving(kept.then(|| outcome.clone().into())) }
     }
 
     pub fn is_awaiting_offsets(&self) -> bool {
@@ -53,8 +53,8 @@ impl TxnRecord {
         };
         match &self.phase {
             Phase::AwaitingOffsets(_) => participant.has_events.then_some(Decision::AssignOffsets),
-            Phase::Resolving(verdict) => Some(match verdict.as_deref() {
-                Some(Err(rejection)) => Decision::Reject(rejection.clone()),
+            Phase::Resolving(outcome) => Some(match outcome.as_deref() {
+                Some(Err(reason)) => Decision::RecordAbort(reason.clone()),
                 Some(Ok(receipt)) if participant.has_id => Decision::Commit(Some(receipt.clone())),
                 _ => Decision::Commit(None),
             }),

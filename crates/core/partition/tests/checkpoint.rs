@@ -73,7 +73,7 @@ proptest! {
                 // Chosen IDs come round again, before and after they are forgotten.
                 let (digest, lifetime) = match chosen {
                     true => (u128::MAX - u128::from(sequence % 5), IdLifetime::Chosen { keep: WINDOW }),
-                    false => (sequence.into(), IdLifetime::Minted { created: now }),
+                    false => (sequence.into(), IdLifetime::Generated { created: now }),
                 };
                 let id = RequestIdPart { digest: digest.to_be_bytes(), fingerprint: [0; 8], lifetime };
                 ids.push(id);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use kore_groups::{Caller};
+use kore_groups::{GroupCaller};
 use kore_model::group::{
     MemberAssignment, GroupResponse, MemberIdentity, GroupError, GroupHeartbeat, JoinGroup,
     JoinGroupResult, StreamPartitionRef, ClientInfo, GroupProtocol, GroupResult, GroupRequest,
@@ -35,16 +35,16 @@ impl Story {
         self.0.cluster.leaders(self.partition().into())[0]
     }
 
-    fn send(&mut self, request: GroupRequest) -> Caller {
+    fn send(&mut self, request: GroupRequest) -> GroupCaller {
         self.0.ask_group(self.coordinator(), GROUP.into(), request)
     }
 
-    fn wait(&mut self, caller: Caller, limit: Duration) -> Judgement<Option<GroupResult>> {
+    fn wait(&mut self, caller: GroupCaller, limit: Duration) -> Judgement<Option<GroupResult>> {
         self.0.run_until(limit, |world| world.history.groups.reply(caller).is_some())?;
         Ok(self.0.history.groups.reply(caller).cloned())
     }
 
-    fn reply(&mut self, caller: Caller) -> Judgement<GroupResult> {
+    fn reply(&mut self, caller: GroupCaller) -> Judgement<GroupResult> {
         Ok(self.wait(caller, 2 * PATIENCE)?.expect("a reply comes"))
     }
 
@@ -67,7 +67,7 @@ impl Story {
         }))
     }
 
-    fn joined(&mut self, caller: Caller) -> Judgement<JoinGroupResult> {
+    fn joined(&mut self, caller: GroupCaller) -> Judgement<JoinGroupResult> {
         match self.reply(caller)? {
             Ok(GroupResponse::Joined(joined)) => Ok(joined),
             other => panic!("{other:?}"),

@@ -180,9 +180,9 @@ impl Cluster {
                     self.outputs.push(ClusterOutput::Sent(Envelope { from, to, message }));
                 }
                 TxnAction::Refuse { caller, late } => {
-                    let refusal = kore_model::NotAttempted::Unavailable { partition: Some(late) };
+                    let reason = kore_model::NotAttempted::Unavailable { partition: Some(late) };
                     self.outputs
-                        .push(ClusterOutput::Replied(caller, Response::NotAttempted(refusal)));
+                        .push(ClusterOutput::Replied(caller, Response::NotAttempted(reason)));
                 }
                 TxnAction::Reply { caller, response } => {
                     self.outputs.push(ClusterOutput::Replied(caller, response));

@@ -10,81 +10,81 @@ use kore_model::Name;
 use kore_model::limits::{at_most, check_name_size};
 use rand::Rng;
 
-use super::Classic;
+use super::ClassicMembers;
 use super::member::Member;
-use crate::turn::Turn;
-use crate::{Caller, limits};
+use crate::context::GroupContext;
+use crate::{GroupCaller, limits};
 
 /// Consumers that are started together then need one rebalance, and not one each.
-const GATHERING: Duration = Duration::from_millis(500);
+const INITIAL_REBALANCE_DELAY: Duration = Duration::from_millis(500);
 /// Of a client's name, in the ID that it is given.
 const PREFIX_BYTES: usize = 40;
 /// Of one member.
 const PROTOCOLS_MAX: usize = 32;
 
-impl Classic {
+impl ClassicMembers {
     pub fn join(
         &mut self,
-        caller: Caller,
+        caller: GroupCaller,
         join: &JoinGroup,
-        turn: &mut Turn,
+        cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
         let replaced = join.instance.as_ref().and_then(|instance| self.with_instance(instance));
         self.check(join, replaced.as_ref().unwrap_or(&join.member))?;
         if !join.member.is_empty() {
-            return match self.invited.remove(&join.member) {
-                Some(_) => self.admit(caller, join.member.clone(), join, turn),
-                None => self.rejoin(caller, join, turn),
+            return match self.pending.remove(&join.member) {
+                Some(_) => self.admit(caller, join.member.clone(), join, cx),
+                None => self.rejoin(caller, join, cx),
             };
         }
-        let prefix = limits::clip(&join.client.id, PREFIX_BYTES);
-        let name = Name::from(format!("{prefix}-{:016x}", turn.rng.random::<u64>()));
+        let prefix = limits::truncate(&join.client.id, PREFIX_BYTES);
+        let name = Name::from(format!("{prefix}-{:016x}", cx.rng.random::<u64>()));
         if let Some(old) = replaced {
-            self.replace(caller, &old, name, join, turn);
+            self.replace(caller, &old, name, join, cx);
             return Ok(());
         }
-        limits::check_newcomer(&name, self.members.len() + self.invited.len())?;
+        limits::check_new_member(&name, self.members.len() + self.pending.len())?;
         if join.needs_id && join.instance.is_none() {
-            self.invited.insert(name.clone(), join.session_timeout);
-            turn.change();
+            self.pending.insert(name.clone(), join.session_timeout);
+            cx.mark_changed();
             return Err(GroupError::MemberIdRequired(name));
         }
-        self.admit(caller, name, join, turn)
+        self.admit(caller, name, join, cx)
     }
 
-    pub(super) fn begin_joining(&mut self, turn: &mut Turn) {
-        turn.change();
+    pub(super) fn begin_joining(&mut self, cx: &mut GroupContext) {
+        cx.mark_changed();
         if self.state != GroupState::Joining {
-            self.members.values_mut().for_each(|it| it.answer(Err(GroupError::Rebalancing), turn));
-            self.enter(GroupState::Joining, turn);
+            self.members.values_mut().for_each(|it| it.answer(Err(GroupError::Rebalancing), cx));
+            self.enter(GroupState::Joining, cx);
         }
     }
 
     /// Starts the next generation, if there is nobody left to wait for.
-    pub(super) fn end_joining(&mut self, turn: &mut Turn) {
+    pub(super) fn end_joining(&mut self, cx: &mut GroupContext) {
         if self.state != GroupState::Joining {
             return;
         }
         if self.members.is_empty() {
-            turn.next_generation();
+            cx.next_generation();
             self.protocol = Name::default();
-            return self.enter(GroupState::Empty, turn);
+            return self.enter(GroupState::Empty, cx);
         }
         let joined = self.members.iter().filter(|(_, member)| member.parked.is_some());
         let joined: Vec<Name> = joined.map(|(name, _)| name.clone()).collect();
-        let are_all_in = joined.len() == self.members.len() && self.gathering.is_zero();
-        if joined.is_empty() || !(are_all_in || self.is_late()) {
+        let are_all_in = joined.len() == self.members.len() && self.initial_delay.is_zero();
+        if joined.is_empty() || !(are_all_in || self.is_rebalance_overdue()) {
             return;
         }
         if !joined.contains(&self.leader) {
             self.leader = joined[0].clone();
         }
         self.protocol = self.choose_protocol();
-        turn.next_generation();
-        self.enter(GroupState::Assigning, turn);
+        cx.next_generation();
+        self.enter(GroupState::Assigning, cx);
         for name in joined {
-            let answer = GroupResponse::Joined(self.joined(&name, turn));
-            self.members.get_mut(&name).expect("it has joined").answer(Ok(answer), turn);
+            let answer = GroupResponse::Joined(self.joined(&name, cx));
+            self.members.get_mut(&name).expect("it has joined").answer(Ok(answer), cx);
         }
     }
 
@@ -101,29 +101,30 @@ impl Classic {
         at_most("the size in bytes of a group's subscriptions", bytes, limits::OPAQUE_BYTES)?;
         let is_shared =
             |it: &GroupProtocol| others.clone().all(|other| other.metadata(&it.name).is_some());
-        let is_of_a_kind = self.members.is_empty() || join.protocol_type == self.protocol_type;
+        let has_same_type = self.members.is_empty() || join.protocol_type == self.protocol_type;
         let fits =
-            is_of_a_kind && !join.protocol_type.is_empty() && join.protocols.iter().any(is_shared);
+            has_same_type && !join.protocol_type.is_empty() && join.protocols.iter().any(is_shared);
         fits.then_some(()).ok_or(GroupError::Incompatible)
     }
 
     fn admit(
         &mut self,
-        caller: Caller,
+        caller: GroupCaller,
         name: Name,
         join: &JoinGroup,
-        turn: &mut Turn,
+        cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
         if join.instance.as_ref().is_some_and(|instance| self.with_instance(instance).is_some()) {
             return Err(GroupError::InstanceReplaced);
         }
-        if self.members.is_empty() || !self.gathering.is_zero() {
-            (self.gathering, self.protocol_type) = (GATHERING, join.protocol_type.clone());
+        if self.members.is_empty() || !self.initial_delay.is_zero() {
+            (self.initial_delay, self.protocol_type) =
+                (INITIAL_REBALANCE_DELAY, join.protocol_type.clone());
         }
         let mut member = Member { instance: join.instance.clone(), ..Member::default() };
         member.update(join);
         self.members.insert(name.clone(), member);
-        self.await_others(caller, &name, turn);
+        self.await_others(caller, &name, cx);
         Ok(())
     }
 
@@ -131,16 +132,16 @@ impl Classic {
     /// the streams have changed.
     fn rejoin(
         &mut self,
-        caller: Caller,
+        caller: GroupCaller,
         join: &JoinGroup,
-        turn: &mut Turn,
+        cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
-        let has_news = self.identify(&join.member, join.instance.as_ref())?.update(join)
+        let has_changed = self.identify(&join.member, join.instance.as_ref())?.update(join)
             || (self.state == GroupState::Stable && join.member == self.leader);
-        if has_news || self.state == GroupState::Joining {
-            self.await_others(caller, &join.member, turn);
+        if has_changed || self.state == GroupState::Joining {
+            self.await_others(caller, &join.member, cx);
         } else {
-            turn.reply(caller, Ok(GroupResponse::Joined(self.joined(&join.member, turn))));
+            cx.reply(caller, Ok(GroupResponse::Joined(self.joined(&join.member, cx))));
         }
         Ok(())
     }
@@ -148,38 +149,38 @@ impl Classic {
     /// A static member has restarted. A stable group need not notice.
     fn replace(
         &mut self,
-        caller: Caller,
+        caller: GroupCaller,
         old: &Name,
         new: Name,
         join: &JoinGroup,
-        turn: &mut Turn,
+        cx: &mut GroupContext,
     ) {
         let mut member = self.members.remove(old).expect("it has the instance");
-        member.answer(Err(GroupError::InstanceReplaced), turn);
+        member.answer(Err(GroupError::InstanceReplaced), cx);
         member.update(join);
         self.members.insert(new.clone(), member);
-        turn.change();
+        cx.mark_changed();
         let leads = self.leader == *old;
         if leads {
             self.leader = new.clone();
         }
         if self.state != GroupState::Stable || self.choose_protocol() != self.protocol {
-            return self.await_others(caller, &new, turn);
+            return self.await_others(caller, &new, cx);
         }
-        let mut joined = self.joined(&new, turn);
+        let mut joined = self.joined(&new, cx);
         if leads && join.can_skip_assignment {
             joined.skip_assignment = true;
         } else if leads {
             // It would assign in vain if it knew that it leads.
             (joined.leader, joined.members) = (old.clone(), Vec::new());
         }
-        turn.reply(caller, Ok(GroupResponse::Joined(joined)));
+        cx.reply(caller, Ok(GroupResponse::Joined(joined)));
     }
 
-    fn await_others(&mut self, caller: Caller, member: &Name, turn: &mut Turn) {
-        self.begin_joining(turn);
-        self.members.get_mut(member).expect("it is a member").park(caller, turn);
-        self.end_joining(turn);
+    fn await_others(&mut self, caller: GroupCaller, member: &Name, cx: &mut GroupContext) {
+        self.begin_joining(cx);
+        self.members.get_mut(member).expect("it is a member").park(caller, cx);
+        self.end_joining(cx);
     }
 
     /// Each member votes for its favourite among those that all have.
@@ -195,7 +196,7 @@ impl Classic {
         shared.iter().copied().min_by_key(|name| Reverse(votes(name))).cloned().unwrap_or_default()
     }
 
-    fn joined(&self, member: &Name, turn: &Turn) -> JoinGroupResult {
+    fn joined(&self, member: &Name, cx: &GroupContext) -> JoinGroupResult {
         let subscriber = |(name, member): (&Name, &Member)| JoinedMember {
             member: name.clone(),
             instance: member.instance.clone(),
@@ -204,7 +205,7 @@ impl Classic {
         let leads = *member == self.leader;
         JoinGroupResult {
             member: member.clone(),
-            generation: turn.estate.generation,
+            generation: cx.metadata.generation,
             protocol_type: self.protocol_type.clone(),
             protocol: self.protocol.clone(),
             leader: self.leader.clone(),

@@ -23,13 +23,13 @@ use kore_model::{Generation, Name};
 use serde::{Deserialize, Serialize};
 
 use self::member::Member;
-use crate::group::Claim;
-use crate::streams::Streams;
-use crate::turn::Turn;
-use crate::{Caller, TICK, footprint, limits};
+use crate::group::Ownership;
+use crate::streams::TrackedStreams;
+use crate::context::GroupContext;
+use crate::{GroupCaller, TICK, footprint, limits};
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Classic {
+pub struct ClassicMembers {
     pub state: GroupState,
     pub protocol_type: Name,
     pub protocol: Name,
@@ -42,13 +42,13 @@ pub struct Classic {
     waited: Duration,
     /// How much longer to wait for more members, though all have joined.
     #[serde(skip)]
-    gathering: Duration,
+    initial_delay: Duration,
     /// IDs that have been given out, and for how much longer each can be joined with.
     #[serde(skip)]
-    invited: BTreeMap<Name, Duration>,
+    pending: BTreeMap<Name, Duration>,
 }
 
-impl Classic {
+impl ClassicMembers {
     pub fn len(&self) -> usize {
         self.members.len()
     }
@@ -56,7 +56,7 @@ impl Classic {
     /// About the memory that its members take.
     pub fn bytes(&self) -> usize {
         let protocols = self.members.values().map(|it| footprint::of_protocols(&it.protocols));
-        (self.len() + self.invited.len()) * footprint::MEMBER_BYTES
+        (self.len() + self.pending.len()) * footprint::MEMBER_BYTES
             + protocols.sum::<usize>()
             + self.assigned_bytes()
     }
@@ -74,12 +74,12 @@ impl Classic {
 
     pub fn sync(
         &mut self,
-        caller: Caller,
+        caller: GroupCaller,
         sync: SyncGroup,
-        turn: &mut Turn,
+        cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
         let agrees = |theirs: &Option<Name>, ours| theirs.as_ref().is_none_or(|it| it == ours);
-        self.hear(&sync.identity, turn)?;
+        self.check_member(&sync.identity, cx)?;
         if !agrees(&sync.protocol_type, &self.protocol_type)
             || !agrees(&sync.protocol, &self.protocol)
         {
@@ -89,9 +89,9 @@ impl Classic {
             return Err(GroupError::Rebalancing);
         }
         if self.state == GroupState::Assigning && sync.identity.member == self.leader {
-            self.assign(sync.assignments, turn)?;
+            self.assign(sync.assignments, cx)?;
         }
-        self.members.get_mut(&sync.identity.member).expect("it was heard").park(caller, turn);
+        self.members.get_mut(&sync.identity.member).expect("it was heard").park(caller, cx);
         if self.state == GroupState::Stable {
             for member in self.members.values_mut().filter(|member| member.parked.is_some()) {
                 let (protocol_type, protocol) = (self.protocol_type.clone(), self.protocol.clone());
@@ -100,20 +100,28 @@ impl Classic {
                     protocol,
                     assignment: member.assignment.clone(),
                 };
-                member.answer(Ok(GroupResponse::Synced(synced)), turn);
+                member.answer(Ok(GroupResponse::Synced(synced)), cx);
             }
         }
         Ok(())
     }
 
-    pub fn beat(&mut self, by: &MemberIdentity, turn: &mut Turn) -> Result<(), GroupError> {
-        self.hear(by, turn)?;
+    pub fn heartbeat(
+        &mut self,
+        identity: &MemberIdentity,
+        cx: &mut GroupContext,
+    ) -> Result<(), GroupError> {
+        self.check_member(identity, cx)?;
         if self.state == GroupState::Joining { Err(GroupError::Rebalancing) } else { Ok(()) }
     }
 
     /// A member may save while others join, to say how far it got before it gives partitions up.
-    pub fn may_save(&mut self, by: &MemberIdentity, turn: &mut Turn) -> Result<(), GroupError> {
-        self.hear(by, turn)?;
+    pub fn check_offset_commit(
+        &mut self,
+        identity: &MemberIdentity,
+        cx: &mut GroupContext,
+    ) -> Result<(), GroupError> {
+        self.check_member(identity, cx)?;
         if self.state == GroupState::Assigning { Err(GroupError::Rebalancing) } else { Ok(()) }
     }
 
@@ -121,23 +129,23 @@ impl Classic {
         &mut self,
         member: &Name,
         instance: Option<&Name>,
-        turn: &mut Turn,
+        cx: &mut GroupContext,
     ) -> Result<(), GroupError> {
-        if self.invited.remove(member).is_some() {
+        if self.pending.remove(member).is_some() {
             return Ok(());
         }
         let by_instance =
             instance.and_then(|it| self.with_instance(it)).filter(|_| member.is_empty());
         let member = by_instance.unwrap_or_else(|| member.clone());
         self.identify(&member, instance)?;
-        self.expel(turn, |name, _| *name == member);
+        self.remove_members(cx, |name, _| *name == member);
         Ok(())
     }
 
-    pub fn tick(&mut self, turn: &mut Turn) {
+    pub fn tick(&mut self, cx: &mut GroupContext) {
         self.waited += TICK;
-        self.gathering = self.gathering.saturating_sub(TICK);
-        self.invited.retain(|_, left| {
+        self.initial_delay = self.initial_delay.saturating_sub(TICK);
+        self.pending.retain(|_, left| {
             *left = left.saturating_sub(TICK);
             !left.is_zero()
         });
@@ -145,58 +153,81 @@ impl Classic {
             member.silence += TICK;
         }
         // A static member that does not rejoin keeps its place for as long as its session.
-        let (is_late, state) = (self.is_late(), self.state);
-        self.expel(turn, |_, member| {
+        let (is_rebalance_overdue, state) = (self.is_rebalance_overdue(), self.state);
+        self.remove_members(cx, |_, member| {
             let is_awaited = member.parked.is_none()
                 && (state == GroupState::Assigning
                     || (state == GroupState::Joining && member.instance.is_none()));
-            member.silence > member.session_timeout || (is_late && is_awaited)
+            member.silence > member.session_timeout || (is_rebalance_overdue && is_awaited)
         });
-        self.end_joining(turn);
+        self.end_joining(cx);
     }
 
-    pub fn claims(&self) -> impl Iterator<Item = Claim<'_>> {
+    pub fn owners(&self) -> impl Iterator<Item = Ownership<'_>> {
         let generation = self.assigned_in;
         self.members.iter().flat_map(move |(member, it)| {
-            it.lanes.iter().map(move |&lane| Claim { lane, member, generation })
+            it.stream_partitions.iter().map(move |&stream_partition| Ownership {
+                stream_partition,
+                member,
+                generation,
+            })
         })
     }
 
-    pub fn profiles(&self, streams: &Streams) -> Vec<MemberDescription> {
-        let profile = |(name, member): (&Name, &Member)| MemberDescription {
+    pub fn describe_members(&self, streams: &TrackedStreams) -> Vec<MemberDescription> {
+        let describe = |(name, member): (&Name, &Member)| MemberDescription {
             member: name.clone(),
             instance: member.instance.clone(),
-            client: member.origin.clone(),
-            partitions: member.lanes.iter().filter_map(|&lane| streams.name(lane)).collect(),
+            client: member.client.clone(),
+            partitions: member
+                .stream_partitions
+                .iter()
+                .filter_map(|&stream_partition| streams.name(stream_partition))
+                .collect(),
             metadata: member.metadata(&self.protocol).cloned().unwrap_or_default(),
             assignment: member.assignment.clone(),
         };
-        self.members.iter().map(profile).collect()
+        self.members.iter().map(describe).collect()
     }
 
-    fn assign(&mut self, shares: Vec<MemberAssignment>, turn: &mut Turn) -> Result<(), GroupError> {
-        let bytes = shares.iter().map(|share| share.assignment.len()).sum();
+    fn assign(
+        &mut self,
+        assignments: Vec<MemberAssignment>,
+        cx: &mut GroupContext,
+    ) -> Result<(), GroupError> {
+        let bytes = assignments.iter().map(|assigned| assigned.assignment.len()).sum();
         at_most("the size in bytes of a group's assignments", bytes, limits::OPAQUE_BYTES)?;
-        let lanes = shares.iter().map(|share| share.partitions.len()).sum();
-        at_most("a group's number of assigned partitions", lanes, limits::LANES)?;
+        let stream_partitions = assignments.iter().map(|assigned| assigned.partitions.len()).sum();
+        at_most(
+            "a group's number of assigned partitions",
+            stream_partitions,
+            limits::STREAM_PARTITIONS,
+        )?;
         for member in self.members.values_mut() {
-            (member.assignment, member.lanes) = Default::default();
+            (member.assignment, member.stream_partitions) = Default::default();
         }
-        for MemberAssignment { member, assignment, partitions: lanes } in shares {
+        for MemberAssignment { member, assignment, partitions: stream_partitions } in assignments {
             let Some(member) = self.members.get_mut(&member) else { continue };
             // A leader may assign what does not exist, and its followers will find that out.
-            member.lanes = lanes.iter().filter_map(|lane| turn.follow_lane(lane).ok()).collect();
+            member.stream_partitions = stream_partitions
+                .iter()
+                .filter_map(|stream_partition| cx.track_partition(stream_partition).ok())
+                .collect();
             member.assignment = assignment;
         }
-        self.assigned_in = turn.estate.generation;
-        self.enter(GroupState::Stable, turn);
+        self.assigned_in = cx.metadata.generation;
+        self.enter(GroupState::Stable, cx);
         Ok(())
     }
 
     /// Checks that this is a member of this generation, and notes that it lives.
-    fn hear(&mut self, by: &MemberIdentity, turn: &Turn) -> Result<(), GroupError> {
-        let member = self.identify(&by.member, by.instance.as_ref())?;
-        if by.generation != turn.estate.generation {
+    fn check_member(
+        &mut self,
+        identity: &MemberIdentity,
+        cx: &GroupContext,
+    ) -> Result<(), GroupError> {
+        let member = self.identify(&identity.member, identity.instance.as_ref())?;
+        if identity.generation != cx.metadata.generation {
             return Err(GroupError::StaleGeneration);
         }
         member.silence = Duration::ZERO;
@@ -221,25 +252,29 @@ impl Classic {
         members.find(|(_, it)| it.instance.as_ref() == Some(instance)).map(|(name, _)| name.clone())
     }
 
-    fn expel(&mut self, turn: &mut Turn, is_out: impl Fn(&Name, &Member) -> bool) {
+    fn remove_members(
+        &mut self,
+        cx: &mut GroupContext,
+        must_leave: impl Fn(&Name, &Member) -> bool,
+    ) {
         let before = self.members.len();
         self.members.retain(|name, member| {
-            let stays = !is_out(name, member);
-            turn.reply(member.parked.take_if(|_| !stays), Err(GroupError::UnknownMember));
+            let stays = !must_leave(name, member);
+            cx.reply(member.parked.take_if(|_| !stays), Err(GroupError::UnknownMember));
             stays
         });
         if self.members.len() < before {
-            self.begin_joining(turn);
-            self.end_joining(turn);
+            self.begin_joining(cx);
+            self.end_joining(cx);
         }
     }
 
-    fn enter(&mut self, state: GroupState, turn: &mut Turn) {
+    fn enter(&mut self, state: GroupState, cx: &mut GroupContext) {
         (self.state, self.waited) = (state, Duration::ZERO);
-        turn.change();
+        cx.mark_changed();
     }
 
-    fn is_late(&self) -> bool {
+    fn is_rebalance_overdue(&self) -> bool {
         self.members.values().all(|member| self.waited > member.rebalance_timeout)
     }
 }

@@ -291,7 +291,7 @@ fn is_from_future(plan: &BatchPlan, cx: &Context) -> bool {
     let now = cx.latest_client_time().expect("a tenure begins once the time is known");
     let horizon = now + cx.state.map.settings.id_window;
     let lifetime = plan.id().map(|id| id.lifetime);
-    matches!(lifetime, Some(IdLifetime::Minted { created }) if created > horizon)
+    matches!(lifetime, Some(IdLifetime::Generated { created }) if created > horizon)
 }
 
 /// A number above the map's last is not dropped but new: our map is behind.

@@ -10,7 +10,7 @@ use kafka_protocol::messages::offset_delete_response::*;
 use kafka_protocol::messages::offset_fetch_response::*;
 use kafka_protocol::messages::{OffsetCommitRequest, OffsetDeleteRequest, OffsetFetchRequest};
 use kore_control::ClusterMap;
-use kore_groups::{NOTE_BYTES};
+use kore_groups::{OFFSET_METADATA_BYTES};
 use kore_model::group::{GroupResponse, GroupError, StreamPartitionRef, GroupRequest};
 use kore_model::{Offset, CommittedOffset};
 
@@ -134,7 +134,7 @@ fn position(
     // Kafka keeps a negative offset like any other. See `CommittedOffset::position`.
     let offset = asked.committed_offset as u64;
     let note = asked.committed_metadata.as_deref().unwrap_or_default();
-    if note.len() > NOTE_BYTES {
+    if note.len() > OFFSET_METADATA_BYTES {
         return Err(Code::OffsetMetadataTooLarge);
     }
     Ok((

@@ -1,4 +1,4 @@
-//! Gives the group [`Coordinator`] its ticks, runs its batches and carries its replies.
+//! Gives the group [`GroupCoordinator`] its ticks, runs its batches and carries its replies.
 //!
 //! There is no task in the middle. Whoever has an input takes the lock and carries out the effects,
 //! none of which blocks.
@@ -7,7 +7,10 @@ use std::sync::{Arc, Weak};
 
 use futures::future::join_all;
 use kore_budget::ClientMemory;
-use kore_groups::{CHORE_TIMEOUT, Caller, Chore, Coordinator, Effect, Input, Outlook, TICK};
+use kore_groups::{
+    GROUP_BATCH_TIMEOUT, GroupCaller, GroupBatchTag, GroupCoordinator, Effect, Input,
+    CoordinatorView, TICK,
+};
 use kore_model::group::{GroupResponse, GroupResult, GroupRequest, GroupSummary};
 use kore_model::{Batch, Name, PartitionId, NotAttempted, Resource};
 use kore_node::Job;
@@ -37,7 +40,7 @@ pub struct Groups {
 }
 
 struct State {
-    coordinator: Coordinator,
+    coordinator: GroupCoordinator,
     callers: Slab<oneshot::Sender<GroupResult>>,
     is_ticking: bool,
 }
@@ -47,7 +50,7 @@ impl Groups {
     pub fn new(node: Arc<Node>, runtime: Handle, memory: &ClientMemory) -> Arc<Self> {
         // Half a share, since a group is kept both by its coordinator and as a row on each replica.
         let bytes_max = memory.pool_bytes(SHARE_BYTES_MIN, SHARE_BYTES_MAX) / 2;
-        let coordinator = Coordinator::new(rand::random()).with_bytes_max(bytes_max);
+        let coordinator = GroupCoordinator::new(rand::random()).with_bytes_max(bytes_max);
         let state = Mutex::new(State { coordinator, callers: Slab::new(), is_ticking: false });
         Arc::new_cyclic(|myself| Self { node, runtime, state, myself: myself.clone() })
     }
@@ -61,7 +64,7 @@ impl Groups {
                 NotAttempted::NearLimit { node: self.node.id, resource: Resource::Memory }.into()
             );
         }
-        self.call(|caller| Input::Ask { caller, group, request }).await
+        self.call(|caller| Input::Request { caller, group, request }).await
     }
 
     /// The groups of each partition that this node leads, and can answer for now.
@@ -77,14 +80,14 @@ impl Groups {
         join_all(led.map(list).collect::<Vec<_>>()).await.into_iter().flatten().collect()
     }
 
-    async fn call(&self, input: impl FnOnce(Caller) -> Input) -> GroupResult {
+    async fn call(&self, input: impl FnOnce(GroupCaller) -> Input) -> GroupResult {
         let (sender, reply) = oneshot::channel();
         {
             let mut state = self.state.lock();
             if state.callers.len() == CALLERS_MAX {
                 return Err(BUSY.into());
             }
-            let caller = Caller(state.callers.insert(sender) as u64);
+            let caller = GroupCaller(state.callers.insert(sender) as u64);
             self.step(&mut state, input(caller));
         }
         reply.await.expect("every caller gets a reply")
@@ -92,13 +95,14 @@ impl Groups {
 
     fn step(&self, state: &mut State, input: Input) {
         let (map, mut effects) = (self.node.view.glance(), Vec::new());
-        let outlook = Outlook { map: &map, term_led: &|partition| self.node.term_led(partition) };
-        state.coordinator.step(&outlook, input, &mut effects);
+        let view =
+            CoordinatorView { map: &map, term_led: &|partition| self.node.term_led(partition) };
+        state.coordinator.step(&view, input, &mut effects);
         let myself = || self.myself.upgrade().expect("it is in use");
         for effect in effects {
             match effect {
                 Effect::Reply(to, reply) => _ = state.callers.remove(to.0 as usize).send(reply),
-                Effect::Run(chore, batch) => drop(self.runtime.spawn(myself().run(chore, batch))),
+                Effect::RunBatch(tag, batch) => drop(self.runtime.spawn(myself().run(tag, batch))),
             }
         }
         if !state.is_ticking && !state.coordinator.is_idle() {
@@ -107,11 +111,11 @@ impl Groups {
         }
     }
 
-    async fn run(self: Arc<Self>, chore: Chore, batch: Batch) {
-        let (job, charge) = (Job::of_groups(chore.partition, &batch), batch.parts() * PART_BYTES);
-        let deadline = clock::instant() + CHORE_TIMEOUT;
+    async fn run(self: Arc<Self>, tag: GroupBatchTag, batch: Batch) {
+        let (job, charge) = (Job::of_groups(tag.partition, &batch), batch.parts() * PART_BYTES);
+        let deadline = clock::instant() + GROUP_BATCH_TIMEOUT;
         let response = self.node.run(job, Charge::of(charge), deadline).await;
-        self.step(&mut self.state.lock(), Input::Ran(chore, response));
+        self.step(&mut self.state.lock(), Input::BatchDone(tag, response));
     }
 
     async fn tick(self: Arc<Self>) {

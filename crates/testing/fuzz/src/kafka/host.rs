@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kore_control::{MetadataChange, ClusterMap, Permission, MetadataProposal};
-use kore_groups::{Caller, Coordinator, Effect, Input, Outlook};
+use kore_groups::{GroupCaller, GroupCoordinator, Effect, Input, CoordinatorView};
 use kore_model::group::{GroupError, GroupResult, GroupSummary};
 use kore_kafka::{PartitionWatcher, BrokerBackend, TopicPartition};
 use kore_model::{
@@ -24,7 +24,7 @@ const TICKS_MAX: usize = 100;
 
 pub struct RigHost {
     rig: Mutex<Rig>,
-    coordinator: Mutex<(Coordinator, Caller)>,
+    coordinator: Mutex<(GroupCoordinator, GroupCaller)>,
 }
 
 /// Nothing is produced while the one connection waits.
@@ -35,7 +35,7 @@ impl RigHost {
         let mut rig = Rig::new(1);
         let change = MetadataChange::Advertise { node: NODE, kafka: "broker:2".into() };
         rig.run(Job::alter_cluster(MetadataProposal { token: 0, change }));
-        Self { rig: rig.into(), coordinator: (Coordinator::new(0), Caller(0)).into() }
+        Self { rig: rig.into(), coordinator: (GroupCoordinator::new(0), GroupCaller(0)).into() }
     }
 }
 
@@ -109,18 +109,23 @@ impl BrokerBackend for RigHost {
     ) -> GroupResult {
         let (map, (coordinator, caller)) = (self.map(), &mut *self.coordinator.lock());
         caller.0 += 1;
-        let (mut inputs, mut reply) = (vec![Input::Ask { caller: *caller, group, request }], None);
+        let (mut inputs, mut reply) =
+            (vec![Input::Request { caller: *caller, group, request }], None);
         let mut ticks = (0..TICKS_MAX).map(|_| Input::Tick);
         while let Some(input) = inputs.pop().or_else(|| ticks.next().filter(|_| reply.is_none())) {
             let mut effects = Vec::new();
-            coordinator.step(&Outlook { map: &map, term_led: &|_| Ok(1) }, input, &mut effects);
+            coordinator.step(
+                &CoordinatorView { map: &map, term_led: &|_| Ok(1) },
+                input,
+                &mut effects,
+            );
             for effect in effects {
                 match effect {
                     Effect::Reply(to, it) if to == *caller => reply = Some(it),
                     Effect::Reply(..) => {}
-                    Effect::Run(chore, batch) => {
-                        let response = self.rig.lock().run(Job::of_groups(chore.partition, &batch));
-                        inputs.push(Input::Ran(chore, response));
+                    Effect::RunBatch(tag, batch) => {
+                        let response = self.rig.lock().run(Job::of_groups(tag.partition, &batch));
+                        inputs.push(Input::BatchDone(tag, response));
                     }
                 }
             }

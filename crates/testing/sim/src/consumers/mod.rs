@@ -8,7 +8,7 @@ mod native;
 
 use std::time::Duration;
 
-use kore_groups::{Caller};
+use kore_groups::{GroupCaller};
 use kore_model::group::{StreamPartitionRef, GroupResult, GroupRequest};
 use kore_model::{Name, StreamPartition};
 
@@ -40,7 +40,7 @@ struct Fate {
 /// One of a member's threads, which does one thing at a time.
 #[derive(Default)]
 struct Thread {
-    awaits: Option<Caller>,
+    awaits: Option<GroupCaller>,
     /// When it goes on, though no reply has come.
     until: Time,
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use kore_groups::{Caller};
+use kore_groups::{GroupCaller};
 use kore_model::group::{GroupResponse, GroupError, GroupResult, GroupRequest};
 use kore_model::{Generation, Name, Offset, AbortReason, StreamPartition};
 
@@ -63,20 +63,20 @@ struct Read {
 type Stories<'a> = BTreeMap<(&'a Name, StreamPartition), Story<'a>>;
 
 impl GroupHistory {
-    pub fn begin(&mut self, group: Name, request: GroupRequest) -> Caller {
+    pub fn begin(&mut self, group: Name, request: GroupRequest) -> GroupCaller {
         self.exchanges.push(Exchange { group, request, arrived: Time::MAX, reply: None });
-        Caller(self.exchanges.len() as u64 - 1)
+        GroupCaller(self.exchanges.len() as u64 - 1)
     }
 
-    pub fn arrived(&mut self, caller: Caller, at: Time) {
+    pub fn arrived(&mut self, caller: GroupCaller, at: Time) {
         self.exchanges[caller.0 as usize].arrived = at;
     }
 
-    pub fn replied(&mut self, caller: Caller, at: Time, reply: GroupResult) {
+    pub fn replied(&mut self, caller: GroupCaller, at: Time, reply: GroupResult) {
         self.exchanges[caller.0 as usize].reply = Some((at, reply));
     }
 
-    pub fn reply(&self, caller: Caller) -> Option<&GroupResult> {
+    pub fn reply(&self, caller: GroupCaller) -> Option<&GroupResult> {
         self.exchanges[caller.0 as usize].reply.as_ref().map(|(_, reply)| reply)
     }
 

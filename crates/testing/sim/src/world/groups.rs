@@ -4,7 +4,9 @@
 
 use std::time::Duration;
 
-use kore_groups::{CHORE_TIMEOUT, Caller, Coordinator, Effect, Input, Outlook, TICK};
+use kore_groups::{
+    GROUP_BATCH_TIMEOUT, GroupCaller, GroupCoordinator, Effect, Input, CoordinatorView, TICK,
+};
 use kore_model::group::{GroupResult, GroupRequest};
 use kore_model::{Name, PartitionId, NotAttempted};
 use kore_node::{Incarnation, Job};
@@ -16,16 +18,16 @@ use crate::{HostId, Party};
 
 pub(super) enum GroupDue {
     AtCoordinator(HostId, Incarnation, Input),
-    AtMember(Caller, GroupResult),
+    AtMember(GroupCaller, GroupResult),
 }
 
 impl World {
     /// Sends a request to one host, once, whether it coordinates the group or not.
-    pub fn ask_group(&mut self, host: HostId, group: Name, request: GroupRequest) -> Caller {
+    pub fn ask_group(&mut self, host: HostId, group: Name, request: GroupRequest) -> GroupCaller {
         debug!("{host} is asked of {group}: {request:?}");
         let caller = self.history.groups.begin(group.clone(), request.clone());
         if let Some(delay) = self.transit(Party::Client(0), host.into()) {
-            self.tell_coordinator(host, delay, Input::Ask { caller, group, request });
+            self.tell_coordinator(host, delay, Input::Request { caller, group, request });
         }
         caller
     }
@@ -55,7 +57,7 @@ impl World {
         if matches!(input, Input::Tick) || !self.coordinators.contains_key(&host) {
             self.tell_coordinator(host, TICK, Input::Tick);
         }
-        if let Input::Ask { caller, .. } = input {
+        if let Input::Request { caller, .. } = input {
             self.history.groups.arrived(caller, now);
         }
         let process = self.cluster[host].process().expect("it is running");
@@ -64,15 +66,19 @@ impl World {
             process.term_led(partition.into()).ok_or(refusal)
         };
         let coordinator = self.coordinators.entry(host);
-        let coordinator = coordinator.or_insert_with(|| Coordinator::new(self.chance.bits()));
+        let coordinator = coordinator.or_insert_with(|| GroupCoordinator::new(self.chance.bits()));
         let mut effects = Vec::new();
-        coordinator.step(&Outlook { map: &process.map, term_led: &term_led }, input, &mut effects);
+        coordinator.step(
+            &CoordinatorView { map: &process.map, term_led: &term_led },
+            input,
+            &mut effects,
+        );
         for effect in effects {
             match effect {
-                Effect::Run(chore, batch) => {
-                    let job = Job::of_groups(chore.partition, &batch);
-                    let caller = self.cluster.submit(host, job, CHORE_TIMEOUT);
-                    self.jobs.insert(caller, OpenJob { chore: Some(chore), ..OpenJob::at(host) });
+                Effect::RunBatch(tag, batch) => {
+                    let job = Job::of_groups(tag.partition, &batch);
+                    let caller = self.cluster.submit(host, job, GROUP_BATCH_TIMEOUT);
+                    self.jobs.insert(caller, OpenJob { tag: Some(tag), ..OpenJob::at(host) });
                 }
                 Effect::Reply(caller, reply) => {
                     debug!("{host} replies to {caller:?}: {reply:?}");

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use kore_client::policy::ClientTask;
 use kore_control::{MetadataChange, MetadataProposal};
-use kore_groups::{Chore, Coordinator};
+use kore_groups::{GroupBatchTag, GroupCoordinator};
 use kore_model::group::{GroupResult};
 use kore_model::{Offset, PartitionId, NotAttempted, Request, Response, StreamId, StreamPartition};
 use kore_node::{Caller, Job};
@@ -40,7 +40,7 @@ pub struct World {
     chance: Chance,
     clients: Clients,
     /// Of the processes that have been asked about a group.
-    coordinators: BTreeMap<HostId, Coordinator>,
+    coordinators: BTreeMap<HostId, GroupCoordinator>,
     /// The jobs that a running process has yet to reply to.
     jobs: BTreeMap<Caller, OpenJob>,
     unconfirmed: UnconfirmedReads,
@@ -52,7 +52,7 @@ struct OpenJob {
     host: HostId,
     copy: Option<CopyId>,
     reply_to: Option<ReturnPath>,
-    chore: Option<Chore>,
+    tag: Option<GroupBatchTag>,
     /// For an unconfirmed get, and for the questions that go with it.
     reader: Option<Reader>,
 }
@@ -66,12 +66,12 @@ pub(crate) enum News {
     Elected(HostId),
     Finished(CallId, Response),
     /// A coordinator's reply has reached its member.
-    Replied(kore_groups::Caller, GroupResult),
+    Replied(kore_groups::GroupCaller, GroupResult),
 }
 
 impl OpenJob {
     fn at(host: HostId) -> Self {
-        Self { host, copy: None, reply_to: None, chore: None, reader: None }
+        Self { host, copy: None, reply_to: None, tag: None, reader: None }
     }
 }
 
@@ -287,13 +287,13 @@ impl World {
                     self.history.answered(copy, now, &response)?;
                     self.news.push(News::Answered(host, copy.0, response.clone()));
                 }
-                match job.chore {
-                    Some(chore) => {
+                match job.tag {
+                    Some(tag) => {
                         let delay = self.chance.micros(10..5000);
                         self.tell_coordinator(
                             host,
                             delay,
-                            kore_groups::Input::Ran(chore, response),
+                            kore_groups::Input::BatchDone(tag, response),
                         );
                     }
                     None => self.answer(job.reply_to, response),

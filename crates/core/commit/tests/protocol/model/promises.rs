@@ -27,7 +27,7 @@ pub enum Promise {
     /// And at the next offset.
     EachEventOnce,
     RetriesAgree,
-    RefusedMeansNotRun,
+    NotAttemptedMeansNotRun,
     /// Every caller is answered, every retry gets a verdict, and no intent or record remains.
     NothingIsLeftStuck,
     /// Verdicts, values and the order of events are those of running the batches one at a time.
@@ -41,7 +41,7 @@ pub enum Promise {
 /// How a run ended, but for versions, which depend on how many attempts were made.
 #[derive(PartialEq, Eq, Hash)]
 pub struct Outcome {
-    verdicts: Vec<Option<ReceiptSummary>>,
+    outcomes: Vec<Option<ReceiptSummary>>,
     values: Vec<Option<Bytes>>,
     streams: BTreeMap<PartitionId, Vec<Event>>,
 }
@@ -59,8 +59,9 @@ pub fn heal(scenario: &Scenario, world: &mut World) {
     let took = run_to_completion(scenario, world);
     world.require(Promise::NoWaitsInACycle, world.faults > 0 || took < WITHOUT_TIMEOUTS);
     for (number, batch) in scenario.batches.iter().enumerate() {
-        let was_refused = world.callers[number].unrefused == 0;
-        world.require(Promise::RefusedMeansNotRun, !(was_refused && shows(world, batch)));
+        let was_not_attempted = world.callers[number].maybe_attempted == 0;
+        world
+            .require(Promise::NotAttemptedMeansNotRun, !(was_not_attempted && shows(world, batch)));
     }
     world.faults += 1;
     for batch in 0..scenario.batches.len() {
@@ -82,7 +83,7 @@ pub fn serial_outcomes(scenario: &Scenario) -> HashSet<Outcome> {
 }
 
 fn run_one_more(scenario: &Scenario, world: &World) -> impl Iterator<Item = World> {
-    let unsent = (0..scenario.batches.len()).filter(|&it| world.callers[it].verdict.is_none());
+    let unsent = (0..scenario.batches.len()).filter(|&it| world.callers[it].outcome.is_none());
     unsent.map(|batch| {
         let mut world = world.clone();
         world.submit(scenario, batch, scenario.home(batch), None);
@@ -115,15 +116,15 @@ fn run_to_completion(scenario: &Scenario, world: &mut World) -> Duration {
 
 /// `None` if a batch has no verdict.
 fn outcome(scenario: &Scenario, world: &World) -> Option<Outcome> {
-    let summarize = |verdict: &FinalOutcome| {
-        let receipt = verdict.clone().ok()?;
+    let summarize = |outcome: &FinalOutcome| {
+        let receipt = outcome.clone().ok()?;
         Some((receipt.reads.into_iter().map(value).collect(), receipt.events))
     };
-    let verdicts = world.callers.iter().map(|caller| caller.verdict.as_ref().map(summarize));
+    let outcomes = world.callers.iter().map(|caller| caller.outcome.as_ref().map(summarize));
     let writes = scenario.batches.iter().flat_map(|batch| &batch.writes);
     let values = writes.map(|write| get(world, &write.key).map(value));
-    let (verdicts, values) = (verdicts.collect::<Option<_>>()?, values.collect::<Option<_>>()?);
-    Some(Outcome { verdicts, values, streams: world.streams.clone() })
+    let (outcomes, values) = (outcomes.collect::<Option<_>>()?, values.collect::<Option<_>>()?);
+    Some(Outcome { outcomes, values, streams: world.streams.clone() })
 }
 
 /// Whether a consumer or a get could see some part of the batch. No two put the same value.

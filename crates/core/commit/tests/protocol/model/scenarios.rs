@@ -45,7 +45,7 @@ fn one_claim_at_two_homes() {
 }
 
 #[test]
-fn a_rejection_and_the_write_that_it_lacked() {
+fn a_failed_condition_and_the_write_that_it_lacked() {
     Scenario::new(2, 2)
         .send(0, 1, "if order@1 present, put order@1 refunded, emit refunded@0")
         .send(1, 1, "put order@1 paid")

@@ -52,8 +52,8 @@ pub struct World {
 #[derive(Clone, Debug, Default, PartialEq, Hash)]
 pub struct CallerState {
     pub unanswered: usize,
-    pub unrefused: usize,
-    pub verdict: Option<FinalOutcome>,
+    pub maybe_attempted: usize,
+    pub outcome: Option<FinalOutcome>,
 }
 
 impl World {
@@ -127,7 +127,7 @@ impl World {
         timeout: Option<Duration>,
     ) {
         self.callers[batch].unanswered += 1;
-        self.callers[batch].unrefused += 1;
+        self.callers[batch].maybe_attempted += 1;
         let plan = scenario.plan(batch, home);
         let coordinator = scenario.coordinators[batch].unwrap_or(home);
         self.cluster.submit(LeaderId::Leader(coordinator), batch, plan, timeout.unwrap_or(TIMEOUT));
@@ -207,9 +207,9 @@ impl World {
     fn answer(&mut self, batch: usize, response: Response) {
         let caller = &mut self.callers[batch];
         caller.unanswered -= 1;
-        caller.unrefused -= usize::from(matches!(response, Response::NotAttempted(_)));
-        if let Response::Final(verdict) = response {
-            let agrees = *caller.verdict.get_or_insert_with(|| verdict.clone()) == verdict;
+        caller.maybe_attempted -= usize::from(matches!(response, Response::NotAttempted(_)));
+        if let Response::Final(outcome) = response {
+            let agrees = *caller.outcome.get_or_insert_with(|| outcome.clone()) == outcome;
             self.require(Promise::RetriesAgree, agrees);
         }
     }

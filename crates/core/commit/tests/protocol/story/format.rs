@@ -59,19 +59,19 @@ pub fn response(response: &Response) -> String {
     match response {
         Response::Final(Ok(receipt)) => format!("committed: {}", results(receipt)),
         Response::Final(Err(
-            rejection @ AbortReason::ConditionFailed {
+            reason @ AbortReason::ConditionFailed {
                 found: FoundState::Present { value: Some(value), .. },
                 ..
             },
-        )) => format!("rejected: {rejection}, and is {}", value.escape_ascii()),
-        Response::Final(Err(rejection)) => format!("rejected: {rejection}"),
+        )) => format!("aborted: {reason}, and is {}", value.escape_ascii()),
+        Response::Final(Err(reason)) => format!("aborted: {reason}"),
         Response::Row(found) => format!("is {}", row(found.as_ref())),
         Response::Offset(offset) => format!("is {offset}"),
         Response::NotAttempted(NotAttempted::Unavailable { partition: Some(partition) }) => {
-            format!("refused: p{partition} did not answer")
+            format!("not attempted: p{partition} did not answer")
         }
-        Response::NotAttempted(refusal) => format!("refused: {refusal}"),
-        Response::Unknown(doubt) => format!("unknown: {doubt}"),
+        Response::NotAttempted(reason) => format!("not attempted: {reason}"),
+        Response::Unknown(reason) => format!("unknown: {reason}"),
         Response::Changed { .. } | Response::Unconfirmed(_) | Response::Term(_) => {
             unreachable!("stories have no control group")
         }
@@ -94,7 +94,7 @@ fn resolve(decision: &Decision) -> &'static str {
         Decision::Abort => "abort",
         Decision::AssignOffsets => "assign",
         Decision::Commit(_) => "commit",
-        Decision::Reject(_) => "reject",
+        Decision::RecordAbort(_) => "record-abort",
     }
 }
 

@@ -69,7 +69,7 @@ impl Story {
                         RequestId::chosen(notation::routed(name)?, keep)
                     }
                     (None, Some(earlier)) => earlier.id.clone().expect("it was given one"),
-                    (None, None) => self.mint(id.unwrap_or(*to).partition()),
+                    (None, None) => self.generate_id(id.unwrap_or(*to).partition()),
                 };
                 self.batches.insert(name.clone(), notation::batch(parts)?.with_id(id));
                 self.submit(name, *to, *via, timeout.map_or(TIMEOUT, Into::into))?;
@@ -122,7 +122,7 @@ impl Story {
         Ok(())
     }
 
-    fn mint(&self, partition: PartitionId) -> RequestId {
+    fn generate_id(&self, partition: PartitionId) -> RequestId {
         RequestId::Generated(GeneratedId::new(
             self.cluster.time(),
             partition,

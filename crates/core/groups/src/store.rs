@@ -15,20 +15,20 @@ use kore_model::{Batch, GroupTable, Key, Name, CommittedOffset};
 use rand_chacha::ChaCha8Rng;
 
 use crate::group::{Group, Members};
-use crate::streams::{LaneId, Streams};
-use crate::turn::{Turn, Upshot};
-use crate::{Caller, TICK, footprint, limits};
+use crate::streams::{StreamPartitionId, TrackedStreams};
+use crate::context::{GroupContext, Changes};
+use crate::{GroupCaller, TICK, footprint, limits};
 
 /// For how long replies wait for a batch that does not get through.
-const PATIENCE: Duration = Duration::from_secs(5);
+const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A group that has no members and no positions goes after this long. Tools make one for each run.
-const ABANDONED: Duration = Duration::from_secs(60);
+const IDLE_GROUP_TIMEOUT: Duration = Duration::from_secs(60);
 
-type Replies = Vec<(Caller, GroupResult)>;
+type Replies = Vec<(GroupCaller, GroupResult)>;
 
 #[derive(Debug)]
-pub struct Desk {
+pub struct GroupStore {
     /// Which of its partition's rows for groups is this one's.
     pub slot: u32,
     group: Group,
@@ -37,9 +37,9 @@ pub struct Desk {
     /// It does not before its first change, or after it has been deleted.
     exists: bool,
     /// As of the last batch.
-    claims: BTreeMap<LaneId, Bytes>,
+    owners: BTreeMap<StreamPartitionId, Bytes>,
     /// As of the last batch that committed.
-    streams: Streams,
+    streams: TrackedStreams,
     /// For how long it has had no members, and no change.
     idle: Duration,
     unsaved: Unsaved,
@@ -51,44 +51,44 @@ pub struct Desk {
 #[derive(Debug, Default)]
 struct Unsaved {
     is_changed: bool,
-    positions: BTreeMap<LaneId, Option<CommittedOffset>>,
-    note_bytes: usize,
+    offsets: BTreeMap<StreamPartitionId, Option<CommittedOffset>>,
+    metadata_bytes: usize,
     replies: Replies,
 }
 
 #[derive(Debug)]
 struct Saving {
     batch: Batch,
-    streams: Streams,
-    stage: Stage,
+    streams: TrackedStreams,
+    stage: SaveStage,
     waited: Duration,
     replies: Replies,
 }
 
 #[derive(Debug, PartialEq, Eq)]
-enum Stage {
+enum SaveStage {
     Due,
     Running,
     /// It is due again at the next tick.
-    Refused,
+    RetryAtNextTick,
 }
 
-impl Desk {
+impl GroupStore {
     pub fn new(slot: u32, name: Name) -> Self {
-        let (claims, streams, idle, unsaved, saving, ready) = Default::default();
+        let (owners, streams, idle, unsaved, saving, ready) = Default::default();
         let group = Group { name, ..Group::default() };
-        Self { slot, group, bytes: 0, exists: false, claims, streams, idle, unsaved, saving, ready }
+        Self { slot, group, bytes: 0, exists: false, owners, streams, idle, unsaved, saving, ready }
     }
 
     /// Every member's session begins afresh.
     pub fn load(slot: u32, row: &[u8]) -> (Name, Self) {
         let group: Group = postcard::from_bytes(row).expect("a coordinator wrote it");
-        let (name, claims, streams) =
-            (group.name.clone(), claims(&group), group.estate.streams.clone());
+        let (name, owners, streams) =
+            (group.name.clone(), owners(&group), group.metadata.streams.clone());
         let bytes = footprint::of_group(&group);
         (
             name.clone(),
-            Self { group, bytes, exists: true, claims, streams, ..Self::new(slot, name) },
+            Self { group, bytes, exists: true, owners, streams, ..Self::new(slot, name) },
         )
     }
 
@@ -105,9 +105,9 @@ impl Desk {
         !self.exists && self.saving.is_none()
     }
 
-    pub fn ask(
+    pub fn handle_request(
         &mut self,
-        caller: Caller,
+        caller: GroupCaller,
         request: GroupRequest,
         map: &ClusterMap,
         rng: &mut ChaCha8Rng,
@@ -120,36 +120,36 @@ impl Desk {
             }
             GroupRequest::Describe => Ok(GroupResponse::Described(self.group.describe())),
             GroupRequest::CommitOffsets { .. }
-                if self.unsaved.note_bytes > limits::OPAQUE_BYTES =>
+                if self.unsaved.metadata_bytes > limits::OPAQUE_BYTES =>
             {
                 Err(limits::BUSY)
             }
             request => {
                 let mut is_deleted = request == GroupRequest::Delete;
-                let upshot = self.turn(map, rng, |members, turn| {
-                    if let Err(denial) = members.ask(caller, request, turn) {
+                let changes = self.with_context(map, rng, |members, cx| {
+                    if let Err(error) = members.handle_request(caller, request, cx) {
                         is_deleted = false;
-                        turn.reply(caller, Err(denial));
+                        cx.reply(caller, Err(error));
                     }
                 });
-                self.exists = (self.exists || upshot.is_changed) && !is_deleted;
-                return self.note(upshot);
+                self.exists = (self.exists || changes.is_changed) && !is_deleted;
+                return self.queue_changes(changes);
             }
         };
-        self.note(Upshot { replies: vec![(caller, reply)], ..Upshot::default() });
+        self.queue_changes(Changes { replies: vec![(caller, reply)], ..Changes::default() });
     }
 
     pub fn tick(&mut self, map: &ClusterMap, rng: &mut ChaCha8Rng) {
-        let upshot = self.turn(map, rng, Members::tick);
-        self.note(upshot);
+        let changes = self.with_context(map, rng, Members::tick);
+        self.queue_changes(changes);
         let Some(saving) = &mut self.saving else {
             return self.idle += if self.group.members.is_empty() { TICK } else { Duration::ZERO };
         };
-        if saving.stage == Stage::Refused {
-            saving.stage = Stage::Due;
+        if saving.stage == SaveStage::RetryAtNextTick {
+            saving.stage = SaveStage::Due;
         }
         saving.waited += TICK;
-        if saving.waited > PATIENCE {
+        if saving.waited > REPLY_TIMEOUT {
             saving.waited = Duration::ZERO;
             let held = saving.replies.drain(..).chain(self.unsaved.replies.drain(..));
             self.ready.extend(held.map(|(caller, _)| (caller, Err(GroupError::UnknownOutcome))));
@@ -157,35 +157,40 @@ impl Desk {
     }
 
     /// True for one tick: it is time to look whether the group has any position.
-    pub fn may_be_abandoned(&self) -> bool {
-        self.idle == ABANDONED
+    pub fn is_idle_check_due(&self) -> bool {
+        self.idle == IDLE_GROUP_TIMEOUT
     }
 
     /// It had none when that was looked into, and only a change since can have given it one.
-    pub fn abandon(&mut self) {
-        if self.idle >= ABANDONED {
-            (self.group.estate.streams, self.exists) = Default::default();
-            self.note(Upshot { is_changed: true, ..Upshot::default() });
+    pub fn delete_if_idle(&mut self) {
+        if self.idle >= IDLE_GROUP_TIMEOUT {
+            (self.group.metadata.streams, self.exists) = Default::default();
+            self.queue_changes(Changes { is_changed: true, ..Changes::default() });
         }
     }
 
     /// Where the positions of these lanes, or of all, may be found.
-    pub fn position_keys(
+    pub fn offset_keys(
         &self,
         of: Option<Vec<StreamPartitionRef>>,
         map: &ClusterMap,
     ) -> (Vec<StreamPartitionRef>, Vec<Key>) {
         let mut streams = self.streams.clone();
         streams.take_dropped(map);
-        let lanes = of.map_or_else(|| streams.lanes().collect(), |lanes| streams.find(&lanes));
-        let locate = |lane| Some((streams.name(lane)?, self.row(GroupTable::Offsets, lane)));
-        lanes.into_iter().filter_map(locate).unzip()
+        let stream_partitions = of.map_or_else(
+            || streams.stream_partitions().collect(),
+            |stream_partitions| streams.find(&stream_partitions),
+        );
+        let locate = |stream_partition| {
+            Some((streams.name(stream_partition)?, self.row(GroupTable::Offsets, stream_partition)))
+        };
+        stream_partitions.into_iter().filter_map(locate).unzip()
     }
 
     /// The batch to run now, if there is one.
     pub fn take_batch(&mut self) -> Option<Batch> {
-        let saving = self.saving.as_mut().filter(|saving| saving.stage == Stage::Due)?;
-        saving.stage = Stage::Running;
+        let saving = self.saving.as_mut().filter(|saving| saving.stage == SaveStage::Due)?;
+        saving.stage = SaveStage::Running;
         Some(saving.batch.clone())
     }
 
@@ -193,42 +198,42 @@ impl Desk {
         take(&mut self.ready)
     }
 
-    pub fn saved(&mut self) {
+    pub fn on_saved(&mut self) {
         let Saving { streams, replies, .. } = self.saving.take().expect("a batch was running");
         self.streams = streams;
         self.ready.extend(replies);
-        self.note(Upshot::default());
+        self.queue_changes(Changes::default());
     }
 
-    pub fn refused(&mut self) {
-        self.saving.iter_mut().for_each(|saving| saving.stage = Stage::Refused);
+    pub fn on_not_attempted(&mut self) {
+        self.saving.iter_mut().for_each(|saving| saving.stage = SaveStage::RetryAtNextTick);
     }
 
-    fn turn(
+    fn with_context(
         &mut self,
         map: &ClusterMap,
         rng: &mut ChaCha8Rng,
-        act: impl FnOnce(&mut Members, &mut Turn),
-    ) -> Upshot {
-        let Group { estate, members, .. } = &mut self.group;
-        let dropped = estate.streams.take_dropped(map);
-        let mut turn = Turn { map, rng, estate, upshot: Upshot::default() };
-        turn.forget(&dropped);
-        act(members, &mut turn);
-        turn.upshot
+        act: impl FnOnce(&mut Members, &mut GroupContext),
+    ) -> Changes {
+        let Group { metadata, members, .. } = &mut self.group;
+        let dropped = metadata.streams.take_dropped(map);
+        let mut cx = GroupContext { map, rng, metadata, changes: Changes::default() };
+        cx.delete_offsets_of(&dropped);
+        act(members, &mut cx);
+        cx.changes
     }
 
-    fn note(&mut self, Upshot { is_changed, positions, replies }: Upshot) {
+    fn queue_changes(&mut self, Changes { is_changed, offsets, replies }: Changes) {
         if is_changed {
             self.bytes = footprint::of_group(&self.group);
         }
         let unsaved = &mut self.unsaved;
         unsaved.is_changed |= is_changed;
-        unsaved.note_bytes +=
-            positions.iter().flat_map(|it| &it.1).map(|it| it.metadata.len()).sum::<usize>();
-        unsaved.positions.extend(positions);
+        unsaved.metadata_bytes +=
+            offsets.iter().flat_map(|it| &it.1).map(|it| it.metadata.len()).sum::<usize>();
+        unsaved.offsets.extend(offsets);
         unsaved.replies.extend(replies);
-        match (&mut self.saving, unsaved.is_changed || !unsaved.positions.is_empty()) {
+        match (&mut self.saving, unsaved.is_changed || !unsaved.offsets.is_empty()) {
             (None, false) => self.ready.append(&mut unsaved.replies),
             (Some(saving), false) => saving.replies.append(&mut unsaved.replies),
             (None, true) => self.begin_saving(),
@@ -237,37 +242,48 @@ impl Desk {
     }
 
     fn begin_saving(&mut self) {
-        let Unsaved { is_changed, positions, replies, .. } = take(&mut self.unsaved);
+        let Unsaved { is_changed, offsets, replies, .. } = take(&mut self.unsaved);
         let mut rows: Vec<(Key, Option<Bytes>)> = Vec::new();
         if is_changed {
             let row = self.group().map(|it| postcard::to_stdvec(it).expect("memory has no limit"));
             rows.push((Self::key(self.slot), row.map(Bytes::from)));
-            let before = std::mem::replace(&mut self.claims, claims(&self.group));
-            let lost = before.keys().filter(|lane| !self.claims.contains_key(lane));
-            let won = self.claims.iter().filter(|(lane, claim)| before.get(lane) != Some(claim));
-            let changed = lost.chain(won.map(|(lane, _)| lane));
+            let before = std::mem::replace(&mut self.owners, owners(&self.group));
+            let lost = before
+                .keys()
+                .filter(|stream_partition| !self.owners.contains_key(stream_partition));
+            let won = self
+                .owners
+                .iter()
+                .filter(|(stream_partition, owner)| before.get(stream_partition) != Some(owner));
+            let changed = lost.chain(won.map(|(stream_partition, _)| stream_partition));
             rows.extend(
-                changed.map(|it| (self.row(GroupTable::Owners, *it), self.claims.get(it).cloned())),
+                changed.map(|it| (self.row(GroupTable::Owners, *it), self.owners.get(it).cloned())),
             );
         }
-        for (lane, saved) in positions {
-            rows.push((self.row(GroupTable::Offsets, lane), saved.map(|it| it.encode().into())));
+        for (stream_partition, offset) in offsets {
+            rows.push((
+                self.row(GroupTable::Offsets, stream_partition),
+                offset.map(|it| it.encode().into()),
+            ));
         }
         let batch = rows.into_iter().fold(Batch::new(), |batch, (key, value)| match value {
             Some(value) => batch.put(key, value),
             None => batch.delete(key),
         });
-        let streams = self.group.estate.streams.clone();
+        let streams = self.group.metadata.streams.clone();
         self.idle = Duration::ZERO;
         self.saving =
-            Some(Saving { batch, streams, stage: Stage::Due, waited: Duration::ZERO, replies });
+            Some(Saving { batch, streams, stage: SaveStage::Due, waited: Duration::ZERO, replies });
     }
 
-    fn row(&self, table: GroupTable, (stream, partition): LaneId) -> Key {
+    fn row(&self, table: GroupTable, (stream, partition): StreamPartitionId) -> Key {
         Key::new(table.name(), GroupTable::key(&self.group.name, stream, partition))
     }
 }
 
-fn claims(group: &Group) -> BTreeMap<LaneId, Bytes> {
-    group.claims().map(|it| (it.lane, GroupTable::owner(it.member, it.generation))).collect()
+fn owners(group: &Group) -> BTreeMap<StreamPartitionId, Bytes> {
+    group
+        .owners()
+        .map(|it| (it.stream_partition, GroupTable::owner(it.member, it.generation)))
+        .collect()
 }

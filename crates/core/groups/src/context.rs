@@ -1,0 +1,73 @@
+//! One request or tick in a group's life, and what came of it.
+
+use kore_control::ClusterMap;
+use kore_model::group::{StreamPartitionRef, GroupResult};
+use kore_model::{Generation, Invalid, Name, CommittedOffset, StreamInfo};
+use rand_chacha::ChaCha8Rng;
+use serde::{Deserialize, Serialize};
+
+use crate::streams::{StreamPartitionId, TrackedStreams};
+use crate::{GroupCaller};
+
+/// What a group keeps whichever members come and go.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct GroupMetadata {
+    pub generation: Generation,
+    pub streams: TrackedStreams,
+}
+
+pub struct GroupContext<'a> {
+    pub map: &'a ClusterMap,
+    pub rng: &'a mut ChaCha8Rng,
+    pub metadata: &'a mut GroupMetadata,
+    pub changes: Changes,
+}
+
+/// The replies may be sent once all the rest is saved.
+#[derive(Debug, Default)]
+pub struct Changes {
+    /// Whether the group's own row, and so perhaps its claims, must be written.
+    pub is_changed: bool,
+    /// To save, or to remove.
+    pub offsets: Vec<(StreamPartitionId, Option<CommittedOffset>)>,
+    pub replies: Vec<(GroupCaller, GroupResult)>,
+}
+
+impl GroupContext<'_> {
+    pub fn mark_changed(&mut self) {
+        self.changes.is_changed = true;
+    }
+
+    pub fn next_generation(&mut self) -> Generation {
+        self.mark_changed();
+        self.metadata.generation.0 += 1;
+        self.metadata.generation
+    }
+
+    /// Does nothing if nobody waits.
+    pub fn reply(&mut self, to: impl Into<Option<GroupCaller>>, reply: GroupResult) {
+        self.changes.replies.extend(to.into().map(|caller| (caller, reply)));
+    }
+
+    pub fn track(&mut self, stream: &Name) -> Result<StreamInfo, Invalid> {
+        self.changes.is_changed |= self.metadata.streams.track(self.map, stream)?;
+        self.map.catalog.stream(stream).copied()
+    }
+
+    pub fn track_partition(
+        &mut self,
+        stream_partition: &StreamPartitionRef,
+    ) -> Result<StreamPartitionId, Invalid> {
+        let stream = self.track(&stream_partition.stream)?;
+        self.map.catalog.raft_partition(&stream, stream_partition.partition)?;
+        Ok((stream.id, stream_partition.partition))
+    }
+
+    /// Removes every position in these streams.
+    pub fn delete_offsets_of(&mut self, streams: &TrackedStreams) {
+        for stream_partition in streams.stream_partitions() {
+            self.mark_changed();
+            self.changes.offsets.push((stream_partition, None));
+        }
+    }
+}

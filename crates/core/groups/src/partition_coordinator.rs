@@ -1,0 +1,277 @@
+//! The groups of one partition, while this node leads it.
+//!
+//! An office opens with one batch that reads every group and writes the partition's *seal*. Each of
+//! its later batches expects that version of the seal. So once another office has opened, here or
+//! on any node, nothing that this one still has on its way can commit.
+//!
+//! An office that cannot tell whether a batch committed closes. The next starts from the rows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+
+use kore_control::ClusterMap;
+use kore_model::group::{GroupResponse, GroupError, GroupResult, GroupRequest};
+use kore_model::{
+    Batch, Expect, GroupTable, Invalid, Key, Name, PartitionId, Receipt, NotAttempted, Response,
+    CommittedOffset, Version, WriteResult,
+};
+use rand_chacha::ChaCha8Rng;
+
+use crate::store::GroupStore;
+use crate::group::Group;
+use crate::io::BatchPurpose;
+use crate::{GroupCaller, GroupBatchTag, Effect, footprint, limits};
+
+#[derive(Debug)]
+pub struct PartitionCoordinator {
+    pub term: u64,
+    pub incarnation: u64,
+    partition: PartitionId,
+    /// `None` until it has opened.
+    epoch: Option<Version>,
+    waiting: Vec<(GroupCaller, Operation)>,
+    waiting_bytes: usize,
+    stores: BTreeMap<Name, GroupStore>,
+    unanswered: BTreeSet<GroupCaller>,
+}
+
+#[derive(Debug)]
+pub enum Operation {
+    Request(Name, Box<GroupRequest>),
+    List,
+}
+
+pub struct CoordinatorContext<'a> {
+    pub map: &'a ClusterMap,
+    pub rng: &'a mut ChaCha8Rng,
+    pub effects: &'a mut Vec<Effect>,
+}
+
+/// The office must close, and tell this to those whose business it had not begun.
+pub struct Unloaded(pub NotAttempted);
+
+fn epoch_key() -> Key {
+    Key::new(GroupTable::Groups.name(), "the seal")
+}
+
+fn slots(map: &ClusterMap) -> std::ops::Range<u32> {
+    0..limits::groups_per_partition(map.catalog.partitions)
+}
+
+impl PartitionCoordinator {
+    pub fn load(
+        partition: PartitionId,
+        term: u64,
+        incarnation: u64,
+        cx: &mut CoordinatorContext,
+    ) -> Self {
+        let (waiting, stores, unanswered) = Default::default();
+        let coordinator = Self {
+            term,
+            incarnation,
+            partition,
+            epoch: None,
+            waiting,
+            waiting_bytes: 0,
+            stores,
+            unanswered,
+        };
+        let batch = slots(cx.map).map(GroupStore::key).fold(Batch::new(), Batch::read);
+        coordinator.run(BatchPurpose::Load, batch.put(epoch_key(), ""), cx);
+        coordinator
+    }
+
+    pub fn unload(self, Unloaded(reason): Unloaded, effects: &mut Vec<Effect>) {
+        let waiting = self.waiting.into_iter().map(|(caller, _)| (caller, reason.clone().into()));
+        let begun = self.unanswered.into_iter().map(|caller| (caller, GroupError::UnknownOutcome));
+        effects.extend(
+            waiting.chain(begun).map(|(caller, reason)| Effect::Reply(caller, Err(reason))),
+        );
+    }
+
+    pub fn group(&self, name: &Name) -> Option<&Group> {
+        self.stores.get(name)?.group()
+    }
+
+    /// About the memory that its groups take, with the requests that wait for it to open.
+    pub fn bytes(&self) -> usize {
+        self.waiting_bytes + self.stores.values().map(|store| store.bytes).sum::<usize>()
+    }
+
+    pub fn serve(
+        &mut self,
+        caller: GroupCaller,
+        operation: Operation,
+        cx: &mut CoordinatorContext,
+    ) {
+        if self.epoch.is_none() {
+            if let Operation::Request(_, request) = &operation {
+                self.waiting_bytes += footprint::growth(None, request);
+            }
+            return self.waiting.push((caller, operation));
+        }
+        self.unanswered.insert(caller);
+        match operation {
+            Operation::List => {
+                let groups = self.stores.values().filter_map(GroupStore::group).map(Group::summary);
+                self.reply(caller, Ok(GroupResponse::Listed(groups.collect())), cx);
+            }
+            Operation::Request(group, request) => self.handle_request(caller, group, *request, cx),
+        }
+    }
+
+    fn handle_request(
+        &mut self,
+        caller: GroupCaller,
+        group: Name,
+        request: GroupRequest,
+        cx: &mut CoordinatorContext,
+    ) {
+        match request {
+            // Even with nothing to read, for only the seal can show that there is still nothing.
+            GroupRequest::FetchOffsets(of) => {
+                let store = self.stores.get(&group);
+                let (stream_partitions, reads) =
+                    store.map(|it| it.offset_keys(of, cx.map)).unwrap_or_default();
+                self.run(
+                    BatchPurpose::Read(caller, stream_partitions),
+                    Batch { reads, ..Batch::new() },
+                    cx,
+                );
+            }
+            request => match self.store_for(&group, cx.map) {
+                Ok(store) => {
+                    store.handle_request(caller, request, cx.map, cx.rng);
+                    self.drain_store(&group, cx);
+                }
+                Err(full) => self.reply(caller, Err(full.into()), cx),
+            },
+        }
+    }
+
+    pub fn on_batch_done(
+        &mut self,
+        reason: BatchPurpose,
+        response: Response,
+        cx: &mut CoordinatorContext,
+    ) -> Result<(), Unloaded> {
+        let unavailable = Unloaded(NotAttempted::Unavailable { partition: Some(self.partition) });
+        match (reason, response) {
+            (BatchPurpose::Load, Response::Final(Ok(receipt))) => self.on_loaded(receipt, cx),
+            (BatchPurpose::Load, Response::NotAttempted(reason))
+            | (_, Response::NotAttempted(reason @ NotAttempted::NotLeader { .. })) => {
+                return Err(Unloaded(reason));
+            }
+            (BatchPurpose::Save(group), Response::Final(Ok(_))) => {
+                self.update_store(&group, GroupStore::on_saved, cx)
+            }
+            (BatchPurpose::Save(group), Response::NotAttempted(_)) => {
+                self.update_store(&group, GroupStore::on_not_attempted, cx)
+            }
+            (BatchPurpose::Read(caller, stream_partitions), Response::Final(Ok(receipt))) => {
+                let rows = stream_partitions.into_iter().zip(receipt.reads);
+                let saved = rows.filter_map(|(stream_partition, row)| {
+                    Some((stream_partition, CommittedOffset::decode(&row?.value)))
+                });
+                self.reply(caller, Ok(GroupResponse::Offsets(saved.collect())), cx);
+            }
+            (BatchPurpose::Read(caller, _), Response::NotAttempted(reason)) => {
+                self.reply(caller, Err(reason.into()), cx);
+            }
+            (BatchPurpose::Read(caller, _), Response::Unknown(_)) => {
+                self.reply(caller, Err(unavailable.0.into()), cx);
+            }
+            (BatchPurpose::CheckForOffsets(group), Response::Final(Ok(receipt))) => {
+                if self.stores.contains_key(&group) && receipt.reads.iter().all(Option::is_none) {
+                    self.update_store(&group, GroupStore::delete_if_idle, cx);
+                }
+            }
+            (
+                BatchPurpose::CheckForOffsets(_),
+                Response::NotAttempted(_) | Response::Unknown(_),
+            ) => {}
+            _ => return Err(unavailable),
+        }
+        Ok(())
+    }
+
+    pub fn tick(&mut self, cx: &mut CoordinatorContext) {
+        for group in self.stores.keys().cloned().collect::<Vec<_>>() {
+            let store = self.stores.get_mut(&group).expect("only its own business removes it");
+            store.tick(cx.map, cx.rng);
+            if store.is_idle_check_due() {
+                let reads = store.offset_keys(None, cx.map).1;
+                self.run(
+                    BatchPurpose::CheckForOffsets(group.clone()),
+                    Batch { reads, ..Batch::new() },
+                    cx,
+                );
+            }
+            self.drain_store(&group, cx);
+        }
+    }
+
+    fn on_loaded(&mut self, receipt: Receipt, cx: &mut CoordinatorContext) {
+        let [WriteResult::Version(epoch)] = receipt.writes[..] else {
+            panic!("it wrote only the seal")
+        };
+        (self.epoch, self.waiting_bytes) = (Some(epoch), 0);
+        let rows = (0..).zip(receipt.reads);
+        self.stores
+            .extend(rows.filter_map(|(slot, row)| Some(GroupStore::load(slot, &row?.value))));
+        for (caller, operation) in take(&mut self.waiting) {
+            self.serve(caller, operation, cx);
+        }
+    }
+
+    /// A group that does not exist gets one too, which goes again if nothing comes of it.
+    fn store_for(&mut self, group: &Name, map: &ClusterMap) -> Result<&mut GroupStore, Invalid> {
+        if !self.stores.contains_key(group) {
+            let taken: BTreeSet<u32> = self.stores.values().map(|store| store.slot).collect();
+            let slot = slots(map).find(|slot| !taken.contains(slot)).ok_or_else(|| {
+                let (what, limit) =
+                    ("the number of groups on one partition".into(), taken.len() as u64);
+                Invalid::TooLarge { what, size: limit + 1, limit }
+            })?;
+            self.stores.insert(group.clone(), GroupStore::new(slot, group.clone()));
+        }
+        Ok(self.stores.get_mut(group).expect("it has one now"))
+    }
+
+    fn update_store(
+        &mut self,
+        group: &Name,
+        update: fn(&mut GroupStore),
+        cx: &mut CoordinatorContext,
+    ) {
+        update(self.stores.get_mut(group).expect("a desk stays while it saves"));
+        self.drain_store(group, cx);
+    }
+
+    /// Does whatever the group's desk has come to need.
+    fn drain_store(&mut self, group: &Name, cx: &mut CoordinatorContext) {
+        let store = self.stores.get_mut(group).expect("it has just been used");
+        let (batch, replies) = (store.take_batch(), store.take_replies());
+        if store.is_vacant() {
+            self.stores.remove(group);
+        }
+        if let Some(batch) = batch {
+            self.run(BatchPurpose::Save(group.clone()), batch, cx);
+        }
+        replies.into_iter().for_each(|(caller, reply)| self.reply(caller, reply, cx));
+    }
+
+    fn run(&self, purpose: BatchPurpose, mut batch: Batch, cx: &mut CoordinatorContext) {
+        if let Some(version) = self.epoch {
+            batch = batch.expect(epoch_key(), Expect::Version(version));
+        }
+        let tag =
+            GroupBatchTag { partition: self.partition, incarnation: self.incarnation, purpose };
+        cx.effects.push(Effect::RunBatch(tag, batch));
+    }
+
+    fn reply(&mut self, caller: GroupCaller, reply: GroupResult, cx: &mut CoordinatorContext) {
+        assert!(self.unanswered.remove(&caller), "a caller gets one reply");
+        cx.effects.push(Effect::Reply(caller, reply));
+    }
+}
