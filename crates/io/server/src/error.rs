@@ -4,9 +4,8 @@ use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
+use kore_control::ClusterId;
 use kore_model::{Invalid, PartitionId};
-
-use crate::startup::bootstrap::Misfit;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -65,6 +64,20 @@ pub enum Error {
     Thread(io::Error),
     #[error("cannot listen for signals: {0}")]
     Signal(io::Error),
+}
+
+/// Why a node that has an identity must not start.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Misfit {
+    #[error("it belongs to cluster {ours}, and the seeds to cluster {theirs}")]
+    OtherCluster { ours: ClusterId, theirs: ClusterId },
+    #[error(
+        "its node has been removed from the cluster; to bring the machine back, move the directory \
+         aside and start it with --seeds that name live nodes, and it will join as a new node"
+    )]
+    Retired,
+    #[error("it belongs to the node at {0}; start it with that address")]
+    OtherAddress(String),
 }
 
 /// Ends the process from any thread. Nothing is tidied, as a node must survive `kill -9` anyway.

@@ -27,9 +27,8 @@ mod startup;
 mod worker;
 
 pub use startup::flags::{LogFormat, ServeArgs};
-pub use error::Error;
+pub use error::{Error, Misfit};
 use error::halt;
-pub use startup::bootstrap::Misfit;
 pub use startup::run;
 
 /// What the server decodes by itself, for the fuzzers.

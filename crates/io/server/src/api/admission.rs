@@ -63,9 +63,9 @@ impl Entrance {
         let (node, token) = (&self.api.node, login::read_token(socket).await?);
         let principal = match token {
             None if socket.is_from_node() => Ok(Principal::node(from, Protocol::Framed)),
-            token => node.authenticate(token.as_deref(), from, Protocol::Framed).await,
+            token => node.auth.authenticate(token.as_deref(), from, Protocol::Framed).await,
         };
-        let principal = principal.and_then(|it| node.count_connection(&it).and(Ok(it)));
+        let principal = principal.and_then(|it| node.auth.count_connection(&it).and(Ok(it)));
         login::respond(socket, principal.as_ref().err().cloned()).await?;
         let principal = principal.map_err(io::Error::other)?;
         Ok((principal, socket.peek_byte().await?.ok_or(ErrorKind::UnexpectedEof)?))

@@ -24,8 +24,8 @@ impl Api {
         let Call { correlation_id: number, options, mut request } = call;
         let mut generated_id = None;
         let response = async {
-            self.node.authorize_request(principal, &request)?;
-            self.node.charge(principal, room.charge.request_bytes())?;
+            self.node.auth.authorize_request(principal, &request)?;
+            self.node.auth.charge(principal, room.charge.request_bytes())?;
             self.respond(principal, &mut request, options, &mut generated_id, room.charge).await
         };
         let response =
@@ -75,13 +75,13 @@ impl Api {
         call: GroupCall,
         from: Option<SocketAddr>,
     ) -> GroupResult {
-        self.node.charge(principal, 0)?;
+        self.node.auth.charge(principal, 0)?;
         let group = call.group.clone();
         if matches!(call.request, NativeGroupRequest::Delete) {
             return self.delete_group(principal, &group, self.ask_coordinator(call, from)).await;
         }
         let request = call.request.clone().into();
-        self.node.authorize_group(principal, &group, &request).map_err(NotAttempted::from)?;
+        self.node.auth.authorize_group(principal, &group, &request).map_err(NotAttempted::from)?;
         self.ask_coordinator(call, from).await
     }
 
@@ -97,7 +97,7 @@ impl Api {
         let outcome = |reply: &GroupResult| {
             reply.as_ref().map_or_else(GroupError::to_string, |_| "done".into())
         };
-        let reply = self.node.audited(principal, needed, action, deletion, outcome).await;
+        let reply = self.node.auth.audited(principal, needed, action, deletion, outcome).await;
         reply.map_err(NotAttempted::from)?
     }
 
@@ -136,8 +136,9 @@ impl Api {
         options: CallOptions,
     ) -> GroupList {
         let mut list = self.all_groups(options).await;
-        list.groups
-            .retain(|it| self.node.allows(principal, Permission::group(Right::Read, &it.group)));
+        list.groups.retain(|it| {
+            self.node.auth.allows(principal, Permission::group(Right::Read, &it.group))
+        });
         list
     }
 
@@ -163,13 +164,17 @@ impl Api {
             _ => "unknown".into(),
         };
         let response = async {
-            self.node.check_token(principal)?;
-            self.node.charge(principal, charge.request_bytes())?;
+            self.node.auth.check_token(principal)?;
+            self.node.auth.charge(principal, charge.request_bytes())?;
             let proposal = self.propose(amend, charge);
             let Some(needed) = Permission::for_change(&change) else {
                 return Ok(proposal.await);
             };
-            Ok(self.node.audited(principal, needed, describe(&change), proposal, outcome).await?)
+            Ok(self
+                .node
+                .auth
+                .audited(principal, needed, describe(&change), proposal, outcome)
+                .await?)
         };
         response.await.unwrap_or_else(Response::NotAttempted)
     }

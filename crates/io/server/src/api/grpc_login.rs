@@ -86,7 +86,7 @@ impl GrpcSocket {
             let principal = login.run(owner.principal.wait()).await;
             drop(login);
             if let Some(principal) = principal {
-                node.revocation(principal).await;
+                node.auth.revocation(principal).await;
             }
         };
         Self { stream, caller, expiry: can_expire.then(|| expiry.boxed()), anonymous_bytes: 0 }
@@ -115,10 +115,11 @@ impl GrpcCaller {
         let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
         let token = value.and_then(|value| value.split_once(' '));
         let token = token.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"));
-        let principal = node.authenticate(token.map(|it| it.1), self.from, Protocol::Grpc).await?;
+        let principal =
+            node.auth.authenticate(token.map(|it| it.1), self.from, Protocol::Grpc).await?;
         let _claiming = self.owner.claiming.lock();
         if !self.owner.principal.initialized() {
-            node.count_connection(&principal)?;
+            node.auth.count_connection(&principal)?;
             _ = self.owner.principal.set(principal.clone());
         }
         Ok(principal)
@@ -173,8 +174,8 @@ where
                 let caller = head.extensions.get::<GrpcCaller>().ok_or(Invalid::Unauthenticated)?;
                 let principal = caller.log_in(&node, &head.headers).await?;
                 if let Some(right) = cluster_right(head.uri.path()) {
-                    node.authorize(&principal, Permission::cluster(right))?;
-                    node.charge(&principal, 0)?;
+                    node.auth.authorize(&principal, Permission::cluster(right))?;
+                    node.auth.charge(&principal, 0)?;
                 }
                 Ok(principal)
             };

@@ -39,23 +39,23 @@ impl BrokerBackend for KafkaHost {
     }
 
     fn authorize(&self, needed: Permission<'_>) -> Result<(), Invalid> {
-        self.0.node.authorize(&self.1, needed)
+        self.0.node.auth.authorize(&self.1, needed)
     }
 
     fn allows(&self, needed: Permission<'_>) -> bool {
-        self.0.node.allows(&self.1, needed)
+        self.0.node.auth.allows(&self.1, needed)
     }
 
     async fn throttle(&self, request_bytes: usize) {
         while let Err(NotAttempted::Busy { retry_after }) =
-            self.0.node.charge(&self.1, request_bytes)
+            self.0.node.auth.charge(&self.1, request_bytes)
         {
             sleep(retry_after).await;
         }
     }
 
     fn count_read(&self, bytes: usize) {
-        self.0.node.charge_read(&self.1, bytes);
+        self.0.node.auth.charge_read(&self.1, bytes);
     }
 
     fn now(&self) -> Timestamp {
@@ -88,7 +88,7 @@ impl BrokerBackend for KafkaHost {
 
     async fn call(&self, mut request: Request, timeout: Duration) -> Response {
         // The protocol itself adds the rows of producers, and keeps each user's apart.
-        let allowed = self.0.node.authorize_each(&self.1, |check| {
+        let allowed = self.0.node.auth.authorize_each(&self.1, |check| {
             let check = |it| if Permission::is_internal(&it) { Ok(()) } else { check(it) };
             Permission::check_request(&request, check)
         });
@@ -126,7 +126,7 @@ impl BrokerBackend for KafkaHost {
                 .delete_group(principal, &group, api.groups.ask(group.clone(), request))
                 .await;
         }
-        api.node.authorize_group(principal, &group, &request).map_err(NotAttempted::from)?;
+        api.node.auth.authorize_group(principal, &group, &request).map_err(NotAttempted::from)?;
         api.groups.ask(group, request).await
     }
 

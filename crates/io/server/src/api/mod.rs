@@ -46,7 +46,7 @@ use crate::shared::inbox::{BUSY, Charge};
 use crate::shared::node::Node;
 pub use self::framed::{Connection, ConnectionId, Front};
 pub use self::groups::Groups;
-pub use self::http::HttpGateway;
+pub use self::http::{HttpGateway, HttpSettings};
 pub use self::kafka::KafkaHost;
 
 /// For requests that have a task of their own: all but a pipeline's `direct` calls.

@@ -53,6 +53,7 @@ impl Api {
             PipelineRequest::Term { correlation_id: number, partition } => {
                 let job = self
                     .node
+                    .auth
                     .check_token(principal)
                     .and_then(|()| Job::term(&self.node.view.glance(), partition));
                 let deadline = now + DEFAULT_TIMEOUT;
@@ -61,7 +62,7 @@ impl Api {
             PipelineRequest::Invalid { correlation_id: number, why } => (number, Err(why.into())),
             // No quota applies, or a client that is over its own could not find its leaders.
             PipelineRequest::Describe { correlation_id: number, known_version } => {
-                match self.node.check_token(principal) {
+                match self.node.auth.check_token(principal) {
                     Ok(()) => {
                         outlet.deliver(Due::Description { number, known_version });
                         return None;
@@ -113,8 +114,8 @@ impl Api {
         now: Instant,
     ) -> Result<Route, NotAttempted> {
         if call.options.direct {
-            self.node.authorize_request(principal, &call.request)?;
-            self.node.charge(principal, charge.request_bytes())?;
+            self.node.auth.authorize_request(principal, &call.request)?;
+            self.node.auth.charge(principal, charge.request_bytes())?;
             let given_id = principal.make_id_private(&mut call.request);
             match Job::new(&self.node.view.glance(), &call.request) {
                 Ok(job) => {

@@ -53,8 +53,11 @@ impl Service {
         act: impl FnOnce(),
     ) -> Reply<pb::Unit> {
         let (principal, needed) = (self.principal(request)?, Permission::cluster(Right::Admin));
-        let done =
-            self.0.node.audited(&principal, needed, action, async { act() }, |()| "done".into());
+        let done = self
+            .0
+            .node
+            .auth
+            .audited(&principal, needed, action, async { act() }, |()| "done".into());
         done.await.map_err(|why| to_status(why.into()))?;
         reply(pb::Unit {})
     }
@@ -129,7 +132,7 @@ impl Kore for Service {
 
     async fn list_groups(&self, request: Request<pb::ListGroupsRequest>) -> Reply<pb::GroupList> {
         let principal = self.principal(&request)?;
-        self.0.node.charge(&principal, 0).map_err(to_status)?;
+        self.0.node.auth.charge(&principal, 0).map_err(to_status)?;
         reply(self.0.list_groups(&principal, request.into_inner().options.into()).await)
     }
 

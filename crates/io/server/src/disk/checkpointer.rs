@@ -18,8 +18,8 @@ use tracing::warn;
 use super::maintenance::met_full_disk;
 use super::space::{Shortage, Space};
 use crate::halt;
+use crate::os::threads::spawn_chore;
 use crate::shared::node::Node;
-use crate::startup::threads::spawn_chore;
 
 /// So that one partition's sync does not hold up all the rest.
 const THREADS: usize = 4;

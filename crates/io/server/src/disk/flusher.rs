@@ -20,10 +20,9 @@ use kore_storage::{Error, Flush, Wal};
 use super::flush_queue::{Chunks, Taken};
 use super::maintenance::met_full_disk;
 use super::space::{Shortage, Space};
+use crate::os::threads::spawn;
 use crate::shared::batching_delay::{Servant, flush_gap};
 use crate::shared::node::Node;
-use crate::startup::flags::Options;
-use crate::startup::threads::spawn;
 use crate::{halt, metrics};
 
 /// How many flushes may be under way at once.
@@ -31,6 +30,14 @@ const SYNCERS: u64 = 4;
 /// A disk that is faster gains less from overlap than the hand-overs cost.
 const SLOW: Duration = Duration::from_millis(1);
 const PAUSE_WHEN_FULL: Duration = Duration::from_millis(100);
+
+/// The flags that concern the flusher.
+pub struct FlusherSettings {
+    /// The size to which the log is kept.
+    pub log_bytes: u64,
+    pub fsync_delay: Duration,
+    pub fsync_delay_file: Option<PathBuf>,
+}
 
 pub struct Flusher {
     wal: Wal,
@@ -72,13 +79,10 @@ impl Flusher {
         chunks: Arc<Chunks>,
         node: Arc<Node>,
         space: Arc<Space>,
-        options: &Options,
+        settings: FlusherSettings,
     ) -> Result<(), crate::Error> {
-        let device = Device {
-            space,
-            delay: options.fsync_delay,
-            delay_file: options.fsync_delay_file.clone(),
-        };
+        let device =
+            Device { space, delay: settings.fsync_delay, delay_file: settings.fsync_delay_file };
         let start_syncer = |_| {
             let ((syncer, tasks), device, chunks) =
                 (sync_channel(1), device.clone(), chunks.clone());
@@ -98,7 +102,7 @@ impl Flusher {
             last_began: Instant::now(),
             usual_sync: Duration::ZERO,
             told: None,
-            log_bytes: options.log_bytes,
+            log_bytes: settings.log_bytes,
         };
         spawn("flusher", || flusher.run())
     }
@@ -203,7 +207,6 @@ mod tests {
     use kore_storage::{BadSector, MemoryDisk, WalConfig, WalReader};
 
     use super::*;
-    use crate::ServeArgs;
     use crate::peer::tests::{node, take};
     use crate::shared::inbox::{Bag, Mail};
 
@@ -220,10 +223,12 @@ mod tests {
         fn start() -> Self {
             let (disk, chunks, node) = (MemoryDisk::new(), Arc::default(), node(1, "unused:2"));
             let wal = Wal::open(Arc::new(disk.clone()), WalConfig { segment_bytes: 4096 }).unwrap();
-            let (reader, options) = (wal.reader(), ServeArgs::default().resolve().unwrap());
+            let (reader, log_bytes) = (wal.reader(), 2 << 30);
+            let settings =
+                FlusherSettings { log_bytes, fsync_delay: Duration::ZERO, fsync_delay_file: None };
             let space = Arc::new(Space::new(node.clone()));
-            Flusher::start(wal, Arc::clone(&chunks), node.clone(), space, &options).unwrap();
-            Self { disk, reader, chunks, node, log_bytes: options.log_bytes }
+            Flusher::start(wal, Arc::clone(&chunks), node.clone(), space, settings).unwrap();
+            Self { disk, reader, chunks, node, log_bytes }
         }
 
         /// Writes a chunk for the system worker, and returns all that it is told of that flush.

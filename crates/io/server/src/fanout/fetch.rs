@@ -17,12 +17,12 @@ impl Api {
     pub async fn fetch(&self, principal: &Principal, fetch: Fetch) -> Result<Page, NotAttempted> {
         let stream = fetch.stream.clone();
         let needed = Permission::stream(Right::Read, &stream);
-        self.node.authorize(principal, needed)?;
-        self.node.charge(principal, 0)?;
+        self.node.auth.authorize(principal, needed)?;
+        self.node.auth.charge(principal, 0)?;
         let page = self.wait_for_page(fetch).await?;
         // The page may have events from after a revocation that came during the wait.
-        self.node.authorize(principal, needed)?;
-        self.node.charge_read(principal, page.batches.len());
+        self.node.auth.authorize(principal, needed)?;
+        self.node.auth.charge_read(principal, page.batches.len());
         Ok(page)
     }
 

@@ -42,7 +42,7 @@ impl Api {
         // A consumer that has stopped reading is cut off too.
         tokio::select! {
             served = serving => served,
-            () = self.node.revocation(&principal) => Ok(()),
+            () = self.node.auth.revocation(&principal) => Ok(()),
         }
     }
 

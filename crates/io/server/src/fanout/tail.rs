@@ -32,10 +32,11 @@ impl Api {
     ) -> Pushes {
         let TailRequest { stream: name, stream_id, from, role, .. } = subscription;
         let direct = role != TailRole::Any;
-        let allowed = self.node.authorize(principal, Permission::stream(Right::Read, &name));
-        let charged = allowed.map_err(Into::into).and_then(|()| self.node.charge(principal, 0));
+        let allowed = self.node.auth.authorize(principal, Permission::stream(Right::Read, &name));
+        let charged =
+            allowed.map_err(Into::into).and_then(|()| self.node.auth.charge(principal, 0));
         // Over gRPC, one connection could otherwise take a quarter of the node's tails.
-        if let Err(why) = charged.and_then(|()| self.node.count_connection(principal)) {
+        if let Err(why) = charged.and_then(|()| self.node.auth.count_connection(principal)) {
             return stream::iter([stop_all(&from, why)]).boxed();
         }
         let guard = principal.user().map(|_| (name.clone(), from.clone()));
@@ -77,7 +78,8 @@ fn throttle(node: Arc<Node>, principal: Principal, pushes: Pushes) -> Pushes {
             sleep(wait).await;
         }
         let push = pushes.next().await?;
-        let wait = node.charge_read(&principal, push.pages.iter().map(|it| it.batches.len()).sum());
+        let wait =
+            node.auth.charge_read(&principal, push.pages.iter().map(|it| it.batches.len()).sum());
         Some((push, (node, principal, pushes, wait)))
     };
     stream::unfold((node, principal, pushes, Duration::ZERO), next).boxed()
@@ -92,7 +94,8 @@ fn while_allowed(
     pushes: Pushes,
 ) -> Pushes {
     let check =
-        move |push| match node.authorize(&principal, Permission::stream(Right::Read, &stream)) {
+        move |push| match node.auth.authorize(&principal, Permission::stream(Right::Read, &stream))
+        {
             Ok(()) => Ok(push),
             Err(why) => Err(stop_all(&from, why.into())),
         };

@@ -10,12 +10,12 @@ use kore_tls::MaybeTlsStream;
 use tokio::net::{TcpListener, TcpStream};
 use tracing::warn;
 
-use super::native::{self, Door};
+use super::native::Door;
 use crate::Error;
 use crate::api::{Api, KafkaHost};
+use crate::os::sockets;
 use crate::security::{Principal, Protocol};
 use crate::shared::node::Node;
-use crate::startup::flags::Options;
 
 const USUAL_PORT: u16 = 9092;
 
@@ -29,23 +29,22 @@ impl KafkaDoor {
     /// The node's first port is `bound`, and others reach that at `address`. `None` if the port is
     /// turned off.
     pub async fn bind(
-        options: &Options,
+        listen: Option<&str>,
+        advertise: Option<&str>,
         door: &Door,
         bound: SocketAddr,
         address: &str,
     ) -> Result<Option<Self>, Error> {
-        if options.kafka_listen.as_deref() == Some("off") {
+        if listen == Some("off") {
             return Ok(None);
         }
         let beside = |port| SocketAddr::new(bound.ip(), port).to_string();
-        let wanted = options.kafka_listen.clone().unwrap_or_else(|| beside(USUAL_PORT));
-        let listening = match native::listen(&wanted).await {
+        let wanted = listen.map_or_else(|| beside(USUAL_PORT), String::from);
+        let listening = match sockets::listen(&wanted).await {
             // So that several nodes can share a machine with no word about Kafka.
-            Err(error)
-                if error.kind() == ErrorKind::AddrInUse && options.kafka_listen.is_none() =>
-            {
+            Err(error) if error.kind() == ErrorKind::AddrInUse && listen.is_none() => {
                 warn!("{wanted} is taken, so Kafka's clients are served on a free port");
-                native::listen(&beside(0)).await
+                sockets::listen(&beside(0)).await
             }
             listening => listening,
         };
@@ -53,8 +52,8 @@ impl KafkaDoor {
         let listener = listening.map_err(cannot_listen)?;
         let own = listener.local_addr().map_err(cannot_listen)?;
         door.security.check_exposure(own)?;
-        let address = match (&options.kafka_advertise, address.rsplit_once(':')) {
-            (Some(given), _) => given.clone(),
+        let address = match (advertise, address.rsplit_once(':')) {
+            (Some(given), _) => given.into(),
             (None, Some((host, _))) if own.ip() == bound.ip() || own.ip().is_unspecified() => {
                 format!("{host}:{}", own.port())
             }
@@ -66,8 +65,12 @@ impl KafkaDoor {
     pub async fn accept(self, door: Arc<Door>, node: Arc<Node>, api: Arc<Api>) {
         let broker = Broker::new(KafkaHost(api.clone(), Principal::UNCHECKED), api.memory.clone());
         loop {
-            let (socket, caller) = native::next_caller(&self.listener).await;
-            if socket.set_nodelay(true).and_then(|()| door.takes_client(&socket)).unwrap_or(false) {
+            let (socket, caller) = sockets::next_caller(&self.listener).await;
+            if socket
+                .set_nodelay(true)
+                .and_then(|()| door.descriptors.takes_client(&socket))
+                .unwrap_or(false)
+            {
                 if node.security.is_on() {
                     let (broker, node, api) = (broker.clone(), node.clone(), api.clone());
                     tokio::spawn(serve_secured(broker, node, api, socket, caller));
@@ -100,7 +103,7 @@ async fn serve_secured(
         (broker.with_host(KafkaHost(api, principal.clone())), socket.into_split());
     tokio::select! {
         biased;
-        () = node.revocation(&principal) => {}
+        () = node.auth.revocation(&principal) => {}
         () = broker.serve(incoming, outgoing, from) => {}
     }
 }
@@ -114,8 +117,8 @@ async fn log_in(
     let check = async |user: String, password: String| {
         let is_own = Token::from(&*password).user() == Some(&user);
         let principal =
-            node.authenticate(is_own.then_some(&password), from, Protocol::Kafka).await?;
-        node.count_connection(&principal).and(Ok(principal))
+            node.auth.authenticate(is_own.then_some(&password), from, Protocol::Kafka).await?;
+        node.auth.count_connection(&principal).and(Ok(principal))
     };
     let principal = kore_kafka::log_in(&mut socket, check).await?;
     Ok((socket, principal))

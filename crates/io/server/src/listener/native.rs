@@ -3,7 +3,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -12,36 +11,24 @@ use kore_control::{ClusterMap, DiskId};
 use kore_node::Incarnation;
 use kore_tls::MaybeTlsStream;
 use kore_wire::Destination;
-use rustix::process::{Resource, getrlimit};
-use socket2::{SockRef, TcpKeepalive};
 use tokio::io::AsyncReadExt;
-use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
-use tokio::time::{sleep, timeout};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::timeout;
 use tracing::{debug, warn};
 
 use crate::api::Entrance;
+use crate::cluster::node_info::Presence;
+use crate::os::sockets::{self, DescriptorLimit};
 use crate::peer::{self, handshake};
 use crate::security::{Protocol, Security};
 use crate::shared::node::Node;
-use crate::startup::bootstrap::Presence;
 
 /// For a connection's first byte.
 const SILENCE_MAX: Duration = Duration::from_secs(30);
-/// After this, TCP asks whether a client's host is still there.
-const IDLE_MAX: Duration = Duration::from_secs(60);
-/// Accepting fails when file descriptors run out, and trying at once would not help.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
-/// Room for every client to reconnect at once.
-const ACCEPT_BACKLOG: u32 = 4096;
-/// The percentages of file descriptors that clients cannot take. A node that could not open its
-/// next log segment would have to stop.
-const FOR_FILES: u64 = 6;
-const FOR_PEERS: u64 = 6;
-
 pub struct Door {
     pub incarnation: Incarnation,
     pub security: Arc<Security>,
-    descriptors: u64,
+    pub descriptors: DescriptorLimit,
     blank: Presence,
     saved_map: OnceLock<ClusterMap>,
     running: OnceLock<(Arc<Node>, Entrance)>,
@@ -56,7 +43,7 @@ impl Door {
         security: Arc<Security>,
     ) -> Self {
         let blank = Presence { disk, address, rack, seeds, map: None };
-        let descriptors = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let descriptors = DescriptorLimit::of_process();
         Self {
             incarnation: Incarnation(rand::random()),
             security,
@@ -103,8 +90,8 @@ impl Door {
 
     pub async fn accept(self: Arc<Self>, listener: TcpListener) {
         loop {
-            let (socket, caller) = next_caller(&listener).await;
-            if self.is_in_reserve(&socket, FOR_FILES) {
+            let (socket, caller) = sockets::next_caller(&listener).await;
+            if !self.descriptors.takes_peer(&socket) {
                 continue;
             }
             let door = self.clone();
@@ -118,17 +105,6 @@ impl Door {
                 }
             });
         }
-    }
-
-    /// Whether there is room for one more client, whose host is then watched.
-    pub fn takes_client(&self, socket: &TcpStream) -> io::Result<bool> {
-        SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_MAX))?;
-        Ok(!self.is_in_reserve(socket, FOR_FILES + FOR_PEERS))
-    }
-
-    /// The system gives out the lowest free descriptor, so a high one means that few are left.
-    fn is_in_reserve(&self, socket: &TcpStream, percent: u64) -> bool {
-        socket.as_raw_fd() as u64 >= self.descriptors - self.descriptors / 100 * percent
     }
 
     /// A client that comes too early is turned away, so that it tries another node.
@@ -149,7 +125,7 @@ impl Door {
             return peer::serve(socket, self).await;
         }
         match self.running.get() {
-            Some((_, clients)) if self.takes_client(socket.tcp())? => {
+            Some((_, clients)) if self.descriptors.takes_client(socket.tcp())? => {
                 let admitted = clients.admit(socket, first, from, pending).await;
                 admitted.map_err(|it| self.security.audit_garbage(from, Protocol::Framed, it))
             }
@@ -177,22 +153,4 @@ async fn check_destination(socket: &mut MaybeTlsStream, node: &Node) -> io::Resu
         return Err(io::Error::other("the client means to reach another node"));
     }
     Ok(())
-}
-
-pub async fn listen(address: &str) -> io::Result<TcpListener> {
-    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(ACCEPT_BACKLOG)
-}
-
-pub async fn next_caller(listener: &TcpListener) -> (TcpStream, SocketAddr) {
-    loop {
-        match listener.accept().await {
-            Ok(accepted) => return accepted,
-            Err(error) => warn!(%error, "cannot accept a connection"),
-        }
-        sleep(ACCEPT_PAUSE).await;
-    }
 }

@@ -3,3 +3,5 @@
 pub mod clock;
 pub mod machine;
 pub mod poller;
+pub mod threads;
+pub mod sockets;

@@ -19,8 +19,8 @@ use tokio::time::timeout;
 
 use super::frame::{self, Frames, malformed};
 use super::lane::Lane;
+use crate::cluster::node_info::Presence;
 use crate::security::Security;
-use crate::startup::bootstrap::Presence;
 
 /// The version of all that nodes say to each other. Raise it whenever any of those bytes change.
 const VERSION: u8 = 2;

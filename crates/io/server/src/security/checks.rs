@@ -13,9 +13,9 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::audit::Entry;
 use super::principal::{Identity, Login};
 use super::quota::Usage;
-use super::{Principal, Protocol, Secured};
+use super::{Principal, Protocol, Secured, Security};
+use crate::cluster::view::View;
 use crate::os::clock;
-use crate::shared::node::Node;
 
 /// How long a token that was just made may take to reach this node.
 const NEW_TOKEN_PATIENCE: Duration = Duration::from_millis(500);
@@ -62,7 +62,18 @@ impl Secured {
     }
 }
 
-impl Node {
+/// Checks callers' tokens, rights and quotas against the users in this node's cluster map.
+#[derive(Clone)]
+pub struct Authorizer {
+    security: Arc<Security>,
+    view: Arc<View>,
+}
+
+impl Authorizer {
+    pub fn new(security: Arc<Security>, view: Arc<View>) -> Self {
+        Self { security, view }
+    }
+
     /// Finds whose token this is. On a node without security, anyone passes.
     pub async fn authenticate(
         &self,
@@ -231,7 +242,7 @@ impl Node {
     ///
     /// No user can log in until `catch_up` returns. This node may have come back with an old disk,
     /// whose map has tokens that were revoked since.
-    pub async fn follow_users(self: Arc<Self>, catch_up: impl Future<Output = ()>) {
+    pub async fn follow_users(self, catch_up: impl Future<Output = ()>) {
         let Some(secured) = &self.security.secured else { return };
         catch_up.await;
         let mut known = self.view.map();
@@ -281,7 +292,7 @@ impl Node {
     }
 }
 
-impl super::Security {
+impl Security {
     /// For a caller that is turned away before it has shown a token.
     pub fn audit_refusal(&self, from: SocketAddr, protocol: Protocol, why: impl Display) {
         if let Some(secured) = &self.secured {

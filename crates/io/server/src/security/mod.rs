@@ -36,11 +36,11 @@ use tokio::time::timeout;
 use tracing::{info, warn};
 
 use self::audit::AuditLog;
+pub use self::checks::Authorizer;
 use self::fair_queue::FairQueue;
 use self::pending::PendingLogins;
 use self::quota::Usage;
 use crate::Error;
-use crate::startup::flags::Options;
 pub use self::audit::describe;
 pub use self::pending::PendingLogin;
 pub use self::principal::{Principal, Protocol};
@@ -50,6 +50,15 @@ const LOGIN_TIME_MAX: Duration = Duration::from_secs(10);
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
 const WARN_BEFORE_EXPIRY: Duration = Duration::from_secs(30 * 24 * 3600);
 const WARN_EVERY: Duration = Duration::from_secs(3600);
+
+/// The flags that concern security.
+pub struct SecuritySettings<'a> {
+    /// The directory of the node's certificates. Security is off without one.
+    pub certs: Option<&'a Path>,
+    pub insecure: bool,
+    pub audit_dir: &'a Path,
+    pub memory_limit: u64,
+}
 
 /// A node's security settings and state. The default is none, on loopback only.
 #[derive(Default)]
@@ -79,22 +88,22 @@ struct Secured {
 impl Security {
     /// `handshakes` is called only if the node has certificates.
     pub fn start(
-        options: &Options,
+        settings: SecuritySettings<'_>,
         handshakes: impl FnOnce() -> Result<Handle, Error>,
     ) -> Result<Arc<Self>, Error> {
-        let Some(dir) = &options.certs else {
-            return Ok(Arc::new(Self { is_insecure: options.insecure, ..Self::default() }));
+        let Some(dir) = settings.certs else {
+            return Ok(Arc::new(Self { is_insecure: settings.insecure, ..Self::default() }));
         };
         let secured = Secured {
-            dir: dir.clone(),
+            dir: dir.into(),
             certificates: NodeCertificates::load(dir)?,
             root: ArcSwapOption::from_pointee(read_root(dir)?),
             handshakes: handshakes()?,
             handshake_queue: FairQueue::new(),
-            pending: Arc::new(PendingLogins::new(options.memory_limit)),
+            pending: Arc::new(PendingLogins::new(settings.memory_limit)),
             has_current_users: SetOnce::new(),
             usage: Mutex::default(),
-            audit: AuditLog::start(&options.audit_dir)?,
+            audit: AuditLog::start(settings.audit_dir)?,
         };
         let security = Arc::new(Self { secured: Some(secured), ..Self::default() });
         let (thread, own) =

@@ -20,7 +20,7 @@ use crate::disk::gauges::Gauges;
 use crate::fanout::cold_reader::Archive;
 use crate::fanout::notifier::Bells;
 use crate::peer::{Channels, Fence, Attestors};
-use crate::security::Security;
+use crate::security::{Authorizer, Security};
 
 pub struct Node {
     pub id: NodeId,
@@ -35,10 +35,11 @@ pub struct Node {
     pub inboxes: &'static [Inbox],
     /// By partition: its worker, or one that will pass on what is for it.
     workers: Box<[AtomicU16]>,
-    pub view: View,
+    pub view: Arc<View>,
     pub hot_homes: HotHomes,
     pub load: Arc<NodeLoad>,
     pub security: Arc<Security>,
+    pub auth: Authorizer,
     pub events: EventStore,
     pub archive: Archive,
     pub checkpoints: Checkpoints,
@@ -64,6 +65,7 @@ impl Node {
         let inboxes = (0..=config.shards).map(WorkerId).map(Inbox::new);
         let partitions = (0..map.settings.partitions).map(PartitionId);
         let workers = partitions.map(|id| WorkerId::of(id.into(), config.shards).0 as u16);
+        let view = Arc::new(View::new(map));
         Ok(Self {
             workers: workers.map(AtomicU16::new).collect(),
             id: config.id,
@@ -73,8 +75,9 @@ impl Node {
             was_ready: false.into(),
             // Each call in flight names one, and they last as long as the process.
             inboxes: inboxes.collect::<io::Result<Vec<_>>>()?.leak(),
-            bells: Arc::new(Bells::new(map.settings.partitions)),
-            view: View::new(map),
+            bells: Arc::new(Bells::new(view.map().settings.partitions)),
+            auth: Authorizer::new(security.clone(), view.clone()),
+            view,
             hot_homes: HotHomes::default(),
             load: Arc::default(),
             security,

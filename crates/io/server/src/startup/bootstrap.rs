@@ -6,26 +6,11 @@
 
 use std::collections::HashSet;
 
-use kore_control::{ClusterId, ClusterMap, DiskId, ClusterMember};
-use serde::{Deserialize, Serialize};
+use kore_control::{ClusterMap, ClusterMember};
 use thiserror::Error;
 
-/// What a node says when asked who it is.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Presence {
-    pub disk: DiskId,
-    pub address: String,
-    pub rack: String,
-    pub seeds: Vec<String>,
-    /// `None` while the node is blank.
-    pub map: Option<ClusterMap>,
-}
-
-impl Presence {
-    pub fn member(&self) -> ClusterMember {
-        ClusterMember::new(self.disk, &self.address, &self.rack)
-    }
-}
+use crate::cluster::node_info::Presence;
+use crate::error::Misfit;
 
 /// What a blank node should do next.
 #[derive(Debug, PartialEq, Eq)]
@@ -79,20 +64,6 @@ pub fn decide<'a>(me: &Presence, answers: &'a [Option<Presence>]) -> Step<'a> {
     }
 }
 
-/// Why a node that has an identity must not start.
-#[derive(Debug, PartialEq, Eq, Error)]
-pub enum Misfit {
-    #[error("it belongs to cluster {ours}, and the seeds to cluster {theirs}")]
-    OtherCluster { ours: ClusterId, theirs: ClusterId },
-    #[error(
-        "its node has been removed from the cluster; to bring the machine back, move the directory \
-         aside and start it with --seeds that name live nodes, and it will join as a new node"
-    )]
-    Retired,
-    #[error("it belongs to the node at {0}; start it with that address")]
-    OtherAddress(String),
-}
-
 /// Silent seeds are no obstacle here, and nor is a minority of strangers: one misplaced disk must
 /// not keep its neighbours down.
 pub fn check(me: &Presence, ours: &ClusterMap, answers: &[Option<Presence>]) -> Result<(), Misfit> {
@@ -127,7 +98,9 @@ fn maps(answers: &[Option<Presence>]) -> impl Iterator<Item = &ClusterMap> {
 
 #[cfg(test)]
 mod tests {
-    use kore_control::{MetadataChange, MetadataProposal, ClusterSettings, NodeState};
+    use kore_control::{
+        ClusterId, DiskId, MetadataChange, MetadataProposal, ClusterSettings, NodeState,
+    };
     use kore_model::NodeId;
 
     use super::*;

@@ -11,8 +11,12 @@ use kore_control::ClusterSettings;
 use serde::Deserialize;
 
 use crate::Error;
+use crate::api::HttpSettings;
+use crate::disk::flusher::FlusherSettings;
 use crate::os::machine;
+use crate::security::SecuritySettings;
 use crate::shared::load::FastGets;
+use crate::worker::pool::PoolSettings;
 
 const LISTEN: &str = "127.0.0.1:7420";
 const DATA_DIR: &str = "kore-data";
@@ -288,6 +292,39 @@ impl Options {
     pub fn disk_limit_now(&self) -> u64 {
         let size = self.disk_limit_grows.then(|| machine::disk_bytes(&self.data_dir)).flatten();
         self.disk_limit.max(size.unwrap_or(0))
+    }
+
+    pub fn security(&self) -> SecuritySettings<'_> {
+        SecuritySettings {
+            certs: self.certs.as_deref(),
+            insecure: self.insecure,
+            audit_dir: &self.audit_dir,
+            memory_limit: self.memory_limit,
+        }
+    }
+
+    pub fn http(&self) -> HttpSettings<'_> {
+        HttpSettings {
+            listen: self.http_listen.as_deref(),
+            open_probes: self.open_probes,
+            memory_limit: self.memory_limit,
+        }
+    }
+
+    pub fn flusher(&self) -> FlusherSettings {
+        FlusherSettings {
+            log_bytes: self.log_bytes,
+            fsync_delay: self.fsync_delay,
+            fsync_delay_file: self.fsync_delay_file.clone(),
+        }
+    }
+
+    pub fn pool(&self) -> PoolSettings {
+        PoolSettings {
+            shards: self.shards,
+            min_threads: self.min_threads,
+            claims_cores: self.claims_cores,
+        }
     }
 
     /// The address that goes in the cluster's map.

@@ -9,8 +9,10 @@ use kore_control::{MetadataChange, ClusterId, ClusterMap, MetadataProposal, Clus
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use super::bootstrap::{self, Misfit, Presence, Step};
+use super::bootstrap::{self, Step};
 use super::planner;
+use crate::cluster::node_info::Presence;
+use crate::error::Misfit;
 use crate::peer::handshake::{self, Answer, Hello};
 use crate::security::Security;
 use crate::shared::node::Node;

@@ -26,12 +26,12 @@ use tracing::{info, warn};
 
 use self::flags::Options;
 use self::identity::{Identity, Membership};
-use self::threads::Runtimes;
 use crate::api::{self, Api, HttpGateway};
 use crate::error::halt_on_panic;
 use crate::listener::kafka::KafkaDoor;
-use crate::listener::native::{self, Door};
-use crate::os::{clock, machine};
+use crate::listener::native::Door;
+use crate::os::threads::Runtimes;
+use crate::os::{clock, machine, sockets};
 use crate::peer::{Fence, packet_loss};
 use crate::security::Security;
 use crate::shared::batching_delay::Servant;
@@ -96,11 +96,11 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
 fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
     let peers = &runtimes.peers;
-    let security = Security::start(options, || {
+    let security = Security::start(options.security(), || {
         let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
         Ok(Box::leak(Box::new(runtime("kore-tls", threads, || {})?)).handle().clone())
     })?;
-    let listening = peers.block_on(native::listen(&options.listen));
+    let listening = peers.block_on(sockets::listen(&options.listen));
     let cannot_listen = |cause| Error::Listen { address: options.listen.clone(), cause };
     let listener = listening.map_err(cannot_listen)?;
     let bound = listener.local_addr().map_err(cannot_listen)?;
@@ -119,9 +119,9 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
         security.clone(),
     ));
     let http = runtimes.http.block_on(HttpGateway::start(
-        options,
+        options.http(),
         bound,
-        door.clone(),
+        door.descriptors,
         security.clone(),
     ))?;
     let (Membership { node: id, map }, wal) = match identity.membership {
@@ -173,12 +173,18 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     threads::start(&node, &api, Worker::all(&config, map), wal, runtimes, options)?;
     info!(took = ?began.elapsed(), "replayed the log");
     // Only now, or its clients would wait for a replay when other nodes could serve them.
-    let kafka = runtimes.kafka.block_on(KafkaDoor::bind(options, &door, bound, &address))?;
+    let kafka = runtimes.kafka.block_on(KafkaDoor::bind(
+        options.kafka_listen.as_deref(),
+        options.kafka_advertise.as_deref(),
+        &door,
+        bound,
+        &address,
+    ))?;
     let kafka_address = kafka.as_ref().map(|it| it.address.clone()).unwrap_or_default();
     if let Some(kafka) = kafka {
         runtimes.kafka.spawn(kafka.accept(door.clone(), node.clone(), api.clone()));
     }
-    runtimes.clients.spawn(node.clone().follow_users(api.clone().catch_up_with_map()));
+    runtimes.clients.spawn(node.auth.clone().follow_users(api.clone().catch_up_with_map()));
     if let Some(http) = http {
         http.open(api.clone());
     }

@@ -7,7 +7,6 @@ use std::sync::{Arc, Barrier};
 use kore_model::Resource;
 use kore_node::{Worker, WorkerId};
 use kore_storage::Wal;
-use tokio::runtime::Handle;
 
 use super::flags::Options;
 use crate::Error;
@@ -20,6 +19,7 @@ use crate::disk::space::Space;
 use crate::disk::{gauges, retention, wal_scrub};
 use crate::os::machine;
 use crate::os::poller::Poller;
+use crate::os::threads::{Runtimes, spawn, spawn_chore};
 use crate::shared::node::Node;
 use crate::worker::driver::{Disks, Driver};
 use crate::worker::event_loop::EventLoop;
@@ -27,18 +27,6 @@ use crate::worker::outgoing::Outgoing;
 use crate::worker::pool::Pool;
 use crate::worker::replay::Audience;
 use crate::worker::task::WorkerTask;
-
-/// A third of the weight of other threads, so that a busy machine still gets its chores done.
-const CHORE_NICENESS: i32 = 5;
-
-/// Clients and peers have a runtime each, so that a flood of requests delays no heartbeat.
-#[derive(Clone)]
-pub struct Runtimes {
-    pub clients: Handle,
-    pub kafka: Handle,
-    pub http: Handle,
-    pub peers: Handle,
-}
 
 /// Returns once every worker has replayed the log.
 pub fn start(
@@ -70,7 +58,7 @@ pub fn start(
     let mut audience = Audience::default();
     let pollers: io::Result<Vec<_>> = workers.iter().map(|_| Poller::new()).collect();
     let pollers = pollers.map_err(Error::Thread)?;
-    let pool = Arc::new(Pool::new(pollers.iter().map(Poller::wakeup), options));
+    let pool = Arc::new(Pool::new(pollers.iter().map(Poller::wakeup), options.pool()));
     // Each worker replays on a thread of its own. The pool then gathers them on as few as will do.
     for ((id, worker), poller) in (0..).map(WorkerId).zip(workers).zip(pollers) {
         let name = if id == WorkerId::SYSTEM { "system".into() } else { format!("shard-{}", id.0) };
@@ -89,7 +77,7 @@ pub fn start(
         })?;
     }
     audience.read(wal.replay());
-    Flusher::start(wal, chunks, node.clone(), space, options)?;
+    Flusher::start(wal, chunks, node.clone(), space, options.flusher())?;
     replayed.wait();
     spawn("memory-gauge", {
         let (node, limit, clients) = (node.clone(), options.memory_limit, api.memory.clone());
@@ -119,17 +107,4 @@ pub fn start(
         let node = node.clone();
         spawn_chore(name, move || chore(&node))
     })
-}
-
-/// Where it shares a core with the flusher, it makes way.
-pub fn spawn_chore(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
-    spawn(name, || {
-        _ = rustix::process::nice(CHORE_NICENESS);
-        work();
-    })
-}
-
-pub fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> Result<(), Error> {
-    let thread = std::thread::Builder::new().name(format!("kore-{name}"));
-    thread.spawn(work).map(drop).map_err(Error::Thread)
 }

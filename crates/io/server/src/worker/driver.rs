@@ -21,12 +21,12 @@ use crate::disk::checkpointer::{Checkpointer, Task};
 use crate::disk::flush_queue::Chunks;
 use crate::disk::maintenance::{Needs, met_full_disk};
 use crate::disk::wal_scrub;
+use crate::error::Misfit;
 use crate::os::clock;
+use crate::os::threads::Runtimes;
 use crate::shared::inbox::Mail;
 use crate::shared::node::Node;
 use crate::shared::responses::ReplyTo;
-use crate::startup::bootstrap::Misfit;
-use crate::startup::threads::Runtimes;
 use crate::{Error, halt, metrics};
 
 /// The ways to the disk, which all workers share.

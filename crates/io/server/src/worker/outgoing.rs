@@ -12,10 +12,10 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::disk::flush_queue::Chunks;
+use crate::os::threads::Runtimes;
 use crate::peer::Outbox;
 use crate::shared::node::Node;
 use crate::shared::responses::{Replies, ReplyTo};
-use crate::startup::threads::Runtimes;
 
 /// For one of our own workers in one round. Further envelopes go as they are, and so share their
 /// values: small reads can ask for gigabytes.

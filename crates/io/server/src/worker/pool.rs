@@ -17,11 +17,18 @@ use super::task::WorkerTask;
 use crate::os::machine;
 use crate::os::poller::Wakeup;
 use crate::shared::batching_delay::{self, RoundTime};
-use crate::startup::flags::Options;
 
 const NO_CORE: usize = usize::MAX;
 /// The machine is crowded if the threads wait for a core this long for each second that they run.
 const CROWDED: f64 = 0.2;
+
+/// The flags that concern the pool.
+pub struct PoolSettings {
+    pub shards: usize,
+    pub min_threads: usize,
+    /// Whether busy threads choose cores of their own.
+    pub claims_cores: bool,
+}
 
 /// Shares shards out among as few threads as can keep up with them.
 pub struct Pool {
@@ -69,16 +76,16 @@ struct Slot {
 }
 
 impl Pool {
-    pub fn new(wakeups: impl Iterator<Item = &'static Wakeup>, options: &Options) -> Self {
+    pub fn new(wakeups: impl Iterator<Item = &'static Wakeup>, settings: PoolSettings) -> Self {
         let slot = |(nth, wakeup)| {
             let (arrivals, has_arrivals, [running, waiting, behind, spent]) = Default::default();
             let (core, home) = (AtomicUsize::new(NO_CORE), AtomicUsize::new(nth));
             Slot { wakeup, arrivals, has_arrivals, running, waiting, behind, spent, core, home }
         };
-        let (shards, is_automatic) = (options.shards, options.claims_cores);
+        let PoolSettings { shards, min_threads, claims_cores } = settings;
         let control = Control {
-            scaler: Scaler::new(shards, options.min_threads),
-            claims: is_automatic.then(|| CoreClaims::new(shards)),
+            scaler: Scaler::new(shards, min_threads),
+            claims: claims_cores.then(|| CoreClaims::new(shards)),
             usage: vec![ThreadUsage::default(); shards],
             rescaled: Instant::now(),
         };

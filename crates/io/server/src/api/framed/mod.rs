@@ -74,7 +74,7 @@ impl Front {
     }
 
     pub fn admit(&mut self, connection: Connection) {
-        if connection.is_evicted() || self.api.node.is_revoked(&connection.principal) {
+        if connection.is_evicted() || self.api.node.auth.is_revoked(&connection.principal) {
             return;
         }
         let id = self.connections.insert(connection);
@@ -157,7 +157,7 @@ impl Front {
     fn close_revoked(&mut self) {
         let (node, revision) = (&self.api.node, self.api.node.security.revision());
         if std::mem::replace(&mut self.checked, revision) != revision {
-            self.connections.retain(|_, connection| !node.is_revoked(&connection.principal));
+            self.connections.retain(|_, connection| !node.auth.is_revoked(&connection.principal));
         }
     }
 

@@ -62,7 +62,7 @@ impl HttpConnection {
     /// Returns once the connection has a valid token, or once it has none.
     pub async fn until_logged_in_is(&self, wanted: bool, gateway: &HttpGateway) {
         let is_valid = |(_, principal): &(_, Principal)| {
-            gateway.api().is_ok_and(|api| !api.node.is_revoked(principal))
+            gateway.api().is_ok_and(|api| !api.node.auth.is_revoked(principal))
         };
         loop {
             let (changed, revised) =
@@ -109,8 +109,8 @@ pub async fn require_cluster_read(
 ) -> Result<Response, HttpError> {
     // Until the node has started, only those get this far who need no rights.
     if let Ok(api) = gateway.api() {
-        api.node.authorize(&principal, Permission::cluster(Right::Read))?;
-        api.node.charge(&principal, 0)?;
+        api.node.auth.authorize(&principal, Permission::cluster(Right::Read))?;
+        api.node.auth.charge(&principal, 0)?;
     }
     Ok(next.run(request).await)
 }
@@ -132,12 +132,12 @@ async fn log_in(
     let hash = Token::from(token.as_deref().unwrap_or_default()).hash();
     let known = connection.login.lock().clone().filter(|(last, _)| *last == hash);
     if let Some((_, principal)) = known {
-        node.check_token(&principal)?;
+        node.auth.check_token(&principal)?;
         return Ok(principal);
     }
     connection.login.lock().take();
-    let principal = node.authenticate(token.as_deref(), connection.from, Protocol::Http).await;
-    let principal = principal.and_then(|it| node.count_connection(&it).and(Ok(it)));
+    let principal = node.auth.authenticate(token.as_deref(), connection.from, Protocol::Http).await;
+    let principal = principal.and_then(|it| node.auth.count_connection(&it).and(Ok(it)));
     *connection.login.lock() = principal.clone().ok().map(|it| (hash, it));
     connection.login_changed.notify_waiters();
     // So that a connection for which there is no slot is closed before its request runs.

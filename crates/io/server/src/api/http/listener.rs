@@ -18,7 +18,7 @@ use tracing::debug;
 use super::HttpGateway;
 use super::guard::HttpConnection;
 use crate::Error;
-use crate::listener::native::{self, Door};
+use crate::os::sockets::{self, DescriptorLimit};
 
 const USUAL_PORT: u16 = 7480;
 const CONNECTIONS_MIN: u64 = 64;
@@ -41,10 +41,10 @@ pub async fn bind(
         Some(address) => address.into(),
         None => beside(USUAL_PORT),
     };
-    let listening = match native::listen(&wanted).await {
+    let listening = match sockets::listen(&wanted).await {
         // So that several nodes can share a machine with no word about HTTP.
         Err(error) if error.kind() == AddrInUse && given.is_none() => {
-            native::listen(&beside(0)).await
+            sockets::listen(&beside(0)).await
         }
         listening => listening,
     };
@@ -63,14 +63,18 @@ pub fn slots(memory_limit: u64) -> Arc<Semaphore> {
 
 pub async fn accept(
     listener: TcpListener,
-    door: Arc<Door>,
+    descriptors: DescriptorLimit,
     gateway: Arc<HttpGateway>,
     slots: Arc<Semaphore>,
     routes: Router,
 ) {
     loop {
-        let (socket, caller) = native::next_caller(&listener).await;
-        if !socket.set_nodelay(true).and_then(|()| door.takes_client(&socket)).unwrap_or(false) {
+        let (socket, caller) = sockets::next_caller(&listener).await;
+        if !socket
+            .set_nodelay(true)
+            .and_then(|()| descriptors.takes_client(&socket))
+            .unwrap_or(false)
+        {
             continue;
         }
         let (gateway, routes, slots) = (gateway.clone(), routes.clone(), slots.clone());

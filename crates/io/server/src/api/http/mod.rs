@@ -33,12 +33,19 @@ use self::console::ConsoleCache;
 use self::failure::HttpError;
 use super::Api;
 use crate::Error;
-use crate::listener::native::Door;
+use crate::os::sockets::DescriptorLimit;
 use crate::security::Security;
-use crate::startup::flags::Options;
 pub use self::probes::readiness;
 
 const OPENAPI: &str = include_str!("../../../../../../proto/openapi.yaml");
+
+/// The flags that concern the HTTP port.
+pub struct HttpSettings<'a> {
+    /// An address or `off`, if one was given.
+    pub listen: Option<&'a str>,
+    pub open_probes: bool,
+    pub memory_limit: u64,
+}
 
 /// What the HTTP routes share.
 pub struct HttpGateway {
@@ -54,14 +61,12 @@ type Shared = State<Arc<HttpGateway>>;
 impl HttpGateway {
     /// Serves the port on the current runtime. `None` if it is turned off.
     pub async fn start(
-        options: &Options,
+        settings: HttpSettings<'_>,
         native: SocketAddr,
-        door: Arc<Door>,
+        descriptors: DescriptorLimit,
         security: Arc<Security>,
     ) -> Result<Option<Arc<Self>>, Error> {
-        let Some((listener, bound)) =
-            listener::bind(options.http_listen.as_deref(), native).await?
-        else {
+        let Some((listener, bound)) = listener::bind(settings.listen, native).await? else {
             return Ok(None);
         };
         security.check_exposure(bound)?;
@@ -69,12 +74,12 @@ impl HttpGateway {
         let gateway = Arc::new(Self {
             api: OnceLock::new(),
             security: security.clone(),
-            has_open_probes: options.open_probes,
+            has_open_probes: settings.open_probes,
             is_on_loopback: bound.ip().to_canonical().is_loopback(),
             console: ConsoleCache::default(),
         });
-        let (slots, routes) = (listener::slots(options.memory_limit), routes(gateway.clone()));
-        tokio::spawn(listener::accept(listener, door, gateway.clone(), slots, routes));
+        let (slots, routes) = (listener::slots(settings.memory_limit), routes(gateway.clone()));
+        tokio::spawn(listener::accept(listener, descriptors, gateway.clone(), slots, routes));
         Ok(Some(gateway))
     }
 

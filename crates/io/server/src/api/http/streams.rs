@@ -86,10 +86,10 @@ pub async fn list(
     Extension(principal): Extension<Principal>,
 ) -> Result<Response, HttpError> {
     let api = gateway.api()?;
-    api.node.charge(&principal, 0)?;
+    api.node.auth.charge(&principal, 0)?;
     let (map, mut streams) = (api.node.view.map(), Vec::new());
     for (name, stream) in &map.catalog.streams {
-        if api.node.allows(&principal, Permission::stream(Right::Read, name)) {
+        if api.node.auth.allows(&principal, Permission::stream(Right::Read, name)) {
             streams.push(json!({ "name": name, "partitions": stream.partitions }));
         }
     }
@@ -132,7 +132,7 @@ pub async fn tail(
 ) -> Result<Response, HttpError> {
     let (api, Path(name), Query(parameters)) = (gateway.api()?.clone(), path?, parameters?);
     // First, or the answer would tell a stranger whether the stream exists.
-    api.node.authorize(&principal, Permission::stream(Right::Read, &name))?;
+    api.node.auth.authorize(&principal, Permission::stream(Right::Read, &name))?;
     let found = api.look_up(LOOK_UP_PATIENCE, false, |map| map.catalog.stream(&name).copied());
     let found = found.await?;
     let from = parameters.positions(found.partitions)?;

@@ -97,11 +97,11 @@ pub async fn list(
     Extension(principal): Extension<Principal>,
 ) -> Result<HttpResponse, HttpError> {
     let api = gateway.api()?;
-    api.node.charge(&principal, 0)?;
+    api.node.auth.charge(&principal, 0)?;
     let map = api.node.view.map();
     let names = map.catalog.tables.keys();
     let readable =
-        names.filter(|name| api.node.allows(&principal, Permission::table(Right::Read, name)));
+        names.filter(|name| api.node.auth.allows(&principal, Permission::table(Right::Read, name)));
     let tables: Vec<_> = readable.map(|name| json!({ "name": name })).collect();
     Ok(json_response(&json!({ "tables": tables })))
 }

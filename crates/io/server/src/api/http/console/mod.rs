@@ -78,11 +78,11 @@ async fn overview(
     let mut overview = Overview::clone(&*gateway.console.overview(api).await);
     overview.hot_keys.retain(|it| {
         let permission = if it.is_event { Permission::stream } else { Permission::table };
-        api.node.allows(&principal, permission(Right::Read, &it.name))
+        api.node.auth.allows(&principal, permission(Right::Read, &it.name))
     });
     overview
         .groups
-        .retain(|it| api.node.allows(&principal, Permission::group(Right::Read, &it.group)));
+        .retain(|it| api.node.auth.allows(&principal, Permission::group(Right::Read, &it.group)));
     Ok(json_response(&overview))
 }
 

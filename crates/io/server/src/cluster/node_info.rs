@@ -1,0 +1,21 @@
+//! What a node says about itself to other nodes.
+
+use kore_control::{ClusterMap, ClusterMember, DiskId};
+use serde::{Deserialize, Serialize};
+
+/// What a node says when asked who it is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Presence {
+    pub disk: DiskId,
+    pub address: String,
+    pub rack: String,
+    pub seeds: Vec<String>,
+    /// `None` while the node is blank.
+    pub map: Option<ClusterMap>,
+}
+
+impl Presence {
+    pub fn member(&self) -> ClusterMember {
+        ClusterMember::new(self.disk, &self.address, &self.rack)
+    }
+}

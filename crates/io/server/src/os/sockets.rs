@@ -1,0 +1,67 @@
+//! Listens and accepts for all of the node's ports, and keeps file descriptors in reserve.
+
+use std::io;
+use std::net::SocketAddr;
+use std::os::fd::AsRawFd;
+use std::time::Duration;
+
+use rustix::process::{Resource, getrlimit};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::net::{TcpListener, TcpSocket, TcpStream, lookup_host};
+use tokio::time::sleep;
+use tracing::warn;
+
+/// After this, TCP asks whether a client's host is still there.
+const IDLE_MAX: Duration = Duration::from_secs(60);
+/// Accepting fails when file descriptors run out, and trying at once would not help.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
+/// Room for every client to reconnect at once.
+const ACCEPT_BACKLOG: u32 = 4096;
+/// The percentages of file descriptors that clients cannot take. A node that could not open its
+/// next log segment would have to stop.
+const FOR_FILES: u64 = 6;
+const FOR_PEERS: u64 = 6;
+
+/// The process's limit on open files, which decides whether one more connection may stay.
+#[derive(Clone, Copy)]
+pub struct DescriptorLimit(u64);
+
+impl DescriptorLimit {
+    pub fn of_process() -> Self {
+        Self(getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX))
+    }
+
+    /// Whether there is room for one more connection, if it turns out to be a peer's.
+    pub fn takes_peer(self, socket: &TcpStream) -> bool {
+        !self.is_in_reserve(socket, FOR_FILES)
+    }
+
+    /// Whether there is room for one more client, whose host is then watched.
+    pub fn takes_client(self, socket: &TcpStream) -> io::Result<bool> {
+        SockRef::from(socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(IDLE_MAX))?;
+        Ok(!self.is_in_reserve(socket, FOR_FILES + FOR_PEERS))
+    }
+
+    /// The system gives out the lowest free descriptor, so a high one means that few are left.
+    fn is_in_reserve(self, socket: &TcpStream, percent: u64) -> bool {
+        socket.as_raw_fd() as u64 >= self.0 - self.0 / 100 * percent
+    }
+}
+
+pub async fn listen(address: &str) -> io::Result<TcpListener> {
+    let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::NotFound)?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(ACCEPT_BACKLOG)
+}
+
+pub async fn next_caller(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
+        match listener.accept().await {
+            Ok(accepted) => return accepted,
+            Err(error) => warn!(%error, "cannot accept a connection"),
+        }
+        sleep(ACCEPT_PAUSE).await;
+    }
+}
