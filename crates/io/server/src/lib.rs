@@ -5,12 +5,32 @@
 //! when it cannot keep them.
 //!
 //! ```text
-//!          ┌─ api ── jobs ──────┐               ┌─ chunks ─ flusher ─ write-ahead log
-//! door ────┤                  inbox ── driver ──┼─ envelopes ─ peer::outbound
-//!          └─ peer::inbound ────┘               └─ replies, events ─ api
+//!              ┌─ api ── jobs ─────┐                ┌─ chunks ─ flusher ─ write-ahead log
+//! listener ────┤                 inbox ── driver ───┼─ envelopes ─ peer::outbound
+//!              └─ peer::inbound ───┘                ├─ responses ─ api
+//!                                                   └─ events ─ fanout
 //! ```
 //!
-//! One thread for each worker goes from left to right, round after round (`worker/event_loop.rs`).
+//! A worker's thread goes from left to right in each iteration of `worker/event_loop.rs`.
+//!
+//! # Layers
+//!
+//! Each module imports only those listed after it. `cargo xtask tidy` reads this list, and checks
+//! all code but the tests against it.
+//!
+//! - `startup`: flags, identity, bootstrap and shutdown. It builds all the other parts.
+//! - `listener`: the native port and the Kafka port.
+//! - `worker`: the event loop, the driver of each worker, and the balancing of threads.
+//! - `api`: the framed protocol, gRPC, HTTP, the Kafka broker's backend and consumer groups.
+//! - `fanout`: fetches and subscriptions, their caches, and the backfill of missing events.
+//! - `disk`: the flusher, checkpoints, retention, scrubbing, and the limits on disk and memory.
+//! - `peer`: connections between nodes, fencing, and the forwarding of requests.
+//! - `shared`: the `Node` that all threads share, the workers' inboxes and what they carry.
+//! - `security`: TLS, logins, rights, quotas and the audit log.
+//! - `cluster`: what this node knows of the cluster: its map, leaders and time.
+//! - `metrics`: counters and histograms.
+//! - `os`: clocks, threads, sockets, polling and `/proc`.
+//! - `error`: why a node will not start, or must stop.
 
 mod api;
 mod cluster;
@@ -34,6 +54,6 @@ pub use startup::run;
 /// What the server decodes by itself, for the fuzzers.
 pub mod formats {
     pub use crate::startup::identity::Identity;
-    pub use crate::peer::frame::{Frames, put as put_frame};
+    pub use crate::shared::peer_frames::{Frames, put as put_frame};
     pub use crate::peer::handshake::{Answer, Hello, MAGIC as PEER_MAGIC};
 }

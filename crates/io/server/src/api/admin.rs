@@ -5,57 +5,49 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use kore_model::PartitionId;
 use kore_node::WorkerStatus;
-use kore_wire::{ClusterDescription, NodeStatus, ReplicaStatus};
+use kore_wire::{NodeStatus, ReplicaStatus};
 use rustix::time::{ClockId, clock_gettime};
 
+use super::Api;
 use crate::os::machine;
-use crate::shared::node::Node;
 
-pub fn describe(node: &Node, known_version: u64) -> ClusterDescription {
-    // In this order, so that a claim to lead the control group comes with that leader's map.
-    let (leaders, map) = (node.view.leaders(), node.view.map());
-    ClusterDescription {
-        cluster: map.cluster,
-        node: node.id,
-        leaders,
-        map: (map.version > known_version).then_some(map),
-        time: node.view.cluster_time(),
-    }
-}
-
-pub async fn status(node: &Node) -> NodeStatus {
-    let statuses = join_all(node.inboxes.iter().map(|inbox| inbox.status())).await;
-    // Second, so that a replica that is no longer restoring has its holes counted.
-    let missing = node.events.missing_events();
-    let intakes: Vec<_> = statuses.iter().map(|status| status.transfer_stats).collect();
-    let any = |holds: fn(&WorkerStatus) -> bool| statuses.iter().any(holds);
-    let (disk_is_hung, disk_is_full, is_stopping) =
-        (any(|it| it.disk_is_hung), any(|it| it.disk_is_full), any(|it| it.is_stopping));
-    let silent_peers = statuses.iter().flat_map(|it| &it.silent_peers).copied().collect();
-    let slowness = statuses.iter().find_map(|it| it.slowness);
-    let replicas = statuses.into_iter().flat_map(|status| status.replicas);
-    let mut replicas: Vec<_> = replicas.map(|replica| replica_status(replica, &missing)).collect();
-    replicas.sort_unstable_by_key(|replica| replica.group);
-    // Two shards answer for a partition while it goes from one to the other.
-    replicas.dedup_by_key(|replica| replica.group);
-    let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
-    let gauges = node.gauges.read();
-    NodeStatus {
-        node: node.id,
-        replicas,
-        cpu,
-        peak_rss_bytes: machine::peak_rss_bytes().unwrap_or(0),
-        memory: gauges.memory,
-        disk: gauges.disk,
-        clocks: node.view.clocks(),
-        transferred_bytes: intakes.iter().map(|intake| intake.bytes).sum(),
-        transfers_finished: intakes.iter().map(|intake| intake.finished).sum(),
-        transfers_restarted: intakes.iter().map(|intake| intake.restarted).sum(),
-        disk_is_hung,
-        disk_is_full,
-        is_stopping,
-        silent_peers,
-        slowness,
+impl Api {
+    pub async fn status(&self) -> NodeStatus {
+        let node = &self.node;
+        let statuses = join_all(node.inboxes.iter().map(|inbox| inbox.status())).await;
+        // Second, so that a replica that is no longer restoring has its holes counted.
+        let missing = node.events.missing_events();
+        let intakes: Vec<_> = statuses.iter().map(|status| status.transfer_stats).collect();
+        let any = |holds: fn(&WorkerStatus) -> bool| statuses.iter().any(holds);
+        let (disk_is_hung, disk_is_full, is_stopping) =
+            (any(|it| it.disk_is_hung), any(|it| it.disk_is_full), any(|it| it.is_stopping));
+        let silent_peers = statuses.iter().flat_map(|it| &it.silent_peers).copied().collect();
+        let slowness = statuses.iter().find_map(|it| it.slowness);
+        let replicas = statuses.into_iter().flat_map(|status| status.replicas);
+        let mut replicas: Vec<_> =
+            replicas.map(|replica| replica_status(replica, &missing)).collect();
+        replicas.sort_unstable_by_key(|replica| replica.group);
+        // Two shards answer for a partition while it goes from one to the other.
+        replicas.dedup_by_key(|replica| replica.group);
+        let cpu = clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default();
+        let gauges = self.gauges.read();
+        NodeStatus {
+            node: node.id,
+            replicas,
+            cpu,
+            peak_rss_bytes: machine::peak_rss_bytes().unwrap_or(0),
+            memory: gauges.memory,
+            disk: gauges.disk,
+            clocks: node.view.clocks(),
+            transferred_bytes: intakes.iter().map(|intake| intake.bytes).sum(),
+            transfers_finished: intakes.iter().map(|intake| intake.finished).sum(),
+            transfers_restarted: intakes.iter().map(|intake| intake.restarted).sum(),
+            disk_is_hung,
+            disk_is_full,
+            is_stopping,
+            silent_peers,
+            slowness,
+        }
     }
 }
 

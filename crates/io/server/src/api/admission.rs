@@ -7,8 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use kore_tls::MaybeTlsStream;
 use kore_wire::{framed, login, pushes};
 
-use super::{Connection, Entrance};
+use super::Entrance;
 use crate::security::{PendingLogin, Principal, Protocol};
+use crate::shared::client_connection::Connection;
 use crate::shared::inbox::Mail;
 
 /// A connection that is on its way to the gRPC server's runtime.
@@ -49,7 +50,7 @@ impl Entrance {
                 &self.api.memory,
             )));
         } else {
-            self.api.runtime.spawn(self.api.clone().push(socket.into_mio()?, principal));
+            self.api.runtime.spawn(self.api.fanout.clone().push(socket.into_mio()?, principal));
         }
         Ok(())
     }

@@ -48,7 +48,8 @@ impl Api {
             && !direct
             && !batch.is_read_only()
         {
-            let home = self.look_up(patience(), direct, |map| map.catalog.home(batch)).await?;
+            let home =
+                self.forwarder.look_up(patience(), direct, |map| map.catalog.home(batch)).await?;
             *minted = Some(RequestId::Generated(GeneratedId::new(
                 self.node.view.now(),
                 home,
@@ -57,10 +58,10 @@ impl Api {
             batch.id.clone_from(minted);
         }
         owner.make_id_private(request);
-        let job = self.look_up(patience(), direct, |map| Job::new(map, request)).await?;
+        let job = self.forwarder.look_up(patience(), direct, |map| Job::new(map, request)).await?;
         Ok(match self.node.run(job, charge, deadline).await {
             Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
-                self.forwarder().call(request.clone(), deadline - clock::instant()).await
+                self.forwarder.client().call(request.clone(), deadline - clock::instant()).await
             }
             response => {
                 hot_keys::observe(request);
@@ -120,10 +121,14 @@ impl Api {
         let find = |map: &Arc<ClusterMap>| {
             streams.iter().try_for_each(|it| map.catalog.stream(it).map(drop))
         };
-        self.look_up(timeout / 2, false, find).await?;
+        self.forwarder.look_up(timeout / 2, false, find).await?;
         match self.groups.ask(call.group.clone(), call.request.clone().into()).await {
             Err(GroupError::NotAttempted(NotAttempted::NotLeader { .. })) if !direct => {
-                self.forwarder().with_timeout(timeout).call_group(&call.group, call.request).await
+                self.forwarder
+                    .client()
+                    .with_timeout(timeout)
+                    .call_group(&call.group, call.request)
+                    .await
             }
             reply => reply,
         }
@@ -144,7 +149,7 @@ impl Api {
 
     async fn all_groups(&self, CallOptions { timeout, direct, .. }: CallOptions) -> GroupList {
         if !direct {
-            return self.forwarder().with_timeout(timeout).list_groups().await;
+            return self.forwarder.client().with_timeout(timeout).list_groups().await;
         }
         let (partitions, groups): (_, Vec<_>) =
             self.groups.list_by_partition().await.into_iter().unzip();
@@ -188,7 +193,7 @@ impl Api {
         let job = Job::alter_cluster(proposal.clone());
         let response = match self.node.run(job, charge, deadline).await {
             Response::NotAttempted(NotAttempted::NotLeader { .. }) if !direct => {
-                self.forwarder().alter_cluster(proposal, deadline - clock::instant()).await
+                self.forwarder.client().alter_cluster(proposal, deadline - clock::instant()).await
             }
             response => response,
         };

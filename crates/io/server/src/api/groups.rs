@@ -19,6 +19,7 @@ use slab::Slab;
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
+use crate::disk::gauges::Gauges;
 use crate::os::clock;
 use crate::shared::inbox::{BUSY, Charge};
 use crate::shared::node::Node;
@@ -34,6 +35,7 @@ const SHORT_NOTE_BYTES: usize = 256;
 
 pub struct Groups {
     node: Arc<Node>,
+    gauges: Arc<Gauges>,
     runtime: Handle,
     state: Mutex<State>,
     myself: Weak<Self>,
@@ -47,18 +49,23 @@ struct State {
 
 /// A node answers only for the groups that it coordinates. A call that is dropped still runs.
 impl Groups {
-    pub fn new(node: Arc<Node>, runtime: Handle, memory: &ClientMemory) -> Arc<Self> {
+    pub fn new(
+        node: Arc<Node>,
+        gauges: Arc<Gauges>,
+        runtime: Handle,
+        memory: &ClientMemory,
+    ) -> Arc<Self> {
         // Half a share, since a group is kept both by its coordinator and as a row on each replica.
         let bytes_max = memory.pool_bytes(SHARE_BYTES_MIN, SHARE_BYTES_MAX) / 2;
         let coordinator = GroupCoordinator::new(rand::random()).with_bytes_max(bytes_max);
         let state = Mutex::new(State { coordinator, callers: Slab::new(), is_ticking: false });
-        Arc::new_cyclic(|myself| Self { node, runtime, state, myself: myself.clone() })
+        Arc::new_cyclic(|myself| Self { node, gauges, runtime, state, myself: myself.clone() })
     }
 
     pub async fn ask(&self, group: Name, request: GroupRequest) -> GroupResult {
         if let GroupRequest::CommitOffsets { offsets, .. } = &request
             && offsets.iter().any(|(_, saved)| saved.metadata.len() > SHORT_NOTE_BYTES)
-            && self.node.gauges.read().memory.is_near
+            && self.gauges.read().memory.is_near
         {
             return Err(
                 NotAttempted::NearLimit { node: self.node.id, resource: Resource::Memory }.into()

@@ -46,7 +46,7 @@ impl Health for HealthService {
         &self,
         request: Request<HealthCheckRequest>,
     ) -> Result<Response<Self::WatchStream>, Status> {
-        let permit = self.0.subscriptions.clone().try_acquire_owned();
+        let permit = self.0.fanout.subscriptions.clone().try_acquire_owned();
         let permit = permit.map_err(|_| Status::resource_exhausted("too many subscriptions"))?;
         let watch = (self.0.clone(), request.into_inner().service, permit);
         let changes = stream::unfold((watch, None), async |(watch, told)| {

@@ -67,7 +67,7 @@ impl BrokerBackend for KafkaHost {
     }
 
     async fn latest_map(&self) -> Option<Arc<ClusterMap>> {
-        timeout(PATIENCE, self.0.latest_map(PATIENCE)).await.ok()?
+        timeout(PATIENCE, self.0.forwarder.latest_map(PATIENCE)).await.ok()?
     }
 
     fn leader(&self, partition: PartitionId) -> Option<NodeId> {
@@ -78,7 +78,7 @@ impl BrokerBackend for KafkaHost {
         if of == self.id() {
             return Some(self.0.node.view.leaders());
         }
-        let (map, client) = (self.map(), self.0.forwarder().with_timeout(PATIENCE));
+        let (map, client) = (self.map(), self.0.forwarder.client().with_timeout(PATIENCE));
         client.leaders_at(&map.members.get(&of)?.address).await.ok()
     }
 
@@ -164,7 +164,7 @@ impl BrokerBackend for KafkaHost {
     ) -> Offset {
         let (node, stream, carrier) = (self.0.node.clone(), place.stream, place.raft_partition);
         let skip = move || node.events.skip_older(stream, carrier, from, timestamp);
-        self.0.node.archive.search(skip).await
+        self.0.fanout.archive.search(skip).await
     }
 
     async fn read(
@@ -174,10 +174,10 @@ impl BrokerBackend for KafkaHost {
         max_bytes: usize,
     ) -> Result<Page, NotAttempted> {
         let mut cursor = cursor(place, from);
-        if let Some(page) = cursor.next_page(&self.0.node, max_bytes).await? {
+        if let Some(page) = cursor.next_page(&self.0.fanout, max_bytes).await? {
             return Ok(page);
         }
-        let (page, events) = (self.0.borrow(&cursor, max_bytes).await, &self.0.node.events);
+        let (page, events) = (self.0.fanout.borrow(&cursor, max_bytes).await, &self.0.node.events);
         // Clients go by the start that every response gives, so it must follow at once.
         if let Err(NotAttempted::Invalid(Invalid::OffsetDropped { first, .. })) = page
             && let Some(mut hole) = events.leading_hole(place.stream, place.raft_partition)
@@ -198,7 +198,7 @@ impl BrokerBackend for KafkaHost {
     }
 
     fn watch(&self, stream: StreamId, partitions: Vec<PartitionId>) -> Bell {
-        self.0.node.bells.hang(stream, partitions)
+        self.0.fanout.bells.hang(stream, partitions)
     }
 }
 

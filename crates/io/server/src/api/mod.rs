@@ -1,10 +1,10 @@
 //! The gRPC service of `proto/`. Refusals and doubts are answers, and never gRPC errors.
 
 mod activity;
-pub mod admin;
+mod admin;
 mod admission;
 mod calls;
-pub mod framed;
+mod framed;
 mod groups;
 mod grpc_health;
 mod grpc_login;
@@ -14,7 +14,7 @@ mod kafka;
 mod lag;
 mod pipeline;
 mod service;
-pub mod stream;
+mod stream;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -22,11 +22,9 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use kore_budget::ClientMemory;
-use kore_client::Client;
 use kore_model::NotAttempted;
 use kore_wire::MESSAGE_BYTES_MAX;
 use kore_wire::pb::kore_server::KoreServer;
-use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tonic::service::Routes;
@@ -34,17 +32,18 @@ use tonic::transport::Server;
 use tonic_health::pb::health_server::HealthServer;
 use tower::layer::layer_fn;
 
-pub use self::admin::status;
 use self::admission::GrpcArrival;
 use self::grpc_health::HealthService;
 use self::grpc_login::{Authenticated, GrpcSocket};
 use self::grpc_memory::{EvictableSocket, MeteredService};
 use self::lag::LagCache;
 use self::service::Service;
-use crate::fanout::remote_read::Silences;
+use crate::disk::gauges::Gauges;
+use crate::fanout::Fanout;
+use crate::peer::forwarder::Forwarder;
 use crate::shared::inbox::{BUSY, Charge};
 use crate::shared::node::Node;
-pub use self::framed::{Connection, ConnectionId, Front};
+pub use self::framed::Front;
 pub use self::groups::Groups;
 pub use self::http::{HttpGateway, HttpSettings};
 pub use self::kafka::KafkaHost;
@@ -55,27 +54,23 @@ const TASK_BYTES_MAX: usize = 64 << 20;
 const TASK_BYTES_MIN: usize = MESSAGE_BYTES_MAX + (1 << 20);
 /// How often senders that have stalled are looked for.
 const EXPIRY_PERIOD: Duration = Duration::from_secs(1);
-/// Each may hold one push that its consumer has yet to take.
-const SUBSCRIPTIONS_MAX: usize = 4096;
 /// On one connection.
 const STREAMS_MAX: u32 = 1024;
 /// Beyond this, the door waits.
 const ARRIVALS_MAX: usize = 1024;
 
 pub struct Api {
-    pub node: Arc<Node>,
-    pub runtime: Handle,
+    node: Arc<Node>,
+    runtime: Handle,
     room: Arc<Semaphore>,
-    pub subscriptions: Arc<Semaphore>,
     pub memory: ClientMemory,
     /// For answers that were copied from another node, on their way to their connections.
     copies: Arc<Semaphore>,
     pub groups: Arc<Groups>,
-    /// Made when first needed, and again for each new map.
-    forwarder: Mutex<Option<(u64, Client)>>,
-    pub silences: Silences,
+    forwarder: Arc<Forwarder>,
+    pub fanout: Arc<Fanout>,
+    pub gauges: Arc<Gauges>,
     lags: LagCache,
-    pub follower_rotation: Mutex<crate::fanout::follower_reads::FollowerRotation>,
 }
 
 /// A request's part of [`TASK_BYTES_MAX`], for as long as it is kept.
@@ -92,32 +87,34 @@ pub struct Entrance {
 }
 
 impl Api {
-    pub fn new(node: Arc<Node>, runtime: Handle, memory: ClientMemory) -> Arc<Self> {
+    pub fn new(
+        node: Arc<Node>,
+        forwarder: Arc<Forwarder>,
+        fanout: Arc<Fanout>,
+        gauges: Arc<Gauges>,
+        runtime: Handle,
+        memory: ClientMemory,
+    ) -> Arc<Self> {
         let room = Arc::new(Semaphore::new(memory.pool_bytes(TASK_BYTES_MIN, TASK_BYTES_MAX)));
         let copies = Arc::new(Semaphore::new(memory.responses.limit()));
-        let subscriptions = Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX));
-        let (forwarder, silences) = Default::default();
-        let groups = Groups::new(node.clone(), runtime.clone(), &memory);
+        let groups = Groups::new(node.clone(), gauges.clone(), runtime.clone(), &memory);
         let lags = LagCache::default();
         Arc::new(Self {
             node,
             runtime,
             room,
-            subscriptions,
             memory,
             copies,
             groups,
             forwarder,
-            silences,
+            fanout,
+            gauges,
             lags,
-            follower_rotation: Mutex::default(),
         })
     }
 
-    /// Serves every connection that comes to the entrance, and fills holes in the node's events at
-    /// up to `mend_bytes_per_second`.
-    pub fn open(self: Arc<Self>, mend_bytes_per_second: u64) -> Entrance {
-        self.runtime.spawn(self.clone().mend(mend_bytes_per_second));
+    /// Serves every connection that comes to the entrance.
+    pub fn open(self: Arc<Self>) -> Entrance {
         let service =
             KoreServer::new(Service(self.clone())).max_decoding_message_size(MESSAGE_BYTES_MAX);
         let node = self.node.clone();
@@ -165,17 +162,6 @@ impl Api {
     fn make_room(&self, charge: Charge) -> Result<Room, NotAttempted> {
         let permit = self.room.clone().try_acquire_many_owned(charge.0 as u32).map_err(|_| BUSY)?;
         Ok(Room { charge, _permit: permit })
-    }
-
-    /// It sends only `direct` requests, so nothing is forwarded twice.
-    pub fn forwarder(&self) -> Client {
-        let map = self.node.view.map();
-        match &mut *self.forwarder.lock() {
-            Some((version, client)) if *version >= map.version => client.clone(),
-            stale => {
-                stale.insert((map.version, self.node.security.client().with_map(map))).1.clone()
-            }
-        }
     }
 }
 

@@ -18,7 +18,7 @@ use tracing::warn;
 
 use super::grpc_login::GrpcCaller;
 use super::stream::PipelineStream;
-use super::{Api, Room, admin};
+use super::{Api, Room};
 use crate::security::Principal;
 use crate::shared::inbox::Charge;
 
@@ -98,7 +98,7 @@ impl Kore for Service {
     async fn fetch(&self, request: Request<pb::FetchRequest>) -> Reply<pb::FetchResponse> {
         let (principal, decoded) = (self.principal(&request)?, request.get_ref().decoded);
         let page = match self.admit::<_, Fetch>(request.into_inner()) {
-            Ok((fetch, _room)) => self.0.fetch(&principal, fetch).await,
+            Ok((fetch, _room)) => self.0.fanout.fetch(&principal, fetch).await,
             Err(refusal) => Err(refusal),
         };
         match page {
@@ -113,7 +113,7 @@ impl Kore for Service {
             .map_err(|invalid| Status::invalid_argument(invalid.to_string()))?;
         let decoded = subscription.decoded;
         let pushes =
-            self.0.tail(&principal, subscription).await.map(move |Push { pages, stops }| {
+            self.0.fanout.tail(&principal, subscription).await.map(move |Push { pages, stops }| {
                 let pages = pages.into_iter().map(|page| render(page, decoded));
                 let stops = stops.into_iter().map(Into::into).collect();
                 Ok(pb::Push { pages: pages.collect::<Result<_, _>>()?, stops })
@@ -155,11 +155,11 @@ impl Kore for Service {
         &self,
         request: Request<pb::DescribeRequest>,
     ) -> Reply<pb::ClusterDescription> {
-        reply(admin::describe(&self.0.node, request.get_ref().known_version))
+        reply(self.0.node.describe(request.get_ref().known_version))
     }
 
     async fn node_status(&self, _: Request<pb::Unit>) -> Reply<pb::NodeStatus> {
-        reply(admin::status(&self.0.node).await)
+        reply(self.0.status().await)
     }
 
     async fn node_activity(&self, _: Request<pb::Unit>) -> Reply<pb::NodeActivity> {

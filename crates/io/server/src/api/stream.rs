@@ -7,11 +7,9 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
-use futures::task::AtomicWaker;
 use futures::{Stream, StreamExt};
 use kore_budget::Evictor;
 use kore_wire::pb;
-use parking_lot::Mutex;
 use prost::Message;
 use tonic::{Request, Status, Streaming};
 
@@ -19,17 +17,11 @@ use super::Api;
 use crate::os::clock;
 use crate::security::Principal;
 use crate::shared::inbox::Charge;
-use crate::shared::response_queue::AnswerQueue;
-use crate::shared::responses::{Due, Outlet};
+use crate::shared::response_queue::Dues;
+use crate::shared::responses::Outlet;
 
 /// So that a flood of calls does not keep answers waiting.
 const CALLS_PER_POLL: usize = 256;
-
-pub struct Dues {
-    queue: Mutex<AnswerQueue>,
-    evictor: Evictor,
-    waker: AtomicWaker,
-}
 
 pub struct PipelineStream {
     api: Arc<Api>,
@@ -40,15 +32,6 @@ pub struct PipelineStream {
     unanswered: usize,
 }
 
-impl Dues {
-    pub fn push(&self, due: Due) {
-        if self.evictor.is_evicted() || self.queue.lock().push(due).is_err() {
-            return self.evictor.evict();
-        }
-        self.waker.wake();
-    }
-}
-
 impl PipelineStream {
     pub(super) fn new(
         api: Arc<Api>,
@@ -56,8 +39,8 @@ impl PipelineStream {
         calls: Request<Streaming<pb::Call>>,
     ) -> Self {
         let evictor = calls.extensions().get::<Evictor>().expect("every socket has one").clone();
-        let queue = AnswerQueue::new(api.memory.responses.claim(&evictor)).into();
-        let dues = Arc::new(Dues { queue, evictor, waker: AtomicWaker::new() });
+
+        let dues = Arc::new(Dues::new(&api.memory, evictor));
         Self { api, principal, calls: Some(calls.into_inner()), dues, unanswered: 0 }
     }
 
@@ -82,9 +65,7 @@ impl Stream for PipelineStream {
     type Item = Result<pb::CallResponse, Status>;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        self.dues.waker.register(cx.waker());
-        let next = self.dues.queue.lock().pop();
-        if let Some(due) = next {
+        if let Some(due) = self.dues.pop(cx.waker()) {
             self.unanswered -= 1;
             return Poll::Ready(Some(Ok(due.into_answer(&self.api.node))));
         }

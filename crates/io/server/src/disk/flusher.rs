@@ -21,6 +21,7 @@ use super::flush_queue::{Chunks, Taken};
 use super::maintenance::met_full_disk;
 use super::space::{Shortage, Space};
 use crate::os::threads::spawn;
+use crate::peer::Attestors;
 use crate::shared::batching_delay::{Servant, flush_gap};
 use crate::shared::node::Node;
 use crate::{halt, metrics};
@@ -43,6 +44,7 @@ pub struct Flusher {
     wal: Wal,
     chunks: Arc<Chunks>,
     node: Arc<Node>,
+    attestors: Arc<Attestors>,
     device: Device,
     syncers: Vec<SyncSender<Task>>,
     /// How many flushes have begun and finished, and those that are synced ahead of their turn.
@@ -78,6 +80,7 @@ impl Flusher {
         wal: Wal,
         chunks: Arc<Chunks>,
         node: Arc<Node>,
+        attestors: Arc<Attestors>,
         space: Arc<Space>,
         settings: FlusherSettings,
     ) -> Result<(), crate::Error> {
@@ -95,6 +98,7 @@ impl Flusher {
             wal,
             chunks,
             node,
+            attestors,
             device,
             begun: 0,
             finished: 0,
@@ -154,7 +158,7 @@ impl Flusher {
     }
 
     fn tell(&mut self, writers: Vec<WorkerId>, positions: Vec<u64>) {
-        positions.last().into_iter().for_each(|&last| self.node.attestors.tell(last));
+        positions.last().into_iter().for_each(|&last| self.attestors.tell(last));
         for (writer, position) in writers.into_iter().zip(positions) {
             self.by_worker[writer.0].push(Input::Written { position });
         }
@@ -207,6 +211,7 @@ mod tests {
     use kore_storage::{BadSector, MemoryDisk, WalConfig, WalReader};
 
     use super::*;
+    use crate::peer::Peers;
     use crate::peer::tests::{node, take};
     use crate::shared::inbox::{Bag, Mail};
 
@@ -215,20 +220,21 @@ mod tests {
         disk: MemoryDisk,
         reader: WalReader,
         chunks: Arc<Chunks>,
-        node: Arc<Node>,
+        peers: Arc<Peers>,
         log_bytes: u64,
     }
 
     impl Fixture {
         fn start() -> Self {
-            let (disk, chunks, node) = (MemoryDisk::new(), Arc::default(), node(1, "unused:2"));
+            let (disk, chunks, peers) = (MemoryDisk::new(), Arc::default(), node(1, "unused:2"));
             let wal = Wal::open(Arc::new(disk.clone()), WalConfig { segment_bytes: 4096 }).unwrap();
             let (reader, log_bytes) = (wal.reader(), 2 << 30);
             let settings =
                 FlusherSettings { log_bytes, fsync_delay: Duration::ZERO, fsync_delay_file: None };
+            let (node, attestors) = (peers.node.clone(), peers.attestors.clone());
             let space = Arc::new(Space::new(node.clone()));
-            Flusher::start(wal, Arc::clone(&chunks), node.clone(), space, settings).unwrap();
-            Self { disk, reader, chunks, node, log_bytes }
+            Flusher::start(wal, Arc::clone(&chunks), node, attestors, space, settings).unwrap();
+            Self { disk, reader, chunks, peers, log_bytes }
         }
 
         /// Writes a chunk for the system worker, and returns all that it is told of that flush.
@@ -236,7 +242,7 @@ mod tests {
             self.chunks.write(WorkerId::SYSTEM, "vote".into());
             self.chunks.submit();
             let mut bag = Bag::default();
-            take(&self.node, &mut bag, Instant::now() + Duration::from_secs(60));
+            take(&self.peers, &mut bag, Instant::now() + Duration::from_secs(60));
             let input = |mail| if let Mail::Input(input) = mail { Some(input) } else { None };
             bag.mail.into_iter().filter_map(input).collect()
         }
@@ -247,7 +253,7 @@ mod tests {
         let fixture = Fixture::start();
         for _ in 0..20 {
             let Input::Written { position } = fixture.write()[0] else { panic!("not written") };
-            assert_eq!(fixture.node.attestors.last_told(), position);
+            assert_eq!(fixture.peers.attestors.last_told(), position);
         }
     }
 

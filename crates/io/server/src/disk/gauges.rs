@@ -67,6 +67,7 @@ impl Readings {
 /// does not bring the node near its limit, or one client could have everybody's writes refused.
 pub fn watch(
     node: &Node,
+    gauges: &Gauges,
     resource: Resource,
     limit: impl Fn() -> u64,
     measure: impl Fn() -> u64,
@@ -78,15 +79,15 @@ pub fn watch(
         let used = measure();
         // The allocator takes some seconds to give back what is freed.
         excused = transient().max(excused - excused.div_ceil(EXCUSE_READINGS));
-        record(node, resource, used, excused, limit());
+        record(node, gauges, resource, used, excused, limit());
         let least = if batching_delay::is_idle() { PAUSE_WHEN_IDLE } else { PAUSE_MIN };
         sleep(least.max((thread_cpu() - before) * PAUSE_PER_READING));
     }
 }
 
-fn record(node: &Node, resource: Resource, used: u64, excused: u64, limit: u64) {
+fn record(node: &Node, gauges: &Gauges, resource: Resource, used: u64, excused: u64, limit: u64) {
     // Held while posting, so that the system worker hears the changes in order.
-    let mut readings = node.gauges.0.lock();
+    let mut readings = gauges.0.lock();
     if resource == Resource::Disk {
         readings.note_disk(node, used, limit);
     }

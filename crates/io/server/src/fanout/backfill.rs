@@ -13,8 +13,8 @@ use kore_wire::{Page, Start};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::Fanout;
 use super::pages::Cursor;
-use crate::api::Api;
 use crate::disk::maintenance::met_full_disk;
 use crate::shared::node::Node;
 
@@ -23,7 +23,7 @@ const HOLES_AT_ONCE: usize = 4;
 const PAGE_BYTES: usize = 1 << 20;
 const PAUSE: Duration = Duration::from_millis(250);
 
-impl Api {
+impl Fanout {
     pub async fn mend(self: Arc<Self>, bytes_per_second: u64) {
         let seconds_per_byte = HOLES_AT_ONCE as f64 / bytes_per_second as f64;
         loop {
@@ -38,13 +38,12 @@ impl Api {
     async fn fill(&self, mut hole: Hole, seconds_per_byte: f64) -> Option<()> {
         let mut cursor = Cursor::at_hole(&self.node.view.map(), &hole)?;
         // The last of the disk is for the write-ahead log.
-        let is_full =
-            || self.node.is_disk_full.load(Relaxed) || self.node.gauges.read().at_disk_limit;
+        let is_full = || self.node.is_disk_full.load(Relaxed) || self.gauges.read().at_disk_limit;
         while !hole.offsets.is_empty() && !is_full() {
             let (start, began) = (hole.offsets.start, Instant::now());
             cursor.at = Start::Offset(start);
             // Most of a damaged segment can still be read here.
-            let page = match cursor.next_page(&self.node, PAGE_BYTES).await.transpose() {
+            let page = match cursor.next_page(self, PAGE_BYTES).await.transpose() {
                 Some(salvaged) => salvaged,
                 None => self.borrow(&cursor, PAGE_BYTES).await,
             };

@@ -13,10 +13,10 @@ use kore_wire::{KEEP_ALIVE, Page, Push, TailRole, Start, PartitionStop};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until};
 
+use super::Fanout;
 use super::follower_reads::Gait;
 use super::notifier::Bell;
 use super::pages::Cursor;
-use crate::api::Api;
 use crate::shared::inbox::BUSY;
 
 const PUSH_BYTES: usize = 512 << 10;
@@ -24,7 +24,7 @@ const PUSH_BYTES: usize = 512 << 10;
 const LOANS_MAX: usize = 4;
 
 pub struct Feed {
-    api: Arc<Api>,
+    fanout: Arc<Fanout>,
     name: Name,
     stream: StreamId,
     role: TailRole,
@@ -53,17 +53,17 @@ type Loan = (usize, Result<Page, NotAttempted>);
 
 impl Feed {
     pub fn new(
-        api: Arc<Api>,
+        fanout: Arc<Fanout>,
         name: Name,
         stream: StreamId,
         cursors: Vec<Cursor>,
         role: TailRole,
     ) -> Self {
-        let bell = api.node.bells.hang(stream, cursors.iter().map(|it| it.carrier).collect());
+        let bell = fanout.bells.hang(stream, cursors.iter().map(|it| it.carrier).collect());
         let follow = |cursor| Some(Followed { cursor, gait: Gait::default(), is_lacking: false });
-        let is_kept = rand::random_ratio(1, api.node.view.map().settings.replicas);
+        let is_kept = rand::random_ratio(1, fanout.node.view.map().settings.replicas);
         Self {
-            api,
+            fanout,
             name,
             stream,
             role,
@@ -113,11 +113,11 @@ impl Feed {
 
     /// Stops what should be served here no longer. Until then a former leader still has events.
     fn review(&mut self, stops: &mut Vec<PartitionStop>) {
-        let changes = self.api.node.view.changes();
+        let changes = self.fanout.node.view.changes();
         if self.reviewed.replace(changes) == Some(changes) {
             return;
         }
-        let (node, map) = (&self.api.node, self.api.node.view.map());
+        let (node, map) = (&self.fanout.node, self.fanout.node.view.map());
         let dropped = find_stream(&map, &self.name, Some(self.stream)).err();
         for slot in &mut self.followed {
             let Some(Followed { cursor, .. }) = slot else { continue };
@@ -137,7 +137,7 @@ impl Feed {
 
     /// Stops what another replica would serve better.
     fn refer(&mut self, stops: &mut Vec<PartitionStop>) {
-        let (node, now) = (&self.api.node, self.api.node.view.now());
+        let (node, now) = (&self.fanout.node, self.fanout.node.view.now());
         for (nth, slot) in self.followed.iter_mut().enumerate() {
             let Some(Followed { cursor, gait, .. }) = slot else { continue };
             let (partition, carrier) = (cursor.partition, cursor.carrier);
@@ -147,7 +147,7 @@ impl Feed {
                 TailRole::Leader
                     if gait.should_refer(crowd, || node.hot_homes.contains(carrier)) =>
                 {
-                    let Some(follower) = self.api.next_follower(carrier) else { continue };
+                    let Some(follower) = self.fanout.next_follower(carrier) else { continue };
                     PartitionStop { partition, reason: BUSY, preferred_follower: Some(follower) }
                 }
                 // A follower that has been elected has its guests come back as a leader's readers.
@@ -174,7 +174,7 @@ impl Feed {
         {
             let followed = self.followed[nth].as_mut();
             let Some(followed) = followed.filter(|it| !it.is_lacking) else { continue };
-            let (node, cursor) = (&self.api.node, &mut followed.cursor);
+            let (node, cursor) = (&self.fanout.node, &mut followed.cursor);
             let page = match cursor.posted_page(node, self.bell.board(nth)) {
                 Some(page) => {
                     // It has missed a peal, and the rest is at hand.
@@ -183,7 +183,7 @@ impl Feed {
                     }
                     Some(Ok(page))
                 }
-                None => cursor.next_page(node, room).await.transpose(),
+                None => cursor.next_page(&self.fanout, room).await.transpose(),
             };
             let Some(page) = page else {
                 followed.is_lacking = true;
@@ -200,8 +200,8 @@ impl Feed {
             && let Some(nth) = self.lacking.pop_front()
         {
             let Some(Followed { cursor, .. }) = &self.followed[nth] else { continue };
-            let (api, cursor) = (self.api.clone(), cursor.clone());
-            self.loans.spawn(async move { (nth, api.borrow(&cursor, PUSH_BYTES).await) });
+            let (fanout, cursor) = (self.fanout.clone(), cursor.clone());
+            self.loans.spawn(async move { (nth, fanout.borrow(&cursor, PUSH_BYTES).await) });
         }
     }
 
@@ -228,7 +228,7 @@ impl Feed {
     }
 }
 
-impl Api {
+impl Fanout {
     /// The follower that the partition's next reader is referred to.
     fn next_follower(&self, partition: PartitionId) -> Option<NodeId> {
         let mut followers = self.node.view.map().placement(partition.into())?.replicas.clone();

@@ -7,13 +7,13 @@ use kore_model::{PartitionId, NotAttempted};
 use kore_wire::{Fetch, Page};
 use tokio::time::{Instant, timeout_at};
 
+use super::Fanout;
 use super::feed::find_stream;
 use super::pages::Cursor;
-use crate::api::Api;
 use crate::peer::forwarder::LOOK_UP_PATIENCE;
 use crate::security::Principal;
 
-impl Api {
+impl Fanout {
     pub async fn fetch(&self, principal: &Principal, fetch: Fetch) -> Result<Page, NotAttempted> {
         let stream = fetch.stream.clone();
         let needed = Permission::stream(Right::Read, &stream);
@@ -32,22 +32,27 @@ impl Api {
             find_stream(map, &fetch.stream, fetch.stream_id)?;
             Cursor::new(map, &fetch.stream, fetch.from)
         };
-        let mut cursor = self.look_up(LOOK_UP_PATIENCE, fetch.direct, find).await?;
+        let mut cursor = self.forwarder.look_up(LOOK_UP_PATIENCE, fetch.direct, find).await?;
         let partition = Some(cursor.carrier);
         if !node.has_replica(&node.view.map(), cursor.carrier.into()) {
             if fetch.direct {
                 return Err(NotAttempted::NotLeader { partition, leader: None });
             }
-            return self.forwarder().fetch(fetch).await.map_err(|error| refusal(error, partition));
+            return self
+                .forwarder
+                .client()
+                .fetch(fetch)
+                .await
+                .map_err(|error| refusal(error, partition));
         }
         if node.events.epoch(cursor.carrier) < fetch.epoch {
             return Err(NotAttempted::Unavailable { partition });
         }
         let give_up = Instant::now() + fetch.wait;
-        let bell = node.bells.hang(cursor.stream, vec![cursor.carrier]);
+        let bell = self.bells.hang(cursor.stream, vec![cursor.carrier]);
         loop {
             bell.take_mark(0);
-            let page = match cursor.next_page(node, fetch.max_bytes as usize).await? {
+            let page = match cursor.next_page(self, fetch.max_bytes as usize).await? {
                 Some(page) => page,
                 None if fetch.direct => return Err(NotAttempted::Unavailable { partition }),
                 None => return self.borrow(&cursor, fetch.max_bytes as usize).await,

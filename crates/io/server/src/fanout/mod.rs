@@ -12,3 +12,54 @@ pub mod pushes;
 pub mod remote_read;
 pub mod tail;
 pub mod tail_cache;
+
+use std::sync::Arc;
+
+use kore_budget::ClientMemory;
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use self::cold_reader::Archive;
+use self::follower_reads::FollowerRotation;
+use self::notifier::Bells;
+use self::remote_read::Silences;
+use crate::disk::gauges::Gauges;
+use crate::peer::forwarder::Forwarder;
+use crate::shared::node::Node;
+
+/// Each may hold one push that its consumer has yet to take.
+const SUBSCRIPTIONS_MAX: usize = 4096;
+
+/// Serves fetches and subscriptions for every protocol, and fills the holes in this node's events.
+pub struct Fanout {
+    node: Arc<Node>,
+    forwarder: Arc<Forwarder>,
+    gauges: Arc<Gauges>,
+    memory: ClientMemory,
+    pub bells: Arc<Bells>,
+    pub archive: Archive,
+    pub subscriptions: Arc<Semaphore>,
+    silences: Silences,
+    follower_rotation: Mutex<FollowerRotation>,
+}
+
+impl Fanout {
+    pub fn new(
+        node: Arc<Node>,
+        forwarder: Arc<Forwarder>,
+        gauges: Arc<Gauges>,
+        memory: ClientMemory,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            bells: Arc::new(Bells::new(node.view.map().settings.partitions)),
+            node,
+            forwarder,
+            gauges,
+            memory,
+            archive: Archive::new(),
+            subscriptions: Arc::new(Semaphore::new(SUBSCRIPTIONS_MAX)),
+            silences: Silences::default(),
+            follower_rotation: Mutex::default(),
+        })
+    }
+}

@@ -1,13 +1,12 @@
 //! Reads pages of events from this node's replicas.
 
-use std::sync::Arc;
-
 use kore_control::ClusterMap;
 use kore_model::{Invalid, Name, Offset, PartitionId, NotAttempted, StreamId, StreamPartition};
 use kore_storage::{ReadMiss, Error, FetchedEvents, Hole, EventLookup};
 use kore_wire::{Page, ReadPosition, Start};
 use tracing::warn;
 
+use super::Fanout;
 use super::tail_cache::Board;
 use crate::shared::node::Node;
 
@@ -55,10 +54,11 @@ impl Cursor {
     /// The page is empty if the replica has nothing there yet, and `None` if it is in a hole.
     pub async fn next_page(
         &mut self,
-        node: &Arc<Node>,
+        fanout: &Fanout,
         max_bytes: usize,
     ) -> Result<Option<Page>, NotAttempted> {
         let Self { stream, partition, carrier, at, .. } = *self;
+        let node = &fanout.node;
         loop {
             let first = match at {
                 Start::Offset(offset) => offset,
@@ -66,13 +66,13 @@ impl Cursor {
                 Start::Time(time) => {
                     let shared = node.clone();
                     let find = move || or_missing(shared.events.offset_at(stream, carrier, time));
-                    let Ok(offset) = node.archive.search(find).await else { return Ok(None) };
+                    let Ok(offset) = fanout.archive.search(find).await else { return Ok(None) };
                     offset
                 }
             };
             let found = match node.events.read_from_memory(stream, carrier, first, max_bytes) {
                 Some(found) => found.map(|fetched| page(partition, first, fetched)),
-                None => self.old_page(node, first, max_bytes).await,
+                None => self.old_page(fanout, first, max_bytes).await,
             };
             match found {
                 Ok(page) => {
@@ -91,16 +91,17 @@ impl Cursor {
 
     async fn old_page(
         &self,
-        node: &Arc<Node>,
+        fanout: &Fanout,
         first: Offset,
         max_bytes: usize,
     ) -> EventLookup<Page> {
+        let node = &fanout.node;
         let (Self { stream, partition, carrier, .. }, shared) = (self.clone(), node.clone());
         let read = move || {
             let found = or_missing(shared.events.read(stream, carrier, first, max_bytes));
             found.map(|fetched| page(partition, first, fetched))
         };
-        let page = node.archive.page((stream, partition), first, read).await?;
+        let page = fanout.archive.page((stream, partition), first, read).await?;
         Ok(Page {
             end: node.events.end(stream, carrier),
             ..page.rest_from(first).within(max_bytes)

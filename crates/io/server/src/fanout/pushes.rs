@@ -14,7 +14,7 @@ use kore_wire::{TailRequest, codec, pb};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
-use crate::api::Api;
+use super::Fanout;
 use crate::metrics::{self, Link};
 use crate::security::Principal;
 
@@ -22,7 +22,7 @@ const OPENING_PATIENCE: Duration = Duration::from_secs(10);
 /// Ten times what it takes to name 4,096 partitions.
 const REQUEST_BYTES_MAX: u64 = 1 << 20;
 
-impl Api {
+impl Fanout {
     pub async fn push(
         self: Arc<Self>,
         socket: MaybeTlsStream<mio::net::TcpStream>,

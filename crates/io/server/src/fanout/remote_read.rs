@@ -10,8 +10,8 @@ use kore_wire::{Fetch, Page, Start};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
 
+use super::Fanout;
 use super::pages::Cursor;
-use crate::api::Api;
 
 const PATIENCE: Duration = Duration::from_secs(3);
 /// How long a peer that gave no answer is asked last.
@@ -21,7 +21,7 @@ const DISFAVOUR: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub struct Silences(Mutex<BTreeMap<NodeId, Instant>>);
 
-impl Api {
+impl Fanout {
     /// The page at the cursor, from the first replica that has it or knows it to be dropped.
     pub async fn borrow(&self, cursor: &Cursor, max_bytes: usize) -> Result<Page, NotAttempted> {
         let fetch = Fetch {
@@ -35,7 +35,7 @@ impl Api {
         let is_answer = |page: &Page| {
             !page.is_empty() || (matches!(cursor.at, Start::Time(_)) && page.end >= end)
         };
-        let client = self.forwarder();
+        let client = self.forwarder.client();
         for peer in self.lenders(cursor) {
             match timeout(PATIENCE, client.fetch_from(peer, fetch.clone())).await {
                 Ok(Some(Ok(page))) if is_answer(&page) => return Ok(page),

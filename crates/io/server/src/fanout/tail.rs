@@ -12,10 +12,10 @@ use kore_wire::{KEEP_ALIVE, Page, ReadPosition, Push, TailRole, PartitionStop, T
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{sleep, timeout};
 
+use super::Fanout;
 use super::feed::{Feed, find_stream};
 use super::fetch::refusal;
 use super::pages::Cursor;
-use crate::api::Api;
 use crate::peer::forwarder::LOOK_UP_PATIENCE;
 use crate::security::Principal;
 use crate::shared::inbox::BUSY;
@@ -23,7 +23,7 @@ use crate::shared::node::Node;
 
 type Pushes = BoxStream<'static, Push>;
 
-impl Api {
+impl Fanout {
     /// Ends once every partition has been stopped.
     pub async fn tail(
         self: &Arc<Self>,
@@ -44,7 +44,7 @@ impl Api {
             return stream::iter([stop_all(&from, BUSY)]).boxed();
         };
         let find = |map: &Arc<_>| find_stream(map, &name, stream_id).map(|id| (id, map.clone()));
-        let (id, map) = match self.look_up(LOOK_UP_PATIENCE, direct, find).await {
+        let (id, map) = match self.forwarder.look_up(LOOK_UP_PATIENCE, direct, find).await {
             Ok(found) => found,
             Err(refusal) => return stream::iter([stop_all(&from, refusal)]).boxed(),
         };
@@ -58,8 +58,8 @@ impl Api {
                 Err(why) => stops.push(PartitionStop::new(position.partition, why.into())),
             }
         }
-        let relayed =
-            (!elsewhere.is_empty()).then(|| relay(self.forwarder(), name.clone(), elsewhere));
+        let relayed = (!elsewhere.is_empty())
+            .then(|| relay(self.forwarder.client(), name.clone(), elsewhere));
         let local = Feed::new(self.clone(), name, id, cursors, role);
         let local = stream::unfold(local, async |mut feed| Some((feed.next().await?, feed)));
         let refused = (!stops.is_empty()).then_some(Push { pages: Vec::new(), stops });

@@ -3,7 +3,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -19,7 +18,7 @@ use tracing::{debug, warn};
 use crate::api::Entrance;
 use crate::cluster::node_info::Presence;
 use crate::os::sockets::{self, DescriptorLimit};
-use crate::peer::{self, handshake};
+use crate::peer::{self, LocalNode, Peers, handshake};
 use crate::security::{Protocol, Security};
 use crate::shared::node::Node;
 
@@ -31,7 +30,7 @@ pub struct Door {
     pub descriptors: DescriptorLimit,
     blank: Presence,
     saved_map: OnceLock<ClusterMap>,
-    running: OnceLock<(Arc<Node>, Entrance)>,
+    running: OnceLock<(Arc<Peers>, Entrance)>,
 }
 
 impl Door {
@@ -60,32 +59,29 @@ impl Door {
     }
 
     /// From now on peers' envelopes go to `node`, and clients' connections to `clients`.
-    pub fn open(&self, node: Arc<Node>, clients: Entrance) {
-        assert!(self.running.set((node, clients)).is_ok(), "a node starts once");
+    pub fn open(&self, peers: Arc<Peers>, clients: Entrance) {
+        assert!(self.running.set((peers, clients)).is_ok(), "a node starts once");
     }
 
     pub fn disk(&self) -> DiskId {
         self.blank.disk
     }
 
-    pub fn address(&self) -> &str {
-        &self.blank.address
-    }
-
-    /// Whether the node is blank, or has been replaced and wants its place back. Either way the
-    /// member at its address is not here, and peers that restart must not wait to hear from it.
-    pub fn awaits_admission(&self) -> bool {
-        let is_replaced = |node: &Node| node.is_replaced.load(Relaxed);
-        self.saved_map.get().is_none() || self.node().is_some_and(is_replaced)
-    }
-
     pub fn node(&self) -> Option<&Node> {
-        self.running.get().map(|(node, _)| &**node)
+        self.running.get().map(|(peers, _)| &*peers.node)
     }
 
     pub fn presence(&self) -> Presence {
-        let newest = self.node().map(|node| ClusterMap::clone(&node.view.map()));
-        Presence { map: newest.or_else(|| self.saved_map.get().cloned()), ..self.blank.clone() }
+        self.local_node().presence()
+    }
+
+    fn local_node(&self) -> LocalNode<'_> {
+        LocalNode {
+            incarnation: self.incarnation,
+            info: &self.blank,
+            saved_map: self.saved_map.get(),
+            peers: self.running.get().map(|(peers, _)| &**peers),
+        }
     }
 
     pub async fn accept(self: Arc<Self>, listener: TcpListener) {
@@ -114,7 +110,7 @@ impl Door {
         let opened = pending.run(timeout(SILENCE_MAX, self.open_stream(socket))).await;
         let opened = opened.ok_or(io::ErrorKind::TimedOut)??;
         let opened = opened.map_err(|it| self.security.audit_garbage(from, Protocol::Tls, it));
-        let Some((socket, first)) = opened? else { return Ok(()) };
+        let Some((mut socket, first)) = opened? else { return Ok(()) };
         if first == handshake::MAGIC[0] {
             if self.security.is_on() && !socket.is_from_node() {
                 let why = "the caller has no node's certificate";
@@ -122,7 +118,8 @@ impl Door {
                 return Err(io::Error::other(why));
             }
             drop(pending);
-            return peer::serve(socket, self).await;
+            let hello = handshake::hear(&mut socket).await?;
+            return peer::serve(socket, hello, self.local_node()).await;
         }
         match self.running.get() {
             Some((_, clients)) if self.descriptors.takes_client(socket.tcp())? => {

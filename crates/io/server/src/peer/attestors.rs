@@ -10,8 +10,8 @@ use std::sync::{Arc, Weak};
 use kore_node::Envelope;
 use parking_lot::Mutex;
 
-use super::frame;
 use super::system::SystemConnection;
+use crate::shared::peer_frames;
 
 #[derive(Default)]
 pub struct Attestors {
@@ -41,7 +41,9 @@ impl Attestors {
     /// The frame that tells of the last flush. A system worker's connection opens with it.
     pub(super) fn note(&self) -> Vec<u8> {
         let mut note = Vec::new();
-        frame::put(&mut note, |out| Envelope::of_flush(self.flushed.load(SeqCst)).encode(out));
+        peer_frames::put(&mut note, |out| {
+            Envelope::of_flush(self.flushed.load(SeqCst)).encode(out)
+        });
         note
     }
 }

@@ -27,12 +27,12 @@ use tracing::debug;
 use super::coalescing::{Coalescer, Demand, SendLoad};
 use super::dial::dial;
 use super::handshake::Purpose;
-use super::lane::Lane;
-use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Incoming, frame, reset_on_close};
+use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Peers, reset_on_close};
 use crate::metrics;
 use crate::os::clock::{self, TIMER_SLACK};
 use crate::shared::inbox::Mail;
-use crate::shared::node::Node;
+use crate::shared::peer_connection::{Incoming, Lane};
+use crate::shared::peer_frames;
 
 /// How long after a failed dial the next may begin.
 const REDIAL_PAUSE: Duration = Duration::from_millis(20);
@@ -106,7 +106,7 @@ impl Channel {
         frames: &mut Vec<u8>,
         demand: Demand,
         load: f64,
-        node: &Arc<Node>,
+        peers: &Arc<Peers>,
         runtime: &Handle,
     ) -> Option<Hold> {
         let (now, mut state) = (clock::instant(), self.state.lock());
@@ -122,17 +122,17 @@ impl Channel {
             due = state.coalescer.hasten(now);
         }
         if state.socket.is_none() && !replace(&mut state.is_dialling, true) {
-            runtime.spawn(self.clone().connect(node.clone()));
+            runtime.spawn(self.clone().connect(peers.clone()));
         }
         if due > now + TIMER_SLACK {
             return Some(Hold { due, generation: self.generation.load(Relaxed) });
         }
-        self.write_due(state, node);
+        self.write_due(state, peers);
         None
     }
 
-    pub fn send_due(&self, node: &Node) {
-        self.write_due(self.state.lock(), node);
+    pub fn send_due(&self, peers: &Peers) {
+        self.write_due(self.state.lock(), peers);
     }
 
     /// Whether the envelopes are still waiting.
@@ -144,20 +144,20 @@ impl Channel {
     ///
     /// Linux sends a bare acknowledgement when a second segment is read with no reply in between.
     /// So whatever is waiting goes first, and carries the acknowledgement for nothing.
-    pub fn before_read(&self, is_writable: bool, node: &Node) {
+    pub fn before_read(&self, is_writable: bool, peers: &Peers) {
         let mut state = self.state.lock();
         state.is_full &= !is_writable;
         if replace(&mut state.owes_ack, true) && !state.pending.is_empty() {
             state.coalescer.hasten(clock::instant());
         }
-        self.write_due(state, node);
+        self.write_due(state, peers);
     }
 
-    pub fn hear_probe(&self, probe: RttProbe, node: &Node) {
+    pub fn hear_probe(&self, probe: RttProbe, peers: &Peers) {
         let (now, mut state) = (clock::instant(), self.state.lock());
         state.to_echo = Some((probe.sent, now));
         if let Some(echo) = probe.echo {
-            let round_trip = now - echo + node.network_delay.round_trip;
+            let round_trip = now - echo + peers.node.network_delay.round_trip;
             state.coalescer.measure(round_trip);
             crate::shared::batching_delay::note_round_trip(round_trip);
         }
@@ -169,7 +169,7 @@ impl Channel {
         socket: MaybeTlsStream,
         epoch: Epoch,
         dialler: NodeId,
-        node: &Node,
+        peers: &Peers,
     ) -> io::Result<()> {
         reset_on_close(&socket, false)?;
         let stream = Arc::new(socket.into_mio()?);
@@ -182,9 +182,9 @@ impl Channel {
         if state.socket.as_ref().is_none_or(is_better) {
             state.set_socket(Some(new));
         }
-        let incoming = Incoming::new(self.clone(), epoch, stream);
-        self.lane.reader(self.peer, node).post_mail(Mail::Peer(incoming));
-        self.write_due(state, node);
+        let incoming = Incoming::new(self.peer, self.lane, epoch, stream);
+        self.lane.reader(self.peer, &peers.node).post_mail(Mail::Peer(incoming));
+        self.write_due(state, peers);
         Ok(())
     }
 
@@ -196,9 +196,9 @@ impl Channel {
         }
     }
 
-    async fn connect(self: Arc<Self>, node: Arc<Node>) {
-        let opened = match dial(&node, self.peer, Purpose::Shards(self.lane), drop).await {
-            Ok(Some((socket, epoch))) => self.open(socket, epoch, node.id, &node),
+    async fn connect(self: Arc<Self>, peers: Arc<Peers>) {
+        let opened = match dial(&peers, self.peer, Purpose::Shards(self.lane), drop).await {
+            Ok(Some((socket, epoch))) => self.open(socket, epoch, peers.node.id, &peers),
             other => other.map(drop),
         };
         if let Err(error) = opened {
@@ -221,7 +221,7 @@ impl Channel {
     }
 
     /// If it cannot write now, then whoever ends the dial, the write or the wait for room will.
-    fn write_due(&self, mut state: MutexGuard<'_, State>, node: &Node) {
+    fn write_due(&self, mut state: MutexGuard<'_, State>, peers: &Peers) {
         while !state.is_writing && !state.is_full && state.socket.is_some() {
             if state.outgoing.is_empty() {
                 let now = clock::instant();
@@ -235,7 +235,7 @@ impl Channel {
             let (mut bytes, from) = (take(&mut state.outgoing), take(&mut state.written));
             // It is taken for full beforehand, so that an event during the write is not lost.
             (state.is_writing, state.is_full) = (true, true);
-            let write = || socket.write(&bytes[from..], self.peer, node);
+            let write = || socket.write(&bytes[from..], self.peer, peers);
             let written = MutexGuard::unlocked(&mut state, write);
             state.is_writing = false;
             match written {
@@ -273,16 +273,16 @@ impl State {
             self.next_probe = now + PROBE_PERIOD;
             let echo = self.to_echo.take().map(|(sent, arrived)| sent + (now - arrived));
             let probe = Envelope::of_probe(RttProbe { sent: now, echo });
-            frame::put(&mut self.outgoing, |out| probe.encode(out));
+            peer_frames::put(&mut self.outgoing, |out| probe.encode(out));
         }
     }
 }
 
 impl WriteHalf {
     /// Returns how much the socket took: all, unless it is full.
-    fn write(&self, bytes: &[u8], peer: NodeId, node: &Node) -> io::Result<usize> {
+    fn write(&self, bytes: &[u8], peer: NodeId, peers: &Peers) -> io::Result<usize> {
         // A vote or an acknowledgement for one process of the peer must not reach an earlier one.
-        node.fence.check(peer, self.epoch)?;
+        peers.fence.check(peer, self.epoch)?;
         metrics::local(|it| it.peer_writes.add(1));
         match self.stream.try_write(bytes) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),

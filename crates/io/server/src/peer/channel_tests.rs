@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kore_budget::ClientMemory;
 use kore_control::DiskId;
 use kore_model::NodeId;
 use kore_node::{Envelope, Epoch, Incarnation, Input, WorkerId};
@@ -13,18 +12,16 @@ use tokio::runtime::Handle;
 use tokio::task::block_in_place;
 
 use super::handshake::{self, Hello, Purpose, Sender};
-use super::lane::Lane;
-use super::tests::{door, map, node_with};
-use super::{Inbound, Outbox};
-use crate::api::Api;
+use super::tests::{door, map, node_with, open};
+use super::{Inbound, Outbox, Peers};
 use crate::shared::inbox::{Bag, Mail};
-use crate::shared::node::Node;
+use crate::shared::peer_connection::Lane;
 
 const SHARD: WorkerId = WorkerId(1);
 
 /// A node with one shard, which sends and receives numbers.
 struct End {
-    node: Arc<Node>,
+    peers: Arc<Peers>,
     outbox: Outbox,
     inbound: Inbound,
     /// How many sockets it has been given to read.
@@ -38,13 +35,12 @@ async fn pair() -> [End; 2] {
     let mut map = map(&doors[1].1);
     map.members.get_mut(&NodeId(1)).unwrap().address = doors[0].1.clone();
     [1, 2].map(|id| {
-        let node = node_with(id, map.clone(), &MemoryDisk::new());
-        let api = Api::new(node.clone(), Handle::current(), ClientMemory::new(1 << 30));
-        doors[id as usize - 1].0.open(node.clone(), api.open(1 << 20));
+        let peers = node_with(id, map.clone(), &MemoryDisk::new());
+        open(&doors[id as usize - 1].0, &peers);
         End {
-            outbox: Outbox::new(node.clone(), SHARD, Handle::current()),
-            inbound: Inbound::new(node.clone(), node.inbox(SHARD)),
-            node,
+            outbox: Outbox::new(peers.clone(), SHARD, Handle::current()),
+            inbound: Inbound::new(peers.clone(), peers.node.inbox(SHARD)),
+            peers,
             sockets: 0,
             received: Vec::new(),
             accepted_before: Vec::new(),
@@ -54,13 +50,13 @@ async fn pair() -> [End; 2] {
 
 impl End {
     fn send(&mut self, numbers: impl IntoIterator<Item = u64>) {
-        let peer = NodeId(3 - self.node.id.0);
+        let peer = NodeId(3 - self.peers.node.id.0);
         numbers.into_iter().for_each(|it| self.outbox.put(peer, &Envelope::of_flush(it)));
         self.outbox.send();
     }
 
     fn round(&mut self) {
-        let (inbox, mut events) = (self.node.inbox(SHARD), Events::with_capacity(8));
+        let (inbox, mut events) = (self.peers.node.inbox(SHARD), Events::with_capacity(8));
         inbox.poll(&mut events);
         if events.is_empty() && !self.inbound.has_more() {
             block_in_place(|| std::thread::sleep(Duration::from_millis(1)));
@@ -68,7 +64,7 @@ impl End {
         events.iter().for_each(|event| _ = self.inbound.note(event));
         self.inbound.read();
         self.outbox.send();
-        for inbox in self.node.inboxes {
+        for inbox in self.peers.node.inboxes {
             let mut bag = Bag::default();
             inbox.take(&mut bag);
             let mut bytes = &bag.envelopes[..];
@@ -140,7 +136,7 @@ async fn a_node_dials_again_once_its_connection_has_ended() {
     let mut ends = pair().await;
     ends[0].send([1]);
     run_until(&mut ends, |ends| ends[1].received == [1]);
-    ends[1].inbound = Inbound::new(ends[1].node.clone(), ends[1].node.inbox(SHARD));
+    ends[1].inbound = Inbound::new(ends[1].peers.clone(), ends[1].peers.node.inbox(SHARD));
     run_until(&mut ends, |ends| {
         ends[0].send([2]);
         ends[1].received.contains(&2)
@@ -150,14 +146,14 @@ async fn a_node_dials_again_once_its_connection_has_ended() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_is_dialled_learns_which_of_its_processes_the_dialler_accepted_before() {
     let mut ends = pair().await;
-    let (map, ours) = (ends[1].node.view.map(), ends[1].node.fence.epoch);
+    let (map, ours) = (ends[1].peers.node.view.map(), ends[1].peers.fence.epoch);
     let clone = Epoch { number: 0, incarnation: Incarnation(9) };
     for (accepted, accepted_before) in [(Some(clone), None), (Some(ours), Some(clone))] {
-        let (cluster, node, epoch) = (map.cluster, NodeId(1), ends[0].node.fence.epoch);
+        let (cluster, node, epoch) = (map.cluster, NodeId(1), ends[0].peers.fence.epoch);
         let (purpose, expects) = (Purpose::Shards(Lane::Shared(0)), DiskId(2));
         let sender = Sender { cluster, node, epoch, purpose, expects, accepted, accepted_before };
         let (address, hello) = (&map.members[&NodeId(2)].address, Hello::Envelopes(sender));
-        let _open = handshake::dial(&ends[0].node.security, address, &hello).await.unwrap();
+        let _open = handshake::dial(&ends[0].peers.node.security, address, &hello).await.unwrap();
         let sockets = ends[1].sockets;
         run_until(&mut ends, |ends| ends[1].sockets > sockets);
         assert!(ends[1].accepted_before.contains(&clone));

@@ -7,33 +7,33 @@ use kore_node::{Epoch, Input, LinkEvent};
 use kore_tls::MaybeTlsStream;
 
 use super::handshake::{self, Answer, Hello, Purpose, Sender};
-use super::watch;
+use super::{Peers, watch};
 use crate::os::clock;
-use crate::shared::node::Node;
 use crate::{Error, halt};
 
 /// Returns the connection and the process at its other end, if that process has accepted it.
 /// `report` is given whatever is learnt of the peer on the way.
 pub async fn dial(
-    node: &Node,
+    peers: &Peers,
     peer: NodeId,
     purpose: Purpose,
     report: impl Fn(LinkEvent),
 ) -> io::Result<Option<(MaybeTlsStream, Epoch)>> {
-    let map = node.view.map();
+    let map = peers.node.view.map();
     let Some(member) = map.members.get(&peer) else { return Ok(None) };
     let hello = Hello::Envelopes(Sender {
         cluster: map.cluster,
-        node: node.id,
-        epoch: node.fence.epoch,
+        node: peers.node.id,
+        epoch: peers.fence.epoch,
         purpose,
         expects: member.disk,
-        accepted: node.fence.of(peer),
-        accepted_before: node.fence.previous(peer),
+        accepted: peers.fence.of(peer),
+        accepted_before: peers.fence.previous(peer),
     });
     let dialled = clock::instant();
-    let (socket, answer) =
-        handshake::dial(&node.security, &member.address, &hello).await.inspect_err(|error| {
+    let (socket, answer) = handshake::dial(&peers.node.security, &member.address, &hello)
+        .await
+        .inspect_err(|error| {
             if error.kind() == ErrorKind::ConnectionRefused {
                 report(LinkEvent::Refused { dialled });
             }
@@ -41,18 +41,18 @@ pub async fn dial(
     match answer {
         Answer::Welcome { epoch, accepted_before } => {
             if let Some(earlier) = accepted_before {
-                tell_accepted_before(node, earlier);
+                tell_accepted_before(peers, earlier);
             }
             report(LinkEvent::Reached(epoch.incarnation));
-            node.fence.accept(peer, epoch).await?;
+            peers.fence.accept(peer, epoch).await?;
             watch(&socket, purpose == Purpose::System)?;
             return Ok(Some((socket, epoch)));
         }
         Answer::Starting(incarnation) => report(LinkEvent::Reached(incarnation)),
         // One that was given another address says nothing of this peer's disk: DNS is late.
         Answer::Blank { address } if address == member.address => report(LinkEvent::EmptyDisk),
-        Answer::Retired => _ = node.retired_by.send_replace(Some(member.address.clone())),
-        Answer::Fenced(later) => node.fence.stop(later).await,
+        Answer::Retired => _ = peers.node.retired_by.send_replace(Some(member.address.clone())),
+        Answer::Fenced(later) => peers.fence.stop(later).await,
         Answer::Duplicate => halt(Error::Duplicate),
         Answer::Blank { .. } | Answer::Stranger | Answer::Presence(_) | Answer::Epoch(_) => {}
     }
@@ -61,6 +61,6 @@ pub async fn dial(
 
 /// A peer had accepted this `earlier` process of our node. The workers must hear of it before
 /// anything is sent to that peer.
-pub fn tell_accepted_before(node: &Node, earlier: Epoch) {
-    node.inboxes.iter().for_each(|inbox| inbox.post([Input::AcceptedBefore(earlier)]));
+pub fn tell_accepted_before(peers: &Peers, earlier: Epoch) {
+    peers.node.inboxes.iter().for_each(|inbox| inbox.post([Input::AcceptedBefore(earlier)]));
 }

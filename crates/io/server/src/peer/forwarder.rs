@@ -6,11 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use kore_client::Client;
 use kore_control::{MetadataChange, ClusterMap, MetadataProposal};
 use kore_model::{Invalid, NotAttempted, Response};
+use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
 
-use crate::api::Api;
+use crate::shared::node::Node;
 
 /// How long a name that was just created may take to reach this node.
 pub const NEW_NAME_PATIENCE: Duration = Duration::from_millis(500);
@@ -19,7 +21,29 @@ pub const LOOK_UP_PATIENCE: Duration = Duration::from_secs(5);
 /// Many heartbeats.
 const CATCH_UP_ROUND: Duration = Duration::from_secs(1);
 
-impl Api {
+/// This node's client of the other nodes.
+pub struct Forwarder {
+    node: Arc<Node>,
+    /// Made when first needed, and again for each new version of the map.
+    client: Mutex<Option<(u64, Client)>>,
+}
+
+impl Forwarder {
+    pub fn new(node: Arc<Node>) -> Arc<Self> {
+        Arc::new(Self { node, client: Mutex::default() })
+    }
+
+    /// It sends only `direct` requests, so nothing is forwarded twice.
+    pub fn client(&self) -> Client {
+        let map = self.node.view.map();
+        match &mut *self.client.lock() {
+            Some((version, client)) if *version >= map.version => client.clone(),
+            stale => {
+                stale.insert((map.version, self.node.security.client().with_map(map))).1.clone()
+            }
+        }
+    }
+
     /// Looks names up in the map, and in a newer one if they are not in it.
     pub async fn look_up<T>(
         &self,
@@ -65,7 +89,7 @@ impl Api {
 
     pub async fn latest_map(&self, patience: Duration) -> Option<Arc<ClusterMap>> {
         let question = MetadataProposal { token: rand::random(), change: MetadataChange::Barrier };
-        let answer = self.forwarder().alter_cluster(question, patience).await;
+        let answer = self.client().alter_cluster(question, patience).await;
         let Response::Changed { map_version } = answer else { return None };
         Some(self.node.view.map_after(map_version.saturating_sub(1)).await)
     }

@@ -17,10 +17,10 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
-use super::frame::{self, Frames, malformed};
-use super::lane::Lane;
 use crate::cluster::node_info::Presence;
 use crate::security::Security;
+use crate::shared::peer_connection::Lane;
+use crate::shared::peer_frames::{self, Frames, malformed};
 
 /// The version of all that nodes say to each other. Raise it whenever any of those bytes change.
 const VERSION: u8 = 2;
@@ -145,7 +145,7 @@ async fn connect(address: &str) -> io::Result<TcpStream> {
 async fn send(socket: &mut MaybeTlsStream, message: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(message).expect("a handshake can be encoded");
     let mut bytes = MAGIC.to_vec();
-    frame::put(&mut bytes, |out| out.extend(body));
+    peer_frames::put(&mut bytes, |out| out.extend(body));
     socket.write_all(&bytes).await
 }
 

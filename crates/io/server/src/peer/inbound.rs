@@ -8,10 +8,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use kore_model::NodeId;
-use kore_node::{Envelope, Epoch, WorkerId};
-use kore_tls::MaybeTlsStream;
+use kore_node::{Envelope, WorkerId};
 use mio::event::Event;
-use mio::net::TcpStream;
 use mio::unix::SourceFd;
 use mio::{Interest, Token};
 use rand::seq::IteratorRandom;
@@ -19,77 +17,72 @@ use slab::Slab;
 use tracing::debug;
 
 use super::channel::Channel;
-use super::frame::{Frames, malformed};
-use super::lane;
+use super::{Peers, lane};
 use crate::metrics;
 use crate::shared::inbox::{Inbox, Mail};
 use crate::shared::network_delay::DelayQueue;
-use crate::shared::node::Node;
+use crate::shared::peer_connection::Incoming;
+use crate::shared::peer_frames::malformed;
 
 /// From one connection in one round. Beyond this, TCP holds the sender back.
 const ROUND_BYTES_MAX: usize = 256 << 10;
 
-/// The reading side of a connection whose handshake is done.
-pub struct Incoming {
-    channel: Arc<Channel>,
-    epoch: Epoch,
-    socket: Arc<MaybeTlsStream<TcpStream>>,
-    frames: Frames,
-    /// The socket has said that it has room, and the channel has yet to be told.
-    is_writable: bool,
-    /// The socket says only once that its end is coming, however much lies before that.
-    is_closing: bool,
-}
-
 pub struct Inbound {
-    node: Arc<Node>,
+    peers: Arc<Peers>,
     inbox: &'static Inbox,
     /// By token. No client's is as low.
-    connections: Slab<Incoming>,
+    connections: Slab<ChannelReader>,
     readable: Vec<usize>,
     /// Envelopes, by worker.
     sorted: Vec<Vec<u8>>,
     delayed: DelayQueue<(NodeId, WorkerId, Vec<u8>)>,
 }
 
-impl Incoming {
-    pub(super) fn new(
-        channel: Arc<Channel>,
-        epoch: Epoch,
-        socket: Arc<MaybeTlsStream<TcpStream>>,
-    ) -> Self {
-        let frames = Frames::new(Envelope::BYTES_MAX);
-        Self { channel, epoch, socket, frames, is_writable: true, is_closing: false }
+/// One connection that is being read, and the channel that writes to the same socket.
+pub(super) struct ChannelReader {
+    channel: Arc<Channel>,
+    connection: Incoming,
+}
+
+impl ChannelReader {
+    pub(super) fn new(peers: &Peers, connection: Incoming) -> Self {
+        Self { channel: peers.channels.get(connection.peer, connection.lane), connection }
+    }
+
+    /// Stops the channel from writing to a socket that nobody will read.
+    fn close(&self) {
+        self.channel.close(&self.connection.socket);
     }
 
     /// Returns whether there may be more.
-    pub(super) fn read(&mut self, node: &Node, sorted: &mut [Vec<u8>]) -> io::Result<bool> {
+    pub(super) fn read(&mut self, peers: &Peers, sorted: &mut [Vec<u8>]) -> io::Result<bool> {
+        let Self { channel, connection } = self;
         // It is sent no more maps, so it must dial again to be told.
-        if node.view.glance().is_retired(self.channel.peer) {
+        if peers.node.view.glance().is_retired(connection.peer) {
             return Err(io::Error::other("the peer has been retired"));
         }
-        self.channel.before_read(take(&mut self.is_writable), node);
+        channel.before_read(take(&mut connection.is_writable), peers);
         let mut total = 0;
         while total < ROUND_BYTES_MAX {
-            let (len, is_short) = match self.frames.fill_now(&self.socket) {
+            let (len, is_short) = match connection.frames.fill_now(&connection.socket) {
                 Ok((0, _)) => return Err(ErrorKind::UnexpectedEof.into()),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(false),
                 read => read?,
             };
             metrics::received(metrics::Link::Peer, len);
-            node.fence.check(self.channel.peer, self.epoch)?;
-            while let Some(body) = self.frames.take()? {
+            peers.fence.check(connection.peer, connection.epoch)?;
+            while let Some(body) = connection.frames.take()? {
                 let group = Envelope::peek_group(body).map_err(malformed)?;
                 if group.partition().is_none()
                     && let Some(probe) = Envelope::decode(body).map_err(malformed)?.probe()
                 {
-                    self.channel.hear_probe(probe, node);
+                    channel.hear_probe(probe, peers);
                 } else {
-                    sorted[node.worker_of(group).0].extend_from_slice(body);
+                    sorted[peers.node.worker_of(group).0].extend_from_slice(body);
                 }
             }
             // A short read has emptied the socket, and asking again would only prove it.
-            if is_short && !self.is_closing {
+            if is_short && !connection.is_closing {
                 return Ok(false);
             }
             total += len;
@@ -98,26 +91,24 @@ impl Incoming {
     }
 }
 
-impl Drop for Incoming {
-    fn drop(&mut self) {
-        self.channel.close(&self.socket);
-    }
-}
-
 impl Inbound {
-    pub fn new(node: Arc<Node>, inbox: &'static Inbox) -> Self {
-        let sorted = vec![Vec::new(); node.inboxes.len()];
-        let delayed = DelayQueue::new(node.network_delay.round_trip / 2);
-        Self { node, inbox, connections: Slab::new(), readable: Vec::new(), sorted, delayed }
+    pub fn new(peers: Arc<Peers>, inbox: &'static Inbox) -> Self {
+        let sorted = vec![Vec::new(); peers.node.inboxes.len()];
+        let delayed = DelayQueue::new(peers.node.network_delay.round_trip / 2);
+        Self { peers, inbox, connections: Slab::new(), readable: Vec::new(), sorted, delayed }
     }
 
     pub fn admit(&mut self, incoming: Incoming) {
         let (key, descriptor) = (self.connections.vacant_key(), incoming.socket.tcp().as_raw_fd());
+        let reader = ChannelReader::new(&self.peers, incoming);
         let both_ways = Interest::READABLE | Interest::WRITABLE;
         match self.inbox.registry.register(&mut SourceFd(&descriptor), Token(key), both_ways) {
             // TLS may hold bytes for which no event will come.
-            Ok(()) => self.readable.push(self.connections.insert(incoming)),
-            Err(error) => debug!(peer = %incoming.channel.peer, %error, "cannot listen"),
+            Ok(()) => self.readable.push(self.connections.insert(reader)),
+            Err(error) => {
+                debug!(peer = %reader.channel.peer, %error, "cannot listen");
+                reader.close();
+            }
         }
     }
 
@@ -125,19 +116,21 @@ impl Inbound {
     /// alone stays, as most of what it brings is for this shard. So does any under a network delay,
     /// where the envelopes that this thread holds could be overtaken.
     pub fn shed_to(&mut self, idler: &Inbox) {
-        if !lane::is_one_each(&self.node)
-            && self.node.network_delay.round_trip.is_zero()
+        if !lane::is_one_each(&self.peers.node)
+            && self.peers.node.network_delay.round_trip.is_zero()
             && let Some((key, _)) = self.connections.iter().choose(&mut rand::rng())
         {
             self.readable.retain(|&other| other != key);
-            idler.post_mail(Mail::Peer(release(&mut self.connections, key, self.inbox)));
+            idler.post_mail(Mail::Peer(release(&mut self.connections, key, self.inbox).connection));
         }
     }
 
     /// Returns whether the event is for one of these connections.
     pub fn note(&mut self, event: &Event) -> bool {
         let Token(key) = event.token();
-        let Some(incoming) = self.connections.get_mut(key) else { return false };
+        let Some(ChannelReader { connection: incoming, .. }) = self.connections.get_mut(key) else {
+            return false;
+        };
         incoming.is_closing |= event.is_read_closed() || event.is_error();
         incoming.is_writable |= event.is_writable();
         if !self.readable.contains(&key) {
@@ -163,11 +156,11 @@ impl Inbound {
     pub fn read(&mut self) {
         let mut delayed = Vec::new();
         self.readable.retain(|&key| {
-            let incoming = &mut self.connections[key];
-            let (from, read) = (incoming.channel.peer, incoming.read(&self.node, &mut self.sorted));
-            let sorted = self.node.inboxes.iter().zip(&mut self.sorted);
+            let reader = &mut self.connections[key];
+            let (from, read) = (reader.channel.peer, reader.read(&self.peers, &mut self.sorted));
+            let sorted = self.peers.node.inboxes.iter().zip(&mut self.sorted);
             for (inbox, envelopes) in sorted.filter(|(_, envelopes)| !envelopes.is_empty()) {
-                if self.node.network_delay.round_trip.is_zero() {
+                if self.peers.node.network_delay.round_trip.is_zero() {
                     deliver(self.inbox, inbox, from, envelopes);
                 } else {
                     delayed.push((from, inbox.worker, take(envelopes)));
@@ -175,22 +168,30 @@ impl Inbound {
             }
             read.unwrap_or_else(|error| {
                 debug!(peer = %from, %error, "a peer's connection has ended");
-                release(&mut self.connections, key, self.inbox);
+                release(&mut self.connections, key, self.inbox).close();
                 false
             })
         });
         self.delayed.exchange(&mut delayed);
         for (from, worker, mut envelopes) in delayed {
-            deliver(self.inbox, self.node.inbox(worker), from, &mut envelopes);
+            deliver(self.inbox, self.peers.node.inbox(worker), from, &mut envelopes);
+        }
+    }
+}
+
+impl Drop for Inbound {
+    fn drop(&mut self) {
+        for (_, reader) in &self.connections {
+            reader.close();
         }
     }
 }
 
 /// A writer may keep the descriptor open for a while, so closing it would not end its events.
-fn release(connections: &mut Slab<Incoming>, key: usize, reader: &Inbox) -> Incoming {
-    let incoming = connections.remove(key);
-    _ = reader.registry.deregister(&mut SourceFd(&incoming.socket.tcp().as_raw_fd()));
-    incoming
+fn release(connections: &mut Slab<ChannelReader>, key: usize, inbox: &Inbox) -> ChannelReader {
+    let reader = connections.remove(key);
+    _ = inbox.registry.deregister(&mut SourceFd(&reader.connection.socket.tcp().as_raw_fd()));
+    reader
 }
 
 /// The reader's own inbox needs no bound, as the reader empties it before it reads again.

@@ -7,27 +7,18 @@
 
 use kore_model::NodeId;
 use kore_node::WorkerId;
-use serde::{Deserialize, Serialize};
 
 use crate::shared::inbox::Inbox;
 use crate::shared::node::Node;
-
-/// One of the connections between the shards of two nodes. The two need not agree on how many
-/// there are: a lane that only one of them uses carries envelopes one way.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Lane {
-    Shared(u8),
-    /// For pieces of checkpoints, so that nothing else queues behind them.
-    Bulk,
-}
+use crate::shared::peer_connection::Lane;
 
 impl Lane {
-    pub fn of(shard: WorkerId, node: &Node) -> Self {
+    pub(super) fn of(shard: WorkerId, node: &Node) -> Self {
         Self::Shared(((shard.0 - 1) % count(node)) as u8)
     }
 
     /// One of the shards that write to the lane.
-    pub fn reader(self, peer: NodeId, node: &Node) -> &'static Inbox {
+    pub(super) fn reader(self, peer: NodeId, node: &Node) -> &'static Inbox {
         let (shards, peer) = (node.shards(), peer.0 as usize);
         let Self::Shared(lane) = self else { return &shards[peer % shards.len()] };
         let lanes = count(node);

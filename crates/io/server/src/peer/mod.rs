@@ -14,7 +14,6 @@ mod coalescing;
 mod dial;
 mod fence;
 pub mod forwarder;
-pub mod frame;
 pub mod handshake;
 mod inbound;
 mod lane;
@@ -25,17 +24,19 @@ mod system;
 pub mod tests;
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use kore_tls::MaybeTlsStream;
 use socket2::{SockRef, TcpKeepalive};
 
-pub use accept::serve;
-pub use channel::Channels;
+pub use accept::{LocalNode, serve};
 pub use fence::Fence;
-pub use inbound::{Inbound, Incoming};
+pub use inbound::Inbound;
 pub use outbound::Outbox;
 pub use attestors::Attestors;
+use self::channel::Channels;
+use crate::shared::node::Node;
 
 /// A connection whose bytes go unacknowledged for this long is dead. Redialling is quicker than
 /// waiting for TCP's own ever rarer retries.
@@ -46,6 +47,21 @@ const PROBE_EVERY: Duration = Duration::from_secs(1);
 const BACKLOG_BYTES_MAX: usize = 16 << 20;
 /// A buffer that has grown beyond this for one burst is given back.
 const BUFFER_BYTES_KEPT: usize = 1 << 20;
+
+/// A running node's connections to its peers, and the fence that says which process of each it may
+/// talk with.
+pub struct Peers {
+    pub node: Arc<Node>,
+    pub fence: Fence,
+    pub attestors: Arc<Attestors>,
+    channels: Channels,
+}
+
+impl Peers {
+    pub fn new(node: Arc<Node>, fence: Fence) -> Arc<Self> {
+        Arc::new(Self { node, fence, attestors: Arc::default(), channels: Channels::default() })
+    }
+}
 
 fn reset_on_close(socket: &MaybeTlsStream, reset: bool) -> io::Result<()> {
     SockRef::from(socket.tcp()).set_linger(reset.then_some(Duration::ZERO))

@@ -9,18 +9,18 @@ use tokio::runtime::Handle;
 
 use super::channel::{Channel, Hold};
 use super::coalescing::{Demand, LOAD_WINDOW};
-use super::lane::Lane;
 use super::system::SystemConnection;
-use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, frame};
+use super::{BACKLOG_BYTES_MAX, BUFFER_BYTES_KEPT, Peers};
 use crate::metrics;
 use crate::os::clock::{self, TIMER_SLACK};
-use crate::shared::node::Node;
+use crate::shared::peer_connection::Lane;
+use crate::shared::peer_frames;
 
 /// A shard's envelopes beyond this in one round are dropped: small reads can ask for gigabytes.
 const ROUND_BYTES_MAX: usize = 4 * BACKLOG_BYTES_MAX;
 
 pub struct Outbox {
-    node: Arc<Node>,
+    peers: Arc<Peers>,
     runtime: Handle,
     /// The worker that the thread started with.
     worker: WorkerId,
@@ -51,10 +51,10 @@ enum Connection {
 }
 
 impl Outbox {
-    pub fn new(node: Arc<Node>, worker: WorkerId, runtime: Handle) -> Self {
-        let lane = (worker != WorkerId::SYSTEM).then(|| Lane::of(worker, &node));
+    pub fn new(peers: Arc<Peers>, worker: WorkerId, runtime: Handle) -> Self {
+        let lane = (worker != WorkerId::SYSTEM).then(|| Lane::of(worker, &peers.node));
         let (known, routes, filled, held, load, counted, uncounted) = Default::default();
-        Self { node, runtime, worker, lane, known, routes, filled, held, load, counted, uncounted }
+        Self { peers, runtime, worker, lane, known, routes, filled, held, load, counted, uncounted }
     }
 
     pub fn put(&mut self, peer: NodeId, envelope: &Envelope) {
@@ -62,8 +62,8 @@ impl Outbox {
         let lane = self.lane.map(|usual| if is_bulk { Lane::Bulk } else { usual });
         let index = *self.known.entry((peer, lane)).or_insert_with(|| {
             let connection = match lane {
-                None => Connection::System(SystemConnection::new(&self.node, peer)),
-                Some(lane) => Connection::Shared(self.node.channels.get(peer, lane)),
+                None => Connection::System(SystemConnection::new(&self.peers, peer)),
+                Some(lane) => Connection::Shared(self.peers.channels.get(peer, lane)),
             };
             self.routes.push(Route { frames: Vec::new(), demand: Demand::default(), connection });
             self.routes.len() - 1
@@ -75,7 +75,7 @@ impl Outbox {
         if lane.is_none() || frames.len() < ROUND_BYTES_MAX {
             metrics::local(|it| it.peer_messages_sent.add(1));
             demand.add(envelope.urgency());
-            frame::put(frames, |out| envelope.encode(out));
+            peer_frames::put(frames, |out| envelope.encode(out));
         }
     }
 
@@ -87,8 +87,9 @@ impl Outbox {
         let now = clock::instant();
         if now - self.counted >= LOAD_WINDOW {
             let envelopes = std::mem::take(&mut self.uncounted);
-            (self.load, self.counted) = (self.node.channels.load.lock().count(envelopes, now), now);
-            self.lane = self.lane.map(|_| Lane::of(self.worker, &self.node));
+            (self.load, self.counted) =
+                (self.peers.channels.load.lock().count(envelopes, now), now);
+            self.lane = self.lane.map(|_| Lane::of(self.worker, &self.peers.node));
         }
         for index in self.filled.drain(..) {
             let Route { frames, demand, connection } = &mut self.routes[index];
@@ -98,7 +99,7 @@ impl Outbox {
                 Connection::System(connection) => connection.send(frames, &self.runtime),
                 Connection::Shared(channel) => {
                     self.uncounted += u64::from(demand.urgent);
-                    let hold = channel.send(frames, demand, self.load, &self.node, &self.runtime);
+                    let hold = channel.send(frames, demand, self.load, &self.peers, &self.runtime);
                     self.held.retain(|(other, _)| !Arc::ptr_eq(other, channel));
                     self.held.extend(hold.map(|hold| (channel.clone(), hold)));
                 }
@@ -109,7 +110,7 @@ impl Outbox {
         self.held.retain(|(channel, hold)| {
             let (is_holding, is_due) = (channel.is_holding(*hold), hold.due <= now + TIMER_SLACK);
             if is_holding && is_due {
-                channel.send_due(&self.node);
+                channel.send_due(&self.peers);
             }
             is_holding && !is_due
         });

@@ -18,11 +18,10 @@ use tracing::debug;
 
 use super::dial::dial;
 use super::handshake::Purpose;
-use super::{BACKLOG_BYTES_MAX, reset_on_close};
-use crate::shared::node::Node;
+use super::{BACKLOG_BYTES_MAX, Peers, reset_on_close};
 
 pub(super) struct SystemConnection {
-    node: Arc<Node>,
+    peers: Arc<Peers>,
     peer: NodeId,
     state: Mutex<State>,
     /// Wakes the task when there is a backlog.
@@ -41,17 +40,17 @@ struct State {
 }
 
 impl SystemConnection {
-    pub fn new(node: &Arc<Node>, peer: NodeId) -> Arc<Self> {
+    pub fn new(peers: &Arc<Peers>, peer: NodeId) -> Arc<Self> {
         let (state, behind) = Default::default();
-        let connection = Arc::new(Self { node: node.clone(), peer, state, behind });
-        node.attestors.add(&connection);
+        let connection = Arc::new(Self { peers: peers.clone(), peer, state, behind });
+        peers.attestors.add(&connection);
         connection
     }
 
     pub fn send(self: &Arc<Self>, frames: &[u8], runtime: &Handle) {
         let mut state = self.state.lock();
         if !std::mem::replace(&mut state.has_task, true) {
-            state.backlog.extend(self.node.attestors.note());
+            state.backlog.extend(self.peers.attestors.note());
             runtime.spawn(self.clone().run());
         }
         self.write(&mut state, frames);
@@ -86,9 +85,9 @@ impl SystemConnection {
     }
 
     async fn run(self: Arc<Self>) {
-        let (node, peer) = (&self.node, self.peer);
-        let report = |link| node.inbox(WorkerId::SYSTEM).post([Input::Link { peer, link }]);
-        let outcome = match dial(node, peer, Purpose::System, report).await {
+        let (peers, peer) = (&self.peers, self.peer);
+        let report = |link| peers.node.inbox(WorkerId::SYSTEM).post([Input::Link { peer, link }]);
+        let outcome = match dial(peers, peer, Purpose::System, report).await {
             Ok(Some((socket, epoch))) => {
                 self.state.lock().epoch = Some(epoch);
                 cork(&socket);
@@ -107,7 +106,7 @@ impl SystemConnection {
 
     /// A vote or an acknowledgement for one process of the peer must not reach an earlier one.
     fn check_fence(&self, state: &State) -> io::Result<()> {
-        state.epoch.map_or(Ok(()), |epoch| self.node.fence.check(self.peer, epoch))
+        state.epoch.map_or(Ok(()), |epoch| self.peers.fence.check(self.peer, epoch))
     }
 
     /// Writes out each backlog, until the connection fails.

@@ -16,15 +16,19 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use tokio::task::block_in_place;
 
+use super::forwarder::Forwarder;
 use super::handshake::{self, Answer, Hello, Purpose, Sender};
-use super::lane::Lane;
-use super::{Fence, Incoming, Outbox, frame, reset_on_close};
+use super::inbound::ChannelReader;
+use super::{Fence, Outbox, Peers, reset_on_close};
 use crate::api::Api;
+use crate::fanout::Fanout;
 use crate::listener::native::Door;
 use crate::os::clock;
 use crate::security::Security;
 use crate::shared::inbox::{Bag, Mail};
 use crate::shared::node::Node;
+use crate::shared::peer_connection::{Incoming, Lane};
+use crate::shared::peer_frames;
 
 const INCARNATION: Incarnation = Incarnation(7);
 const EPOCH: Epoch = Epoch { number: 1, incarnation: INCARNATION };
@@ -65,19 +69,27 @@ fn config(id: u32) -> NodeConfig {
 }
 
 /// Its workers do not run, so their mail can be read.
-pub fn node(id: u32, address: &str) -> Arc<Node> {
+pub fn node(id: u32, address: &str) -> Arc<Peers> {
     node_with(id, map(address), &MemoryDisk::new())
 }
 
-pub fn node_with(id: u32, map: ClusterMap, epochs: &MemoryDisk) -> Arc<Node> {
+pub fn node_with(id: u32, map: ClusterMap, epochs: &MemoryDisk) -> Arc<Peers> {
     let fence = Fence::open(Arc::new(epochs.clone()), NodeId(id), INCARNATION, Timestamp(1));
     let dir = tempfile::tempdir().unwrap();
     let disk = Arc::new(RealDisk::open(dir.path()).unwrap());
     let events = EventStore::open(disk.clone(), EventStoreConfig::default()).unwrap();
     let checkpoints = Checkpoints::open(disk).unwrap();
-    Arc::new(
-        Node::new(&config(id), map, fence.unwrap(), events, checkpoints, Arc::default()).unwrap(),
-    )
+    let node = Node::new(&config(id), map, events, checkpoints, Arc::default());
+    Peers::new(Arc::new(node.unwrap()), fence.unwrap())
+}
+
+/// Lets the listener serve this node's peers.
+pub fn open(door: &Door, peers: &Arc<Peers>) {
+    let (node, gauges, memory) = (&peers.node, Arc::default(), ClientMemory::new(1 << 30));
+    let forwarder = Forwarder::new(node.clone());
+    let fanout = Fanout::new(node.clone(), forwarder.clone(), Arc::clone(&gauges), memory.clone());
+    let api = Api::new(node.clone(), forwarder, fanout, gauges, Handle::current(), memory);
+    door.open(peers.clone(), api.open());
 }
 
 pub async fn door(disk: DiskId) -> (Arc<Door>, String) {
@@ -90,14 +102,11 @@ pub async fn door(disk: DiskId) -> (Arc<Door>, String) {
 }
 
 /// Node 2, open to its peers.
-async fn attestor() -> (Arc<Node>, String) {
+async fn attestor() -> (Arc<Peers>, String) {
     let (door, address) = door(DiskId(2)).await;
     let attestor = node(2, &address);
     attestor.fence.accept(NodeId(1), EPOCH).await.unwrap();
-    door.open(
-        attestor.clone(),
-        Api::new(attestor.clone(), Handle::current(), ClientMemory::new(1 << 30)).open(1 << 20),
-    );
+    open(&door, &attestor);
     (attestor, address)
 }
 
@@ -117,15 +126,15 @@ fn heartbeat() -> Envelope {
     }
 }
 
-fn send_heartbeat(from: &Arc<Node>) -> Outbox {
+fn send_heartbeat(from: &Arc<Peers>) -> Outbox {
     let mut outbox = Outbox::new(from.clone(), WorkerId::SYSTEM, Handle::current());
     outbox.put(NodeId(2), &heartbeat());
     outbox.send();
     outbox
 }
 
-pub fn take(node: &Node, bag: &mut Bag, give_up: Instant) {
-    let inbox = node.inbox(WorkerId::SYSTEM);
+pub fn take(node: &Peers, bag: &mut Bag, give_up: Instant) {
+    let inbox = node.node.inbox(WorkerId::SYSTEM);
     while bag.mail.is_empty() && Instant::now() < give_up {
         block_in_place(|| std::thread::sleep(Duration::from_millis(1)));
         inbox.take(bag);
@@ -133,7 +142,7 @@ pub fn take(node: &Node, bag: &mut Bag, give_up: Instant) {
 }
 
 /// The next link event, and how many envelopes came before it.
-fn next_link(node: &Node) -> (usize, LinkEvent) {
+fn next_link(node: &Peers) -> (usize, LinkEvent) {
     let (give_up, mut envelopes) = (Instant::now() + Duration::from_secs(60), 0);
     while Instant::now() < give_up {
         let mut bag = Bag::default();
@@ -177,11 +186,11 @@ async fn dial_as_system_worker(address: &str) -> MaybeTlsStream {
 async fn only_an_orderly_end_between_frames_makes_an_attestor() {
     let (attestor, address) = attestor().await;
     let mut whole = Vec::new();
-    frame::put(&mut whole, |out| Envelope::of_flush(9).encode(out));
+    peer_frames::put(&mut whole, |out| Envelope::of_flush(9).encode(out));
     let only_a_note = whole.clone();
-    frame::put(&mut whole, |out| heartbeat().encode(out));
+    peer_frames::put(&mut whole, |out| heartbeat().encode(out));
     let mut garbage = Vec::new();
-    frame::put(&mut garbage, |out| out.extend([0xff; 9]));
+    peer_frames::put(&mut garbage, |out| out.extend([0xff; 9]));
 
     for (bytes, reset, told) in [
         (&whole[..], false, (1, LinkEvent::Ended { incarnation: INCARNATION, flushed: 9 })),
@@ -263,7 +272,7 @@ async fn a_node_with_no_workers_yet_says_whether_it_is_the_one_expected() {
 }
 
 /// Node 2, which finds the process `at_address` when it dials node 1.
-async fn receiver(at_address: Epoch, epochs: &MemoryDisk) -> (Arc<Node>, String) {
+async fn receiver(at_address: Epoch, epochs: &MemoryDisk) -> (Arc<Peers>, String) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (door, address) = door(DiskId(2)).await;
     let mut map = map(&address);
@@ -276,10 +285,7 @@ async fn receiver(at_address: Epoch, epochs: &MemoryDisk) -> (Arc<Node>, String)
         }
     });
     let node = node_with(2, map, epochs);
-    door.open(
-        node.clone(),
-        Api::new(node.clone(), Handle::current(), ClientMemory::new(1 << 30)).open(1 << 20),
-    );
+    open(&door, &node);
     (node, address)
 }
 
@@ -295,7 +301,7 @@ async fn a_clone_fences_the_original_on_open_connections_and_across_a_restart() 
     assert_eq!(next_link(&node), (0, LinkEvent::Reached(LATER.incarnation)));
 
     let mut bytes = Vec::new();
-    frame::put(&mut bytes, |out| heartbeat().encode(out));
+    peer_frames::put(&mut bytes, |out| heartbeat().encode(out));
     original.write_all(&bytes).await.unwrap();
     drop(original);
     assert_eq!(next_link(&node), (0, LinkEvent::Broken(INCARNATION)));
@@ -325,7 +331,7 @@ async fn nothing_more_is_sent_to_a_process_that_has_been_fenced() {
     let mut original = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
     handshake::hear(&mut original).await.unwrap();
     handshake::answer(&mut original, &WELCOME).await.unwrap();
-    let mut frames = frame::Frames::new(Envelope::BYTES_MAX);
+    let mut frames = peer_frames::Frames::new(Envelope::BYTES_MAX);
     while frames.take().unwrap().is_none() {
         assert!(frames.fill(&mut original).await.unwrap());
     }
@@ -340,7 +346,7 @@ async fn nodes_of_two_versions_each_name_both() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut older = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let mut hello = b"KORE\x01".to_vec();
-    frame::put(&mut hello, |out| out.push(0));
+    peer_frames::put(&mut hello, |out| out.push(0));
     older.write_all(&hello).await.unwrap();
     let error = handshake::hear(&mut MaybeTlsStream::plain(listener.accept().await.unwrap().0))
         .await
@@ -378,18 +384,16 @@ async fn a_shard_reads_no_more_from_a_process_that_has_been_fenced() {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut original = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let socket = MaybeTlsStream::plain(listener.accept().await.unwrap().0);
-    let mut incoming = Incoming::new(
-        node.channels.get(NodeId(1), Lane::Shared(0)),
-        EPOCH,
-        socket.into_mio().unwrap().into(),
-    );
+    let incoming =
+        Incoming::new(NodeId(1), Lane::Shared(0), EPOCH, socket.into_mio().unwrap().into());
+    let mut reader = ChannelReader::new(&node, incoming);
     node.fence.accept(NodeId(1), LATER).await.unwrap();
     let mut bytes = Vec::new();
-    frame::put(&mut bytes, |out| heartbeat().encode(out));
+    peer_frames::put(&mut bytes, |out| heartbeat().encode(out));
     original.write_all(&bytes).await.unwrap();
 
-    let mut read = vec![Vec::new(); node.inboxes.len()];
-    while incoming.read(&node, &mut read).is_ok() {
+    let mut read = vec![Vec::new(); node.node.inboxes.len()];
+    while reader.read(&node, &mut read).is_ok() {
         assert!(read.iter().all(Vec::is_empty));
     }
 }
@@ -405,7 +409,7 @@ async fn workers_are_told_which_process_a_peer_accepted_before_this_one() {
     handshake::answer(&mut peer, &welcome).await.unwrap();
 
     assert!(peer.read(&mut [0]).await.unwrap() > 0);
-    for inbox in sender.inboxes {
+    for inbox in sender.node.inboxes {
         let mut bag = Bag::default();
         inbox.take(&mut bag);
         assert!(bag.mail.iter().any(|it| matches!(it, Mail::Input(Input::AcceptedBefore(LATER)))));

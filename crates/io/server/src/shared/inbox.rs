@@ -17,12 +17,12 @@ use parking_lot::Mutex;
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, oneshot};
 
+use super::client_connection::{Connection, ConnectionId};
+use super::peer_connection::Incoming;
 use super::responses::{Due, ReplyTo};
-use crate::api::{Connection, ConnectionId};
 use crate::metrics;
 use crate::os::clock;
 use crate::os::poller::{Poller, Wakeup};
-use crate::peer::Incoming;
 
 /// About 4,000 small jobs, which is tens of milliseconds of a worker's time.
 const JOB_BYTES_MAX: usize = 4 << 20;

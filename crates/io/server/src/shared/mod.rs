@@ -1,9 +1,12 @@
 //! What the threads of a running node share.
 
 pub mod batching_delay;
+pub mod client_connection;
 pub mod inbox;
 pub mod load;
 pub mod network_delay;
 pub mod node;
+pub mod peer_connection;
+pub mod peer_frames;
 pub mod response_queue;
 pub mod responses;

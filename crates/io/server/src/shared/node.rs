@@ -8,6 +8,7 @@ use kore_control::{ClusterMap, GroupId};
 use kore_model::{Instant, NodeId, PartitionId, NotAttempted, Response};
 use kore_node::{NodeConfig, Job, WorkerId};
 use kore_storage::{Checkpoints, EventStore};
+use kore_wire::ClusterDescription;
 use tokio::sync::{oneshot, watch};
 
 use super::inbox::{Charge, Inbox, Offer};
@@ -16,15 +17,10 @@ use super::network_delay::NetworkDelay;
 use super::responses::ReplyTo;
 use crate::cluster::hot_homes::HotHomes;
 use crate::cluster::view::View;
-use crate::disk::gauges::Gauges;
-use crate::fanout::cold_reader::Archive;
-use crate::fanout::notifier::Bells;
-use crate::peer::{Channels, Fence, Attestors};
 use crate::security::{Authorizer, Security};
 
 pub struct Node {
     pub id: NodeId,
-    pub fence: Fence,
     /// The address of the last peer to say that this node is retired.
     pub retired_by: watch::Sender<Option<String>>,
     /// Another directory has taken this node's place, and no map has yet come that gives it back.
@@ -41,15 +37,10 @@ pub struct Node {
     pub security: Arc<Security>,
     pub auth: Authorizer,
     pub events: EventStore,
-    pub archive: Archive,
     pub checkpoints: Checkpoints,
-    pub bells: Arc<Bells>,
     pub is_disk_full: AtomicBool,
     /// It has been asked to stop, and is transferring its leaderships.
     pub is_stopping: AtomicBool,
-    pub gauges: Gauges,
-    pub attestors: Attestors,
-    pub channels: Channels,
     pub network_delay: NetworkDelay,
 }
 
@@ -57,7 +48,6 @@ impl Node {
     pub fn new(
         config: &NodeConfig,
         map: ClusterMap,
-        fence: Fence,
         events: EventStore,
         checkpoints: Checkpoints,
         security: Arc<Security>,
@@ -69,26 +59,20 @@ impl Node {
         Ok(Self {
             workers: workers.map(AtomicU16::new).collect(),
             id: config.id,
-            fence,
             retired_by: watch::Sender::new(None),
             is_replaced: false.into(),
             was_ready: false.into(),
             // Each call in flight names one, and they last as long as the process.
             inboxes: inboxes.collect::<io::Result<Vec<_>>>()?.leak(),
-            bells: Arc::new(Bells::new(view.map().settings.partitions)),
             auth: Authorizer::new(security.clone(), view.clone()),
             view,
             hot_homes: HotHomes::default(),
             load: Arc::default(),
             security,
             events,
-            archive: Archive::new(),
             checkpoints,
             is_disk_full: false.into(),
             is_stopping: false.into(),
-            gauges: Gauges::default(),
-            attestors: Attestors::default(),
-            channels: Channels::default(),
             network_delay: NetworkDelay::default(),
         })
     }
@@ -132,6 +116,18 @@ impl Node {
                 let leader = other.and_then(|known| known.leader);
                 Err(NotAttempted::NotLeader { partition: Some(partition), leader })
             }
+        }
+    }
+
+    pub fn describe(&self, known_version: u64) -> ClusterDescription {
+        // In this order, so that a claim to lead the control group comes with that leader's map.
+        let (leaders, map) = (self.view.leaders(), self.view.map());
+        ClusterDescription {
+            cluster: map.cluster,
+            node: self.id,
+            leaders,
+            map: (map.version > known_version).then_some(map),
+            time: self.view.cluster_time(),
         }
     }
 

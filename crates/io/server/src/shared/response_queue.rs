@@ -1,9 +1,12 @@
 //! The answers that one pipeline's client has yet to take, counted against the node's budget.
 
 use std::collections::VecDeque;
+use std::task::Waker;
 
-use kore_budget::{MemoryClaim, BudgetExceeded, PROGRESS_BYTES};
+use futures::task::AtomicWaker;
+use kore_budget::{ClientMemory, Evictor, MemoryClaim, BudgetExceeded, PROGRESS_BYTES};
 use kore_model::{FoundState, AbortReason, Response};
+use parking_lot::Mutex;
 
 use super::inbox::BUSY;
 use super::responses::Due;
@@ -20,6 +23,32 @@ pub struct AnswerQueue {
     answers: VecDeque<(Due, usize)>,
     bytes: usize,
     claim: MemoryClaim,
+}
+
+pub struct Dues {
+    queue: Mutex<AnswerQueue>,
+    evictor: Evictor,
+    waker: AtomicWaker,
+}
+
+impl Dues {
+    pub fn new(memory: &ClientMemory, evictor: Evictor) -> Self {
+        let queue = AnswerQueue::new(memory.responses.claim(&evictor)).into();
+        Self { queue, evictor, waker: AtomicWaker::new() }
+    }
+
+    /// Takes the next response, and has `waker` woken when another arrives.
+    pub fn pop(&self, waker: &Waker) -> Option<Due> {
+        self.waker.register(waker);
+        self.queue.lock().pop()
+    }
+
+    pub fn push(&self, due: Due) {
+        if self.evictor.is_evicted() || self.queue.lock().push(due).is_err() {
+            return self.evictor.evict();
+        }
+        self.waker.wake();
+    }
 }
 
 impl AnswerQueue {

@@ -6,11 +6,10 @@ use kore_model::Response;
 use kore_wire::{CallResponse, pb};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
+use super::client_connection::ConnectionId;
 use super::inbox::Inbox;
 use super::node::Node;
-use crate::api::admin;
-use crate::api::framed::ConnectionId;
-use crate::api::stream::Dues;
+use super::response_queue::Dues;
 
 pub enum ReplyTo {
     Pipeline { outlet: Outlet, number: u64 },
@@ -79,7 +78,7 @@ impl Due {
             Self::Answer(answer) => answer.into(),
             Self::Copied(copied) => copied.0.into(),
             Self::Description { number, known_version } => {
-                let description = Box::new(admin::describe(node, known_version).into());
+                let description = Box::new(node.describe(known_version).into());
                 let response = Some(pb::call_response::Response::Description(description));
                 pb::CallResponse { correlation_id: number, response, ..Default::default() }
             }

@@ -24,21 +24,24 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
-use self::flags::Options;
+use self::flags::{Options, ServeArgs};
 use self::identity::{Identity, Membership};
-use crate::api::{self, Api, HttpGateway};
+use crate::Error;
+use crate::api::{Api, HttpGateway};
+use crate::disk::gauges::Gauges;
 use crate::error::halt_on_panic;
+use crate::fanout::Fanout;
 use crate::listener::kafka::KafkaDoor;
 use crate::listener::native::Door;
 use crate::os::threads::Runtimes;
 use crate::os::{clock, machine, sockets};
-use crate::peer::{Fence, packet_loss};
+use crate::peer::forwarder::Forwarder;
+use crate::peer::{Fence, Peers, packet_loss};
 use crate::security::Security;
 use crate::shared::batching_delay::Servant;
 use crate::shared::load::NodeLoad;
 use crate::shared::network_delay::NetworkDelay;
 use crate::shared::node::Node;
-use crate::{Error, ServeArgs};
 
 /// For all shards together: a second or so at full load. Less under a small memory limit.
 const LOG_CACHE_BYTES: usize = 256 << 20;
@@ -95,12 +98,11 @@ pub fn run(args: ServeArgs) -> Result<(), Error> {
 /// It may wait for ever to join a cluster.
 fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let disk: Arc<dyn Disk> = Arc::new(RealDisk::open(&options.data_dir)?);
-    let peers = &runtimes.peers;
     let security = Security::start(options.security(), || {
         let threads = options.shards.div_ceil(SHARDS_PER_CLIENTS_THREAD);
         Ok(Box::leak(Box::new(runtime("kore-tls", threads, || {})?)).handle().clone())
     })?;
-    let listening = peers.block_on(sockets::listen(&options.listen));
+    let listening = runtimes.peers.block_on(sockets::listen(&options.listen));
     let cannot_listen = |cause| Error::Listen { address: options.listen.clone(), cause };
     let listener = listening.map_err(cannot_listen)?;
     let bound = listener.local_addr().map_err(cannot_listen)?;
@@ -127,17 +129,20 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     let (Membership { node: id, map }, wal) = match identity.membership {
         Some(membership) => {
             door.identify(membership.map.clone());
-            peers.spawn(door.clone().accept(listener));
-            let fit =
-                peers.block_on(joining::check_fit(&security, &door.presence(), &membership.map));
+            runtimes.peers.spawn(door.clone().accept(listener));
+            let fit = runtimes.peers.block_on(joining::check_fit(
+                &security,
+                &door.presence(),
+                &membership.map,
+            ));
             fit.map_err(Error::Misfit)?;
             (membership, Wal::open(disk.clone(), wal_config(options))?)
         }
         None => {
             let wal = open_empty_log(&disk, options)?;
             identity.save(&*disk)?;
-            peers.spawn(door.clone().accept(listener));
-            (peers.block_on(join(&door, &*disk, options))?, wal)
+            runtimes.peers.spawn(door.clone().accept(listener));
+            (runtimes.peers.block_on(join(&door, &*disk, options))?, wal)
         }
     };
     info!(node = %id, cluster = %map.cluster, %address, "starting");
@@ -162,15 +167,25 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     };
     let checkpoints = Checkpoints::open(disk.clone())?;
     let events = EventStore::open(disk, EventStoreConfig::default())?;
-    let node = Node::new(&config, map.clone(), fence, events, checkpoints, security);
+    let node = Node::new(&config, map.clone(), events, checkpoints, security);
     let mut node = node.map_err(Error::Thread)?;
     node.network_delay = NetworkDelay::start(options.network_delay).map_err(Error::Thread)?;
     node.load = Arc::new(NodeLoad::new(options.fast_gets));
     let node = Arc::new(node);
-    let api =
-        Api::new(node.clone(), runtimes.clients.clone(), ClientMemory::new(options.memory_limit));
+    let peers = Peers::new(node.clone(), fence);
+    let forwarder = Forwarder::new(node.clone());
+    let (gauges, memory) = (Arc::new(Gauges::default()), ClientMemory::new(options.memory_limit));
+    let fanout = Fanout::new(node.clone(), forwarder.clone(), gauges.clone(), memory.clone());
+    let api = Api::new(
+        node.clone(),
+        forwarder.clone(),
+        fanout.clone(),
+        gauges,
+        runtimes.clients.clone(),
+        memory,
+    );
     let began = Instant::now();
-    threads::start(&node, &api, Worker::all(&config, map), wal, runtimes, options)?;
+    threads::start(&peers, &api, Worker::all(&config, map), wal, runtimes, options)?;
     info!(took = ?began.elapsed(), "replayed the log");
     // Only now, or its clients would wait for a replay when other nodes could serve them.
     let kafka = runtimes.kafka.block_on(KafkaDoor::bind(
@@ -184,28 +199,29 @@ fn start(options: &Options, runtimes: &Runtimes) -> Result<Arc<Node>, Error> {
     if let Some(kafka) = kafka {
         runtimes.kafka.spawn(kafka.accept(door.clone(), node.clone(), api.clone()));
     }
-    runtimes.clients.spawn(node.auth.clone().follow_users(api.clone().catch_up_with_map()));
+    runtimes.clients.spawn(node.auth.clone().follow_users(forwarder.catch_up_with_map()));
     if let Some(http) = http {
         http.open(api.clone());
     }
     // History is the less urgent part of catching up.
-    door.open(node.clone(), api.open(options.catch_up_bytes_per_second / 2));
+    runtimes.clients.spawn(fanout.clone().mend(options.catch_up_bytes_per_second / 2));
+    door.open(peers, api.clone().open());
 
-    runtimes.clients.spawn(node.bells.clone().ring(node.load.clone()));
-    runtimes.clients.spawn(node.bells.clone().sweep_boards(node.load.clone()));
+    runtimes.clients.spawn(fanout.bells.clone().ring(node.load.clone()));
+    runtimes.clients.spawn(fanout.bells.clone().sweep_boards(node.load.clone()));
     runtimes.clients.spawn(planner::run(node.clone()));
-    runtimes.clients.spawn(outage_log::run(node.clone()));
+    runtimes.clients.spawn(outage_log::run(node.clone(), api.clone()));
     runtimes.clients.spawn(packet_loss::run(node.clone()));
     runtimes.peers.spawn(joining::advertise(node.clone(), kafka_address.clone()));
     runtimes.peers.spawn(joining::reclaim(node.clone(), door.presence()));
-    runtimes.peers.spawn(announce_when_ready(node.clone(), address, kafka_address));
+    runtimes.peers.spawn(announce_when_ready(node.clone(), api, address, kafka_address));
     Ok(node)
 }
 
-async fn announce_when_ready(node: Arc<Node>, address: String, kafka: String) {
+async fn announce_when_ready(node: Arc<Node>, api: Arc<Api>, address: String, kafka: String) {
     while !node.is_ready()
         || !node.view.map().advertises(node.id, &kafka)
-        || is_taking_over(&node).await
+        || is_taking_over(&node, &api).await
     {
         tokio::time::sleep(READY_POLL).await;
     }
@@ -217,12 +233,12 @@ async fn announce_when_ready(node: Arc<Node>, address: String, kafka: String) {
 }
 
 /// Whether the node has replaced another, and the cluster cannot yet spare a second.
-async fn is_taking_over(node: &Node) -> bool {
+async fn is_taking_over(node: &Node, api: &Api) -> bool {
     if !node.view.map().is_replacement(node.id) {
         return false;
     }
     tokio::time::sleep(TAKE_OVER_POLL).await;
-    let replicas = api::status(node).await.conditions();
+    let replicas = api.status().await.conditions();
     !node.view.map().has_taken_over(node.id, &replicas)
 }
 

@@ -11,18 +11,18 @@ use kore_wire::NodeStatus;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
-use crate::api;
+use crate::api::Api;
 use crate::os::clock;
 use crate::shared::node::Node;
 
 const PERIOD: Duration = Duration::from_millis(500);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
-pub async fn run(node: Arc<Node>) {
+pub async fn run(node: Arc<Node>, api: Arc<Api>) {
     let mut tracker = ProblemTracker::default();
     loop {
         sleep(PERIOD).await;
-        let status = status(&node).await;
+        let status = status(&api).await;
         for change in tracker.observe(own_problems(&node.view.map(), &status), clock::instant()) {
             match change {
                 ProblemChange::Began(problem) => {
@@ -37,9 +37,9 @@ pub async fn run(node: Arc<Node>) {
 }
 
 /// A worker that is stuck cannot report that itself.
-async fn status(node: &Node) -> NodeStatus {
+async fn status(api: &Api) -> NodeStatus {
     const STUCK: &str = "A worker thread does not respond, so its partitions are not served here.";
-    let (asked, mut status) = (clock::instant(), pin!(api::status(node)));
+    let (asked, mut status) = (clock::instant(), pin!(api.status()));
     if let Ok(status) = timeout(STATUS_TIMEOUT, &mut status).await {
         return status;
     }

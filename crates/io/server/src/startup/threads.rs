@@ -20,6 +20,7 @@ use crate::disk::{gauges, retention, wal_scrub};
 use crate::os::machine;
 use crate::os::poller::Poller;
 use crate::os::threads::{Runtimes, spawn, spawn_chore};
+use crate::peer::Peers;
 use crate::shared::node::Node;
 use crate::worker::driver::{Disks, Driver};
 use crate::worker::event_loop::EventLoop;
@@ -30,13 +31,14 @@ use crate::worker::task::WorkerTask;
 
 /// Returns once every worker has replayed the log.
 pub fn start(
-    node: &Arc<Node>,
+    peers: &Arc<Peers>,
     api: &Arc<Api>,
     workers: Vec<Worker>,
     wal: Wal,
     runtimes: &Runtimes,
     options: &Options,
 ) -> Result<(), Error> {
+    let node = &peers.node;
     let chunks = Arc::new(Chunks::default());
     let space = Arc::new(Space::new(node.clone()));
     let needs = Arc::new(Needs::new(workers.len()));
@@ -62,9 +64,9 @@ pub fn start(
     // Each worker replays on a thread of its own. The pool then gathers them on as few as will do.
     for ((id, worker), poller) in (0..).map(WorkerId).zip(workers).zip(pollers) {
         let name = if id == WorkerId::SYSTEM { "system".into() } else { format!("shard-{}", id.0) };
-        let mut driver = Driver::new(id, worker, node, disks.clone(), runtimes);
-        let mut out = Outgoing::new(id, node, chunks.clone(), runtimes);
-        let (node, api, pool) = (node.clone(), api.clone(), pool.clone());
+        let mut driver = Driver::new(id, worker, peers, disks.clone(), runtimes);
+        let mut out = Outgoing::new(id, peers, api.fanout.bells.clone(), chunks.clone(), runtimes);
+        let (peers, api, pool) = (peers.clone(), api.clone(), pool.clone());
         let core = id.0.checked_sub(1).and_then(|shard| options.shard_cores.get(shard).copied());
         let (lots, replayed) = (audience.join(), replayed.clone());
         spawn(&name, move || {
@@ -72,18 +74,20 @@ pub fn start(
             driver.load(&mut out);
             lots.for_each(|lot| driver.replay(&lot, &mut out));
             replayed.wait();
-            let task = WorkerTask::start(driver, node.inbox(id), &node, api);
+            let task = WorkerTask::start(driver, peers.node.inbox(id), &peers, api);
             kore_heap::with_thread_cache(|| EventLoop::new(id.0, poller, pool, out).run(task))
         })?;
     }
     audience.read(wal.replay());
-    Flusher::start(wal, chunks, node.clone(), space, options.flusher())?;
+    Flusher::start(wal, chunks, node.clone(), peers.attestors.clone(), space, options.flusher())?;
     replayed.wait();
     spawn("memory-gauge", {
         let (node, limit, clients) = (node.clone(), options.memory_limit, api.memory.clone());
+        let gauges = api.gauges.clone();
         move || {
             gauges::watch(
                 &node,
+                &gauges,
                 Resource::Memory,
                 || limit,
                 || kore_heap::resident_bytes().unwrap_or(0),
@@ -92,10 +96,10 @@ pub fn start(
         }
     })?;
     spawn_chore("disk-gauge", {
-        let (node, options) = (node.clone(), options.clone());
+        let (node, gauges, options) = (node.clone(), api.gauges.clone(), options.clone());
         move || {
             let used = || machine::bytes_under(&options.data_dir);
-            gauges::watch(&node, Resource::Disk, || options.disk_limit_now(), used, || 0)
+            gauges::watch(&node, &gauges, Resource::Disk, || options.disk_limit_now(), used, || 0)
         }
     })?;
     let chores: [(_, fn(&Node)); 3] = [

@@ -24,6 +24,7 @@ use crate::disk::wal_scrub;
 use crate::error::Misfit;
 use crate::os::clock;
 use crate::os::threads::Runtimes;
+use crate::peer::Peers;
 use crate::shared::inbox::Mail;
 use crate::shared::node::Node;
 use crate::shared::responses::ReplyTo;
@@ -43,6 +44,7 @@ pub struct Driver {
     worker: Worker,
     effects: Vec<Effect>,
     node: Arc<Node>,
+    peers: Arc<Peers>,
     disks: Disks,
     runtimes: Runtimes,
     /// By [`Caller`].
@@ -54,7 +56,7 @@ impl Driver {
     pub fn new(
         id: WorkerId,
         worker: Worker,
-        node: &Arc<Node>,
+        peers: &Arc<Peers>,
         disks: Disks,
         runtimes: &Runtimes,
     ) -> Self {
@@ -62,7 +64,8 @@ impl Driver {
             id,
             worker,
             effects: Vec::new(),
-            node: node.clone(),
+            node: peers.node.clone(),
+            peers: peers.clone(),
             disks,
             runtimes: runtimes.clone(),
             jobs: Slab::new(),
@@ -153,7 +156,7 @@ impl Driver {
         let node = &self.node;
         match effect {
             Effect::Reply { caller, mut response } => {
-                node.fence.name_processes(&mut response);
+                self.peers.fence.name_processes(&mut response);
                 self.reply(caller, response, out);
             }
             Effect::Status { caller, status } => {

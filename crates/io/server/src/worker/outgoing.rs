@@ -12,8 +12,9 @@ use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 
 use crate::disk::flush_queue::Chunks;
+use crate::fanout::notifier::Bells;
 use crate::os::threads::Runtimes;
-use crate::peer::Outbox;
+use crate::peer::{Outbox, Peers};
 use crate::shared::node::Node;
 use crate::shared::responses::{Replies, ReplyTo};
 
@@ -24,6 +25,7 @@ const ENCODED_BYTES_MAX: usize = 256 << 10;
 /// One thread's buffers for peers, other workers, clients and consumers.
 pub struct Outgoing {
     node: Arc<Node>,
+    bells: Arc<Bells>,
     clients: Handle,
     chunks: Arc<Chunks>,
     has_written: bool,
@@ -37,13 +39,21 @@ pub struct Outgoing {
 
 impl Outgoing {
     /// For the thread that starts with this worker.
-    pub fn new(id: WorkerId, node: &Arc<Node>, chunks: Arc<Chunks>, runtimes: &Runtimes) -> Self {
+    pub fn new(
+        id: WorkerId,
+        peers: &Arc<Peers>,
+        bells: Arc<Bells>,
+        chunks: Arc<Chunks>,
+        runtimes: &Runtimes,
+    ) -> Self {
+        let node = &peers.node;
         Self {
             node: node.clone(),
+            bells,
             clients: runtimes.clients.clone(),
             chunks,
             has_written: false,
-            outbox: Outbox::new(node.clone(), id, runtimes.peers.clone()),
+            outbox: Outbox::new(peers.clone(), id, runtimes.peers.clone()),
             local: node.inboxes.iter().map(|_| Vec::new()).collect(),
             replies: Replies::default(),
             statuses: Vec::new(),
@@ -101,8 +111,6 @@ impl Outgoing {
         self.outbox.send();
         self.statuses.drain(..).for_each(|(to, status)| _ = to.send(status));
         self.replies.send(&self.clients);
-        self.published
-            .drain(..)
-            .for_each(|(stream, carrier)| self.node.bells.pull(stream, carrier));
+        self.published.drain(..).for_each(|(stream, carrier)| self.bells.pull(stream, carrier));
     }
 }

@@ -9,12 +9,12 @@ use mio::Events;
 use super::balance::Balance;
 use super::driver::Driver;
 use super::outgoing::Outgoing;
-use crate::api::{Api, ConnectionId, Front};
+use crate::api::{Api, Front};
 use crate::os::clock;
-use crate::peer::Inbound;
+use crate::peer::{Inbound, Peers};
 use crate::shared::batching_delay::Pace;
+use crate::shared::client_connection::ConnectionId;
 use crate::shared::inbox::{Bag, Inbox, Mail};
-use crate::shared::node::Node;
 use crate::shared::responses::Due;
 
 const EVENTS_PER_ROUND: usize = 256;
@@ -41,7 +41,7 @@ impl WorkerTask {
     pub fn start(
         mut driver: Driver,
         inbox: &'static Inbox,
-        node: &Arc<Node>,
+        peers: &Arc<Peers>,
         api: Arc<Api>,
     ) -> Box<Self> {
         driver.step(clock::now(), Input::Start);
@@ -52,8 +52,8 @@ impl WorkerTask {
             was_active: true,
             driver,
             front: Front::new(api, inbox),
-            inbound: Inbound::new(node.clone(), inbox),
-            balance: Balance::new(inbox, node.shards()),
+            inbound: Inbound::new(peers.clone(), inbox),
+            balance: Balance::new(inbox, peers.node.shards()),
             events: Events::with_capacity(EVENTS_PER_ROUND),
             bag: Bag::default(),
             dues: Vec::new(),

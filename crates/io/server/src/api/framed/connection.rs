@@ -11,58 +11,22 @@
 use std::io::{self, ErrorKind, Read, Write};
 
 use bytes::{Buf, Bytes};
-use kore_budget::{MemoryClaim, ClientMemory, Evictor};
-use kore_model::Instant;
 use kore_tls::{ACK_PAUSE, MaybeTlsStream, delay_acks};
 use kore_wire::framed::{self, MAGIC};
 use kore_wire::{PipelineRequest, codec};
 use mio::event::Event;
 use mio::net::TcpStream;
 
-use crate::api::Api;
 use crate::metrics::{self, Link};
 use crate::os::clock;
 use crate::security::Principal;
+use crate::shared::client_connection::{Connection, Phase};
 use crate::shared::inbox::Charge;
-use crate::shared::response_queue::AnswerQueue;
+use crate::shared::node::Node;
 use crate::shared::responses::Due;
 
 /// Answers are gathered into one write until they are this many bytes.
 const WRITE_BYTES: usize = 64 << 10;
-
-pub struct Connection {
-    socket: MaybeTlsStream<TcpStream>,
-    pub principal: Principal,
-    phase: Phase,
-    is_readable: bool,
-    /// The socket says only once that its end is coming, however much lies before that.
-    is_closing: bool,
-    is_writable: bool,
-    unanswered: usize,
-    /// When the first call was read that nothing has been written since.
-    unacked_since: Option<Instant>,
-    /// How many of the node's elections it need not be told of.
-    told: u64,
-    /// The same for announcements of hot partitions.
-    told_hot: u64,
-    /// What it was last told of the node's spare capacity.
-    told_capacity: Option<bool>,
-    /// The start of a message.
-    partial: Vec<u8>,
-    unsent: Bytes,
-    dues: AnswerQueue,
-    partial_claim: MemoryClaim,
-    unsent_claim: MemoryClaim,
-    evictor: Evictor,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Phase {
-    Greeting,
-    Calling,
-    /// The client has sent its last call, and may still want the answers.
-    Draining,
-}
 
 pub enum State {
     /// For its socket, or for an answer.
@@ -72,54 +36,26 @@ pub enum State {
 }
 
 impl Connection {
-    pub fn new(
-        socket: MaybeTlsStream<TcpStream>,
-        principal: Principal,
-        told: u64,
-        memory: &ClientMemory,
-    ) -> Self {
-        let evictor = Evictor::default();
-        Self {
-            is_readable: socket.has_unread(),
-            socket,
-            principal,
-            phase: Phase::Greeting,
-            is_closing: false,
-            is_writable: true,
-            unanswered: 0,
-            unacked_since: None,
-            told,
-            told_hot: 0,
-            told_capacity: None,
-            partial: Vec::new(),
-            unsent: Bytes::new(),
-            dues: AnswerQueue::new(memory.responses.claim(&evictor)),
-            partial_claim: memory.requests.claim(&evictor),
-            unsent_claim: memory.responses.claim(&evictor),
-            evictor,
-        }
-    }
-
-    pub fn socket(&mut self) -> &mut MaybeTlsStream<TcpStream> {
+    pub(super) fn socket(&mut self) -> &mut MaybeTlsStream<TcpStream> {
         &mut self.socket
     }
 
-    pub fn note(&mut self, event: &Event) {
+    pub(super) fn note(&mut self, event: &Event) {
         self.is_closing |= event.is_read_closed() || event.is_error();
         self.is_readable |= event.is_readable() || self.is_closing;
         self.is_writable |= event.is_writable() || event.is_write_closed() || event.is_error();
     }
 
     /// Whether no answer is on its way to it, so that it can go to another thread.
-    pub fn is_idle(&self) -> bool {
+    pub(super) fn is_idle(&self) -> bool {
         self.unanswered == 0 && self.phase == Phase::Calling
     }
 
-    pub fn is_evicted(&self) -> bool {
+    pub(super) fn is_evicted(&self) -> bool {
         self.evictor.is_evicted()
     }
 
-    pub fn state(&self) -> State {
+    pub(super) fn state(&self) -> State {
         match self.phase {
             _ if self.is_behind() && self.is_writable => State::Ready,
             _ if self.is_behind() => State::Waiting,
@@ -130,7 +66,7 @@ impl Connection {
     }
 
     /// Reads once. `begin` gets each whole call, and how many before it are unanswered.
-    pub fn read(
+    pub(super) fn read(
         &mut self,
         buffer: &mut [u8],
         begin: impl FnMut(&Principal, PipelineRequest, Charge, usize),
@@ -173,10 +109,10 @@ impl Connection {
     }
 
     /// Sends a write's worth of what is due, which now includes `fresh`.
-    pub fn write(
+    pub(super) fn write(
         &mut self,
         mut fresh: impl Iterator<Item = Due>,
-        api: &Api,
+        node: &Node,
         buffer: &mut Vec<u8>,
     ) -> io::Result<()> {
         if !self.unsent.is_empty() {
@@ -198,23 +134,23 @@ impl Connection {
             && buffer.len() < WRITE_BYTES
             && let Some(due) = self.dues.pop().or_else(|| fresh.next())
         {
-            if let Some(leaders) = api.node.view.news(&mut self.told) {
+            if let Some(leaders) = node.view.news(&mut self.told) {
                 framed::put_leader_updates(leaders, buffer);
             }
-            let hot = api.node.hot_homes.news(&mut self.told_hot);
+            let hot = node.hot_homes.news(&mut self.told_hot);
             if !hot.is_empty() {
                 framed::put_hot_partitions(hot, buffer);
             }
-            let has_spare = api.node.load.has_spare_capacity();
+            let has_spare = node.load.has_spare_capacity();
             let is_news = self.told_capacity.replace(has_spare) != Some(has_spare);
             match due {
                 due if is_news => {
-                    let mut answer = due.into_answer(&api.node);
+                    let mut answer = due.into_answer(node);
                     answer.has_spare_capacity = Some(has_spare);
                     framed::put_message(&answer, buffer);
                 }
                 Due::Answer(answer) => framed::put_response(answer, buffer),
-                other => framed::put_message(&other.into_answer(&api.node), buffer),
+                other => framed::put_message(&other.into_answer(node), buffer),
             }
             self.unanswered -= 1;
         }

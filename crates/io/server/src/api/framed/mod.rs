@@ -19,10 +19,10 @@ use mio::{Interest, Token};
 use slotmap::{Key, KeyData, SlotMap};
 use tracing::debug;
 
-pub use self::connection::Connection;
 use self::connection::State;
 use super::Api;
 use crate::os::clock;
+use crate::shared::client_connection::{Connection, ConnectionId};
 use crate::shared::inbox::{Inbox, Mail, Offer};
 use crate::shared::network_delay::DelayQueue;
 use crate::shared::responses::{Due, Outlet};
@@ -31,11 +31,6 @@ use crate::shared::responses::{Due, Outlet};
 const READ_BYTES: usize = 32 << 10;
 /// Looking for evicted connections visits them all, so it is not done in every round.
 const SWEEP_PERIOD: Duration = Duration::from_millis(2);
-
-slotmap::new_key_type! {
-    /// Among one front's connections. An answer that comes too late finds no other in its place.
-    pub struct ConnectionId;
-}
 
 pub struct Front {
     api: Arc<Api>,
@@ -124,7 +119,7 @@ impl Front {
                     offers[api.node.worker_of(offer.job.group()).0].push(offer);
                 }
             };
-            let served = connection.write(std::iter::empty(), api, outgoing);
+            let served = connection.write(std::iter::empty(), &api.node, outgoing);
             let served = served.and_then(|()| connection.read(incoming, begin));
             self.review(id, served);
         }
@@ -145,7 +140,7 @@ impl Front {
         while let Some(&(id, _)) = dues.peek() {
             let mut own = std::iter::from_fn(|| Some(dues.next_if(|(to, _)| *to == id)?.1));
             if let Some(connection) = self.connections.get_mut(id) {
-                let written = connection.write(&mut own, &self.api, &mut self.outgoing);
+                let written = connection.write(&mut own, &self.api.node, &mut self.outgoing);
                 self.review(id, written);
                 self.shed(id);
             }

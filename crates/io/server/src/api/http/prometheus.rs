@@ -14,8 +14,8 @@ use rustix::time::{ClockId, clock_gettime};
 use tokio::time::timeout;
 
 use super::{Shared, probes};
+use crate::api::Api;
 use crate::api::lag::GroupLag;
-use crate::api::{Api, admin};
 use crate::metrics::exposition::{self, Exposition};
 use crate::metrics::{
     Distribution, KINDS, LINKS, OUTCOMES, REASONS, all_threads, process, total, total_distribution,
@@ -32,7 +32,7 @@ pub async fn scrape(gateway: Shared) -> impl IntoResponse {
     out.gauge("kore_ready", "Whether /readyz succeeds.")
         .value(u8::from(probes::readiness(gateway.api().ok()).is_ok()));
     if let Ok(api) = gateway.api() {
-        let status = timeout(STATUS_TIMEOUT, admin::status(&api.node));
+        let status = timeout(STATUS_TIMEOUT, api.status());
         let (status, lags) = tokio::join!(status, api.group_lags());
         cluster(&mut out, api);
         if let Ok(status) = &status {
@@ -164,7 +164,7 @@ fn cluster(out: &mut Exposition, api: &Api) {
     out.counter("kore_leader_changes_total", "New leaders that this node's replicas have seen.")
         .value(node.view.elections());
 
-    let readings = node.gauges.read();
+    let readings = api.gauges.read();
     let gauges = [("memory", readings.memory), ("disk", readings.disk)];
     out.gauge("kore_resource_used_bytes", "Resident memory, and the size of the data directory.");
     for (resource, gauge) in gauges {

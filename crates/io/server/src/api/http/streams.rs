@@ -115,8 +115,10 @@ pub async fn page(
     let start = parse_start(from.as_deref().unwrap_or("oldest"))?;
     let wait = wait.unwrap_or_default().min(limits::TIMEOUT);
     let _room = api.make_room(Charge::of(stream.len()))?;
-    let page =
-        api.fetch(&principal, Fetch { wait, ..Fetch::new(stream, partition, start) }).await?;
+    let page = api
+        .fanout
+        .fetch(&principal, Fetch { wait, ..Fetch::new(stream, partition, start) })
+        .await?;
     let limit = limit.unwrap_or(EVENTS_DEFAULT).clamp(1, EVENTS_MAX);
     let events = events_of(&page).take(limit).collect::<Result<Vec<_>, _>>()?;
     let next_offset = Offset(page.first.0 + events.len() as u64);
@@ -133,13 +135,14 @@ pub async fn tail(
     let (api, Path(name), Query(parameters)) = (gateway.api()?.clone(), path?, parameters?);
     // First, or the answer would tell a stranger whether the stream exists.
     api.node.auth.authorize(&principal, Permission::stream(Right::Read, &name))?;
-    let found = api.look_up(LOOK_UP_PATIENCE, false, |map| map.catalog.stream(&name).copied());
+    let found =
+        api.forwarder.look_up(LOOK_UP_PATIENCE, false, |map| map.catalog.stream(&name).copied());
     let found = found.await?;
     let from = parameters.positions(found.partitions)?;
     let stream_id = Some(found.id);
     let subscription =
         TailRequest { stream: name, stream_id, from, decoded: false, role: TailRole::Any };
-    let mut pushes = api.tail(&principal, subscription).await;
+    let mut pushes = api.fanout.tail(&principal, subscription).await;
     // A refusal that comes at once gets its status code.
     let first = pushes.next().await.unwrap_or_default();
     if let Some(stop) = first.stops.first() {

@@ -111,7 +111,7 @@ impl ConsoleCache {
 impl ClusterSample {
     async fn take(api: &Api) -> Self {
         let (began, map) = (Instant::now(), api.node.view.map());
-        let client = &api.forwarder().with_timeout(ACTIVITY_TIMEOUT);
+        let client = &api.forwarder.client().with_timeout(ACTIVITY_TIMEOUT);
         let mut asked = Vec::new();
         for (node, member) in map.nodes() {
             asked.push(

@@ -1,0 +1,46 @@
+//! The reading side of a connection to a peer, which an inbox carries to the worker that is to read
+//! it. The methods that read it are in `peer/inbound.rs`.
+
+use std::sync::Arc;
+
+use kore_model::NodeId;
+use kore_node::{Envelope, Epoch};
+use kore_tls::MaybeTlsStream;
+use mio::net::TcpStream;
+use serde::{Deserialize, Serialize};
+
+use super::peer_frames::Frames;
+
+/// One of the connections between the shards of two nodes. The two need not agree on how many
+/// there are: a lane that only one of them uses carries envelopes one way.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Lane {
+    Shared(u8),
+    /// For pieces of checkpoints, so that nothing else queues behind them.
+    Bulk,
+}
+
+/// The reading side of a connection whose handshake is done.
+pub struct Incoming {
+    pub peer: NodeId,
+    pub lane: Lane,
+    pub epoch: Epoch,
+    pub socket: Arc<MaybeTlsStream<TcpStream>>,
+    pub frames: Frames,
+    /// The socket has said that it has room, and the channel has yet to be told.
+    pub is_writable: bool,
+    /// The socket says only once that its end is coming, however much lies before that.
+    pub is_closing: bool,
+}
+
+impl Incoming {
+    pub fn new(
+        peer: NodeId,
+        lane: Lane,
+        epoch: Epoch,
+        socket: Arc<MaybeTlsStream<TcpStream>>,
+    ) -> Self {
+        let frames = Frames::new(Envelope::BYTES_MAX);
+        Self { peer, lane, epoch, socket, frames, is_writable: true, is_closing: false }
+    }
+}
