@@ -3,6 +3,8 @@
 //! A simulation replays from its seed only if these crates get their time, their chance and
 //! their bytes from the caller. The compiler cannot check that, so this looks for the names.
 
+mod server_layers;
+
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -22,7 +24,8 @@ const PURE_CRATES: [&str; 7] = [
 const IMPURE_IN_STD: [&str; 7] = ["fs", "net", "thread", "process", "env", "Instant", "SystemTime"];
 const IMPURE_ANYWHERE: [&str; 4] = ["tokio", "thread_rng", "from_os_rng", "OsRng"];
 
-/// Check that the pure crates use no files, sockets, threads, clocks or unseeded chance
+/// Check that the pure crates use no files, sockets, threads, clocks or unseeded chance, and that
+/// the server's layers import only downwards
 #[derive(clap::Args)]
 pub struct Args {}
 
@@ -37,7 +40,7 @@ impl Args {
             }
         }
         ensure!(complaints.is_empty(), "pure crates reach outside:\n{}", complaints.join("\n"));
-        Ok(())
+        server_layers::check(sh)
     }
 }
 
