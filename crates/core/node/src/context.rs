@@ -45,7 +45,7 @@ pub(crate) struct WorkerState {
     pub near_limit: BTreeMap<NodeId, Resource>,
     pub transfer_stats: TransferStats,
     /// Whether this shard is fetching any checkpoint.
-    pub is_loading: bool,
+    pub is_fetching_snapshot: bool,
     /// Some replica of this node was being sent old entries a moment before this.
     pub catching_up_until: Instant,
     pub catch_up: CatchUpBudget,
@@ -90,7 +90,7 @@ impl WorkerState {
             is_at_disk_limit: false,
             near_limit: BTreeMap::new(),
             transfer_stats: TransferStats::default(),
-            is_loading: false,
+            is_fetching_snapshot: false,
             catching_up_until: Instant::default(),
             catch_up: CatchUpBudget::default(),
             is_stopping: false,
@@ -153,7 +153,7 @@ impl Context<'_> {
     /// time holds against them, as they may be the ones that are right.
     pub fn latest_client_time(&self) -> Option<Timestamp> {
         let walls = self.state.clock?.walls.stamp(self.now.instant);
-        self.cluster_time().map(|stamp| stamp.latest.max(walls.latest))
+        self.cluster_time().map(|time| time.latest.max(walls.latest))
     }
 
     pub fn is_disk_hung(&self) -> bool {
@@ -190,12 +190,12 @@ impl Context<'_> {
     }
 
     /// Why this node may not begin the batch.
-    pub fn lack_of_room(&self, plan: &BatchPlan) -> Option<NotAttempted> {
+    pub fn refusal_for_limits(&self, plan: &BatchPlan) -> Option<NotAttempted> {
         if self.state.near_limit.is_empty() && !self.state.is_disk_full {
             return None;
         }
         plan.adds_to().next()?;
-        let near = plan.adds_to().find_map(|partition| self.shortage(partition.into()));
+        let near = plan.adds_to().find_map(|partition| self.limiting_node(partition.into()));
         let near = near.map(|(node, resource)| NotAttempted::NearLimit { node, resource });
         near.or(self.state.is_disk_full.then_some(NotAttempted::DiskFull))
     }
@@ -238,7 +238,7 @@ impl Context<'_> {
 
     /// A node for whose sake the group may not grow. One that runs out of memory is killed, so any
     /// holder counts. One that runs out of disk only falls behind, so a majority with room will do.
-    pub fn shortage(&self, group: GroupId) -> Option<(NodeId, Resource)> {
+    pub fn limiting_node(&self, group: GroupId) -> Option<(NodeId, Resource)> {
         if let Some(node) = self.holders(group).find(|&it| self.is_short_of(it, Resource::Memory)) {
             return Some((node, Resource::Memory));
         }

@@ -8,9 +8,9 @@ use kore_partition::RowKey;
 #[derive(Debug)]
 pub struct Job {
     pub(crate) group: GroupId,
-    pub(crate) work: JobBody,
+    pub(crate) body: JobBody,
     /// For metrics alone, which read it when the job first reaches a worker.
-    pub(crate) is_coordinators: bool,
+    pub(crate) is_from_coordinator: bool,
 }
 
 /// What a [`Job`] asks for, by which metrics tell requests apart.
@@ -62,7 +62,7 @@ impl Job {
     /// on the thread that read the request.
     pub fn new(map: &ClusterMap, request: &Request) -> Result<Self, Invalid> {
         let catalog = &map.catalog;
-        let (partition, work) = match request {
+        let (partition, body) = match request {
             Request::Batch(batch) => {
                 let plan = BatchPlan::new(catalog, batch)?;
                 (plan.home(), JobBody::Batch(plan))
@@ -78,13 +78,13 @@ impl Job {
                 (catalog.route(request)?, JobBody::Read(query))
             }
         };
-        Ok(Self { group: partition.into(), work, is_coordinators: false })
+        Ok(Self { group: partition.into(), body, is_from_coordinator: false })
     }
 
     /// Has the leader of `partition` coordinate a batch in place of its home's, if the batch suits
     /// that. Any other job stays as it is.
     pub fn coordinated_by(mut self, partition: Option<PartitionId>) -> Self {
-        if let (JobBody::Batch(plan), Some(partition)) = (&self.work, partition)
+        if let (JobBody::Batch(plan), Some(partition)) = (&self.body, partition)
             && plan.can_be_coordinated_by(partition)
         {
             self.group = partition.into();
@@ -93,20 +93,20 @@ impl Job {
     }
 
     /// For a group coordinator, which alone may name the groups' tables.
-    pub fn of_groups(partition: PartitionId, batch: &Batch) -> Self {
-        let work = JobBody::Batch(BatchPlan::of_groups(partition, batch));
-        Self { group: partition.into(), work, is_coordinators: true }
+    pub fn for_group_coordinator(partition: PartitionId, batch: &Batch) -> Self {
+        let body = JobBody::Batch(BatchPlan::of_groups(partition, batch));
+        Self { group: partition.into(), body, is_from_coordinator: true }
     }
 
     /// If so, and it is a get, the leader leaves it to the client to find out whether it still leads.
     pub fn unconfirmed(self, is_wanted: bool) -> Self {
-        let work = match self.work {
+        let body = match self.body {
             JobBody::Read(query @ ReadQuery::Row(..)) if is_wanted => {
                 JobBody::UnconfirmedRead(query)
             }
             other => other,
         };
-        Self { work, ..self }
+        Self { body, ..self }
     }
 
     /// Asks for the term of this node's replica.
@@ -114,20 +114,20 @@ impl Job {
         if partition.0 >= map.settings.partitions {
             return Err(Invalid::Malformed(format!("there is no partition {}", partition.0)));
         }
-        Ok(Self { group: partition.into(), work: JobBody::Term, is_coordinators: false })
+        Ok(Self { group: partition.into(), body: JobBody::Term, is_from_coordinator: false })
     }
 
     pub fn alter_cluster(proposal: MetadataProposal) -> Self {
         Self {
             group: GroupId::Control,
-            work: JobBody::AlterCluster(proposal),
-            is_coordinators: false,
+            body: JobBody::AlterCluster(proposal),
+            is_from_coordinator: false,
         }
     }
 
     pub fn kind(&self) -> JobKind {
-        match self.work {
-            JobBody::Batch(_) if self.is_coordinators => JobKind::Coordinator,
+        match self.body {
+            JobBody::Batch(_) if self.is_from_coordinator => JobKind::Coordinator,
             JobBody::Batch(_) => JobKind::Batch,
             JobBody::Read(ReadQuery::Row(..)) | JobBody::UnconfirmedRead(_) => JobKind::Get,
             JobBody::Term => JobKind::Term,

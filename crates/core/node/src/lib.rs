@@ -33,7 +33,7 @@ pub use job::{Job, JobKind};
 pub use local_message::LocalEnvelope;
 pub use rare::RARE_PATHS;
 pub use shard::Migration;
-pub use status::{TransferStats, ReplicaStatus, WorkerStatus};
+pub use status::{TransferStats, LocalReplicaStatus, WorkerStatus};
 pub use urgency::Urgency;
 pub use wal::Corrupt;
 pub use worker::Worker;

@@ -9,7 +9,7 @@ use crate::context::Context;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WorkerStatus {
-    pub replicas: Vec<ReplicaStatus>,
+    pub replicas: Vec<LocalReplicaStatus>,
     pub transfer_stats: TransferStats,
     /// A write to its log has waited for over two seconds.
     pub disk_is_hung: bool,
@@ -23,7 +23,7 @@ pub struct WorkerStatus {
 }
 
 impl WorkerStatus {
-    pub(crate) fn new(replicas: Vec<ReplicaStatus>, cx: &Context) -> Self {
+    pub(crate) fn new(replicas: Vec<LocalReplicaStatus>, cx: &Context) -> Self {
         Self {
             replicas,
             transfer_stats: cx.state.transfer_stats,
@@ -46,7 +46,7 @@ pub struct TransferStats {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct ReplicaStatus {
+pub struct LocalReplicaStatus {
     pub group: GroupId,
     pub leader: Option<NodeId>,
     pub term: u64,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Batch, Catalog, Key, NodeId, PartitionId, Request, RequestId, Response};
-use kore_node::{CheckpointCursor, ReplicaStatus};
+use kore_node::{CheckpointCursor, LocalReplicaStatus};
 use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, Parcel, Shape, TABLE, World};
 
 const GROUP: GroupId = GroupId::Partition(PartitionId(0));
@@ -327,7 +327,7 @@ impl Story {
         1 + pieces.windows(2).filter(|pair| pair[1].1.offset < pair[0].1.offset).count()
     }
 
-    fn replica(&mut self, host: HostId) -> ReplicaStatus {
+    fn replica(&mut self, host: HostId) -> LocalReplicaStatus {
         while self.world.cluster.status(host).len() <= self.partitions as usize {
             self.world.step().expect("a node starts");
         }

@@ -178,7 +178,7 @@ fn health(world: &mut World) -> Health {
 fn status(world: &mut World, host: HostId) -> NodeStatus {
     let workers = world.cluster.worker_statuses(host);
     let any = |holds: fn(&WorkerStatus) -> bool| workers.iter().any(holds);
-    let replica = |it: kore_node::ReplicaStatus| ReplicaStatus {
+    let replica = |it: kore_node::LocalReplicaStatus| ReplicaStatus {
         group: it.group,
         leader: it.leader,
         term: it.term,

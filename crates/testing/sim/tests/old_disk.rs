@@ -8,7 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use kore_control::GroupId;
 use kore_model::{Batch, Event, Key, NodeId, PartitionId, Request, RequestId, Response};
-use kore_node::ReplicaStatus;
+use kore_node::LocalReplicaStatus;
 use kore_sim::{FOR_EVER, Fate, HostId, Judgement, PATIENCE, STREAM, Shape, TABLE, World};
 
 const A: HostId = HostId(0);
@@ -347,7 +347,7 @@ fn boot(world: &mut World, host: HostId) -> Judgement {
     world.expect("it has both its replicas", |world| world.cluster.status(host).len() == 2)
 }
 
-fn replica(world: &mut World, host: HostId) -> ReplicaStatus {
+fn replica(world: &mut World, host: HostId) -> LocalReplicaStatus {
     let mut replicas = world.cluster.status(host).into_iter();
     replicas.find(|replica| replica.group != GroupId::Control).expect("every node has one")
 }

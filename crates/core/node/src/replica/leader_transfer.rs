@@ -119,7 +119,7 @@ impl RaftGroup {
             Eligibility::NearDiskLimit
         } else if cx.state.slow_nodes.contains(&cx.id()) {
             Eligibility::Slow
-        } else if cx.state.is_loading || cx.now.instant < cx.state.catching_up_until {
+        } else if cx.state.is_fetching_snapshot || cx.now.instant < cx.state.catching_up_until {
             Eligibility::Loading
         } else {
             Eligibility::Eligible

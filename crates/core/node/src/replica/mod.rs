@@ -51,7 +51,7 @@ use crate::envelope::PeerMessage;
 use crate::local_message::LocalMessage;
 use crate::context::{Interval, Context};
 use crate::wal::ChunkId;
-use crate::{Effect, ReplicaStatus};
+use crate::{Effect, LocalReplicaStatus};
 
 pub(crate) struct RaftGroup {
     group: GroupId,
@@ -277,9 +277,9 @@ impl RaftGroup {
     }
 
     /// All but what the group's entries mean.
-    pub fn status(&self, cx: &Context) -> ReplicaStatus {
+    pub fn status(&self, cx: &Context) -> LocalReplicaStatus {
         let (voters, learners) = self.durable_membership().voters_and_learners();
-        ReplicaStatus {
+        LocalReplicaStatus {
             group: self.group,
             leader: self.leader(),
             term: self.raft.term,

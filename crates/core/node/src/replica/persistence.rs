@@ -54,7 +54,7 @@ impl RaftGroup {
     /// is deletes and elections, and they may need it.
     pub fn has_room(&self, commit: u64, cx: &Context) -> bool {
         !cx.state.is_at_disk_limit
-            || (cx.shortage(self.group).is_some() && commit <= self.last_log_id().index)
+            || (cx.limiting_node(self.group).is_some() && commit <= self.last_log_id().index)
     }
 
     /// Whether Raft has anything to write or send. If not, our storage holds its whole log.

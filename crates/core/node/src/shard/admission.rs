@@ -54,7 +54,7 @@ struct QueueKey {
 #[derive(Debug)]
 pub(super) struct QueuedRequest {
     pub caller: Caller,
-    pub work: JobBody,
+    pub body: JobBody,
     pub deadline: Instant,
 }
 
@@ -68,7 +68,7 @@ impl AdmissionQueue {
     ) -> Option<QueuedRequest> {
         let key = QueueKey {
             partition: to,
-            is_read: matches!(request.work, JobBody::Read(_) | JobBody::UnconfirmedRead(_)),
+            is_read: matches!(request.body, JobBody::Read(_) | JobBody::UnconfirmedRead(_)),
         };
         if self.queues.is_empty() && self.has_room(cx) && key.is_unblocked(cx) {
             self.started += 1;
@@ -78,8 +78,8 @@ impl AdmissionQueue {
         let most = cx.state.config.queued_bytes;
         let room = if self.queues.contains_key(&key) { most / 4 * 3 } else { most };
         if self.bytes < room {
-            rare!("a job waited in the lobby");
-            self.bytes += request.work.bytes();
+            rare!("a job waited in the admission queue");
+            self.bytes += request.body.bytes();
             self.queues.entry(key).or_default().push_back((cx.now.instant, request));
         } else {
             cx.refuse(request.caller, BUSY);
@@ -99,7 +99,7 @@ impl AdmissionQueue {
             self.queues.remove(&key);
         }
         (self.last_served, self.started) = (key, self.started + 1);
-        self.bytes -= request.work.bytes();
+        self.bytes -= request.body.bytes();
         Some((key.partition, request))
     }
 
@@ -119,8 +119,8 @@ impl AdmissionQueue {
             queue.retain(|&(since, ref request)| {
                 let is_shed = now >= request.deadline || (is_overloaded && has_waited(since));
                 if is_shed {
-                    rare!("a job was turned out of the lobby");
-                    self.bytes -= request.work.bytes();
+                    rare!("a job was shed from the admission queue");
+                    self.bytes -= request.body.bytes();
                     cx.refuse(request.caller, BUSY);
                 }
                 !is_shed

@@ -24,14 +24,14 @@ impl CheckpointPermits {
         let limit = 4 + replicas.len() / 64;
         replicas.fold(Self { checkpoints: limit, transfers: limit }, |left, replica| Self {
             checkpoints: left.checkpoints.saturating_sub(replica.checkpoints.is_busy().into()),
-            transfers: left.transfers.saturating_sub(replica.is_loading().into()),
+            transfers: left.transfers.saturating_sub(replica.is_fetching_snapshot().into()),
         })
     }
 }
 
 impl PartitionReplica {
     /// A transfer that nobody serves takes nothing from the others.
-    pub fn is_loading(&self) -> bool {
+    pub fn is_fetching_snapshot(&self) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| !transfer.is_stuck())
     }
 
@@ -61,12 +61,12 @@ impl PartitionReplica {
     /// have nobody else to get it from.
     pub fn prepare_to_install_snapshot(
         &mut self,
-        summary: &SnapshotMeta,
+        snapshot: &SnapshotMeta,
         permits: &mut CheckpointPermits,
         cx: &Context,
     ) -> bool {
         let has_backlog = self.gap().is_some_and(|index| index < self.raft.applied());
-        if !self.raft.commit_covered_entries(summary) || has_backlog || cx.state.is_at_disk_limit {
+        if !self.raft.commit_covered_entries(snapshot) || has_backlog || cx.state.is_at_disk_limit {
             return false;
         }
         if self.raft.checkpoint_index() < self.applier.partition.index() {
@@ -89,7 +89,12 @@ impl PartitionReplica {
     pub fn advance_transfer(&mut self, throttle: &TransferThrottle, cx: &mut Context) {
         let gap = self.transfer.as_ref().and_then(|_| self.gap());
         if let Some((transfer, index)) = self.transfer.as_mut().zip(gap) {
-            transfer.ask(self.raft.committed_log_id(index), self.raft.leader(), throttle, cx);
+            transfer.request_next_chunk(
+                self.raft.committed_log_id(index),
+                self.raft.leader(),
+                throttle,
+                cx,
+            );
         }
     }
 
@@ -120,9 +125,9 @@ impl PartitionReplica {
         if self.raft.has_diverged() {
             return;
         }
-        if let TransferMessage::Fetch { reach, from } = message {
-            self.raft.learn_committed(reach);
-            return self.serve_snapshot(peer, reach.index, from, cx);
+        if let TransferMessage::Fetch { min_entry, from } = message {
+            self.raft.learn_committed(min_entry);
+            return self.serve_snapshot(peer, min_entry.index, from, cx);
         }
         let gap = self.gap();
         let Some((transfer, index)) = self.transfer.as_mut().zip(gap) else { return };

@@ -19,16 +19,16 @@ const LINGER: Duration = Duration::from_millis(10);
 /// turn share one, and those that nobody waits for ride with the next that somebody does.
 #[derive(Debug, Default)]
 pub(super) struct PendingEntries {
-    drafts: VecDeque<EntryBuilder>,
+    builders: VecDeque<EntryBuilder>,
     /// When they must go, if there are any.
     due: Option<Instant>,
 }
 
 impl PendingEntries {
     pub fn push(&mut self, command: &PartitionCommand, now: Instant) {
-        match self.drafts.back_mut().filter(|draft| draft.bytes() < ENTRY_BYTES) {
-            Some(draft) => draft.push(command),
-            None => self.drafts.push_back(EntryBuilder::new(command)),
+        match self.builders.back_mut().filter(|builder| builder.bytes() < ENTRY_BYTES) {
+            Some(builder) => builder.push(command),
+            None => self.builders.push_back(EntryBuilder::new(command)),
         }
         // The caller has had its answer by the time of these.
         let can_wait = matches!(
@@ -47,7 +47,7 @@ impl PendingEntries {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.drafts.is_empty()
+        self.builders.is_empty()
     }
 
     pub fn is_due(&self, now: Instant) -> bool {
@@ -55,10 +55,10 @@ impl PendingEntries {
     }
 
     /// The stamp is given now, so that no TTL counts from before its command arrived.
-    pub fn pop(&mut self, stamp: TimeBounds) -> Option<Vec<u8>> {
-        let draft = self.drafts.pop_front()?;
+    pub fn pop(&mut self, bounds: TimeBounds) -> Option<Vec<u8>> {
+        let builder = self.builders.pop_front()?;
         self.due = self.due.filter(|_| !self.is_empty());
-        Some(draft.finish(stamp))
+        Some(builder.finish(bounds))
     }
 }
 

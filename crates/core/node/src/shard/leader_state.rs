@@ -29,7 +29,7 @@ pub(super) struct LeaderState {
     pub term: u64,
     entries: PendingEntries,
     pub reads: ReadQueue,
-    leader: TxnLeader<Requester>,
+    txn_leader: TxnLeader<Requester>,
     actions: Vec<TxnAction<Requester>>,
     expiry_timer: Interval,
     drop_report_timer: Interval,
@@ -46,7 +46,7 @@ enum Requester {
 impl LeaderState {
     pub fn new(term: u64, partition: &Partition, now: Instant) -> Self {
         let mut actions = Vec::new();
-        let leader =
+        let txn_leader =
             TxnLeader::new(term, &mut TxnContext { now, partition, actions: &mut actions });
         let expiry_timer = Interval::staggered(partition.id(), now, EXPIRY_PERIOD);
         let (entries, reads, drop_report_timer) = Default::default();
@@ -54,7 +54,7 @@ impl LeaderState {
             term,
             entries,
             reads,
-            leader,
+            txn_leader,
             actions,
             expiry_timer,
             drop_report_timer,
@@ -65,12 +65,12 @@ impl LeaderState {
     pub fn submit(
         &mut self,
         caller: Caller,
-        work: JobBody,
+        body: JobBody,
         deadline: Instant,
         partition: &Partition,
         cx: &mut Context,
     ) {
-        match work {
+        match body {
             // It must not run, since its verdict would have to be kept until then. But it may have
             // run while the clocks were ahead, and a refusal would then be false.
             JobBody::Batch(plan) if is_from_future(&plan, cx) => {
@@ -87,7 +87,7 @@ impl LeaderState {
                     cx.refuse(caller, NotAttempted::NotLeader { partition: home, leader: None });
                 }
             }
-            JobBody::Batch(plan) => match cx.lack_of_room(&plan) {
+            JobBody::Batch(plan) => match cx.refusal_for_limits(&plan) {
                 Some(refusal) => cx.refuse(caller, refusal),
                 None => self.coordinate(Requester::Batch(caller), plan, deadline, partition, cx),
             },
@@ -106,7 +106,7 @@ impl LeaderState {
     }
 
     pub fn bytes_in_flight(&self) -> usize {
-        self.leader.bytes_in_flight()
+        self.txn_leader.bytes_in_flight()
     }
 
     pub fn receive(
@@ -116,23 +116,24 @@ impl LeaderState {
         partition: &Partition,
         now: Instant,
     ) {
-        let commit_cx = &mut TxnContext { now, partition, actions: &mut self.actions };
-        self.leader.receive(from, message, commit_cx);
+        let txn_cx = &mut TxnContext { now, partition, actions: &mut self.actions };
+        self.txn_leader.receive(from, message, txn_cx);
     }
 
     pub fn observe(&mut self, output: ApplyOutput, partition: &Partition, now: Instant) {
-        self.leader.observe(output, &mut TxnContext { now, partition, actions: &mut self.actions });
+        self.txn_leader
+            .observe(output, &mut TxnContext { now, partition, actions: &mut self.actions });
     }
 
     /// Returns whether there is now anything to carry out.
     pub fn on_leaders_changed(
         &mut self,
-        moved: &BTreeSet<PartitionId>,
+        new_leaders: &BTreeSet<PartitionId>,
         partition: &Partition,
         now: Instant,
     ) -> bool {
-        self.leader.on_leader_changes(
-            moved,
+        self.txn_leader.on_leader_changes(
+            new_leaders,
             &mut TxnContext { now, partition, actions: &mut self.actions },
         );
         !self.actions.is_empty()
@@ -146,7 +147,11 @@ impl LeaderState {
         cx: &mut Context,
     ) {
         let now = cx.now.instant;
-        self.leader.flush_forgets(&mut TxnContext { now, partition, actions: &mut self.actions });
+        self.txn_leader.flush_forgets(&mut TxnContext {
+            now,
+            partition,
+            actions: &mut self.actions,
+        });
         self.run_actions(partition.id(), routes, cx);
         self.entries.stop_lingering(now);
     }
@@ -160,14 +165,15 @@ impl LeaderState {
     /// Returns whether there is now anything to carry out.
     pub fn tick(&mut self, partition: &Partition, cx: &mut Context) -> bool {
         let now = cx.now.instant;
-        self.leader.tick(&mut TxnContext { now, partition, actions: &mut self.actions });
+        self.txn_leader.tick(&mut TxnContext { now, partition, actions: &mut self.actions });
         self.reads.refuse(now, &NotAttempted::Unavailable { partition: Some(partition.id()) }, cx);
         if self.hot_detector.is_due(now, cx.state.config.hot_batches_per_second) {
             cx.effects.push(Effect::Hot(partition.id()));
         }
         if self.expiry_timer.is_due(now, EXPIRY_PERIOD) {
-            let expire =
-                partition.has_expired(stamp(cx).earliest).then_some(PartitionCommand::Expire);
+            let expire = partition
+                .has_expired(cluster_time(cx).earliest)
+                .then_some(PartitionCommand::Expire);
             let dropped = partition.collections().filter(|it| is_dropped(*it, &cx.state.map));
             // Even what holds nothing here must be dropped, so that it never will.
             let (logged, unlogged): (Vec<_>, Vec<_>) =
@@ -194,7 +200,7 @@ impl LeaderState {
             && (self.entries.is_due(cx.now.instant)
                 || self.reads.is_waiting()
                 || partition.has_queue());
-        is_wanted.then(|| self.entries.pop(stamp(cx)))?
+        is_wanted.then(|| self.entries.pop(cluster_time(cx)))?
     }
 
     /// Does what the leader has asked for since the last call.
@@ -216,7 +222,8 @@ impl LeaderState {
         cx: &mut Context,
     ) {
         let (now, id) = (cx.now.instant, partition.id());
-        self.leader.resign(leader, &mut TxnContext { now, partition, actions: &mut self.actions });
+        self.txn_leader
+            .resign(leader, &mut TxnContext { now, partition, actions: &mut self.actions });
         for action in self.actions {
             run_action(action, id, &mut self.entries, routes, cx);
         }
@@ -232,9 +239,8 @@ impl LeaderState {
         partition: &Partition,
         cx: &Context,
     ) {
-        let commit_cx =
-            &mut TxnContext { now: cx.now.instant, partition, actions: &mut self.actions };
-        self.leader.submit(requester, plan, stamp(cx).latest, deadline, commit_cx);
+        let txn_cx = &mut TxnContext { now: cx.now.instant, partition, actions: &mut self.actions };
+        self.txn_leader.submit(requester, plan, cluster_time(cx).latest, deadline, txn_cx);
     }
 }
 
@@ -283,7 +289,7 @@ fn run_action(
     }
 }
 
-fn stamp(cx: &Context) -> TimeBounds {
+fn cluster_time(cx: &Context) -> TimeBounds {
     cx.cluster_time().expect("a tenure begins once the time is known")
 }
 

@@ -18,7 +18,7 @@ use super::partition_replica::PartitionReplica;
 use super::replica_table::PartitionSlot;
 use crate::local_message::LocalMessage;
 use crate::context::Context;
-use crate::{Effect, ReplicaStatus, WorkerId};
+use crate::{Effect, LocalReplicaStatus, WorkerId};
 
 /// A host on its way from one shard to another.
 pub struct Migration {
@@ -31,7 +31,7 @@ pub struct Migration {
 /// What is kept of a host that has been ceded, and not yet adopted.
 pub(super) struct MigratingReplica {
     pub needs_from: u64,
-    pub status: ReplicaStatus,
+    pub status: LocalReplicaStatus,
 }
 
 impl Shard {
@@ -54,7 +54,7 @@ impl Shard {
             return;
         };
 
-        rare!("a partition went to another shard");
+        rare!("a partition migrated to another shard");
         let mut replica =
             self.replicas.remove(id, PartitionSlot::Elsewhere(to)).expect("it was just chosen");
         let migrating =
@@ -115,7 +115,7 @@ mod tests {
 
     /// Once the first shard hears of the adoption, it lets go of the log that the partition needs.
     #[test]
-    fn a_shard_keeps_the_log_for_a_partition_before_it_says_that_it_has_adopted_it() {
+    fn a_shard_retains_the_log_for_a_partition_before_it_confirms_the_migration() {
         let (from, to) = (WorkerId(1), WorkerId(2));
         let (state, mut effects) = (&mut worker_state(from), Vec::new());
         let cx = &mut Context { now: NOW, state, effects: &mut effects };
@@ -136,8 +136,9 @@ mod tests {
         shard.run_maintenance(cx);
         shard.migrate_in(migration, cx);
 
-        let until_told = effects.iter().take_while(|it| !matches!(it, Effect::SendLocal { .. }));
-        let trims: Vec<_> = until_told
+        let until_confirmed =
+            effects.iter().take_while(|it| !matches!(it, Effect::SendLocal { .. }));
+        let trims: Vec<_> = until_confirmed
             .filter_map(|it| if let Effect::Trim { before } = it { Some(*before) } else { None })
             .collect();
         assert_eq!(trims, [needed + 4096, needed]);

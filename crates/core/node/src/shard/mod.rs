@@ -150,7 +150,7 @@ impl Shard {
             Input::Tick => self.tick(cx),
             Input::Job { caller, job, deadline } => {
                 let id = job.group().partition().expect("a shard's jobs are for partitions");
-                if let JobBody::Term = job.work {
+                if let JobBody::Term = job.body {
                     let report =
                         self.replicas.get(id).and_then(|replica| replica.raft.report_term(cx));
                     // Clients then ask other followers, or leave it to the leader.
@@ -162,7 +162,7 @@ impl Shard {
                         }
                     };
                 }
-                let request = QueuedRequest { caller, work: job.work, deadline };
+                let request = QueuedRequest { caller, body: job.body, deadline };
                 // Whoever has come to the wrong node is told so at once.
                 let leads = self.replicas.get(id).is_some_and(|replica| replica.raft.is_leader());
                 let due = if leads { self.admission.offer(id, request, cx) } else { Some(request) };
@@ -247,13 +247,13 @@ impl Shard {
     }
 
     fn start(&mut self, id: PartitionId, request: QueuedRequest, cx: &mut Context) {
-        let QueuedRequest { caller, work, deadline } = request;
+        let QueuedRequest { caller, body, deadline } = request;
         if let PartitionSlot::Elsewhere(to) = self.replicas.slot(id) {
-            let job = Job { group: id.into(), work, is_coordinators: false };
+            let job = Job { group: id.into(), body, is_from_coordinator: false };
             return cx.forward(to, Input::Job { caller, job, deadline });
         }
         let budget = cx.state.config.queued_bytes;
-        if let (JobBody::Batch(plan), Some(replica)) = (&work, self.replicas.get(id))
+        if let (JobBody::Batch(plan), Some(replica)) = (&body, self.replicas.get(id))
             && !self.in_flight.admit(replica, plan.bytes(), &self.replicas, budget)
         {
             return cx.refuse(caller, leader_state::BUSY);
@@ -262,7 +262,7 @@ impl Shard {
             let leader = self.routes.choose(id, false, cx).filter(|leader| *leader != cx.id());
             return cx.refuse(caller, NotAttempted::NotLeader { partition: Some(id), leader });
         };
-        replica.admit(LeaderInput::Job { caller, work, deadline }, cx);
+        replica.admit(LeaderInput::Job { caller, body, deadline }, cx);
     }
 
     fn receive(&mut self, from: NodeId, Envelope { group, body }: Envelope, cx: &mut Context) {
@@ -350,7 +350,7 @@ impl Shard {
         self.replicas.iter_mut().for_each(|replica| replica.advance_transfer(&self.throttle, cx));
         let cache_share = self.cache_share;
         self.replicas.visit_all(|replica| {
-            let is_due = replica.raft_ticks.is_due(cx.now.instant, RAFT_TICK);
+            let is_due = replica.raft_timer.is_due(cx.now.instant, RAFT_TICK);
             if is_due {
                 let is_over_share =
                     cache_share.is_some_and(|it| replica.raft.bytes_in_memory() > it);
@@ -373,7 +373,8 @@ impl Shard {
         replicas.rotate_left(first);
         replicas.into_iter().for_each(|replica| replica.start_checkpoint_work(&mut permits, cx));
         self.permits = permits;
-        cx.state.is_loading = self.replicas.iter().any(|replica| replica.is_loading());
+        cx.state.is_fetching_snapshot =
+            self.replicas.iter().any(|replica| replica.is_fetching_snapshot());
         let needs = self.replicas.iter().map(|replica| replica.raft.needs_from());
         let needs = needs.chain(self.migrating.values().map(|migrating| migrating.needs_from));
         cx.state.wal.trim(needs.chain((!self.recovered.is_empty()).then_some(0)), cx.effects);

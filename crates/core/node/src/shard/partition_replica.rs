@@ -17,7 +17,7 @@ use crate::envelope::{PeerMessage, TxnMessage};
 use crate::job::JobBody;
 use crate::replica::{self, RAFT_TICK, RaftGroup};
 use crate::context::{Interval, Context};
-use crate::{Caller, Effect, ReplicaStatus};
+use crate::{Caller, Effect, LocalReplicaStatus};
 
 /// What arrives between two tenures is held for about as long as an election takes.
 const HELD_MAX: usize = 4096;
@@ -29,20 +29,20 @@ pub(super) struct PartitionReplica {
     pub checkpoints: CheckpointScheduler,
     pub transfer: Option<Box<SnapshotTransfer>>,
     /// The first step of [`Self::start_over`] has begun.
-    is_saving_empty: bool,
+    is_writing_empty_checkpoint: bool,
     leader_state: Option<Box<LeaderState>>,
     held: VecDeque<(Instant, LeaderInput)>,
     requests: u64,
     /// Bytes applied of late.
     pub load: usize,
-    pub raft_ticks: Interval,
+    pub raft_timer: Interval,
     /// Whether the shard is to call [`Self::process_ready`] at the end of the turn.
     pub is_ready: bool,
 }
 
 /// What only a leader can take.
 pub(super) enum LeaderInput {
-    Job { caller: Caller, work: JobBody, deadline: Instant },
+    Job { caller: Caller, body: JobBody, deadline: Instant },
     Txn(TxnMessage),
 }
 
@@ -60,12 +60,12 @@ impl PartitionReplica {
             applier,
             checkpoints: CheckpointScheduler::new(checkpoint.map(|(_, bytes)| bytes), cx),
             transfer: None,
-            is_saving_empty: false,
+            is_writing_empty_checkpoint: false,
             leader_state: None,
             held: VecDeque::new(),
             requests: 0,
             load: 0,
-            raft_ticks: Interval::staggered(id, cx.now.instant, RAFT_TICK),
+            raft_timer: Interval::staggered(id, cx.now.instant, RAFT_TICK),
             is_ready: false,
         }
     }
@@ -86,7 +86,7 @@ impl PartitionReplica {
             return;
         }
         let must_wait = match message.snapshot() {
-            Some(summary) => !self.prepare_to_install_snapshot(summary, permits, cx),
+            Some(snapshot) => !self.prepare_to_install_snapshot(snapshot, permits, cx),
             None => message.append_commit().is_some_and(|commit| {
                 self.applier.is_backlog_full() || !self.raft.has_room(commit, cx)
             }),
@@ -111,8 +111,8 @@ impl PartitionReplica {
             (LeaderInput::Job { caller, deadline, .. }, ..) if deadline <= now => {
                 cx.refuse(caller, BUSY);
             }
-            (LeaderInput::Job { caller, work, deadline }, Some(leader_state), _) => {
-                leader_state.submit(caller, work, deadline, &self.applier.partition, cx);
+            (LeaderInput::Job { caller, body, deadline }, Some(leader_state), _) => {
+                leader_state.submit(caller, body, deadline, &self.applier.partition, cx);
             }
             (LeaderInput::Txn(txn), Some(leader_state), _) => {
                 leader_state.receive(txn.from, txn.message, &self.applier.partition, now);
@@ -151,10 +151,14 @@ impl PartitionReplica {
     }
 
     /// These partitions have new leaders. Returns whether there may now be anything to settle.
-    pub fn on_leaders_changed(&mut self, moved: &BTreeSet<PartitionId>, now: Instant) -> bool {
+    pub fn on_leaders_changed(
+        &mut self,
+        new_leaders: &BTreeSet<PartitionId>,
+        now: Instant,
+    ) -> bool {
         self.leader_state
             .as_mut()
-            .is_some_and(|it| it.on_leaders_changed(moved, &self.applier.partition, now))
+            .is_some_and(|it| it.on_leaders_changed(new_leaders, &self.applier.partition, now))
     }
 
     /// Goes round from proposing to applying until nothing more can happen without an input.
@@ -203,16 +207,16 @@ impl PartitionReplica {
         }
     }
 
-    pub fn status(&self, cx: &Context) -> ReplicaStatus {
-        let census = self.applier.partition.stats();
-        let now = cx.cluster_time().map(|stamp| stamp.earliest);
-        ReplicaStatus {
-            bytes: census.bytes as u64,
-            keys: census.keys as u64,
-            request_ids: census.request_ids as u64,
-            intents: census.intents as u64,
-            oldest_intent: now.zip(census.oldest_intent).map(|(now, since)| now - since),
-            records: census.records as u64,
+    pub fn status(&self, cx: &Context) -> LocalReplicaStatus {
+        let stats = self.applier.partition.stats();
+        let now = cx.cluster_time().map(|time| time.earliest);
+        LocalReplicaStatus {
+            bytes: stats.bytes as u64,
+            keys: stats.keys as u64,
+            request_ids: stats.request_ids as u64,
+            intents: stats.intents as u64,
+            oldest_intent: now.zip(stats.oldest_intent).map(|(now, since)| now - since),
+            records: stats.records as u64,
             requests: self.requests,
             serving: self.leader_state.is_some(),
             ..self.raft.status(cx)
@@ -238,8 +242,8 @@ impl PartitionReplica {
             return false;
         }
         (self.checkpoints, self.transfer) = (CheckpointScheduler::new(None, cx), None);
-        self.is_saving_empty = !self.is_saving_empty;
-        if self.is_saving_empty {
+        self.is_writing_empty_checkpoint = !self.is_writing_empty_checkpoint;
+        if self.is_writing_empty_checkpoint {
             self.applier = RecoveredPartition::empty(self.id(), cx.state).applier;
             self.checkpoints.begin(&mut self.applier.partition, cx);
             return false;

@@ -60,13 +60,14 @@ impl ReplicaTable {
         self.mark_ready(id);
     }
 
-    /// `then` is what has become of the partition.
+    /// `new_slot` is what has become of the partition.
     pub fn remove(
         &mut self,
         id: PartitionId,
-        then: PartitionSlot,
+        new_slot: PartitionSlot,
     ) -> Option<Box<PartitionReplica>> {
-        let PartitionSlot::Present(at) = std::mem::replace(&mut self.slots[id.0 as usize], then)
+        let PartitionSlot::Present(at) =
+            std::mem::replace(&mut self.slots[id.0 as usize], new_slot)
         else {
             return None;
         };
@@ -97,16 +98,16 @@ impl ReplicaTable {
         }
     }
 
-    /// Each stirred host that `is_due`. The others stay stirred.
+    /// Each stirred host that `is_selected`. The others stay stirred.
     pub fn process_ready(
         &mut self,
-        is_due: fn(&PartitionReplica) -> bool,
+        is_selected: fn(&PartitionReplica) -> bool,
         mut process_ready: impl FnMut(&mut PartitionReplica),
     ) {
         self.ready.retain(|id| {
             let PartitionSlot::Present(at) = self.slots[id.0 as usize] else { return false };
             let replica = &mut self.replicas[at as usize];
-            if is_due(replica) {
+            if is_selected(replica) {
                 replica.is_ready = false;
                 process_ready(replica);
             }

@@ -25,7 +25,7 @@ const STUCK_AFTER_TRIES: usize = 2;
 pub(crate) enum TransferMessage {
     /// The piece at `from`, or the first, of a checkpoint that reaches this committed entry.
     Fetch {
-        reach: LogId,
+        min_entry: LogId,
         from: Option<TransferCursor>,
     },
     Chunk {
@@ -56,7 +56,7 @@ pub(super) struct SnapshotTransfer {
     sender: Option<NodeId>,
     cursor: Option<TransferCursor>,
     last_heard: Instant,
-    ask_at: Instant,
+    next_request_at: Instant,
 }
 
 /// Holds all of a shard's transfers together to one rate.
@@ -80,7 +80,15 @@ impl SnapshotTransfer {
     pub fn new(id: PartitionId, cx: &Context) -> Self {
         let (now, loader) =
             (cx.now.instant, CheckpointLoader::new(id, cx.state.map.settings.id_window));
-        Self { id, loader, tries: 0, sender: None, cursor: None, last_heard: now, ask_at: now }
+        Self {
+            id,
+            loader,
+            tries: 0,
+            sender: None,
+            cursor: None,
+            last_heard: now,
+            next_request_at: now,
+        }
     }
 
     /// Whether senders keep failing it, so that there is no telling when it will end.
@@ -89,9 +97,9 @@ impl SnapshotTransfer {
     }
 
     /// Asks for the next piece, if it is time.
-    pub fn ask(
+    pub fn request_next_chunk(
         &mut self,
-        reach: LogId,
+        min_entry: LogId,
         leader: Option<NodeId>,
         throttle: &TransferThrottle,
         cx: &mut Context,
@@ -110,9 +118,9 @@ impl SnapshotTransfer {
             peers.sort_by_key(|&peer| Some(peer) == leader);
             self.sender = peers.into_iter().cycle().nth(self.tries);
         }
-        if let Some(sender) = self.sender.filter(|_| now >= self.ask_at) {
-            self.ask_at = now + RESEND_TIMEOUT;
-            let fetch = TransferMessage::Fetch { reach, from: self.cursor };
+        if let Some(sender) = self.sender.filter(|_| now >= self.next_request_at) {
+            self.next_request_at = now + RESEND_TIMEOUT;
+            let fetch = TransferMessage::Fetch { min_entry, from: self.cursor };
             cx.send(sender, self.id.into(), PeerMessage::Transfer(fetch));
         }
     }
@@ -130,7 +138,7 @@ impl SnapshotTransfer {
         match message {
             _ if self.sender != Some(sender) => {}
             TransferMessage::Chunk { from, blocks, next } if from == self.cursor => {
-                (self.cursor, self.last_heard, self.ask_at) = (Some(next), now, now);
+                (self.cursor, self.last_heard, self.next_request_at) = (Some(next), now, now);
                 for block in blocks {
                     throttle.charge(block.len(), cx);
                     cx.state.transfer_stats.bytes += block.len() as u64;
@@ -142,7 +150,9 @@ impl SnapshotTransfer {
                     }
                 }
             }
-            TransferMessage::NotReady => (self.last_heard, self.ask_at) = (now, now + POLL_PERIOD),
+            TransferMessage::NotReady => {
+                (self.last_heard, self.next_request_at) = (now, now + POLL_PERIOD)
+            }
             TransferMessage::FileReplaced(cursor) if Some(cursor) == self.cursor => {
                 rare!("a transfer had to start again");
                 self.start_again(cx);
@@ -151,7 +161,7 @@ impl SnapshotTransfer {
             TransferMessage::Behind if now - self.last_heard > RESEND_TIMEOUT => {
                 self.try_another(cx)
             }
-            TransferMessage::Behind => self.ask_at = now + POLL_PERIOD,
+            TransferMessage::Behind => self.next_request_at = now + POLL_PERIOD,
             TransferMessage::Fetch { .. }
             | TransferMessage::Chunk { .. }
             | TransferMessage::FileReplaced(_) => {}

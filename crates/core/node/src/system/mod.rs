@@ -127,7 +127,7 @@ impl SystemWorker {
                 self.install_map(map, cx);
             }
             Input::Tick => self.tick(cx),
-            Input::Job { caller, job, deadline } => match job.work {
+            Input::Job { caller, job, deadline } => match job.body {
                 JobBody::AlterCluster(proposal) => {
                     self.control.submit(caller, proposal, deadline, cx)
                 }

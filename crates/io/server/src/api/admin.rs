@@ -52,7 +52,7 @@ impl Api {
 }
 
 fn replica_status(
-    replica: kore_node::ReplicaStatus,
+    replica: kore_node::LocalReplicaStatus,
     missing: &BTreeMap<PartitionId, u64>,
 ) -> ReplicaStatus {
     let missing = replica.group.partition().and_then(|partition| missing.get(&partition));

@@ -119,7 +119,8 @@ impl Groups {
     }
 
     async fn run(self: Arc<Self>, tag: GroupBatchTag, batch: Batch) {
-        let (job, charge) = (Job::of_groups(tag.partition, &batch), batch.parts() * PART_BYTES);
+        let (job, charge) =
+            (Job::for_group_coordinator(tag.partition, &batch), batch.parts() * PART_BYTES);
         let deadline = clock::instant() + GROUP_BATCH_TIMEOUT;
         let response = self.node.run(job, Charge::of(charge), deadline).await;
         self.step(&mut self.state.lock(), Input::BatchDone(tag, response));

@@ -10,7 +10,7 @@ use kore_control::{
     MetadataChange, ClusterMap, ReplicaReport, GroupId, Planner, MetadataProposal, ReplicaReports,
 };
 use kore_model::NodeId;
-use kore_node::{Job, ReplicaStatus};
+use kore_node::{Job, LocalReplicaStatus};
 use tracing::info;
 
 use super::{Cluster, Due, HostId};
@@ -86,7 +86,7 @@ impl Cluster {
         }
         let short = self.short_of_history(host);
         let is_demoted = self.slowness(host).is_some();
-        let condition = |replica: ReplicaStatus| ReplicaReport {
+        let condition = |replica: LocalReplicaStatus| ReplicaReport {
             is_demoted,
             leads: replica.leader == Some(node),
             moves: replica.moves,

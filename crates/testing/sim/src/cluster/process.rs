@@ -8,8 +8,8 @@ use std::time::Duration;
 use kore_control::{ClusterMap, GroupId};
 use kore_model::{ClockStatus, NodeId, Resource, Slowness, Timestamp};
 use kore_node::{
-    Caller, NodeConfig, DiskState, Effect, Epoch, Incarnation, Input, ReplicaStatus, WorkerStatus,
-    Worker, WorkerId,
+    Caller, NodeConfig, DiskState, Effect, Epoch, Incarnation, Input, LocalReplicaStatus,
+    WorkerStatus, Worker, WorkerId,
 };
 use kore_storage::EventStore;
 use kore_wire::{ClusterDescription, Leadership};
@@ -139,7 +139,7 @@ impl Cluster {
     }
 
     /// What the host would tell an operator: nothing, if it has no process.
-    pub fn status(&mut self, host: HostId) -> Vec<ReplicaStatus> {
+    pub fn status(&mut self, host: HostId) -> Vec<LocalReplicaStatus> {
         let replicas = self.worker_statuses(host).into_iter().flat_map(|status| status.replicas);
         replicas.map(|it| (it.group, it)).collect::<BTreeMap<_, _>>().into_values().collect()
     }

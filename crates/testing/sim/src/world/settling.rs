@@ -8,7 +8,7 @@ use kore_model::{
     Append, Batch, UnknownOutcome, Event, Invalid, Key, Name, NodeId, Offset, PartitionId,
     NotAttempted, Request, RequestId, Response, StreamId, StreamPartition,
 };
-use kore_node::ReplicaStatus;
+use kore_node::LocalReplicaStatus;
 use tracing::info;
 
 use super::World;
@@ -236,7 +236,7 @@ impl World {
     /// Every job is answered, and every group's replicas are whole, equal and free of locks.
     fn check_at_rest(&mut self) -> Judgement {
         self.cluster.clear_away_retired();
-        let mut groups: BTreeMap<GroupId, Vec<(HostId, ReplicaStatus)>> = BTreeMap::new();
+        let mut groups: BTreeMap<GroupId, Vec<(HostId, LocalReplicaStatus)>> = BTreeMap::new();
         for host in self.cluster.hosts() {
             for replica in self.cluster.status(host) {
                 groups.entry(replica.group).or_default().push((host, replica));
@@ -249,9 +249,10 @@ impl World {
             let room = map.nodes().filter(|(_, member)| member.is_available()).count();
             let is_draining = wanted.iter().any(|it| map.members[it].state != NodeState::Active);
             require!(!is_draining || room < wanted.len(), "{group} has not left a draining node");
-            let essence =
-                |r: &ReplicaStatus| (r.leader, r.applied_index, r.keys, r.request_ids, r.bytes);
-            let is_at_rest = |(_, replica): &(HostId, ReplicaStatus)| {
+            let essence = |r: &LocalReplicaStatus| {
+                (r.leader, r.applied_index, r.keys, r.request_ids, r.bytes)
+            };
+            let is_at_rest = |(_, replica): &(HostId, LocalReplicaStatus)| {
                 essence(replica) == essence(&replicas[0].1)
                     && replica.leader.is_some()
                     && replica.applied_index == replica.last_index
@@ -292,7 +293,7 @@ impl World {
     /// How far the first replica of each stream partition has published it.
     fn published_ends(
         &self,
-        groups: &BTreeMap<GroupId, Vec<(HostId, ReplicaStatus)>>,
+        groups: &BTreeMap<GroupId, Vec<(HostId, LocalReplicaStatus)>>,
     ) -> Vec<((StreamId, PartitionId), u64)> {
         // Any other may have been dropped by a map that was then lost.
         let catalog = &self.cluster.map().catalog;
@@ -308,6 +309,6 @@ impl World {
     }
 }
 
-fn list(replicas: &[(HostId, ReplicaStatus)]) -> String {
+fn list(replicas: &[(HostId, LocalReplicaStatus)]) -> String {
     replicas.iter().map(|(host, replica)| format!("\n  {host}: {replica:?}")).collect()
 }
