@@ -1,4 +1,4 @@
-//! What a node is told when it starts.
+//! The settings that a node starts with.
 
 use std::time::Duration;
 
@@ -8,20 +8,23 @@ use serde::{Deserialize, Serialize};
 
 use crate::Incarnation;
 
+/// The period of [`crate::Input::Tick`], and so the resolution of a worker's timers.
 pub const TICK: Duration = Duration::from_millis(10);
 
+/// The settings of one incarnation of a node, which all its workers share.
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
     pub id: NodeId,
     pub incarnation: Incarnation,
-    /// Of the last process that the data directory knows of: see [`crate::Epochs::previous`].
+    /// The epoch of the last process that the data directory knows of. See
+    /// [`crate::Epochs::previous`].
     pub previous: Option<crate::Epoch>,
     pub disk: DiskState,
-    /// `None` if the machine does not say, and every start is then taken for a reboot.
+    /// `None` if the machine does not identify its boots. Every start then counts as a reboot.
     pub boot: Option<Boot>,
-    /// How many workers share the partitions: at least 1. It may differ from run to run.
+    /// How many shards share the partitions. It is at least 1, and may change at a restart.
     pub shards: usize,
-    /// For all of the node's chance.
+    /// The seed of all the node's random choices.
     pub seed: u64,
     /// Bytes of applied entries that each shard keeps in memory for followers that lag. Older
     /// ones are read back from the write-ahead log.
@@ -29,31 +32,35 @@ pub struct NodeConfig {
     /// The size to which checkpoints and trimming keep the write-ahead log. A larger log means
     /// less checkpointing, a longer restart, and longer before a follower needs a transfer.
     pub log_bytes: u64,
-    /// How much of a checkpoint is made, or sent, at a time. 256 KiB takes well under 1 ms.
+    /// How many bytes of a checkpoint are encoded, or sent, at a time. Encoding 256 KiB takes well
+    /// under 1 ms.
     pub slice_bytes: usize,
-    /// How many of clients' jobs a shard starts in one turn. The rest wait for the next.
+    /// How many client jobs a shard starts in one iteration. The rest wait in its admission queue.
     pub jobs_per_iteration: usize,
-    /// The bytes of clients' jobs that may wait in each shard. As many may be in flight there, and
-    /// twice as many if a few partitions have taken the room and the others then use their shares.
+    /// The bytes of client jobs that may wait in each shard's admission queue. A shard may have as
+    /// many bytes in flight, or twice as many if a few partitions take the whole budget and the
+    /// others then use their fair shares.
     pub queued_bytes: usize,
     /// A partition that decides this many batches with participants each second is announced as hot.
     pub hot_batches_per_second: u32,
-    /// The most that the node receives of peers' checkpoints.
+    /// The rate at which the node receives snapshots from its peers, at most.
     pub transfer_bytes_per_second: u64,
 }
 
+/// What the driver found in the data directory when the process started.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DiskState {
-    /// This very process made the node's identity, so there is nothing to have forgotten.
+    /// This process created the node's identity, so the disk cannot have forgotten anything.
     New,
-    /// The log read back sound. It may still be an old copy.
+    /// The log passed all its checksums. The disk may still be an old copy.
     Intact,
-    /// The log was cut short at damage, in this run or an earlier one that did not get as far as
-    /// [`crate::Effect::Repaired`].
+    /// The log was truncated at damage, either by this process or by an earlier one that ended
+    /// before [`crate::Effect::Repaired`].
     Damaged,
 }
 
-/// One boot of the machine. Its uptime measures a stop between two runs without a wall clock.
+/// One boot of the machine. Within a boot, the uptime measures how long the node was down without
+/// relying on the wall clock.
 #[derive(Clone, Copy, Debug)]
 pub struct Boot {
     pub id: u64,
@@ -68,18 +75,18 @@ impl Boot {
     }
 }
 
-/// The system worker is worker 0, and the shards follow.
+/// Identifies a worker within its node. The system worker is 0, and the shards are numbered from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct WorkerId(pub usize);
 
 impl WorkerId {
     pub const SYSTEM: Self = Self(0);
 
-    /// The worker that hosts the group's replica when the node starts.
+    /// The worker that holds the group's replica when the node starts.
     pub fn of(group: GroupId, shards: usize) -> Self {
         let Some(partition) = group.partition() else { return Self::SYSTEM };
-        // Nodes lead partitions in turn, so a remainder could give one shard all a node's leaders.
-        // Multiples of the golden ratio spread evenly, whatever the stride.
+        // Leaders are assigned to nodes round-robin, so `partition % shards` could put all of a
+        // node's leaders on one shard. Fibonacci hashing spreads them evenly for any stride.
         let fraction = partition.0.wrapping_mul(0x9e37_79b9);
         Self(1 + ((u64::from(fraction) * shards as u64) >> 32) as usize)
     }

@@ -1,4 +1,4 @@
-//! What a worker's parts are lent while they act.
+//! The context that is passed to every function of a worker, and the state that it lends them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -21,12 +21,14 @@ use crate::{
     TICK, WorkerId,
 };
 
-/// A node that has been sent no old entries for half of this, or more, has caught up.
+/// A node counts as catching up for between half of this and all of it after it was last sent old
+/// entries.
 const CATCH_UP_PAUSE: Duration = Duration::from_secs(1);
-/// About what a command takes in the log.
+/// Roughly the size of one command in the log.
 const LOG_BYTES_PER_INPUT: u64 = 256;
 
-/// What a worker knows of its node and of the cluster. The system worker keeps the shards' up to date.
+/// What a worker knows of its node and of the cluster. The system worker keeps each shard's copy up
+/// to date with [`LocalMessage`]s.
 #[derive(Debug)]
 pub(crate) struct WorkerState {
     pub config: NodeConfig,
@@ -34,41 +36,46 @@ pub(crate) struct WorkerState {
     pub map: Arc<ClusterMap>,
     /// `None` until our clock has been compared with a peer's.
     pub clock: Option<NodeClocks>,
+    /// The evidence so far that this node's disk has forgotten nothing.
     pub trust: DiskTrust,
-    /// The attestors that could yet miss this run. Its replicas wait for them.
+    /// The attestors that may not yet have noticed this incarnation. Replicas on probation wait for
+    /// them.
     pub pending_attestors: Vec<NodeId>,
-    /// A process of this node has run since the last one on this disk, so no attestor can excuse it.
+    /// Another incarnation of this node has run since the last one that this disk knows of. No
+    /// attestation can then clear the disk.
     pub missed_an_incarnation: bool,
     pub is_disk_full: bool,
     pub is_at_disk_limit: bool,
     /// The nodes that are near a limit, this one included.
     pub near_limit: BTreeMap<NodeId, Resource>,
     pub transfer_stats: TransferStats,
-    /// Whether this shard is fetching any checkpoint.
+    /// Whether this shard is fetching any snapshot.
     pub is_fetching_snapshot: bool,
-    /// Some replica of this node was being sent old entries a moment before this.
+    /// The node counts as catching up until this instant. See [`Context::note_catching_up`].
     pub catching_up_until: Instant,
     pub catch_up: CatchUpBudget,
     pub is_stopping: bool,
-    /// Peers in whose place an empty disk has been seen.
+    /// The peers at whose addresses an empty disk has answered.
     pub empty_disk_peers: BTreeSet<NodeId>,
-    /// Peers that do not answer when hailed.
+    /// The peers that do not answer the failure detector's pings.
     pub silent_peers: BTreeSet<NodeId>,
-    /// The nodes that are demoted for being slow, of this one and its neighbours.
+    /// The nodes that are demoted for being slow, among this node and its neighbours.
     pub slow_nodes: Vec<NodeId>,
-    /// The jobs and messages that this worker has been given.
+    /// How many jobs and peer messages this worker has been given.
     pub inputs: u64,
     pub wal: WorkerWal,
     pub rng: ChaCha8Rng,
 }
 
+/// What a worker's functions need besides their own state: the time, the worker's view of the
+/// cluster, and the list of effects for the driver.
 pub(crate) struct Context<'a> {
     pub now: Now,
     pub state: &'a mut WorkerState,
     pub effects: &'a mut Vec<Effect>,
 }
 
-/// Comes due once in each period, and drops those that it misses.
+/// A periodic timer. It is due once in each period, and skips the periods that it misses.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Interval {
     next: Instant,
@@ -103,12 +110,13 @@ impl WorkerState {
         }
     }
 
-    /// A rough count of what this worker has done, by which nodes compare their loads. A hot
-    /// partition's commands travel many to a message, so the bytes that it logs count too.
+    /// A rough count of the work that this worker has done, by which nodes compare their loads. The
+    /// bytes logged count too, because a hot partition packs many commands into each message.
     pub fn work(&self) -> u64 {
         self.inputs + self.wal.written() / LOG_BYTES_PER_INPUT
     }
 
+    /// Updates this view from another worker's message.
     pub fn learn(&mut self, message: &LocalMessage) {
         match message {
             LocalMessage::Map(map) => self.map = Arc::clone(map),
@@ -141,27 +149,30 @@ impl WorkerState {
 }
 
 impl Context<'_> {
+    /// This node's ID.
     pub fn id(&self) -> NodeId {
         self.state.config.id
     }
 
+    /// Bounds on cluster time, or `None` until our clock has been compared with a peer's.
     pub fn cluster_time(&self) -> Option<TimeBounds> {
         self.state.clock.map(|clocks| clocks.cluster.stamp(self.now.instant))
     }
 
-    /// The latest time that a client's sound clock may show. The wall clocks count even while cluster
-    /// time holds against them, as they may be the ones that are right.
+    /// The latest time that a client's correct clock may show. The nodes' wall clocks count even
+    /// while cluster time disagrees with them, because they may be the ones that are right.
     pub fn latest_client_time(&self) -> Option<Timestamp> {
         let walls = self.state.clock?.walls.stamp(self.now.instant);
         self.cluster_time().map(|time| time.latest.max(walls.latest))
     }
 
+    /// Whether a write to the log has waited so long that the disk counts as hung.
     pub fn is_disk_hung(&self) -> bool {
         self.state.wal.is_stalled(self.now.instant)
     }
 
-    /// A node that is catching up has busy threads and a busy disk, so it is given no leaders. That
-    /// goes even for the groups in which it has already caught up.
+    /// Tells every shard that this node is catching up. Its threads and its disk are then busy, so
+    /// it is given no leadership, even of groups in which it has already caught up.
     pub fn note_catching_up(&mut self) {
         if self.state.catching_up_until < self.now.instant + CATCH_UP_PAUSE / 2 {
             self.state.catching_up_until = self.now.instant + CATCH_UP_PAUSE;
@@ -174,6 +185,7 @@ impl Context<'_> {
         self.state.map.placement(group).map_or(&[], |placement| &placement.replicas)
     }
 
+    /// Whether the map gives this node a replica of the group, which may be one that is leaving.
     pub fn holds(&self, group: GroupId) -> bool {
         self.is_holder(self.id(), group)
     }
@@ -189,11 +201,13 @@ impl Context<'_> {
         self.holders(group).filter(|&node| node != self.id() && !is_gone(node)).collect()
     }
 
-    /// Why this node may not begin the batch.
+    /// The reason to refuse the batch, if it would add data to a node that is near its limit on
+    /// memory or disk. See `journal/limits.md`.
     pub fn refusal_for_limits(&self, plan: &BatchPlan) -> Option<NotAttempted> {
         if self.state.near_limit.is_empty() && !self.state.is_disk_full {
             return None;
         }
+        // A batch that adds nothing, such as a delete, is always let through.
         plan.adds_to().next()?;
         let near = plan.adds_to().find_map(|partition| self.limiting_node(partition.into()));
         let near = near.map(|(node, resource)| NotAttempted::NearLimit { node, resource });
@@ -204,11 +218,12 @@ impl Context<'_> {
         self.state.near_limit.get(&node) == Some(&resource)
     }
 
-    /// How much of the log's budget the node has written since the record.
+    /// The fraction of the log's budget that the node has written since the record.
     pub fn wal_age(&self, location: WalLocation) -> f64 {
         self.state.wal.age(location) as f64 / self.state.config.log_bytes as f64
     }
 
+    /// Sends a message to a peer, unless the peer has been retired from the cluster.
     pub fn send(&mut self, to: NodeId, group: GroupId, body: PeerMessage) {
         if !self.state.map.is_retired(to) {
             self.effects.push(Effect::Send { to, envelope: Envelope { group, body } });
@@ -220,10 +235,12 @@ impl Context<'_> {
     }
 
     pub fn send_to_shards(&mut self, message: &LocalMessage) {
-        (1..=self.state.config.shards)
-            .for_each(|shard| self.send_local(WorkerId(shard), message.clone()));
+        for shard in 1..=self.state.config.shards {
+            self.send_local(WorkerId(shard), message.clone());
+        }
     }
 
+    /// Hands an input to the shard to which its partition has migrated.
     pub fn forward(&mut self, to: WorkerId, input: Input) {
         self.effects.push(Effect::Forward { to, input: input.into() });
     }
@@ -232,12 +249,14 @@ impl Context<'_> {
         self.effects.push(Effect::Reply { caller, response });
     }
 
+    /// Tells the caller that its request was not attempted.
     pub fn refuse(&mut self, caller: Caller, refusal: NotAttempted) {
         self.reply(caller, Response::NotAttempted(refusal));
     }
 
-    /// A node for whose sake the group may not grow. One that runs out of memory is killed, so any
-    /// holder counts. One that runs out of disk only falls behind, so a majority with room will do.
+    /// A node whose limit forbids the group to grow. Any one replica that is short of memory
+    /// counts, because a node that runs out is killed. A node that runs out of disk only falls
+    /// behind, so the group may grow while a majority has room.
     pub fn limiting_node(&self, group: GroupId) -> Option<(NodeId, Resource)> {
         if let Some(node) = self.holders(group).find(|&it| self.is_short_of(it, Resource::Memory)) {
             return Some((node, Resource::Memory));
@@ -254,7 +273,8 @@ impl Context<'_> {
 }
 
 impl Interval {
-    /// Out of step with other partitions', so that their chores do not make one long turn.
+    /// A timer whose phase depends on the partition, so that the periodic work of many partitions
+    /// does not fall in one long iteration.
     pub fn staggered(partition: PartitionId, now: Instant, period: Duration) -> Self {
         let ticks = (period.as_micros() / TICK.as_micros()) as u32;
         Self { next: now + TICK * (partition.0 % ticks) }

@@ -1,4 +1,4 @@
-//! What one node says to another.
+//! The messages between nodes.
 
 use std::sync::Arc;
 
@@ -11,47 +11,52 @@ use crate::shard::TransferMessage;
 use crate::system::NodeHeartbeat;
 use crate::{Corrupt, CheckpointCursor, replica};
 
+/// A message from one node to another, with the Raft group that it concerns. The driver delivers it
+/// to that group's worker.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Envelope {
     pub(crate) group: GroupId,
     pub(crate) body: PeerMessage,
 }
 
+/// The contents of an [`Envelope`]. Variants are encoded by position, so new ones go last.
 #[derive(Clone, Debug, From, Serialize, Deserialize)]
 pub(crate) enum PeerMessage {
-    /// Between the replicas of a group.
+    /// A message between the replicas of a Raft group.
     #[from]
     Replica(replica::Message),
-    /// Between the leaders of two partitions.
+    /// A two-phase commit message between the leaders of two partitions.
     Txn(TxnMessage),
-    /// Between the hosts of a partition.
+    /// A snapshot transfer's message, between two replicas of a partition.
     Transfer(TransferMessage),
-    /// Between system workers.
+    /// A node's heartbeat, between system workers.
     Heartbeat(Box<NodeHeartbeat>),
+    /// A newer cluster map, between system workers.
     Map(Arc<ClusterMap>),
-    /// Between the drivers of two system workers: see [`crate::LinkEvent::Ended`].
+    /// The position up to which the sender has synced its log. Drivers exchange it on the system
+    /// workers' connections: see [`crate::LinkEvent::Ended`].
     Flushed(u64),
-    /// From a partition's leader to the control group: these drops are in its log.
+    /// Tells the control group that the partition's log has the drops of these tables and streams.
     Dropped(PartitionId, Vec<Collection>),
-    /// From a system worker to all others: its node is near this limit, or is no longer near any.
+    /// Tells every other node that the sender is near this limit, or is no longer near any.
     PressureReport(Option<Resource>),
-    /// Between system workers: a heartbeat is overdue, and the answer to that.
+    /// The failure detector's probe of a peer whose heartbeat is late.
     Ping,
+    /// The answer to a `Ping`.
     Pong,
-    /// Between the drivers of two nodes' shards.
+    /// Measures the round trip of the shards' connection. Only drivers read it.
     RttProbe(RttProbe),
-    /// From a busy partition's new leader to the nodes that have no replica of it.
-    Elected {
-        term: u64,
-    },
+    /// Announces a busy partition's new leader to the nodes that have no replica of it.
+    Elected { term: u64 },
 }
 
+/// A two-phase commit message, with what is needed to route its answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct TxnMessage {
     pub from: PartitionId,
-    /// The node that wrote it, and so leads `from`.
+    /// The node that first sent the message, which leads `from`.
     pub origin: NodeId,
-    /// A follower passes a letter to its leader, but only once.
+    /// Whether a follower has passed the message on to its leader. That happens at most once.
     pub relayed: bool,
     pub message: kore_commit::Message,
 }
@@ -59,14 +64,15 @@ pub(crate) struct TxnMessage {
 /// Measures the round trip of a connection, like TCP's timestamps.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RttProbe {
-    /// By the sender's clock.
+    /// When the probe was sent, by the sender's clock.
     pub sent: Instant,
     /// When the last probe that came the other way was sent, plus the time since it arrived.
     pub echo: Option<Instant>,
 }
 
 impl Envelope {
-    /// Well above the largest batch together with all that it may read.
+    /// The limit on an encoded envelope. It is well above the largest batch together with all that
+    /// the batch may read.
     pub const BYTES_MAX: usize = 32 << 20;
 
     /// Says that the sender has synced its log as far as the chunk at `position`.
@@ -102,7 +108,7 @@ impl Envelope {
         }
     }
 
-    /// Where in its file the piece of a checkpoint ends, if that is what this carries.
+    /// Where the snapshot chunk ends in its file, if the envelope carries one.
     pub fn snapshot_chunk_end(&self) -> Option<CheckpointCursor> {
         match &self.body {
             PeerMessage::Transfer(TransferMessage::Chunk { next, .. }) => Some(next.cursor),
@@ -110,7 +116,7 @@ impl Envelope {
         }
     }
 
-    /// Appends to `out`. The driver marks where it ends.
+    /// Appends the encoding to `out`. Framing is up to the driver.
     pub fn encode(&self, out: &mut Vec<u8>) {
         postcard::to_io(self, out).expect("memory has no limit");
     }
@@ -119,14 +125,14 @@ impl Envelope {
         Self::take(&mut bytes)
     }
 
-    /// Decodes the first of several that lie back to back, and moves past it.
+    /// Decodes the first of several consecutive envelopes, and advances `bytes` past it.
     pub fn take(bytes: &mut &[u8]) -> Result<Self, Corrupt> {
         let envelope;
         (envelope, *bytes) = postcard::take_from_bytes(bytes)?;
         Ok(envelope)
     }
 
-    /// The group of one that is still encoded.
+    /// Reads the group of an encoded envelope without decoding the rest.
     pub fn peek_group(bytes: &[u8]) -> Result<GroupId, Corrupt> {
         Ok(postcard::from_bytes(bytes)?)
     }

@@ -1,5 +1,5 @@
-//! Everything that enters and leaves a worker. Whoever drives it keeps the rules given here;
-//! the server and the simulator are the two drivers.
+//! Everything that enters and leaves a worker, and the contract that its driver must keep. The
+//! server and the simulator are the two drivers.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,24 +15,25 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Envelope, Job, LocalEnvelope, Migration, WorkerStatus, WorkerId};
 
+/// The current time, as the driver gives it to a worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Now {
-    /// From one clock for all the workers of a node.
+    /// The monotonic time. All the workers of a node share one clock.
     pub instant: Instant,
     pub wall: Timestamp,
 }
 
-/// The driver's own name for somebody who waits for a reply, which may come from any worker.
+/// The driver's handle for a request that awaits its reply. The reply may come from any worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Caller(pub u64);
 
-/// One run of a node's process, from start to end. Drawn at random.
+/// Identifies one life of a node's process, from its start to its end. It is drawn at random.
 #[derive(
     Clone, Copy, Debug, Display, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct Incarnation(pub u64);
 
-/// A run of bytes in the write-ahead log, inside one chunk. A chunk's bytes have consecutive
+/// A range of bytes in the write-ahead log, inside one chunk. A chunk's bytes have consecutive
 /// positions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WalSpan {
@@ -40,20 +41,22 @@ pub struct WalSpan {
     pub len: u32,
 }
 
-/// A place between two blocks of a checkpoint file, in the driver's own terms.
+/// A position between two blocks of a checkpoint file. Only the driver interprets it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointCursor {
     pub file: u64,
     pub offset: u64,
 }
 
-/// Whole blocks of a checkpoint, verified, and none past its last seal.
+/// A part of a checkpoint file, to be sent to a peer as a snapshot. It holds whole, verified
+/// blocks, and none from beyond the file's last complete checkpoint.
 #[derive(Clone, Debug)]
 pub struct SnapshotChunk {
     pub blocks: Vec<Bytes>,
     pub next: CheckpointCursor,
 }
 
+/// An event that the driver gives to a worker.
 #[derive(Debug)]
 pub enum Input {
     /// The first input, once the write-ahead log has been replayed.
@@ -64,22 +67,22 @@ pub enum Input {
     Job { caller: Caller, job: Job, deadline: Instant },
     /// Gets one [`Effect::Status`] at once.
     Status { caller: Caller },
-    /// For the worker of the envelope's group, or for one that was. The sender may be a
-    /// member that our map does not have yet. A driver exchanges envelopes only with the process
-    /// whose epoch is the latest that it has saved: see [`crate::Epochs`].
+    /// A peer's message. It goes to the worker that holds the envelope's group, or to one that used
+    /// to. The sender may be a member that our map does not have yet. A driver exchanges envelopes
+    /// only with the process whose epoch is the latest that it has saved: see [`crate::Epochs`].
     Peer { from: NodeId, envelope: Envelope },
-    /// For the system worker.
+    /// Tells the system worker what has happened to a connection with a peer.
     Link { peer: NodeId, link: LinkEvent },
     /// The chunk of this worker's oldest unanswered [`Effect::Write`] is synced, at `position`.
     Written { position: u64 },
     /// The bytes of each span of an [`Effect::Read`], or none if any could not be read.
     Read { group: GroupId, ticket: u64, spans: Vec<Bytes> },
-    /// For every worker, at the start and whenever the write-ahead log has grown by a small
-    /// part of its budget: by `bytes`, to `end`. Any chunk of this worker's that lies before
-    /// `end` has already been reported as [`Input::Written`].
+    /// Tells every worker that the write-ahead log has grown by `bytes`, to `end`. It comes at the
+    /// start, and whenever the log has grown by a small part of its budget. Any chunk of this
+    /// worker's that lies before `end` has already been reported as [`Input::Written`].
     ///
-    /// A log that is found damaged counts as having grown by its whole budget. All that it holds is
-    /// then old, and is saved or written again from memory.
+    /// A log that is found damaged counts as having grown by its whole budget. Everything in it is
+    /// then old, and is checkpointed or written again from memory.
     LogGrew { bytes: u64, end: u64 },
     /// The partition's [`Effect::WriteCheckpoint`] is done.
     CheckpointWritten { partition: PartitionId },
@@ -90,39 +93,42 @@ pub enum Input {
         from: Option<CheckpointCursor>,
         chunk: Option<SnapshotChunk>,
     },
-    /// The partition's checkpoint file has been found damaged. If a save found it so, this comes
-    /// before that save's answer.
+    /// The partition's checkpoint file has been found damaged. If a write found the damage, this
+    /// comes before that write's [`Input::CheckpointWritten`].
     CheckpointLost { partition: PartitionId },
-    /// For every worker, whenever the disk fills up or has room again.
+    /// Tells every worker that the disk has filled up, or has room again.
     DiskFull(bool),
-    /// For every worker, whenever the data directory comes to its limit or is back below it.
+    /// Tells every worker that the data directory has reached its limit, or is below it again.
     AtDiskLimit(bool),
-    /// For every worker, ahead of any answer to what it sends a peer: the last process of this node
-    /// that the peer accepted before this one. If the disk does not know of it, it was a clone.
+    /// Tells every worker the last process of this node that a peer accepted before this one. It
+    /// comes ahead of any answer to what the worker sends that peer. If our disk does not know of
+    /// that process, the process was a clone.
     AcceptedBefore(crate::Epoch),
-    /// For the system worker, whenever it changes: the limit that the node is near, if any.
+    /// Tells the system worker which limit the node is near, whenever that changes.
     NearLimit(Option<Resource>),
-    /// For the system worker, whenever it changes: the share of the packets lately sent that were lost.
+    /// Tells the system worker the fraction of recent packets that were lost, whenever that
+    /// changes.
     PacketLoss { ppm: u32 },
-    /// For every worker: the process is soon to end. Its groups hand over their lead, where they
-    /// can, and do not take it back.
+    /// Tells every worker that the process will soon end. Its groups transfer their leadership
+    /// where they can, and do not take it back.
     Stopping,
-    /// For the system worker: an operator vouches that this node's disk has forgotten nothing.
+    /// Tells the system worker that an operator declares this node's disk to have forgotten
+    /// nothing.
     TrustDisk,
-    /// For the system worker: an operator vouches that the wall clocks are right. It is ignored by a node
-    /// that cannot compare its clock with a peer's.
+    /// Tells the system worker that an operator declares the wall clocks to be right. A node that
+    /// cannot compare its clock with a peer's ignores it.
     AcceptClocks,
-    /// For a shard: give that one a partition, if it can. Unless it `is_overloaded`, only one that
-    /// began there.
+    /// Asks a shard to migrate one partition to the shard `to`, if it can. Unless it
+    /// `is_overloaded`, it gives up only a partition that started on `to`.
     MigrateOut { to: WorkerId, is_overloaded: bool },
-    /// From an [`Effect::Migrate`].
+    /// Delivers the partition of an [`Effect::Migrate`].
     MigrateIn(Migration),
-    /// From another worker of this node.
+    /// Delivers the message of an [`Effect::SendLocal`].
     Local(LocalEnvelope),
 }
 
 impl Input {
-    /// The partition whose shard must get it.
+    /// The partition whose shard must handle this input, if it is for one partition.
     pub(crate) fn partition(&self) -> Option<PartitionId> {
         match *self {
             Self::Job { ref job, .. } => job.group().partition(),
@@ -136,34 +142,36 @@ impl Input {
     }
 }
 
-/// What the driver has learned of a peer. Evidence about old disks rests on these meaning
-/// exactly what they say.
+/// What the driver has learned of a peer from its connections. Attestations about old disks are
+/// safe only if each variant means exactly what it says. See `journal/old-disks.md`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LinkEvent {
-    /// The connection on which the peer's system worker sends reached its orderly end, after all that
-    /// was sent on it was delivered. A live process never ends one so: it resets it, and does
-    /// that too rather than drop an envelope. It must have carried a heartbeat, or else the last
-    /// one may have been lost with an earlier connection.
+    /// The connection on which the peer's system worker sends was closed in an orderly way, and all
+    /// that was sent on it has been delivered. A live process never closes it so. It resets the
+    /// connection instead, and also does that rather than drop an envelope. The connection must
+    /// have carried a heartbeat, or else the last heartbeat may have been lost with an earlier
+    /// connection.
     ///
-    /// No worker of that run was told that a chunk after `flushed` was [`Input::Written`]: a
-    /// driver puts each flush on its system worker's connections first.
+    /// No worker of that incarnation was told that a chunk after `flushed` was [`Input::Written`],
+    /// because a driver first announces each flush on its system worker's connections.
     Ended { incarnation: Incarnation, flushed: u64 },
     /// That connection ended in any other way.
     Broken(Incarnation),
-    /// Our system worker sent to the peer, and its host said at once that nothing listens there. That was
-    /// no earlier than `dialled`.
+    /// Our system worker sent to the peer, and the peer's machine answered at once that nothing
+    /// listens there. That answer was no earlier than `dialled`.
     Refused { dialled: Instant },
-    /// Our system worker sent to the peer, and this run of it accepted the connection. It may still be
-    /// replaying its log. Or this run has dialled us.
+    /// This incarnation of the peer accepted our system worker's connection, or has dialled us. It
+    /// may still be replaying its log.
     Reached(Incarnation),
-    /// Our system worker sent to the peer, and another disk, which is waiting to be admitted at the
-    /// peer's address, answered there. One that is a member is not reported.
+    /// Our system worker sent to the peer, and a different disk answered at the peer's address,
+    /// where it waits to be admitted. A disk that is already a member is not reported.
     EmptyDisk,
 }
 
-/// To be carried out in order.
+/// An action that a worker asks of its driver. The driver carries out a worker's effects in order.
 #[derive(Debug)]
 pub enum Effect {
+    /// Answers an [`Input::Job`].
     Reply {
         caller: Caller,
         response: Response,
@@ -172,25 +180,27 @@ pub enum Effect {
         caller: Caller,
         status: WorkerStatus,
     },
-    /// May be lost, delayed, reordered or repeated. What the system worker sends has a connection of
-    /// its own, so that heartbeats do not queue behind data. It may be for this very node.
+    /// Sends a message to a node, which may be this one. It may be lost, delayed, reordered or
+    /// duplicated. The system worker has its own connections, so that heartbeats do not queue
+    /// behind data.
     Send {
         to: NodeId,
         envelope: Envelope,
     },
-    /// For a worker of this node, as [`Input::Local`]. Never lost, and in order.
+    /// Sends a message to a worker of this node, as [`Input::Local`]. These are never lost or
+    /// reordered.
     SendLocal {
         to: WorkerId,
         envelope: LocalEnvelope,
     },
-    /// The partition is now that shard's, which must get [`Input::MigrateIn`]. Never lost, and in order
-    /// with what is told and passed.
+    /// The partition now belongs to the shard `to`, which must get [`Input::MigrateIn`]. This is
+    /// never lost, and keeps its order with [`Effect::SendLocal`] and [`Effect::Forward`].
     Migrate {
         partition: PartitionId,
         to: WorkerId,
         migration: Migration,
     },
-    /// An input for a partition that has been ceded. Never lost, and in order.
+    /// Hands on an input for a partition that has migrated. These are never lost or reordered.
     Forward {
         to: WorkerId,
         input: Box<Input>,
@@ -204,57 +214,63 @@ pub enum Effect {
         ticket: u64,
         spans: Vec<WalSpan>,
     },
-    /// This worker needs nothing before this position of the write-ahead log. What no worker
-    /// needs may be dropped. Until it says so, a worker needs everything. It may come to need
-    /// more, but only what another still needs.
+    /// This worker needs nothing before this position of the write-ahead log. The driver may drop
+    /// what no worker needs. Until its first `Trim`, a worker needs everything. A later `Trim` may
+    /// go back, but only to a position that another worker still needs.
     Trim {
         before: u64,
     },
-    /// Add these blocks to the partition's checkpoint file, or if `fresh`, to a new file, which
-    /// replaces the old at its first seal. With a `end_offsets`, first sync the partition's events up to
-    /// those offsets, and then the file: after a crash it ends at a seal, this one or an earlier.
-    /// A partition has one save under way at a time. A full disk only delays it.
+    /// Append these blocks to the partition's checkpoint file. If `fresh`, start a new file, which
+    /// replaces the old one when its first checkpoint is complete.
+    ///
+    /// With `end_offsets`, the blocks complete a checkpoint: first sync the partition's events up
+    /// to those offsets, and then the file. After a crash the file ends with a complete checkpoint,
+    /// this one or an earlier one.
+    ///
+    /// A partition has one such write under way at a time. A full disk only delays it.
     WriteCheckpoint {
         partition: PartitionId,
         fresh: bool,
         blocks: Vec<Bytes>,
         end_offsets: Option<BTreeMap<StreamId, Offset>>,
     },
-    /// Read at least one block if there is one, from the start of the file with no cursor.
+    /// Read the partition's checkpoint file for the peer `to`, from the cursor or else from the
+    /// start. Read at least one block if there is one.
     ReadCheckpoint {
         partition: PartitionId,
         to: NodeId,
         from: Option<CheckpointCursor>,
         max_bytes: usize,
     },
-    /// The partition has moved to other nodes, or its replica has diverged. Delete its checkpoint and
-    /// its events, after any save that is under way, and answer that save all the same.
+    /// The partition has moved to other nodes, or its replica has diverged. Delete its checkpoint
+    /// and its events. If a checkpoint write is under way, finish and answer that first.
     Discard {
         partition: PartitionId,
     },
-    /// The partition goes on from a checkpoint, and will publish from these offsets. Any earlier
-    /// events that this node lacks are for the driver to fetch from other replicas.
+    /// The partition continues from a checkpoint, and will publish from these offsets. The driver
+    /// fetches any earlier events that this node lacks from other replicas.
     Resume {
         partition: PartitionId,
         next_offsets: BTreeMap<StreamId, Offset>,
     },
-    /// Drop the partition's events from these offsets on, and all of any stream that is not listed,
-    /// so that no crash brings them back. Others will take their offsets: an operator has let the
-    /// partition go on without entries that were committed. It counts as an [`Effect::Resume`].
+    /// Durably drop the partition's events from these offsets on, and all events of any stream that
+    /// is not listed. Other events will take their offsets, because an operator has let the
+    /// partition continue without entries that were committed. It also counts as an
+    /// [`Effect::Resume`].
     Truncate {
         partition: PartitionId,
         next_offsets: BTreeMap<StreamId, Offset>,
     },
-    /// The partition's stored events are now all of this epoch's history. A replica in an earlier
-    /// epoch may hold others at the same offsets, so no hole may be filled from it. It is 0 at a
-    /// start, and after an [`Effect::Discard`].
+    /// The partition's stored events now all belong to this epoch's history. A replica in an
+    /// earlier epoch may hold other events at the same offsets, so no hole may be filled from it.
+    /// The epoch is 0 at a start, and after an [`Effect::Discard`].
     EventsEpoch {
         partition: PartitionId,
         epoch: u64,
     },
-    /// Committed events, for consumers. They follow those last published, or the last
-    /// [`Effect::Resume`], or else start at 0. So a restart may publish an event again: always
-    /// the same, and in the same company.
+    /// Committed events, for consumers. Their offsets follow those last published, or the last
+    /// [`Effect::Resume`], or else start at 0. A restart may therefore publish events again, but
+    /// always the same events in the same grouping.
     Publish {
         stream: StreamId,
         partition: PartitionId,
@@ -267,16 +283,17 @@ pub enum Effect {
         stream: StreamId,
         partition: PartitionId,
     },
-    /// A newer map. The first follows [`Input::Start`].
+    /// The node has a newer cluster map. The first one follows [`Input::Start`].
     Map(Arc<ClusterMap>),
-    /// About once a second: a time that has surely come, whatever the wall clocks say.
+    /// Reports a time that has certainly passed, whatever the wall clocks say. It comes about once
+    /// a second.
     Time {
         now: Timestamp,
         skipped: SkippedTime,
     },
-    /// About once a second.
+    /// Reports the state of the node's clocks, about once a second.
     Clocks(ClockStatus),
-    /// This node's replica has a new belief about who leads its group.
+    /// This node's replica has learned of a change in its group's leader.
     Leader {
         group: GroupId,
         leader: Option<NodeId>,
@@ -289,11 +306,14 @@ pub enum Effect {
         leader: NodeId,
         term: u64,
     },
-    /// About once a second while it lasts: this node leads a partition that is home to so many batches
-    /// that clients should send them to remote coordinators. See [`Job::coordinated_by`].
+    /// This node leads a partition that is home to so many batches that clients should send them to
+    /// remote coordinators. It repeats about once a second while that lasts. See
+    /// [`Job::coordinated_by`].
     Hot(PartitionId),
-    /// Whenever it changes: those of this node and its neighbours that are demoted for being slow.
+    /// The set of nodes that are demoted for being slow, among this node and its neighbours, has
+    /// changed.
     SlowNodes(Vec<NodeId>),
-    /// Peers have made up for all that a damaged log lost, so its remains may be deleted.
+    /// The node has recovered from its peers all that a damaged log lost, so the log's remains may
+    /// be deleted.
     Repaired,
 }

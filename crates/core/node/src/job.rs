@@ -1,15 +1,17 @@
-//! A request made ready for the worker that will answer it.
+//! A client's request, in the form that a worker takes.
 
 use kore_commit::BatchPlan;
 use kore_control::{ClusterMap, GroupId, MetadataProposal};
 use kore_model::{Batch, Invalid, Name, PartitionId, Request, StreamId, limits};
 use kore_partition::RowKey;
 
+/// A request that has been validated, with its names resolved and its Raft group chosen.
 #[derive(Debug)]
 pub struct Job {
     pub(crate) group: GroupId,
     pub(crate) body: JobBody,
-    /// For metrics alone, which read it when the job first reaches a worker.
+    /// Whether a consumer-group coordinator sent it. Only metrics read this, when the job first
+    /// reaches a worker.
     pub(crate) is_from_coordinator: bool,
 }
 
@@ -20,24 +22,26 @@ pub enum JobKind {
     Get,
     EndOffset,
     Admin,
-    /// A group coordinator loads or saves its groups.
+    /// A consumer-group coordinator loads or stores its groups.
     Coordinator,
     /// A client that confirms a get asks for a replica's term.
     Term,
 }
 
+/// The request inside a [`Job`].
 #[derive(Debug)]
 pub(crate) enum JobBody {
     Batch(BatchPlan),
     Read(ReadQuery),
     /// A get that its client will confirm.
     UnconfirmedRead(ReadQuery),
-    /// Any replica answers it.
+    /// Asks for the replica's term. A follower answers it too.
     Term,
     AlterCluster(MetadataProposal),
 }
 
-/// The name is for the refusal, should it turn out to have been dropped.
+/// What a read looks up. The name is kept for the error, in case the table or stream has been
+/// dropped.
 #[derive(Debug)]
 pub(crate) enum ReadQuery {
     Row(Name, RowKey),
@@ -45,7 +49,7 @@ pub(crate) enum ReadQuery {
 }
 
 impl JobBody {
-    /// Roughly what it takes to hold.
+    /// Roughly the memory that the job takes.
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
@@ -92,13 +96,14 @@ impl Job {
         self
     }
 
-    /// For a group coordinator, which alone may name the groups' tables.
+    /// Makes a consumer-group coordinator's batch. No other batch may name the groups' tables.
     pub fn for_group_coordinator(partition: PartitionId, batch: &Batch) -> Self {
         let body = JobBody::Batch(BatchPlan::of_groups(partition, batch));
         Self { group: partition.into(), body, is_from_coordinator: true }
     }
 
-    /// If so, and it is a get, the leader leaves it to the client to find out whether it still leads.
+    /// If `is_wanted` and the job is a get, the leader skips ReadIndex, and the client confirms the
+    /// leadership itself. See `journal/one-round-trip-reads.md`.
     pub fn unconfirmed(self, is_wanted: bool) -> Self {
         let body = match self.body {
             JobBody::Read(query @ ReadQuery::Row(..)) if is_wanted => {
@@ -117,6 +122,7 @@ impl Job {
         Ok(Self { group: partition.into(), body: JobBody::Term, is_from_coordinator: false })
     }
 
+    /// Proposes a change of cluster metadata to the control group.
     pub fn alter_cluster(proposal: MetadataProposal) -> Self {
         Self {
             group: GroupId::Control,
@@ -136,7 +142,7 @@ impl Job {
         }
     }
 
-    /// Only this group's leader will do the job. Any other node refuses it.
+    /// The Raft group whose leader must do the job. Any other node refuses it.
     pub fn group(&self) -> GroupId {
         self.group
     }

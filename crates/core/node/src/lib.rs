@@ -1,9 +1,17 @@
-//! A Kore node as inputs and effects: no sockets, files, threads or clocks.
+//! A Kore node as a state machine, with no sockets, files, threads or clocks.
 //!
-//! A node is a few [`Worker`]s that share nothing and talk through their driver. Each *shard*
-//! hosts the replicas of some partitions. The *system worker* hosts the control group's replica, and
-//! keeps what concerns the node as a whole: the map, the time, and whether its disk is to be
-//! trusted. The server gives each worker a thread; the simulator runs whole clusters in one.
+//! A node is a few [`Worker`]s that share no memory. Each takes [`Input`]s and returns [`Effect`]s,
+//! which its *driver* carries out. The server gives each worker a thread, and the simulator runs
+//! whole clusters in one thread.
+//!
+//! - A *shard* holds the replicas of some of the node's partitions (`shard/`).
+//! - The *system worker* holds the control group's replica. It also keeps what concerns the whole
+//!   node: the cluster map, cluster time, the failure detector, and whether the disk can be
+//!   trusted.
+//! - Both wrap the Raft library in the same way, and write to the node's one write-ahead log.
+//!
+//! A worker runs in *iterations*: any number of calls to [`Worker::step`], and then one to
+//! [`Worker::finish`]. Start reading at `io.rs`, which states what a driver must guarantee.
 
 mod config;
 mod context;

@@ -1,4 +1,4 @@
-//! What the workers of one node tell each other.
+//! The messages between the workers of one node.
 
 use std::sync::Arc;
 
@@ -8,58 +8,64 @@ use kore_model::{Instant, NodeId, PartitionId, Resource};
 use crate::WorkerId;
 use crate::system::{NodeClocks, DiskTrust};
 
+/// A message from one worker to another on the same node. Its contents are hidden from the driver.
 #[derive(Clone, Debug)]
 pub struct LocalEnvelope(pub(crate) LocalMessage);
 
 impl LocalEnvelope {
-    /// Whether it comes periodically, and matters only by the worker's next input.
+    /// Whether the message is periodic, and can wait for the worker's next input without waking it.
     pub fn is_routine(&self) -> bool {
         matches!(self.0, LocalMessage::Clock(_) | LocalMessage::LoadProbe { is_timed: false, .. })
     }
 }
 
+/// The contents of a [`LocalEnvelope`]. The system worker sends all those up to `LoadProbe`.
 #[derive(Clone, Debug)]
 pub(crate) enum LocalMessage {
-    /// From the system worker, as are all up to `LoadProbe`.
+    /// The node has a newer cluster map.
     Map(Arc<ClusterMap>),
+    /// The node has new bounds on cluster time.
     Clock(NodeClocks),
     /// The peer's process is known not to be running.
     PeerDown(NodeId),
-    /// The peer has stopped answering, until it is `PeerHeard`.
+    /// The peer has stopped answering pings. That holds until `PeerHeard`.
     PeerSilent(NodeId),
     PeerHeard(NodeId),
-    /// An empty disk stands where the peer was.
+    /// An empty disk has answered at the peer's address.
     EmptyDisk(NodeId),
-    /// The peer has been heard after all. It was the empty disk, still joining.
+    /// The peer has been heard after all: the empty disk was the peer itself, still joining.
     PeerJoined(NodeId),
+    /// The node has more evidence that its disk has forgotten nothing.
     Trust(DiskTrust),
-    /// The attestors that could yet miss this run. It first comes ahead of the first map.
+    /// The attestors that may not yet have noticed this incarnation. The first of these comes
+    /// before the first map.
     PendingAttestors(Vec<NodeId>),
     /// The node is near this limit, or is no longer near any.
     NearLimit(NodeId, Option<Resource>),
-    /// The nodes that are demoted for being slow, of this one and its neighbours.
+    /// The nodes that are demoted for being slow, among this node and its neighbours.
     SlowNodes(Vec<NodeId>),
-    /// Asks a shard to answer with `LoadReport`. Only a timed one wakes it.
+    /// Asks a shard for a `LoadReport`. Only a timed probe wakes the shard.
     LoadProbe {
         sent: Instant,
         is_timed: bool,
     },
-    /// To the system worker, with [`crate::context::WorkerState::work`].
+    /// Answers a `LoadProbe`, with [`crate::context::WorkerState::work`].
     LoadReport {
         shard: WorkerId,
         sent: Instant,
         work: u64,
         logged_bytes: u64,
     },
-    /// From a worker to all shards: the node counts as catching up until then.
+    /// Tells all shards that the node counts as catching up until this instant.
     CatchingUp(Instant),
-    /// From a shard to all: the partition has a new leader.
+    /// Tells all shards that the partition has a new leader.
     Elected(PartitionId, NodeId),
-    /// From a shard to all: its replica of the partition knows of no leader, or is gone.
+    /// Tells all shards that the sender's replica of the partition knows of no leader, or is gone.
     Leaderless(PartitionId),
-    /// To the shard that ceded it.
+    /// Tells the shard from which the partition migrated that the sender has taken it over.
     MigrationDone(PartitionId),
-    /// To the system worker: by this map, every replica of the shard is past its probation.
+    /// Tells the system worker that every replica that this map gives the shard has ended its
+    /// probation.
     Proven {
         shard: WorkerId,
         map_version: u64,

@@ -1,5 +1,7 @@
-//! The paths that few runs reach, as [`kore_partition::rare`] names them.
+//! The code paths that few runs reach, each marked with [`kore_partition::rare`].
 
+/// The message of every rare path in the core. The simulator counts the seeds that reach each one,
+/// and reports those that none did.
 pub const RARE_PATHS: &[&str] = &[
     "a batch gave way to an expiry",
     "a batch met a dropped table or stream",

@@ -1,4 +1,4 @@
-//! What a worker tells an operator.
+//! What a worker reports to an operator.
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use kore_model::{NodeId, Slowness};
 
 use crate::context::Context;
 
+/// A worker's answer to [`crate::Input::Status`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct WorkerStatus {
     pub replicas: Vec<LocalReplicaStatus>,
@@ -14,11 +15,11 @@ pub struct WorkerStatus {
     /// A write to its log has waited for over two seconds.
     pub disk_is_hung: bool,
     pub disk_is_full: bool,
-    /// It has been told to stop, and is handing over what it leads.
+    /// The node has been told to stop, and is transferring its leaderships.
     pub is_stopping: bool,
-    /// The peers whose heartbeats it should get, and has not for two seconds.
+    /// The peers whose heartbeats are expected, and have not come for two seconds.
     pub silent_peers: Vec<NodeId>,
-    /// Why the node has given up its leaders, if it has.
+    /// Why the node is demoted for being slow, if it is.
     pub slowness: Option<Slowness>,
 }
 
@@ -36,7 +37,7 @@ impl WorkerStatus {
     }
 }
 
-/// What has been fetched of peers' checkpoints since the process started.
+/// Counts of the snapshot transfers that a shard has received since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TransferStats {
     pub bytes: u64,
@@ -45,6 +46,7 @@ pub struct TransferStats {
     pub restarted: u64,
 }
 
+/// The state of this node's replica of one Raft group.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LocalReplicaStatus {
     pub group: GroupId,
@@ -54,29 +56,31 @@ pub struct LocalReplicaStatus {
     pub applied_index: u64,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
-    /// The replica takes no part until it has heard from these, as its disk may be an old one.
+    /// The replica takes no part in its group until it has heard from these nodes, because its disk
+    /// may be an old copy.
     pub waiting_for: Vec<NodeId>,
-    /// It follows the log, but its disk does not yet have the state before that.
+    /// The replica follows the log, but its disk does not yet have the snapshot that the log starts
+    /// from.
     pub restoring: bool,
-    /// It has restarted, and may not stand for election until it has caught up.
+    /// The replica has restarted, and may not stand for election until it has caught up.
     pub on_probation: bool,
-    /// It leads, and takes requests.
+    /// The replica leads, and takes requests.
     pub serving: bool,
     /// If it leads: the voters that have not answered it for a second.
     pub silent_voters: Vec<NodeId>,
     /// If it leads: the voters that are over a second behind.
     pub lagging_voters: Vec<NodeId>,
-    /// Of rows and request IDs.
+    /// The size of the partition's rows and request IDs.
     pub bytes: u64,
     pub keys: u64,
     pub request_ids: u64,
-    /// Shares of batches that hold locks here, or wait for them.
+    /// The sub-batches that hold locks here, or wait for them.
     pub intents: u64,
     pub oldest_intent: Option<Duration>,
-    /// Committed batches that some other partition has yet to apply.
+    /// The transaction records of committed batches that some other partition has yet to apply.
     pub records: u64,
-    /// The group's moves so far, in the map that the replica goes by.
+    /// How many times the group has been moved, according to the replica's map.
     pub moves: u32,
-    /// Those that it has served as leader, other partitions' included.
+    /// The requests that the replica has served as leader, including those from other partitions.
     pub requests: u64,
 }

@@ -1,4 +1,5 @@
-//! Says which envelopes may wait for a packet that is going anyway.
+//! Classifies envelopes by urgency, so that the driver can coalesce them into fewer packets. See
+//! `journal/packets.md`.
 
 use kore_commit::Message;
 use kore_partition::{Ack, Decision};

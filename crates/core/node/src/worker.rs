@@ -1,4 +1,4 @@
-//! The one door to a node's logic.
+//! The entry point to a node's logic.
 
 use std::sync::Arc;
 
@@ -11,6 +11,10 @@ use crate::system::SystemWorker;
 use crate::context::{WorkerState, Context};
 use crate::{NodeConfig, Corrupt, Effect, Input, Now, WorkerId};
 
+/// One single-threaded state machine of a node: the system worker or a shard.
+///
+/// The driver first recovers it with [`Self::load`] and [`Self::replay`]. It then runs iterations,
+/// each of some calls to [`Self::step`] and one to [`Self::finish`].
 pub struct Worker {
     state: WorkerState,
     role: Role,
@@ -22,8 +26,8 @@ enum Role {
 }
 
 impl Worker {
-    /// A node's workers, by [`WorkerId`]. `map` is the one that the node founded or joined with:
-    /// it finds newer ones in its log.
+    /// Creates a node's workers, in the order of their [`WorkerId`]s. `map` is the one that the
+    /// node was bootstrapped or joined with. Replay finds any newer ones in the log.
     pub fn all(config: &NodeConfig, map: ClusterMap) -> Vec<Self> {
         let map = Arc::new(map);
         let worker = |id| {
@@ -36,8 +40,9 @@ impl Worker {
         (0..=config.shards).map(WorkerId).map(worker).collect()
     }
 
-    /// First of all, each checkpoint file goes to the worker of its partition: its blocks, up to
-    /// the last sound seal. Later saves may add to the file from there.
+    /// Loads a partition's checkpoint file, which is the first step of recovery. `blocks` must end
+    /// with the file's last complete, undamaged checkpoint. Later checkpoints may be appended from
+    /// there.
     pub fn load(
         &mut self,
         partition: PartitionId,
@@ -50,8 +55,9 @@ impl Worker {
         }
     }
 
-    /// Next, before [`Input::Start`], every worker is given every chunk of the write-ahead log, in
-    /// order. Each skips what is not its own. The only effects are to publish and unpublish.
+    /// Replays a chunk of the write-ahead log, which is the second step of recovery. Before
+    /// [`Input::Start`], every worker is given every chunk in order, and skips the records of other
+    /// workers' groups. The only effects are those on the stored events.
     pub fn replay(
         &mut self,
         position: u64,
@@ -71,9 +77,10 @@ impl Worker {
         Ok(())
     }
 
+    /// Handles one input. Most of the work that follows from it waits for [`Self::finish`].
     pub fn step(&mut self, now: Now, input: Input, effects: &mut Vec<Effect>) {
         match &input {
-            // The groups have gone on without it, so whatever its disk holds is old.
+            // The groups have moved on without a retired node, so whatever its disk holds is stale.
             Input::Peer { from, .. } if self.state.map.is_retired(*from) => return,
             Input::Peer { .. } | Input::Job { .. } => self.state.inputs += 1,
             Input::DiskFull(full) => self.state.is_disk_full = *full,
@@ -93,16 +100,17 @@ impl Worker {
         }
     }
 
-    /// Does early the part of [`Self::finish`] that clients are waiting for, which is all but
-    /// followers' applying. A driver need not call it.
+    /// Does the part of [`Self::finish`] that clients are waiting for, which is everything but the
+    /// followers' applying. A driver may call it to get that part out first, but need not.
     pub fn finish_leaders(&mut self, now: Now, effects: &mut Vec<Effect>) {
         if let Role::Shard(shard) = &mut self.role {
             shard.finish_leaders(&mut Context { now, state: &mut self.state, effects });
         }
     }
 
-    /// Ends a run of steps: proposes, replicates, applies, and asks for at most one write. The
-    /// longer the run, the more shares each entry, message and flush.
+    /// Ends an iteration: proposes, replicates, applies, and asks for at most one write to the log.
+    /// The more steps an iteration has, the more of them share each entry, message and flush. See
+    /// `journal/rounds.md`.
     pub fn finish(&mut self, now: Now, effects: &mut Vec<Effect>) {
         let cx = &mut Context { now, state: &mut self.state, effects };
         match &mut self.role {

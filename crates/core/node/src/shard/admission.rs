@@ -1,14 +1,14 @@
-//! Where clients' jobs wait when there are more than one turn should start.
+//! Admission control: a fair queue for clients' jobs, which sheds load. See `journal/overload.md`.
 //!
-//! A turn does all that its peers ask, since that work is half done, and starts only so many jobs.
-//! So however much is offered, turns stay short and what has begun gets finished. Nothing has been
-//! done for the jobs that wait here, and refusing them wastes nothing.
+//! An iteration handles every message from a peer, because that work is already half done, but
+//! starts only a limited number of jobs. So under any load, iterations stay short and started work
+//! finishes. No work has been done for a queued job, so refusing it wastes nothing.
 //!
-//! - Each partition has a line for reads and one for batches, and the lines take turns. So a hot
-//!   partition waits behind itself. And clients that read before they write are held up at the
-//!   read, since only those who got past it come back with a batch.
-//! - A burst, or the backlog from a stall or a failover, is left to drain. Only a crowd that stays
-//!   is refused.
+//! - Each partition has one queue for reads and one for batches, and the queues are served
+//!   round-robin. So a hot partition delays only itself. Clients that read before they write are
+//!   throttled at the read, because only those that get past it come back with a batch.
+//! - A burst, or the backlog from a stall or a failover, is left to drain. Waiting jobs are shed
+//!   only if the congestion persists.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
@@ -23,25 +23,27 @@ use crate::Caller;
 use crate::job::JobBody;
 use crate::context::Context;
 
-/// A job that has waited this long is part of a crowd. It is well short of the silence at which a
-/// client doubts a node.
+/// The queue is congested if a job has waited this long. This is well below the silence after which
+/// a client suspects a node.
 const LONG_WAIT: Duration = Duration::from_millis(100);
-/// A crowd that lasts longer is no backlog, but overload.
+/// Congestion that lasts longer than this is overload, and not a passing backlog.
 const OVERLOAD_AFTER: Duration = Duration::from_secs(3);
-/// A crowd that is back within this long never left.
+/// Congestion that returns within this time counts as continuous.
 const CONGESTION_GAP_MAX: Duration = Duration::from_secs(1);
-/// No disk takes this long over one sync. It has a queue, and batches had better wait here.
+/// A log write that has waited longer than this shows that the disk has a queue. Batches then wait
+/// here, where they can still be refused.
 const SYNC_MAX: Duration = Duration::from_millis(200);
 
+/// The jobs that wait to start on one shard.
 #[derive(Debug, Default)]
 pub(super) struct AdmissionQueue {
-    /// None is empty.
+    /// The jobs, each with the time that it arrived. No queue in the map is empty.
     queues: BTreeMap<QueueKey, VecDeque<(Instant, QueuedRequest)>>,
     last_served: QueueKey,
     bytes: usize,
-    /// In this turn.
+    /// How many jobs have started in this iteration.
     started: usize,
-    /// From when the present crowd was first seen to when it was last.
+    /// When the current congestion was first and last seen.
     congestion: Option<Range<Instant>>,
 }
 
@@ -51,6 +53,7 @@ struct QueueKey {
     is_read: bool,
 }
 
+/// A client's job that has yet to start.
 #[derive(Debug)]
 pub(super) struct QueuedRequest {
     pub caller: Caller,
@@ -59,7 +62,8 @@ pub(super) struct QueuedRequest {
 }
 
 impl AdmissionQueue {
-    /// Gives the visitor back if it may start at once.
+    /// Returns the request if it may start at once. Otherwise queues it, or refuses it if there is
+    /// no room.
     pub fn offer(
         &mut self,
         to: PartitionId,
@@ -74,7 +78,7 @@ impl AdmissionQueue {
             self.started += 1;
             return Some(request);
         }
-        // A quarter is kept for those who have nobody ahead of them.
+        // A quarter of the space is reserved for requests whose own queue is empty.
         let most = cx.state.config.queued_bytes;
         let room = if self.queues.contains_key(&key) { most / 4 * 3 } else { most };
         if self.bytes < room {
@@ -87,14 +91,15 @@ impl AdmissionQueue {
         None
     }
 
-    /// The next visitor that may start. Call it at the end of each turn, until there is none.
+    /// Takes the next request that may start. The shard calls this at the end of each iteration
+    /// until it returns `None`, which also resets the count for the next iteration.
     pub fn pop_next(&mut self, cx: &Context) -> Option<(PartitionId, QueuedRequest)> {
         let Some(key) = self.next_queue(cx) else {
             self.started = 0;
             return None;
         };
         let queue = self.queues.get_mut(&key).expect("it was just found");
-        let (_, request) = queue.pop_front().expect("no line is empty");
+        let (_, request) = queue.pop_front().expect("no queue is empty");
         if queue.is_empty() {
             self.queues.remove(&key);
         }
@@ -103,7 +108,8 @@ impl AdmissionQueue {
         Some((key.partition, request))
     }
 
-    /// Refuses those who are out of time, and under overload those who have waited long.
+    /// Refuses the requests that are past their deadlines and, under overload, those that have
+    /// waited for [`LONG_WAIT`].
     pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now.instant;
         let has_waited = |since: Instant| now - since > LONG_WAIT;
@@ -130,7 +136,9 @@ impl AdmissionQueue {
     }
 
     fn next_queue(&self, cx: &Context) -> Option<QueueKey> {
-        self.has_room(cx).then_some(())?;
+        if !self.has_room(cx) {
+            return None;
+        }
         let after = self.queues.range((Excluded(self.last_served), Unbounded));
         let queues = after.chain(self.queues.range(..=self.last_served));
         queues.map(|(&key, _)| key).find(|key| key.is_unblocked(cx))

@@ -1,11 +1,12 @@
-//! A partition's state, fed with committed entries that it may be ahead of, or behind.
+//! Applies committed entries to a partition's state, which may be ahead of the log or behind it.
 //!
-//! A checkpoint can be newer than the log, and then entries are passed over until the log has
-//! caught up. The log can also start after the state ends, and then entries wait in a backlog
-//! until a checkpoint from a peer closes the gap.
+//! A checkpoint can be newer than the log, and entries are then skipped until the log has caught
+//! up. The log can also start after the state ends. Entries then wait in a backlog until a snapshot
+//! from a peer closes the gap (`journal/catch-up.md`).
 //!
-//! The event store can be ahead of the state too. When the state passes into a new epoch, what the
-//! store has beyond it may be of entries that were lost, so it is truncated first.
+//! The event store can be ahead of the state too. When the state enters a new epoch, the store's
+//! later events may come from entries that were lost, so they are truncated first
+//! (`journal/trust-disk.md`).
 
 use std::collections::VecDeque;
 
@@ -15,10 +16,11 @@ use super::entry;
 use crate::replica::{EpochGap, LogEntry, LogId};
 use crate::{Corrupt, Effect};
 
-/// Ten seconds of the hottest partition that we expect. Beyond it we take no more entries, and
-/// skip again once the transfer is done.
+/// The backlog holds ten seconds of the hottest partition that we expect. Beyond this the replica
+/// takes no more entries, and installs another snapshot once the transfer is done.
 const BACKLOG_BYTES_MAX: usize = 512 << 20;
 
+/// A partition's state, with the committed entries that cannot be applied to it yet.
 pub(super) struct Applier {
     pub partition: Partition,
     /// Consecutive entries, up to the last that was committed.
@@ -40,7 +42,8 @@ impl Applier {
         LogId { term: partition.term(), index: partition.index() }
     }
 
-    /// The index that a checkpoint must reach to close the gap, if there is one.
+    /// The index that a snapshot must reach to close the gap between the state and the backlog, if
+    /// there is a gap. `applied` is the last index that Raft has handed over.
     pub fn gap(&self, applied: u64) -> Option<u64> {
         let backlog = self.backlog.front().zip(self.backlog.back());
         let backlog = backlog.filter(|(_, last)| last.index == applied);
@@ -52,13 +55,15 @@ impl Applier {
         self.backlog_bytes > BACKLOG_BYTES_MAX
     }
 
+    /// Applies the entry if it is the next one, keeps it in the backlog if it is a later one, and
+    /// ignores it otherwise.
     pub fn apply(
         &mut self,
         entry: &LogEntry,
         effects: &mut Vec<Effect>,
         observe: impl FnMut(ApplyOutput, &Partition),
     ) -> Result<(), Corrupt> {
-        // Replay also meets the entries of a log that had diverged, and was given up.
+        // Replay also meets the entries of a diverged log that was later discarded.
         if entry.term < self.partition.term() {
             return Ok(());
         }
@@ -75,7 +80,8 @@ impl Applier {
         Ok(())
     }
 
-    /// To be called before the state goes on to one of `term`.
+    /// Truncates the stored events if `term` begins a new epoch. Call it before the state enters
+    /// that term.
     pub fn enter_term(&self, term: u64, effects: &mut Vec<Effect>) {
         if epoch(term) > epoch(self.partition.term()) {
             self.truncate_events(effects);
@@ -83,7 +89,8 @@ impl Applier {
         }
     }
 
-    /// Replay has come to where the replica started over. Returns whether the state was from before.
+    /// Handles the log record at which a diverged replica started over. Resets the state if it is
+    /// from before that record, and returns whether it did.
     pub fn reset_if_diverged(
         &mut self,
         gap: EpochGap,
@@ -107,7 +114,7 @@ impl Applier {
         self.backlog_bytes -= bytes.sum::<usize>();
     }
 
-    /// Goes on from a checkpoint.
+    /// Replaces the state with one loaded from a checkpoint, and applies the backlog to it.
     pub fn replace(&mut self, partition: Partition, effects: &mut Vec<Effect>) {
         let next_offsets = partition.next_offsets().clone();
         effects.push(Effect::Resume { partition: partition.id(), next_offsets });
@@ -121,6 +128,7 @@ impl Applier {
         effects.push(Effect::EventsEpoch { partition: self.partition.id(), epoch: epoch(term) });
     }
 
+    /// Drops the stored events that the state has not published.
     pub fn truncate_events(&self, effects: &mut Vec<Effect>) {
         let next_offsets = self.partition.next_offsets().clone();
         effects.push(Effect::Truncate { partition: self.partition.id(), next_offsets });

@@ -1,7 +1,9 @@
-//! When a partition is checkpointed, and at what pace.
+//! Decides when a partition is checkpointed, and writes the checkpoint a slice at a time. See
+//! `journal/checkpoints.md`.
 //!
-//! Each slice waits for the last to be written, so a checkpoint goes as fast as the disk and
-//! never holds up the shard for longer than a slice.
+//! A checkpoint is incremental: it appends the changes since the last one to the partition's file.
+//! Each slice waits for the previous one to be written. So a checkpoint goes as fast as the disk,
+//! and never blocks the shard for longer than one slice.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -15,20 +17,23 @@ use crate::Effect;
 use crate::replica::RaftGroup;
 use crate::context::Context;
 
-/// A checkpoint is due when its first unsaved entry is this far through the log's budget, or
-/// after this long. Both are drawn anew each time, so that partitions do not fall due together.
+/// A checkpoint is due when the log has grown by this fraction of its budget since the first entry
+/// that no checkpoint covers, or after `DUE_AFTER`. Both are drawn at random each time, so that
+/// partitions do not fall due together.
 const DUE_AGE: Range<f64> = 0.25..0.5;
 const DUE_AFTER: Range<Duration> = Duration::from_secs(60)..Duration::from_secs(120);
-/// A file is written afresh once it is this many times the size of the state. It is drawn for each
-/// file, since partitions grow alike and would otherwise all be written again at once.
+/// A file is rewritten once it is this many times the size of the state. The factor is drawn for
+/// each file, because partitions grow alike and would otherwise all be rewritten at once.
 const GROWTH_MAX: Range<f64> = 1.5..2.5;
-/// How long after serving a piece of the file we keep from replacing it.
+/// How long a file is kept from being rewritten after a peer has asked for a chunk of it.
 const PIN_DURATION: Duration = Duration::from_secs(5);
 
+/// The schedule of one partition's checkpoints, and the progress of the current one.
 pub(super) struct CheckpointScheduler {
     file_bytes: usize,
     growth_max: f64,
-    /// The file does not lead up to the state in memory, so it cannot be added to.
+    /// The file is not a prefix of the state in memory, or is too large, so the next slice starts a
+    /// new file.
     needs_new_file: bool,
     progress: Option<InProgress>,
     due_age: f64,
@@ -36,17 +41,21 @@ pub(super) struct CheckpointScheduler {
     pinned_until: Instant,
 }
 
-/// A checkpoint under way, with a slice at the disk.
+/// A checkpoint that is under way. One of its slices is being written.
 struct InProgress {
+    /// Whether the checkpoint started a new file.
     is_fresh: bool,
+    /// The bytes that a slice may take. It doubles whenever the partition changes faster than it is
+    /// written.
     budget: usize,
-    /// The changes that the last slice left.
+    /// How many changes remained after the last slice.
     unsaved: usize,
-    /// The index at which that slice sealed, if it did.
+    /// The checkpoint's log index, if the last slice completed it.
     end_index: Option<u64>,
 }
 
 impl CheckpointScheduler {
+    /// `file_bytes` is the size of the partition's checkpoint file, if it has one.
     pub fn new(file_bytes: Option<usize>, cx: &mut Context) -> Self {
         Self {
             file_bytes: file_bytes.unwrap_or(0),
@@ -71,7 +80,8 @@ impl CheckpointScheduler {
         self.due_at = Instant::default();
     }
 
-    /// Whether the file will stay as it is, but for additions, while a peer reads it.
+    /// Keeps the file from being rewritten while a peer reads it. Returns false if it is too late
+    /// for that.
     pub fn pin_file(&mut self, now: Instant) -> bool {
         self.pinned_until = now + PIN_DURATION;
         !self.needs_new_file && self.progress.as_ref().is_none_or(|progress| !progress.is_fresh)
@@ -95,7 +105,8 @@ impl CheckpointScheduler {
         );
     }
 
-    /// The disk has taken the last slice.
+    /// Writes the next slice, or finishes the checkpoint, now that the previous slice has been
+    /// written.
     pub fn written(&mut self, partition: &mut Partition, raft: &mut RaftGroup, cx: &mut Context) {
         let progress = self.progress.take().expect("a slice was at the disk");
         let Some(index) = progress.end_index.filter(|_| !self.needs_new_file) else {

@@ -1,4 +1,5 @@
-//! A host's work on checkpoints: making its own, lending it to peers, and fetching theirs.
+//! A replica's work on checkpoints: writing its own, serving it to peers as a snapshot, and
+//! fetching and installing theirs. See `journal/catch-up.md`.
 
 use kore_model::NodeId;
 use kore_partition::rare;
@@ -11,7 +12,8 @@ use crate::replica::SnapshotMeta;
 use crate::context::Context;
 use crate::{CheckpointCursor, Effect, SnapshotChunk};
 
-/// How many more of each a shard may start. Each holds a slice or a backlog in memory.
+/// How many more checkpoints and snapshot transfers a shard may start. They are limited because
+/// each holds a slice or a backlog in memory.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct CheckpointPermits {
     pub checkpoints: usize,
@@ -19,7 +21,8 @@ pub(super) struct CheckpointPermits {
 }
 
 impl CheckpointPermits {
-    /// More for a shard with more partitions, since each is then smaller.
+    /// Counts the permits that are not in use. A shard with more partitions has more, because each
+    /// partition is then smaller.
     pub fn left<'a>(replicas: impl ExactSizeIterator<Item = &'a PartitionReplica>) -> Self {
         let limit = 4 + replicas.len() / 64;
         replicas.fold(Self { checkpoints: limit, transfers: limit }, |left, replica| Self {
@@ -30,11 +33,13 @@ impl CheckpointPermits {
 }
 
 impl PartitionReplica {
-    /// A transfer that nobody serves takes nothing from the others.
+    /// Whether the replica is fetching a snapshot. A stuck transfer does not count, so that it does
+    /// not keep a permit from the others.
     pub fn is_fetching_snapshot(&self) -> bool {
         self.transfer.as_ref().is_some_and(|transfer| !transfer.is_stuck())
     }
 
+    /// Starts a snapshot transfer if the state is behind the log, and a checkpoint if one is due.
     pub fn start_checkpoint_work(&mut self, permits: &mut CheckpointPermits, cx: &mut Context) {
         if self.raft.has_diverged() {
             return;
@@ -56,9 +61,10 @@ impl PartitionReplica {
         }
     }
 
-    /// Gets ready for a skip, and returns whether we are. It throws our log away, so every
-    /// committed entry there must first be in our checkpoint: another replica that has skipped may
-    /// have nobody else to get it from.
+    /// Prepares to install a snapshot's metadata, and returns whether the replica is ready to.
+    ///
+    /// Installing discards our log, so every committed entry in it must first be in our checkpoint.
+    /// Another replica that has installed a snapshot may have no other source for those entries.
     pub fn prepare_to_install_snapshot(
         &mut self,
         snapshot: &SnapshotMeta,
@@ -73,11 +79,13 @@ impl PartitionReplica {
             self.checkpoints.make_due();
             return false;
         }
-        // The tail piles up until the transfer is done, so there must be room for one.
+        // New entries pile up in the backlog until the transfer is done, so it must be able to
+        // start now.
         self.start_transfer(permits, cx)
     }
 
-    /// Returns whether we have one now.
+    /// Starts a transfer if there is none and a permit is free. Returns whether one is now under
+    /// way.
     fn start_transfer(&mut self, permits: &mut CheckpointPermits, cx: &Context) -> bool {
         if self.transfer.is_none() && permits.transfers > 0 {
             permits.transfers -= 1;
@@ -107,7 +115,8 @@ impl PartitionReplica {
         self.checkpoints.written(&mut self.applier.partition, &mut self.raft, cx);
     }
 
-    /// Memory still has all that the file had.
+    /// Schedules a new file in place of a damaged one. Memory still has everything that the file
+    /// had.
     pub fn lose_checkpoint(&mut self) {
         rare!("a checkpoint was found damaged");
         self.checkpoints.invalidate_file();
@@ -115,6 +124,8 @@ impl PartitionReplica {
         self.raft.set_checkpoint_index(0);
     }
 
+    /// Serves a peer's request for a chunk, or takes the answer to ours. Once the whole snapshot
+    /// has arrived, it replaces the partition's state.
     pub fn receive_transfer(
         &mut self,
         peer: NodeId,
@@ -148,6 +159,7 @@ impl PartitionReplica {
         }
     }
 
+    /// Sends a peer what the driver has read for it from our checkpoint file.
     pub fn send_snapshot_chunk(
         &self,
         to: NodeId,
@@ -167,6 +179,7 @@ impl PartitionReplica {
         cx.send(to, self.applier.partition.id().into(), PeerMessage::Transfer(message));
     }
 
+    /// Answers a peer that needs a snapshot which includes the entry at `index`.
     fn serve_snapshot(
         &mut self,
         to: NodeId,

@@ -1,4 +1,4 @@
-//! A partition's entries: when commands become one, and the events that come of applying it.
+//! Gathers a leader's commands into log entries, and publishes the events of applied entries.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,15 +12,15 @@ use crate::{Corrupt, Effect};
 /// An entry is closed once it is this large, to keep messages modest.
 const ENTRY_BYTES: usize = 256 << 10;
 
-/// How long a command that nobody waits for may wait for company.
+/// How long a command that nobody waits for may linger, so as to share an entry with later ones.
 const LINGER: Duration = Duration::from_millis(10);
 
-/// Commands on their way into the log. An entry costs far more than a command, so those of one
-/// turn share one, and those that nobody waits for ride with the next that somebody does.
+/// Commands that have yet to be proposed. An entry costs far more than a command, so the commands
+/// of one iteration share an entry, and those that nobody waits for linger for the next urgent one.
 #[derive(Debug, Default)]
 pub(super) struct PendingEntries {
     builders: VecDeque<EntryBuilder>,
-    /// When they must go, if there are any.
+    /// When the commands must be proposed, if there are any.
     due: Option<Instant>,
 }
 
@@ -30,7 +30,7 @@ impl PendingEntries {
             Some(builder) => builder.push(command),
             None => self.builders.push_back(EntryBuilder::new(command)),
         }
-        // The caller has had its answer by the time of these.
+        // The client already has its answer when these commands are made.
         let can_wait = matches!(
             command,
             PartitionCommand::Resolve { decision: Decision::Commit(None), .. }
@@ -41,7 +41,7 @@ impl PendingEntries {
         self.due = Some(self.due.map_or(due, |earlier| earlier.min(due)));
     }
 
-    /// None is to wait for company.
+    /// Makes every pending command due now.
     pub fn stop_lingering(&mut self, now: Instant) {
         self.due = self.due.map(|_| now);
     }
@@ -54,7 +54,8 @@ impl PendingEntries {
         self.due.is_some_and(|due| due <= now)
     }
 
-    /// The stamp is given now, so that no TTL counts from before its command arrived.
+    /// Takes the next entry. It gets its time only now, so that no TTL counts from before its
+    /// command arrived.
     pub fn pop(&mut self, bounds: TimeBounds) -> Option<Vec<u8>> {
         let builder = self.builders.pop_front()?;
         self.due = self.due.filter(|_| !self.is_empty());
@@ -62,8 +63,8 @@ impl PendingEntries {
     }
 }
 
-/// Applies a committed entry and publishes its events. `observe` gets all else that comes of
-/// each command, before the next is applied.
+/// Applies a committed entry and publishes its events. `observe` gets each command's other outputs
+/// before the next command is applied.
 pub(super) fn apply(
     entry: &LogEntry,
     partition: &mut Partition,
@@ -85,8 +86,8 @@ pub(super) fn apply(
     })?)
 }
 
-/// Gathers a run of one stream's events into one effect, after the `earlier` entries' effects.
-/// Returns an output of any other kind.
+/// Merges consecutive events of one stream into one effect, but not into the first `earlier`
+/// effects, which belong to earlier entries. Returns an output of any other kind.
 fn publish(
     output: ApplyOutput,
     partition: PartitionId,

@@ -1,14 +1,16 @@
-//! Notices that a partition is home to so many batches that other leaders should coordinate them.
+//! Detects that a partition is home to so many batches that other leaders should coordinate them.
+//! See `journal/hot-home.md`.
 
 use std::time::Duration;
 
 use kore_model::Instant;
 
-/// Short, because until clients have been told, each sends its batches straight here.
+/// The period over which batches are counted. It is short because clients send every batch here
+/// until they are told that the partition is hot.
 const WINDOW: Duration = Duration::from_millis(100);
 const ANNOUNCE_PERIOD: Duration = Duration::from_secs(1);
 
-/// Counts a leader's batches that have participants.
+/// Measures the rate at which a leader decides batches that involve other partitions.
 #[derive(Debug, Default)]
 pub(super) struct HotPartitionDetector {
     batches: u32,

@@ -1,8 +1,8 @@
 //! Bounds the bytes of the batches that all of a shard's leaders are coordinating.
 //!
 //! Each partition has a bound of its own, but a node may lead hundreds. Once the shard's budget is
-//! taken, a partition is held to an equal share of it. So one whose batches are stuck cannot stop
-//! the others, and the total stays within twice the budget.
+//! used up, each partition is limited to an equal share of it. So a partition whose batches are
+//! stuck cannot block the others, and the total stays within twice the budget.
 
 use super::partition_replica::PartitionReplica;
 use super::replica_table::ReplicaTable;
@@ -10,7 +10,8 @@ use super::replica_table::ReplicaTable;
 /// Admits batches against [`crate::NodeConfig::queued_bytes`].
 #[derive(Debug, Default)]
 pub(super) struct InFlightBudget {
-    /// The last total, and all that was admitted since. It spares most batches a recount.
+    /// An upper bound on the bytes in flight: the last exact total, plus all that was admitted
+    /// since. It saves most batches a recount.
     estimate: usize,
     leaders: usize,
 }

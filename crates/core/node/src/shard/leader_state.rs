@@ -1,5 +1,8 @@
-//! All that a partition's leader holds during one term. None of it outlives the term, so a
-//! command can never be proposed in a term that is not the one it was made in.
+//! The state that a partition's leader holds for one term.
+//!
+//! It connects two-phase commit ([`TxnLeader`]) to the Raft log and to other leaders, and it serves
+//! reads. None of it outlives the term, so a command is only ever proposed in the term in which it
+//! was made.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,12 +22,15 @@ use crate::replica::RaftGroup;
 use crate::context::{Interval, Context};
 use crate::{Caller, Effect};
 
-/// How late an expiry may be. Each sweep that finds something to do costs a command.
+/// How often the leader looks for expired rows and dropped collections, and so how late an expiry
+/// may be. Each check that finds something costs a command.
 const EXPIRY_PERIOD: Duration = Duration::from_millis(100);
 /// How often the control group is told of a drop, for as long as it keeps the name reserved.
 const DROP_REPORT_PERIOD: Duration = Duration::from_millis(500);
+/// The answer to a request that is shed.
 pub(super) const BUSY: NotAttempted = NotAttempted::Busy { retry_after: Duration::from_millis(20) };
 
+/// A leader's batches in flight, pending reads and pending entries.
 pub(super) struct LeaderState {
     pub term: u64,
     entries: PendingEntries,
@@ -36,7 +42,8 @@ pub(super) struct LeaderState {
     hot_detector: HotPartitionDetector,
 }
 
-/// Who waits for a batch, and what they asked for.
+/// The client that waits for a batch. A get that needs a lock runs as a batch too, but is answered
+/// with a row.
 #[derive(Clone, Copy, Debug)]
 enum Requester {
     Batch(Caller),
@@ -49,15 +56,15 @@ impl LeaderState {
         let txn_leader =
             TxnLeader::new(term, &mut TxnContext { now, partition, actions: &mut actions });
         let expiry_timer = Interval::staggered(partition.id(), now, EXPIRY_PERIOD);
-        let (entries, reads, drop_report_timer) = Default::default();
+
         Self {
             term,
-            entries,
-            reads,
+            entries: PendingEntries::default(),
+            reads: ReadQueue::default(),
             txn_leader,
             actions,
             expiry_timer,
-            drop_report_timer,
+            drop_report_timer: Interval::default(),
             hot_detector: HotPartitionDetector::default(),
         }
     }
@@ -71,17 +78,13 @@ impl LeaderState {
         cx: &mut Context,
     ) {
         match body {
-            // It must not run, since its verdict would have to be kept until then. But it may have
-            // run while the clocks were ahead, and a refusal would then be false.
+            // A batch whose ID is from the future must not run, because its outcome would have to
+            // be kept until then. But it may already have run while the clocks were ahead, so "not
+            // attempted" could be false. Look its outcome up instead.
             JobBody::Batch(plan) if is_from_future(&plan, cx) => {
                 if plan.home() == partition.id() {
-                    self.coordinate(
-                        Requester::Batch(caller),
-                        plan.lookup(),
-                        deadline,
-                        partition,
-                        cx,
-                    );
+                    let lookup = plan.lookup();
+                    self.coordinate(Requester::Batch(caller), lookup, deadline, partition, cx);
                 } else {
                     let home = Some(plan.home());
                     cx.refuse(caller, NotAttempted::NotLeader { partition: home, leader: None });
@@ -101,7 +104,7 @@ impl LeaderState {
                 self.reads.push(PendingRead { caller, query, deadline, is_unconfirmed: true })
             }
             JobBody::Term => unreachable!("the shard answers it, whoever leads"),
-            JobBody::AlterCluster(_) => unreachable!("amendments are for the control group"),
+            JobBody::AlterCluster(_) => unreachable!("metadata changes are for the control group"),
         }
     }
 
@@ -120,12 +123,13 @@ impl LeaderState {
         self.txn_leader.receive(from, message, txn_cx);
     }
 
+    /// Tells two-phase commit the result of an applied command.
     pub fn observe(&mut self, output: ApplyOutput, partition: &Partition, now: Instant) {
         self.txn_leader
             .observe(output, &mut TxnContext { now, partition, actions: &mut self.actions });
     }
 
-    /// Returns whether there is now anything to carry out.
+    /// Returns whether there are now actions to run.
     pub fn on_leaders_changed(
         &mut self,
         new_leaders: &BTreeSet<PartitionId>,
@@ -139,7 +143,8 @@ impl LeaderState {
         !self.actions.is_empty()
     }
 
-    /// Makes due at once all that could wait, as the term is about to end.
+    /// Sends and proposes everything that could otherwise wait, because leadership is about to be
+    /// transferred.
     pub fn flush_lingering(
         &mut self,
         partition: &Partition,
@@ -162,7 +167,7 @@ impl LeaderState {
         }
     }
 
-    /// Returns whether there is now anything to carry out.
+    /// Returns whether there are now actions to run.
     pub fn tick(&mut self, partition: &Partition, cx: &mut Context) -> bool {
         let now = cx.now.instant;
         self.txn_leader.tick(&mut TxnContext { now, partition, actions: &mut self.actions });
@@ -175,7 +180,7 @@ impl LeaderState {
                 .has_expired(cluster_time(cx).earliest)
                 .then_some(PartitionCommand::Expire);
             let dropped = partition.collections().filter(|it| is_dropped(*it, &cx.state.map));
-            // Even what holds nothing here must be dropped, so that it never will.
+            // Drop even a collection that has no data here, so that it never gets any.
             let (logged, unlogged): (Vec<_>, Vec<_>) =
                 cx.state.map.dropping.keys().partition(|it| partition.has_dropped(**it));
             let commands =
@@ -183,30 +188,29 @@ impl LeaderState {
             self.actions.extend(commands.map(TxnAction::Propose));
             if !logged.is_empty() && self.drop_report_timer.is_due(now, DROP_REPORT_PERIOD) {
                 for node in cx.replicas(GroupId::Control).to_vec() {
-                    cx.send(
-                        node,
-                        GroupId::Control,
-                        PeerMessage::Dropped(partition.id(), logged.clone()),
-                    );
+                    let report = PeerMessage::Dropped(partition.id(), logged.clone());
+                    cx.send(node, GroupId::Control, report);
                 }
             }
         }
         !self.actions.is_empty() || self.entries.is_due(now)
     }
 
-    /// A Resolve that is lingering goes at once if a read or a batch turns out to wait for it.
+    /// Takes the next entry to propose, if one is due. A lingering Resolve is due at once if a read
+    /// or a batch may be waiting for it.
     pub fn next_entry(&mut self, partition: &Partition, cx: &Context) -> Option<Vec<u8>> {
         let is_wanted = !self.entries.is_empty()
             && (self.entries.is_due(cx.now.instant)
                 || self.reads.is_waiting()
                 || partition.has_queue());
-        is_wanted.then(|| self.entries.pop(cluster_time(cx)))?
+        if is_wanted { self.entries.pop(cluster_time(cx)) } else { None }
     }
 
-    /// Does what the leader has asked for since the last call.
+    /// Runs the actions that two-phase commit has asked for since the last call.
     pub fn run_actions(&mut self, from: PartitionId, routes: &mut LeaderRoutes, cx: &mut Context) {
         for action in self.actions.drain(..) {
-            if matches!(&action, TxnAction::Propose(PartitionCommand::Decide(it)) if !it.participants.is_empty())
+            if let TxnAction::Propose(PartitionCommand::Decide(decide)) = &action
+                && !decide.participants.is_empty()
             {
                 self.hot_detector.count();
             }
@@ -214,6 +218,7 @@ impl LeaderState {
         }
     }
 
+    /// Answers everyone who still waits, and points them to `leader`.
     pub fn step_down(
         mut self,
         leader: Option<NodeId>,
@@ -281,7 +286,7 @@ fn run_action(
             let response = match response {
                 Response::Final(Ok(mut receipt)) => Response::Row(receipt.reads.remove(0)),
                 Response::NotAttempted(refusal) => Response::NotAttempted(refusal),
-                // A get changes nothing, so it is never in doubt.
+                // A get changes nothing, so its outcome is never unknown.
                 _ => Response::NotAttempted(NotAttempted::Unavailable { partition: Some(from) }),
             };
             cx.reply(caller, response);
@@ -290,17 +295,19 @@ fn run_action(
 }
 
 fn cluster_time(cx: &Context) -> TimeBounds {
-    cx.cluster_time().expect("a tenure begins once the time is known")
+    cx.cluster_time().expect("a leader state is made only once the time is known")
 }
 
+/// Whether the batch's generated ID claims a time that is more than an ID window ahead.
 fn is_from_future(plan: &BatchPlan, cx: &Context) -> bool {
-    let now = cx.latest_client_time().expect("a tenure begins once the time is known");
+    let now = cx.latest_client_time().expect("a leader state is made only once the time is known");
     let horizon = now + cx.state.map.settings.id_window;
     let lifetime = plan.id().map(|id| id.lifetime);
     matches!(lifetime, Some(IdLifetime::Generated { created }) if created > horizon)
 }
 
-/// A number above the map's last is not dropped but new: our map is behind.
+/// Whether the map shows the collection as dropped. An ID above the map's last is not dropped but
+/// new, and our map is behind.
 fn is_dropped(collection: Collection, map: &ClusterMap) -> bool {
     let (number, is_named) = match collection {
         Collection::Table(id) => (id.0, map.catalog.tables.values().any(|table| *table == id)),

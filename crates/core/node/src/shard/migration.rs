@@ -1,12 +1,15 @@
-//! Gives a partition to another shard of the same node, so that a hot one can have a thread nearly
-//! to itself. The host goes as it is, in a moment, and no other node can tell.
+//! Migrates a partition to another shard of the same node, so that a hot partition can have a
+//! thread nearly to itself. The replica moves as it is, in memory, and no other node can tell. See
+//! `journal/ceding.md`.
 //!
-//! - All that it has written is synced first, so its records stay in order in the log.
-//! - The shard that cedes it keeps the log for it, and answers for its status, until the other has
-//!   said that it does.
-//! - No host goes by an older map than it has before. A shard that lacks the map sends it back.
-//! - So does one that has yet to be told the time. It would end a leader's tenure and begin another
-//!   in the same term, which would name its attempts as the first had.
+//! - Everything that the replica has written is synced first, so its records stay in order in the
+//!   log.
+//! - The source shard retains the log for the replica, and reports its status, until the target
+//!   confirms that it has taken over.
+//! - A replica never sees an older map than it has seen before. A target that lacks the map sends
+//!   the replica back.
+//! - So does a target that does not yet know cluster time. It would drop the leader state and later
+//!   create another in the same term, which would reuse the IDs of the first one's attempts.
 
 use std::fmt;
 
@@ -20,7 +23,7 @@ use crate::local_message::LocalMessage;
 use crate::context::Context;
 use crate::{Effect, LocalReplicaStatus, WorkerId};
 
-/// A host on its way from one shard to another.
+/// A partition's replica, on its way from one shard to another.
 pub struct Migration {
     replica: Box<PartitionReplica>,
     from: WorkerId,
@@ -28,15 +31,18 @@ pub struct Migration {
     knows_time: bool,
 }
 
-/// What is kept of a host that has been ceded, and not yet adopted.
+/// What the source shard keeps of a replica until the target confirms the migration.
 pub(super) struct MigratingReplica {
     pub needs_from: u64,
     pub status: LocalReplicaStatus,
 }
 
 impl Shard {
-    /// What began as `to`'s goes first, since the other nodes have it on that shard too. After that
-    /// it is whichever relieves us most, but for the busiest, which would only take the trouble along.
+    /// Chooses a partition and sends it to the shard `to`.
+    ///
+    /// A partition that started on `to` goes first, because the other nodes have it on that shard
+    /// too. Next comes the one that relieves this shard most. The busiest stays, because it would
+    /// only overload its new shard.
     pub(super) fn migrate_out(&mut self, to: WorkerId, is_overloaded: bool, cx: &mut Context) {
         let weight = |replica: &PartitionReplica| replica.load;
         let busiest =
@@ -113,7 +119,7 @@ mod tests {
     use crate::fixture::{NOW, SHARDS, worker_state};
     use crate::system::NodeClocks;
 
-    /// Once the first shard hears of the adoption, it lets go of the log that the partition needs.
+    /// Once the source has the confirmation, it may trim the log that the partition needs.
     #[test]
     fn a_shard_retains_the_log_for_a_partition_before_it_confirms_the_migration() {
         let (from, to) = (WorkerId(1), WorkerId(2));
@@ -144,7 +150,7 @@ mod tests {
         assert_eq!(trims, [needed + 4096, needed]);
     }
 
-    /// It would end the leader's tenure, and later begin a second in the same term.
+    /// It would drop the leader state, and later create a second one in the same term.
     #[test]
     fn a_shard_that_has_not_been_told_the_time_sends_a_partition_back() {
         let (from, to) = (WorkerId(1), WorkerId(2));

@@ -1,4 +1,19 @@
-//! A worker that hosts some of the node's partitions.
+//! A shard: a worker that holds the replicas of some of the node's partitions.
+//!
+//! [`Shard::step`] gives each input to its partition's replica, and marks that replica as ready.
+//! [`Shard::finish`] then processes each ready replica once, so that the inputs of an iteration
+//! share their log entries and messages.
+//!
+//! A client's job passes through these modules in order:
+//!
+//! - `admission` queues it fairly, and sheds load. `in_flight` bounds the bytes of started batches.
+//! - `partition_replica` refuses or holds it, unless this node leads the partition.
+//! - `leader_state` gives a batch to two-phase commit, and a read to `reads`.
+//! - `entry` gathers the resulting commands into log entries, and `applier` applies those that
+//!   commit.
+//!
+//! In the background, `checkpoints` writes checkpoints and exchanges them with peers as snapshots,
+//! and `migration` moves partitions between shards.
 
 mod migration;
 mod entry;
@@ -42,15 +57,17 @@ use crate::context::{Interval, WorkerState, Context};
 use crate::wal::{WalLocation, WalRecord};
 use crate::{Corrupt, Effect, Envelope, Input, Job, WorkerStatus, WorkerId};
 
+/// The state of one shard.
 #[derive(Default)]
 pub(crate) struct Shard {
     replicas: ReplicaTable,
+    /// The partitions that have left for another shard, which has yet to confirm their arrival.
     migrating: BTreeMap<PartitionId, MigratingReplica>,
-    /// Read from the disk, and waiting for the first map.
+    /// The partitions that were recovered from the disk, and wait for the first map.
     recovered: BTreeMap<PartitionId, RecoveredPartition>,
-    /// Discarded with a save still at the disk.
+    /// The partitions that were discarded while a checkpoint write was still under way.
     closing: BTreeSet<PartitionId>,
-    /// The partitions whose new leaders this turn has heard of.
+    /// The partitions that we learned in this iteration to have new leaders.
     new_leaders: BTreeSet<PartitionId>,
     admission: AdmissionQueue,
     in_flight: InFlightBudget,
@@ -58,16 +75,19 @@ pub(crate) struct Shard {
     permits: CheckpointPermits,
     throttle: TransferThrottle,
     maintenance_timer: Interval,
-    /// The bytes of entries that each host may keep in memory, while they keep too many in all.
+    /// The bytes of entries that each replica may cache. `None` while the total is within the
+    /// budget.
     cache_share: Option<usize>,
-    /// The version of a map by which we have yet to tell the system worker that all is proven.
+    /// The version of a map for which we have yet to tell the system worker that every replica has
+    /// ended its probation.
     unreported_map_version: Option<u64>,
 }
 
+/// A partition's state and Raft log, as rebuilt from its checkpoint and the write-ahead log.
 struct RecoveredPartition {
     applier: Applier,
     log: LogStorage,
-    /// Its index, and the size of its blocks.
+    /// The checkpoint's log index, and the size of its blocks.
     checkpoint: Option<(u64, usize)>,
 }
 
@@ -116,27 +136,24 @@ impl Shard {
         let recovered =
             self.recovered.entry(id).or_insert_with(|| RecoveredPartition::empty(id, state));
         if matches!(record, WalRecord::Discard) {
-            // Any checkpoint is a later one, or else is as true as it ever was.
+            // Keep any checkpoint. Either it was written after the discard, or it is still a valid
+            // state of the partition.
             recovered.log = LogStorage::default();
             return Ok(());
         }
-        if let WalRecord::Diverged(gap) = record
-            && recovered.applier.reset_if_diverged(
-                gap,
-                Partition::new(id, state.map.settings.id_window),
-                effects,
-            )
-        {
-            recovered.checkpoint = None;
+        if let WalRecord::Diverged(gap) = record {
+            let empty = Partition::new(id, state.map.settings.id_window);
+            if recovered.applier.reset_if_diverged(gap, empty, effects) {
+                recovered.checkpoint = None;
+            }
         }
         let replayed = recovered.log.replay(record, location)?;
         for entry in replayed.committed {
             recovered.applier.apply(&entry, effects, |_, _| {})?;
         }
-        replayed
-            .truncated_at
-            .into_iter()
-            .for_each(|(index, _)| recovered.applier.drop_backlog_through(index));
+        if let Some((index, _)) = replayed.truncated_at {
+            recovered.applier.drop_backlog_through(index);
+        }
         Ok(())
     }
 
@@ -153,7 +170,8 @@ impl Shard {
                 if let JobBody::Term = job.body {
                     let report =
                         self.replicas.get(id).and_then(|replica| replica.raft.report_term(cx));
-                    // Clients then ask other followers, or leave it to the leader.
+                    // A slow node does not answer, so that clients ask other followers or fall back
+                    // on the leader's ReadIndex.
                     let report = report.filter(|_| !cx.state.slow_nodes.contains(&cx.id()));
                     return match report {
                         Some(report) => cx.reply(caller, Response::Term(report.into())),
@@ -163,10 +181,12 @@ impl Shard {
                     };
                 }
                 let request = QueuedRequest { caller, body: job.body, deadline };
-                // Whoever has come to the wrong node is told so at once.
+                // A follower's job skips the queue, so that the client is redirected at once.
                 let leads = self.replicas.get(id).is_some_and(|replica| replica.raft.is_leader());
                 let due = if leads { self.admission.offer(id, request, cx) } else { Some(request) };
-                due.into_iter().for_each(|request| self.start(id, request, cx));
+                if let Some(request) = due {
+                    self.start(id, request, cx);
+                }
             }
             Input::Peer { from, envelope } => self.receive(from, envelope, cx),
             Input::Written { position } => {
@@ -236,16 +256,15 @@ impl Shard {
         self.replicas
             .process_ready(|_| true, |replica| replica.process_ready(&mut self.routes, cx));
         cx.state.wal.close_chunk(cx.now.instant, cx.effects);
-        // After the write, so that the system worker's next mark covers it.
+        // This comes after the write, so that the system worker's next mark covers that write.
         let all_proven = |_: &mut u64| self.replicas.iter().all(|replica| replica.raft.is_proven());
         if let Some(map_version) = self.unreported_map_version.take_if(all_proven) {
-            cx.send_local(
-                WorkerId::SYSTEM,
-                LocalMessage::Proven { shard: cx.state.worker, map_version },
-            );
+            let proven = LocalMessage::Proven { shard: cx.state.worker, map_version };
+            cx.send_local(WorkerId::SYSTEM, proven);
         }
     }
 
+    /// Starts a job that has left the admission queue, or has skipped it.
     fn start(&mut self, id: PartitionId, request: QueuedRequest, cx: &mut Context) {
         let QueuedRequest { caller, body, deadline } = request;
         if let PartitionSlot::Elsewhere(to) = self.replicas.slot(id) {
@@ -275,10 +294,13 @@ impl Shard {
             cx.effects.push(Effect::LeaderElsewhere { partition, leader: from, term: *term });
             return cx.send_to_shards(&LocalMessage::Elected(partition, from));
         }
-        // It changes nothing, so there is no need to stir the host.
-        if let PeerMessage::Replica(replica::Message::ReadIndex(call)) = body {
+        // Answering a ReadIndex changes no state, so the replica need not be marked as ready.
+        if let PeerMessage::Replica(replica::Message::ReadIndex(request)) = body {
             let replica = group.partition().and_then(|id| self.replicas.get(id));
-            return replica.into_iter().for_each(|it| it.raft.answer_read_index(from, call, cx));
+            if let Some(replica) = replica {
+                replica.raft.answer_read_index(from, request, cx);
+            }
+            return;
         }
         let Some(replica) = group.partition().and_then(|id| self.replicas.mark_ready(id)) else {
             return;
@@ -321,12 +343,10 @@ impl Shard {
             LocalMessage::LoadProbe { sent, .. } => {
                 let logged_bytes = cx.state.wal.written();
                 let (shard, work) = (cx.state.worker, cx.state.work());
-                cx.send_local(
-                    WorkerId::SYSTEM,
-                    LocalMessage::LoadReport { shard, sent, work, logged_bytes },
-                );
+                let report = LocalMessage::LoadReport { shard, sent, work, logged_bytes };
+                cx.send_local(WorkerId::SYSTEM, report);
             }
-            // Every host is stirred at its next Raft tick, and acts on these then.
+            // Every replica is marked as ready at its next Raft tick, and acts on these then.
             LocalMessage::Clock(_)
             | LocalMessage::PeerHeard(_)
             | LocalMessage::EmptyDisk(_)
@@ -347,7 +367,9 @@ impl Shard {
         if self.maintenance_timer.is_due(cx.now.instant, RAFT_TICK) {
             self.run_maintenance(cx);
         }
-        self.replicas.iter_mut().for_each(|replica| replica.advance_transfer(&self.throttle, cx));
+        for replica in self.replicas.iter_mut() {
+            replica.advance_transfer(&self.throttle, cx);
+        }
         let cache_share = self.cache_share;
         self.replicas.visit_all(|replica| {
             let is_due = replica.raft_timer.is_due(cx.now.instant, RAFT_TICK);
@@ -361,17 +383,20 @@ impl Shard {
         });
     }
 
-    /// Shares out memory and the disk's time, and gives up the log that no host needs.
+    /// Divides the log cache among the replicas, starts the checkpoints and snapshot transfers that
+    /// are due, and trims the log that no replica needs.
     fn run_maintenance(&mut self, cx: &mut Context) {
         let budget = cx.state.config.log_cache_bytes;
         let bytes: usize = self.replicas.iter().map(|replica| replica.raft.bytes_in_memory()).sum();
         self.cache_share = (bytes > budget).then(|| budget / self.replicas.iter().len());
         let mut permits = CheckpointPermits::left(self.replicas.iter());
-        // From a different host each time, or the last would never get a turn.
+        // Start from a random replica, or the last ones would never get a permit.
         let mut replicas: Vec<_> = self.replicas.iter_mut().collect();
         let first = cx.state.rng.random_range(0..replicas.len().max(1));
         replicas.rotate_left(first);
-        replicas.into_iter().for_each(|replica| replica.start_checkpoint_work(&mut permits, cx));
+        for replica in replicas {
+            replica.start_checkpoint_work(&mut permits, cx);
+        }
         self.permits = permits;
         cx.state.is_fetching_snapshot =
             self.replicas.iter().any(|replica| replica.is_fetching_snapshot());
@@ -380,9 +405,11 @@ impl Shard {
         cx.state.wal.trim(needs.chain((!self.recovered.is_empty()).then_some(0)), cx.effects);
     }
 
+    /// Opens and discards replicas to match the cluster map.
     fn follow_map(&mut self, cx: &mut Context) {
-        (0..cx.state.map.partitions.len() as u32)
-            .for_each(|id| self.open_or_discard(PartitionId(id), cx));
+        for id in 0..cx.state.map.partitions.len() as u32 {
+            self.open_or_discard(PartitionId(id), cx);
+        }
     }
 
     /// Opens the partition if it has come to this node, and discards it if it has left.
@@ -390,7 +417,8 @@ impl Shard {
         let recovered = self.recovered.remove(&id);
         match (cx.holds(id.into()), self.replicas.slot(id)) {
             (_, PartitionSlot::Elsewhere(_)) | (true, PartitionSlot::Present(_)) => {}
-            // A save that is under way must be answered before the partition comes back.
+            // A checkpoint write that is under way must be answered before the partition is opened
+            // again.
             (true, PartitionSlot::Vacant) if self.closing.contains(&id) => {}
             (true, PartitionSlot::Vacant) => {
                 let recovered =
@@ -405,7 +433,9 @@ impl Shard {
     fn discard(&mut self, id: PartitionId, cx: &mut Context) {
         rare!("a replica was discarded");
         if let Some(replica) = self.replicas.remove(id, PartitionSlot::Vacant) {
-            self.closing.extend(replica.checkpoints.is_busy().then_some(id));
+            if replica.checkpoints.is_busy() {
+                self.closing.insert(id);
+            }
             replica.close(&mut self.routes, cx);
         }
         cx.state.wal.append(id.into(), &WalRecord::Discard);
@@ -414,6 +444,7 @@ impl Shard {
         cx.effects.push(Effect::Leader { group: id.into(), leader: None, term: 0 });
     }
 
+    /// Acts on the group's replica, if this shard has one, and marks it as ready.
     fn with_replica(&mut self, group: GroupId, act: impl FnOnce(&mut PartitionReplica)) {
         if let Some(replica) = group.partition().and_then(|id| self.replicas.mark_ready(id)) {
             act(replica);

@@ -1,4 +1,4 @@
-//! One partition on one node: its replica, its state, and its tenure while it leads.
+//! One partition on one node: its Raft group, its state, and its leader state while it leads.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -19,10 +19,12 @@ use crate::replica::{self, RAFT_TICK, RaftGroup};
 use crate::context::{Interval, Context};
 use crate::{Caller, Effect, LocalReplicaStatus};
 
-/// What arrives between two tenures is held for about as long as an election takes.
+/// Inputs that arrive during an election or a leadership transfer are held: at most this many, and
+/// for about as long as an election takes.
 const HELD_MAX: usize = 4096;
 const HOLD_TIMEOUT: Duration = Duration::from_millis(300);
 
+/// This node's replica of one partition.
 pub(super) struct PartitionReplica {
     pub raft: RaftGroup,
     pub applier: Applier,
@@ -31,16 +33,17 @@ pub(super) struct PartitionReplica {
     /// The first step of [`Self::start_over`] has begun.
     is_writing_empty_checkpoint: bool,
     leader_state: Option<Box<LeaderState>>,
+    /// The inputs that wait for the partition to have a leader, each with the time that it arrived.
     held: VecDeque<(Instant, LeaderInput)>,
     requests: u64,
-    /// Bytes applied of late.
+    /// The bytes applied recently. The count is halved at each Raft tick.
     pub load: usize,
     pub raft_timer: Interval,
-    /// Whether the shard is to call [`Self::process_ready`] at the end of the turn.
+    /// Whether the shard is to call [`Self::process_ready`] at the end of the iteration.
     pub is_ready: bool,
 }
 
-/// What only a leader can take.
+/// An input that only the partition's leader can handle.
 pub(super) enum LeaderInput {
     Job { caller: Caller, body: JobBody, deadline: Instant },
     Txn(TxnMessage),
@@ -74,6 +77,8 @@ impl PartitionReplica {
         self.applier.partition.id()
     }
 
+    /// Gives a peer's message to Raft. A snapshot or an append that we cannot take yet is dropped,
+    /// and the leader will send it again.
     pub fn receive(
         &mut self,
         from: NodeId,
@@ -96,11 +101,13 @@ impl PartitionReplica {
         }
     }
 
-    /// Of the batches that it coordinates. `None` unless it leads.
+    /// The bytes of the batches that this replica coordinates, or `None` unless it leads.
     pub fn bytes_in_flight(&self) -> Option<usize> {
         self.leader_state.as_ref().map(|leader_state| leader_state.bytes_in_flight())
     }
 
+    /// Handles the input if we lead. Otherwise redirects it to the leader, or holds it until there
+    /// is one.
     pub fn admit(&mut self, input: LeaderInput, cx: &mut Context) {
         let now = cx.now.instant;
         let (id, leader) = (self.applier.partition.id(), self.raft.leader());
@@ -125,11 +132,8 @@ impl PartitionReplica {
             }
             (LeaderInput::Txn(txn), _, Some(leader)) => {
                 if !txn.relayed {
-                    cx.send(
-                        leader,
-                        id.into(),
-                        PeerMessage::Txn(TxnMessage { relayed: true, ..txn }),
-                    );
+                    let relayed = TxnMessage { relayed: true, ..txn };
+                    cx.send(leader, id.into(), PeerMessage::Txn(relayed));
                 }
             }
             (input, ..) if self.held.len() < HELD_MAX => self.held.push_back((now, input)),
@@ -137,20 +141,20 @@ impl PartitionReplica {
         }
     }
 
-    /// Returns whether there is now anything to settle.
+    /// Runs the timers. Returns whether the replica now has work for [`Self::process_ready`].
     pub fn tick(&mut self, cx: &mut Context) -> bool {
         while self.held.front().is_some_and(|(since, _)| cx.now.instant - *since > HOLD_TIMEOUT) {
             self.held.pop_front().expect("it is there").1.refuse_as_busy(cx);
         }
         self.raft.retry_read_index(cx);
-        self.raft.tick_fast_election(cx)
-            | self
-                .leader_state
-                .as_mut()
-                .is_some_and(|leader_state| leader_state.tick(&self.applier.partition, cx))
+        let raft_has_work = self.raft.tick_fast_election(cx);
+        let partition = &self.applier.partition;
+        let leader_has_work = self.leader_state.as_mut().is_some_and(|it| it.tick(partition, cx));
+        raft_has_work || leader_has_work
     }
 
-    /// These partitions have new leaders. Returns whether there may now be anything to settle.
+    /// Tells two-phase commit that these partitions have new leaders. Returns whether the replica
+    /// may now have work for [`Self::process_ready`].
     pub fn on_leaders_changed(
         &mut self,
         new_leaders: &BTreeSet<PartitionId>,
@@ -161,7 +165,8 @@ impl PartitionReplica {
             .is_some_and(|it| it.on_leaders_changed(new_leaders, &self.applier.partition, now))
     }
 
-    /// Goes round from proposing to applying until nothing more can happen without an input.
+    /// Serves reads, proposes, replicates and applies, and repeats that until nothing more can
+    /// happen without another input.
     pub fn process_ready(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
         if self.raft.has_diverged() && !self.start_over(routes, cx) {
             return;
@@ -223,12 +228,14 @@ impl PartitionReplica {
         }
     }
 
-    /// Answers all who wait, before the host is dropped.
+    /// Answers everyone who still waits, and drops the replica.
     pub fn close(self, routes: &mut LeaderRoutes, cx: &mut Context) {
         if let Some(leader_state) = self.leader_state {
             leader_state.step_down(None, &self.applier.partition, routes, cx);
         }
-        self.held.into_iter().for_each(|(_, input)| input.refuse_as_busy(cx));
+        for (_, input) in self.held {
+            input.refuse_as_busy(cx);
+        }
     }
 
     /// Discards the state, the checkpoint, the log and the events of a replica that has diverged.
@@ -253,8 +260,11 @@ impl PartitionReplica {
         true
     }
 
+    /// Creates or drops the leader state to match Raft's role, and retries the held inputs once
+    /// there is a leader.
     fn update_leader_state(&mut self, routes: &mut LeaderRoutes, cx: &mut Context) {
-        // A leader that cannot tell the time must not stamp entries.
+        // A leader must not propose until it knows cluster time, because each entry carries that
+        // time.
         let term = self.raft.established_term().filter(|_| cx.state.clock.is_some());
         if let Some(ended) =
             self.leader_state.take_if(|leader_state| Some(leader_state.term) != term)
@@ -264,7 +274,8 @@ impl PartitionReplica {
         }
         if let (None, Some(term)) = (&self.leader_state, term) {
             if cx.peers(self.id().into()).is_empty() {
-                // Nobody could have told a lone replica that its log lost its end.
+                // A lone replica has no peer to tell it that its log lost its last entries, so the
+                // event store may be ahead of the state.
                 self.applier.truncate_events(cx.effects);
             }
             self.leader_state =
@@ -272,13 +283,15 @@ impl PartitionReplica {
         }
         let is_led = self.raft.leader().is_some() && !self.raft.is_leader();
         if is_led || (self.leader_state.is_some() && self.raft.transferee().is_none()) {
-            std::mem::take(&mut self.held).into_iter().for_each(|(_, it)| self.admit(it, cx));
+            for (_, input) in std::mem::take(&mut self.held) {
+                self.admit(input, cx);
+            }
         }
     }
 }
 
 impl LeaderInput {
-    /// A letter's author will write again.
+    /// Refuses a job. A transaction message is just dropped, because its sender will repeat it.
     fn refuse_as_busy(self, cx: &mut Context) {
         if let Self::Job { caller, .. } = self {
             cx.refuse(caller, BUSY);

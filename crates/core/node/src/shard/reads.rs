@@ -1,11 +1,11 @@
-//! Linearizable reads at a leader, with no help from any clock.
+//! Linearizable reads at a leader, by Raft's ReadIndex. They rely on no clock or lease.
 //!
-//! A read is answered only after a majority has confirmed the leader in a round that began after
-//! the read arrived, and the log is applied as far as it was committed then. All the reads that
-//! arrive during one round share the next.
+//! A read is answered only after a quorum has confirmed the leader in a round that began after the
+//! read arrived, and after the log is applied as far as it was committed then. All the reads that
+//! arrive during one round share the next round.
 //!
 //! A get that its client will confirm skips the round, and nothing else. See
-//! [`kore_model::UnconfirmedRead`].
+//! [`kore_model::UnconfirmedRead`] and `journal/one-round-trip-reads.md`.
 
 use std::collections::VecDeque;
 use std::mem::take;
@@ -20,26 +20,31 @@ use crate::job::ReadQuery;
 use crate::replica::RaftGroup;
 use crate::context::Context;
 
-/// Far more than one round gathers, unless the majority is gone or the key is stuck.
+/// The most reads that may wait. That is far more than one round gathers, unless the quorum is lost
+/// or a key stays locked.
 const READS_MAX: usize = 16_384;
 
+/// A read that has yet to be answered.
 #[derive(Debug)]
 pub(super) struct PendingRead {
     pub caller: Caller,
     pub query: ReadQuery,
     pub deadline: Instant,
-    /// Its client will ask the followers.
+    /// Whether the client confirms the leader itself, by asking followers for their terms.
     pub is_unconfirmed: bool,
 }
 
+/// A leader's pending reads. Each read moves through the fields in order.
 #[derive(Debug, Default)]
 pub(super) struct ReadQueue {
+    /// The reads that wait for a ReadIndex round to begin.
     next_round: Vec<PendingRead>,
+    /// The reads that the open round will confirm.
     current_round: Vec<PendingRead>,
     is_round_open: bool,
-    /// With the index that must be applied first.
+    /// The confirmed reads, with the index that must be applied before they are served.
     confirmed: VecDeque<(u64, Vec<PendingRead>)>,
-    /// For intents made by this position.
+    /// The reads that wait only for intents, which were made by the given position.
     waiting: Vec<(ApplyPosition, PendingRead)>,
 }
 
@@ -57,12 +62,12 @@ impl ReadQueue {
         !self.waiting.is_empty()
     }
 
-    /// Whether no read waits for a roll call.
+    /// Whether no ReadIndex round is open.
     pub fn are_confirmed(&self) -> bool {
         !self.is_round_open
     }
 
-    /// Ends the round that is open if a majority has answered, and opens the next.
+    /// Ends the open ReadIndex round if a quorum has answered, and opens the next one.
     pub fn advance_read_index(&mut self, raft: &mut RaftGroup, cx: &mut Context) {
         let unconfirmed: Vec<_> = self.next_round.extract_if(.., |it| it.is_unconfirmed).collect();
         if !unconfirmed.is_empty() {
@@ -120,7 +125,8 @@ impl ReadQueue {
                         *deadline,
                     ));
                 }
-                // Or one key that an outage holds would leave no room to read the others.
+                // Limit the blocked reads, or one key that stays locked during an outage would
+                // leave no room to read the others.
                 (LocalRead::Wait | LocalRead::Lock, _) if blocked == READS_MAX / 4 => {
                     cx.refuse(*caller, BUSY);
                 }

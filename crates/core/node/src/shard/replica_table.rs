@@ -1,29 +1,32 @@
-//! Which partitions a shard answers for, and its hosts of those that the node holds.
+//! A shard's replicas, and the shard that has each of the other partitions.
 //!
-//! Each partition belongs to one shard at a time. The others remember a shard that it went to, so
-//! whatever is passed on from one to the next gets there.
+//! Each partition belongs to one shard at a time. Every other shard remembers a shard that the
+//! partition went to, so an input that is forwarded from each to the next reaches it.
 
 use kore_model::PartitionId;
 
 use super::partition_replica::PartitionReplica;
 use crate::WorkerId;
 
+/// A shard's replicas by partition, with the list of those that have work to do.
 #[derive(Default)]
 pub(super) struct ReplicaTable {
-    /// By partition.
+    /// The slot of each partition, indexed by its ID.
     slots: Vec<PartitionSlot>,
     #[expect(clippy::vec_box, reason = "they are large, and move between shards")]
     replicas: Vec<Box<PartitionReplica>>,
-    /// Those that this turn has touched.
+    /// The partitions that have been marked as ready in this iteration.
     ready: Vec<PartitionId>,
 }
 
+/// Where a partition is, as far as one shard knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum PartitionSlot {
-    /// Ours, with this place among the hosts.
+    /// The partition belongs to this shard, and its replica has this index in `replicas`.
     Present(u32),
-    /// Ours, but the node has no replica.
+    /// The partition belongs to this shard, but the node has no replica of it.
     Vacant,
+    /// The partition belongs to that shard, or did when we last knew.
     Elsewhere(WorkerId),
 }
 
@@ -60,7 +63,7 @@ impl ReplicaTable {
         self.mark_ready(id);
     }
 
-    /// `new_slot` is what has become of the partition.
+    /// Takes the partition's replica out, if there is one, and leaves `new_slot` in its place.
     pub fn remove(
         &mut self,
         id: PartitionId,
@@ -79,7 +82,7 @@ impl ReplicaTable {
         Some(replica)
     }
 
-    /// The host, which will be settled at the end of the turn.
+    /// Returns the partition's replica, and marks it to be processed at the end of the iteration.
     pub fn mark_ready(&mut self, id: PartitionId) -> Option<&mut PartitionReplica> {
         let PartitionSlot::Present(at) = self.slot(id) else { return None };
         let replica = &mut self.replicas[at as usize];
@@ -89,7 +92,7 @@ impl ReplicaTable {
         Some(replica)
     }
 
-    /// Stirs each host for which `visit` returns true.
+    /// Visits every replica, and marks as ready each one for which `visit` returns true.
     pub fn visit_all(&mut self, mut visit: impl FnMut(&mut PartitionReplica) -> bool) {
         for replica in &mut self.replicas {
             if visit(replica) && !std::mem::replace(&mut replica.is_ready, true) {
@@ -98,7 +101,7 @@ impl ReplicaTable {
         }
     }
 
-    /// Each stirred host that `is_selected`. The others stay stirred.
+    /// Processes each ready replica that `is_selected`. The others stay ready.
     pub fn process_ready(
         &mut self,
         is_selected: fn(&PartitionReplica) -> bool,

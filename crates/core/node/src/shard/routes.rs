@@ -1,7 +1,7 @@
-//! A guess at who leads each partition.
+//! A cache of each partition's leader, for routing two-phase commit messages.
 //!
-//! A wrong guess costs one hop, since a follower passes a letter on, and the answer corrects it.
-//! The same hop takes letters round a broken link between two leaders.
+//! A wrong guess costs one hop, because a follower relays the message to its leader and the answer
+//! corrects the guess. The same hop takes messages around a broken link between two leaders.
 
 use std::time::Duration;
 
@@ -13,11 +13,12 @@ use rand::seq::IndexedRandom;
 use crate::envelope::TxnMessage;
 use crate::context::Context;
 
-/// A guess that is younger than this is kept, however many letters go unanswered.
+/// A guess that is younger than this is kept, however many messages go unanswered.
 const GUESS_LIFETIME_MIN: Duration = Duration::from_millis(100);
-/// A leader that has lost its majority finds out in about this long, and falls silent.
+/// A leader that has lost its quorum finds out in about this long, and stops sending.
 const LEADER_SILENCE_MAX: Duration = Duration::from_millis(500);
 
+/// A shard's best guess at the leader of each partition.
 #[derive(Debug, Default)]
 pub(super) struct LeaderRoutes {
     routes: HashMap<PartitionId, Route>,
@@ -34,12 +35,13 @@ struct Route {
     since: Instant,
     /// When the leader last reached us directly.
     heard: Option<Instant>,
-    /// A follower, if the leader reaches us only by way of others.
+    /// A follower to relay through, if the leader's messages reach us only by way of others.
     detour: Option<NodeId>,
 }
 
 impl LeaderRoutes {
-    /// Learns from a letter, which `sender` brought.
+    /// Updates the route from a message that `sender` delivered. The sender is the leader itself,
+    /// or a follower that relayed it.
     pub fn confirm(&mut self, txn: &TxnMessage, sender: NodeId, cx: &Context) {
         let (&TxnMessage { from, origin, relayed, .. }, now) = (txn, cx.now.instant);
         let route = self.routes.entry(from).or_insert(Route::new(origin, now));
@@ -53,11 +55,13 @@ impl LeaderRoutes {
         }
     }
 
-    /// Where to send a second copy of each letter, since the first may not get through.
+    /// The follower that should get a second copy of each message, because the direct one may not
+    /// get through.
     pub fn detour(&self, to: PartitionId) -> Option<NodeId> {
         self.routes.get(&to)?.detour
     }
 
+    /// Records that the partition has elected this leader.
     pub fn learn(&mut self, partition: PartitionId, leader: NodeId, cx: &Context) {
         self.routes.insert(partition, Route::new(leader, cx.now.instant));
         // Without a replica we would never hear that it has lost its leader again.
@@ -80,8 +84,9 @@ impl LeaderRoutes {
         self.down.insert(peer, now);
     }
 
-    /// For a letter that may rightly get no answer. It must find a new leader in the end, but
-    /// must not lead other letters away from one that is well.
+    /// Chooses where to resend an Inquire, which may rightly get no answer. It tries a random
+    /// replica, so as to find a new leader in the end. It leaves the route alone, so that other
+    /// messages still go to a leader that is healthy.
     pub fn choose_for_inquire(&mut self, to: PartitionId, cx: &mut Context) -> Option<NodeId> {
         let guess = self.choose(to, false, cx)?;
         if cx.now.instant - self.routes[&to].since < GUESS_LIFETIME_MIN {
@@ -91,7 +96,8 @@ impl LeaderRoutes {
         replicas.choose(&mut cx.state.rng).copied()
     }
 
-    /// Moves on to the next replica if the last letter went unanswered, or the node is gone.
+    /// Returns the guessed leader. The guess first moves on to the next replica if the last message
+    /// went unanswered, or if the node is down or no longer holds the partition.
     pub fn choose(&mut self, to: PartitionId, unanswered: bool, cx: &Context) -> Option<NodeId> {
         let (now, replicas) = (cx.now.instant, || cx.replicas(to.into()));
         let Route { guess, since, .. } = match self.routes.entry(to) {

@@ -1,7 +1,8 @@
-//! Fetches a partition's checkpoint from a peer, a piece at a time.
+//! Fetches a snapshot of a partition, which is a peer's checkpoint file, one chunk at a time. See
+//! `journal/catch-up.md`.
 //!
-//! The receiver asks for each piece, so it sets the pace, a lost message costs one piece, and the
-//! sender keeps nothing. Followers are asked before the leader, which has other work.
+//! The receiver asks for each chunk. So it sets the pace, a lost message costs one chunk, and the
+//! sender keeps no state. Followers are asked before the leader, which has other work.
 
 use std::time::Duration;
 
@@ -15,15 +16,20 @@ use crate::replica::LogId;
 use crate::context::Context;
 use crate::{CheckpointCursor, Incarnation};
 
+/// A request that has had no answer for this long is sent again.
 const RESEND_TIMEOUT: Duration = Duration::from_millis(400);
-/// How soon to ask a sender that is still making its checkpoint.
+/// How often to ask a sender that is still writing its checkpoint, or is behind.
 const POLL_PERIOD: Duration = Duration::from_millis(40);
+/// A sender that has been silent for this long is replaced by the next.
 const SENDER_TIMEOUT: Duration = Duration::from_secs(2);
+/// A transfer counts as stuck once this many senders have failed it.
 const STUCK_AFTER_TRIES: usize = 2;
 
+/// A receiver's request for a chunk, or one of the sender's answers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum TransferMessage {
-    /// The piece at `from`, or the first, of a checkpoint that reaches this committed entry.
+    /// Asks for the chunk at `from`, or else the first chunk, of a checkpoint that includes the
+    /// committed entry `min_entry`.
     Fetch {
         min_entry: LogId,
         from: Option<TransferCursor>,
@@ -33,21 +39,23 @@ pub(crate) enum TransferMessage {
         blocks: Vec<Bytes>,
         next: TransferCursor,
     },
-    /// The checkpoint is being made.
+    /// The sender is still writing the checkpoint.
     NotReady,
-    /// The file has been replaced, so start again.
+    /// The sender has replaced its file, so the receiver must start again.
     FileReplaced(TransferCursor),
-    /// Our own state does not reach so far.
+    /// The sender's own state does not include that entry.
     Behind,
 }
 
-/// A restarted sender may have another disk, on which the same cursor means something else.
+/// A position in the sender's checkpoint file. It names the incarnation, because a restarted sender
+/// may have another disk, on which the same cursor means something else.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct TransferCursor {
     pub incarnation: Incarnation,
     pub cursor: CheckpointCursor,
 }
 
+/// The receiver's side of one transfer, with the state that it has loaded so far.
 pub(super) struct SnapshotTransfer {
     id: PartitionId,
     loader: CheckpointLoader,
@@ -59,10 +67,10 @@ pub(super) struct SnapshotTransfer {
     next_request_at: Instant,
 }
 
-/// Holds all of a shard's transfers together to one rate.
+/// Limits all of a shard's transfers together to its share of the node's rate.
 #[derive(Debug, Default)]
 pub(super) struct TransferThrottle {
-    /// When what has been received so far will have been paid for.
+    /// When the rate allows the next request, given the bytes received so far.
     clear_at: Instant,
 }
 
@@ -70,7 +78,7 @@ impl TransferThrottle {
     fn charge(&mut self, bytes: usize, cx: &Context) {
         let config = &cx.state.config;
         let seconds = (bytes * config.shards) as f64 / config.transfer_bytes_per_second as f64;
-        // Asking waits for a tick, so a tick or two of credit is kept.
+        // Requests are sent only at ticks, so up to two ticks of unused rate are kept as credit.
         let credit = Instant(cx.now.instant.0.saturating_sub(20_000));
         self.clear_at = self.clear_at.max(credit) + Duration::from_secs_f64(seconds);
     }
@@ -96,7 +104,7 @@ impl SnapshotTransfer {
         self.tries >= STUCK_AFTER_TRIES && self.cursor.is_none()
     }
 
-    /// Asks for the next piece, if it is time.
+    /// Asks for the next chunk, if the throttle and the timers allow.
     pub fn request_next_chunk(
         &mut self,
         min_entry: LogId,
@@ -106,8 +114,9 @@ impl SnapshotTransfer {
     ) {
         let now = cx.now.instant;
         if now < throttle.clear_at || cx.state.is_at_disk_limit {
-            // The silence is ours.
-            return self.last_heard = now;
+            // We are the ones holding back, so the sender's silence does not count against it.
+            self.last_heard = now;
+            return;
         }
         if now - self.last_heard > SENDER_TIMEOUT {
             rare!("a transfer's sender fell silent");
@@ -125,7 +134,8 @@ impl SnapshotTransfer {
         }
     }
 
-    /// Returns the partition, once it has reached `index`.
+    /// Handles the sender's answer. Returns the partition once the loaded state has reached
+    /// `index`.
     pub fn receive(
         &mut self,
         sender: NodeId,
@@ -157,7 +167,7 @@ impl SnapshotTransfer {
                 rare!("a transfer had to start again");
                 self.start_again(cx);
             }
-            // A follower is often a heartbeat behind, so it gets a moment.
+            // A follower is often one heartbeat behind, so it gets a moment to catch up.
             TransferMessage::Behind if now - self.last_heard > RESEND_TIMEOUT => {
                 self.try_another(cx)
             }
