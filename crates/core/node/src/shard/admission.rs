@@ -111,6 +111,7 @@ impl AdmissionQueue {
     /// Refuses the requests that are past their deadlines and, under overload, those that have
     /// waited for [`LONG_WAIT`].
     pub fn tick(&mut self, cx: &mut Context) {
+        assert_eq!(self.queues.is_empty(), self.bytes == 0, "the queued bytes are miscounted");
         let now = cx.now.instant;
         let has_waited = |since: Instant| now - since > LONG_WAIT;
         self.congestion.take_if(|congestion| now - congestion.end > CONGESTION_GAP_MAX);

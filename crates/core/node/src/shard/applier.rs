@@ -73,6 +73,7 @@ impl Applier {
         if entry.index == self.partition.index() + 1 {
             self.enter_term(entry.term, effects);
             entry::apply(entry, &mut self.partition, effects, observe)?;
+            assert_eq!(self.partition.index(), entry.index, "an entry advances the state by one");
         } else if entry.index > self.partition.index() {
             self.backlog_bytes += entry.payload.len();
             self.backlog.push_back(entry.clone());

@@ -120,6 +120,7 @@ impl CheckpointScheduler {
     }
 
     fn write(&mut self, mut progress: InProgress, partition: &mut Partition, cx: &mut Context) {
+        assert!(!self.is_busy(), "a partition has one checkpoint write under way at a time");
         let fresh = std::mem::take(&mut self.needs_new_file);
         if fresh {
             partition.start_full_checkpoint();

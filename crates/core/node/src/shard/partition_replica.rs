@@ -185,6 +185,7 @@ impl PartitionReplica {
                 while self.raft.can_propose()
                     && let Some(entry) = leader_state.next_entry(partition, cx)
                 {
+                    assert_eq!(leader_state.term, self.raft.term(), "a command outlived its term");
                     self.raft.propose(entry, cx);
                 }
                 if is_ending {

@@ -82,6 +82,7 @@ impl ReadQueue {
             if !self.is_round_open {
                 return;
             }
+            assert!(self.current_round.is_empty(), "the last round left reads unconfirmed");
             self.current_round = take(&mut self.next_round);
             raft.begin_read_index(cx);
         }

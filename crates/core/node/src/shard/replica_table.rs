@@ -58,6 +58,7 @@ impl ReplicaTable {
 
     pub fn insert(&mut self, replica: Box<PartitionReplica>) {
         let id = replica.id();
+        assert!(self.get(id).is_none(), "partition {id} has two replicas on one shard");
         self.slots[id.0 as usize] = PartitionSlot::Present(self.replicas.len() as u32);
         self.replicas.push(replica);
         self.mark_ready(id);
