@@ -159,8 +159,8 @@ impl Batch {
         self
     }
 
-    pub fn write(mut self, key: Key, change: Mutation) -> Self {
-        self.writes.push(Write { key, mutation: change });
+    pub fn write(mut self, key: Key, mutation: Mutation) -> Self {
+        self.writes.push(Write { key, mutation });
         self
     }
 
@@ -185,8 +185,8 @@ impl Batch {
         self
     }
 
-    pub fn commit_offsets(mut self, progress: OffsetCommit) -> Self {
-        self.offset_commits.push(progress);
+    pub fn commit_offsets(mut self, commit: OffsetCommit) -> Self {
+        self.offset_commits.push(commit);
         self
     }
 
@@ -200,8 +200,8 @@ impl Batch {
     }
 
     pub fn parts(&self) -> usize {
-        let positions: usize = self.offset_commits.iter().map(|it| it.partitions.len()).sum();
-        self.conditions.len() + self.reads.len() + self.writes.len() + self.events.len() + positions
+        let offsets: usize = self.offset_commits.iter().map(|it| it.partitions.len()).sum();
+        self.conditions.len() + self.reads.len() + self.writes.len() + self.events.len() + offsets
     }
 
     pub fn headers(&self) -> usize {

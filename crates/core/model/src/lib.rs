@@ -8,7 +8,7 @@ pub mod group;
 mod ids;
 pub mod limits;
 mod outcome;
-mod progress;
+mod offset_commit;
 mod read_quorum;
 mod request;
 mod request_id;
@@ -23,7 +23,7 @@ pub use outcome::{
     UnknownOutcome, FoundState, Invalid, Outcome, EventOffset, Receipt, NotAttempted, AbortReason,
     Resource, Row, FinalOutcome, WriteResult,
 };
-pub use progress::{PartitionCommit, GroupTable, OffsetCommit, CommittedOffset};
+pub use offset_commit::{PartitionCommit, GroupTable, OffsetCommit, CommittedOffset};
 pub use read_quorum::{NodeIncarnation, TermReport, UnconfirmedRead};
 pub use request::{Request, Response};
 pub use request_id::{GeneratedId, RequestId};

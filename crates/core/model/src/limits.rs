@@ -84,14 +84,14 @@ pub fn check_batch(batch: &Batch) -> Result<usize, Invalid> {
         size += check_key(key)?;
     }
     for write in &batch.writes {
-        size += check_key(&write.key)? + check_change(&write.mutation)?;
+        size += check_key(&write.key)? + check_mutation(&write.mutation)?;
     }
     for append in &batch.events {
         check_name_size(&append.stream)?;
         size += check_event(&append.event)?;
     }
-    for progress in &batch.offset_commits {
-        size += check_progress(progress)?;
+    for commit in &batch.offset_commits {
+        size += check_offset_commit(commit)?;
     }
     at_most("a batch's number of headers", batch.headers(), BATCH_HEADERS)?;
     let mut written: Vec<&Key> = batch.writes.iter().map(|write| &write.key).collect();
@@ -108,12 +108,12 @@ pub fn check_name_size(name: &str) -> Result<usize, Invalid> {
 
 fn check_parts(batch: &Batch) -> Result<usize, Invalid> {
     let (parts, events) = (batch.parts(), &batch.events);
-    let is_run = || {
-        let is_beside =
+    let is_single_partition = || {
+        let is_same_partition =
             |a: &Append, b: &Append| (&a.stream, a.partition) == (&b.stream, b.partition);
-        events.iter().all(|it| it.partition.is_some() && is_beside(it, &events[0]))
+        events.iter().all(|it| it.partition.is_some() && is_same_partition(it, &events[0]))
     };
-    if parts > BATCH_PARTS && parts - events.len() < BATCH_PARTS && is_run() {
+    if parts > BATCH_PARTS && parts - events.len() < BATCH_PARTS && is_single_partition() {
         return at_most("a batch's number of events", events.len(), SINGLE_PARTITION_EVENTS);
     }
     at_most("a batch's number of parts", parts, BATCH_PARTS)
@@ -129,8 +129,8 @@ fn check_condition(condition: &Condition) -> Result<usize, Invalid> {
     }
 }
 
-fn check_change(change: &Mutation) -> Result<usize, Invalid> {
-    match change {
+fn check_mutation(mutation: &Mutation) -> Result<usize, Invalid> {
+    match mutation {
         Mutation::Put { value, ttl } => {
             ttl.map(check_lifetime).transpose()?;
             check_value(value)
@@ -151,14 +151,14 @@ fn check_event(event: &Event) -> Result<usize, Invalid> {
     at_most("an event's size in bytes", event.size(), EVENT_BYTES)
 }
 
-fn check_progress(
+fn check_offset_commit(
     OffsetCommit { group, member, stream, partitions }: &OffsetCommit,
 ) -> Result<usize, Invalid> {
     check_name_size(stream)?;
     if partitions.is_empty() {
         return malformed("a member's progress has no position in it");
     }
-    if partitions.iter().any(|advance| advance.expected > Some(advance.offset)) {
+    if partitions.iter().any(|commit| commit.expected > Some(commit.offset)) {
         return malformed("a batch would move a position back");
     }
     Ok(partitions.len() * (2 * check_name_size(group)? + check_name_size(member)?))

@@ -25,8 +25,8 @@ pub enum Outcome {
 pub type FinalOutcome = Result<Receipt, AbortReason>;
 
 impl From<FinalOutcome> for Outcome {
-    fn from(verdict: FinalOutcome) -> Self {
-        verdict.map_or_else(Self::Aborted, Self::Committed)
+    fn from(outcome: FinalOutcome) -> Self {
+        outcome.map_or_else(Self::Aborted, Self::Committed)
     }
 }
 

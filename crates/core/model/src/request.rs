@@ -54,9 +54,9 @@ impl From<Outcome> for Response {
     fn from(outcome: Outcome) -> Self {
         match outcome {
             Outcome::Committed(receipt) => Self::Final(Ok(receipt)),
-            Outcome::Aborted(rejection) => Self::Final(Err(rejection)),
-            Outcome::NotAttempted(refusal) => Self::NotAttempted(refusal),
-            Outcome::Unknown(doubt) => Self::Unknown(doubt),
+            Outcome::Aborted(reason) => Self::Final(Err(reason)),
+            Outcome::NotAttempted(reason) => Self::NotAttempted(reason),
+            Outcome::Unknown(unknown) => Self::Unknown(unknown),
         }
     }
 }

@@ -96,7 +96,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_minted_id_keeps_its_parts() {
+    fn a_generated_id_keeps_its_parts() {
         let id = GeneratedId::new(Timestamp(1_800_000_000_000), PartitionId(4095), u64::MAX);
         assert_eq!(id.created(), Timestamp(1_800_000_000_000));
         assert_eq!(id.partition(), PartitionId(4095));

@@ -13,7 +13,7 @@ use crate::{
 const ESCAPE: u8 = 0xff;
 
 /// The default partitioner of Kafka's Java client. No byte of a key is special.
-fn spread(key: &[u8], partitions: u32) -> u32 {
+fn hash_to_partition(key: &[u8], partitions: u32) -> u32 {
     (murmur2::murmur2(key, murmur2::KAFKA_SEED) & 0x7fff_ffff) % partitions
 }
 
@@ -32,7 +32,7 @@ pub(crate) fn qualify(routing_key: Option<&[u8]>, name: &[u8]) -> Option<Bytes> 
 
 impl StreamInfo {
     pub fn partition_of_key(&self, key: &[u8]) -> StreamPartition {
-        StreamPartition(spread(key, self.partitions))
+        StreamPartition(hash_to_partition(key, self.partitions))
     }
 
     /// An event with no key goes by its value: that spreads well, and a retry goes the same way.
@@ -44,7 +44,7 @@ impl StreamInfo {
 
 impl Catalog {
     pub fn partition_of_key(&self, key: &[u8]) -> PartitionId {
-        PartitionId(spread(key, self.partitions))
+        PartitionId(hash_to_partition(key, self.partitions))
     }
 
     /// Where a table's key is: by its routing key if it has one, and otherwise by its bytes.
@@ -82,8 +82,8 @@ impl Catalog {
         if let Some(key) = batch.writes.first().map(|write| &write.key).or(batch.reads.first()) {
             return Ok(self.partition_of_row(key));
         }
-        if let Some(progress) = batch.offset_commits.first() {
-            return Ok(self.partition_of_group(&progress.group));
+        if let Some(commit) = batch.offset_commits.first() {
+            return Ok(self.partition_of_group(&commit.group));
         }
         match batch.conditions.first() {
             Some(Condition::Key { key, .. }) => Ok(self.partition_of_row(key)),
@@ -122,7 +122,7 @@ mod tests {
         for (key, hash) in
             [("21", -973_932_308_i32), ("foobar", -790_332_482), ("abc", 479_470_107)]
         {
-            assert_eq!(spread(key.as_bytes(), 512), (hash & 0x7fff_ffff) as u32 % 512);
+            assert_eq!(hash_to_partition(key.as_bytes(), 512), (hash & 0x7fff_ffff) as u32 % 512);
         }
     }
 
@@ -137,7 +137,7 @@ mod tests {
     }
 
     #[test]
-    fn different_keys_are_never_stored_alike() {
+    fn different_keys_never_have_the_same_stored_form() {
         let plain = |bytes: Bytes| Key::new("t", bytes);
         let mut keys = vec![
             plain("abc".into()),
@@ -158,7 +158,7 @@ mod tests {
         let connect = |id| format!(r#"{{"schema":{{"type":"int32"}},"payload":{id}}}"#);
         for key in (0..200).map(connect).chain(["balance/{m7}".into()]) {
             let kafka = murmur2::murmur2(key.as_bytes(), murmur2::KAFKA_SEED) & 0x7fff_ffff;
-            assert_eq!(spread(key.as_bytes(), 512), kafka % 512, "{key}");
+            assert_eq!(hash_to_partition(key.as_bytes(), 512), kafka % 512, "{key}");
         }
     }
 }

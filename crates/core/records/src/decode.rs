@@ -10,22 +10,22 @@ use crate::{DecodeError, Record, RecordBatch, varint};
 
 /// The events in any number of whole record batches, laid end to end.
 pub fn decode(bytes: Bytes) -> Records {
-    Records { bytes, place: Place::default() }
+    Records { bytes, position: DecodePosition::default() }
 }
 
 /// The `count` events of a record batch whose header the caller has read. They are numbered from 0.
 pub fn decode_records(count: u32, time: Timestamp, bytes: Bytes) -> Records {
     let header =
         RecordBatch { first: Offset(0), count, time, max_timestamp: time, len: bytes.len() };
-    let current = Some(Current { header, taken: 0, end: bytes.len() });
-    Records { bytes, place: Place { at: 0, current } }
+    let current = Some(OpenBatch { header, records_read: 0, end: bytes.len() });
+    Records { bytes, position: DecodePosition { at: 0, current } }
 }
 
 /// Ends after its first error.
 #[derive(Clone, Debug)]
 pub struct Records {
     bytes: Bytes,
-    place: Place,
+    position: DecodePosition,
 }
 
 /// A record that is only looked at. Unlike a [`Record`], it costs no allocation and no counting of
@@ -38,20 +38,20 @@ pub struct RecordRef<'a> {
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
     headers: Fields<'a>,
-    owner: &'a Bytes,
+    buffer: &'a Bytes,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Place {
+struct DecodePosition {
     at: usize,
-    current: Option<Current>,
+    current: Option<OpenBatch>,
 }
 
 /// A verified record batch with at least one record left.
 #[derive(Clone, Copy, Debug)]
-struct Current {
+struct OpenBatch {
     header: RecordBatch,
-    taken: u32,
+    records_read: u32,
     end: usize,
 }
 
@@ -67,13 +67,13 @@ impl Records {
     /// Takes the next record that is at `first` or later.
     #[inline]
     pub fn next_ref_from(&mut self, first: Offset) -> Option<Result<RecordRef<'_>, DecodeError>> {
-        let Self { bytes, place } = self;
-        while place.current.is_some() || place.at < bytes.len() {
-            match place.take(bytes) {
-                Ok(glimpse) if glimpse.offset < first => {}
-                Ok(glimpse) => return Some(Ok(glimpse)),
+        let Self { bytes, position } = self;
+        while position.current.is_some() || position.at < bytes.len() {
+            match position.take(bytes) {
+                Ok(record) if record.offset < first => {}
+                Ok(record) => return Some(Ok(record)),
                 Err(error) => {
-                    *place = Place { at: bytes.len(), current: None };
+                    *position = DecodePosition { at: bytes.len(), current: None };
                     return Some(Err(error));
                 }
             }
@@ -82,47 +82,48 @@ impl Records {
     }
 }
 
-impl Place {
+impl DecodePosition {
     #[inline]
-    fn take<'a>(&mut self, owner: &'a Bytes) -> Result<RecordRef<'a>, DecodeError> {
-        let Current { header, taken, end } = self.current.map_or_else(|| self.enter(owner), Ok)?;
-        let mut rest = Fields(&owner[self.at..end]);
+    fn take<'a>(&mut self, buffer: &'a Bytes) -> Result<RecordRef<'a>, DecodeError> {
+        let OpenBatch { header, records_read, end } =
+            self.current.map_or_else(|| self.open_batch(buffer), Ok)?;
+        let mut rest = Fields(&buffer[self.at..end]);
         let mut fields = Fields(rest.slice().flatten().ok_or(Malformed("record length"))?);
         let created = fields.created(header.time).ok_or(Malformed("record"))?;
-        let [key, value] = fields.key_and_value(taken).ok_or(Malformed("record"))?;
+        let [key, value] = fields.key_and_value(records_read).ok_or(Malformed("record"))?;
         fields.headers(|_, _| {}).ok_or(Malformed("record"))?;
-        let offset = Offset(header.first.0 + u64::from(taken));
+        let offset = Offset(header.first.0 + u64::from(records_read));
 
         self.at = end - rest.0.len();
-        self.current = Some(Current { header, taken: taken + 1, end });
-        self.current.take_if(|current| current.taken == header.count);
+        self.current = Some(OpenBatch { header, records_read: records_read + 1, end });
+        self.current.take_if(|current| current.records_read == header.count);
         if self.current.is_none() && self.at < end {
             return Err(Malformed("record count"));
         }
-        Ok(RecordRef { offset, time: header.time, created, key, value, headers: fields, owner })
+        Ok(RecordRef { offset, time: header.time, created, key, value, headers: fields, buffer })
     }
 
-    fn enter(&mut self, bytes: &[u8]) -> Result<Current, DecodeError> {
+    fn open_batch(&mut self, bytes: &[u8]) -> Result<OpenBatch, DecodeError> {
         let header = RecordBatch::verify(&bytes[self.at..])?;
         let end = self.at + header.len;
         self.at += RecordBatch::HEADER_BYTES;
-        Ok(Current { header, taken: 0, end })
+        Ok(OpenBatch { header, records_read: 0, end })
     }
 }
 
 impl From<RecordRef<'_>> for Record {
     fn from(
-        RecordRef { offset, time, created, key, value, headers: fields, owner }: RecordRef,
+        RecordRef { offset, time, created, key, value, headers: fields, buffer }: RecordRef,
     ) -> Self {
-        let share = |field: Option<&[u8]>| field.map(|slice| owner.slice_ref(slice));
+        let to_bytes = |field: Option<&[u8]>| field.map(|slice| buffer.slice_ref(slice));
         let mut headers = Vec::new();
         let add =
-            |name: &str, value| headers.push(Header { name: name.into(), value: share(value) });
+            |name: &str, value| headers.push(Header { name: name.into(), value: to_bytes(value) });
         fields.headers(add).expect("they were checked");
         Self {
             offset,
             time,
-            event: Event { key: share(key), value: share(value), headers, created },
+            event: Event { key: to_bytes(key), value: to_bytes(value), headers, created },
         }
     }
 }
@@ -134,8 +135,8 @@ struct Fields<'a>(&'a [u8]);
 impl<'a> Fields<'a> {
     fn created(&mut self, time: Timestamp) -> Option<Option<Timestamp>> {
         self.0 = self.0.strip_prefix(&[0])?; // No attributes.
-        let later = self.number()?;
-        Some((later != 0).then(|| Timestamp(time.0.wrapping_add_signed(later))))
+        let time_delta = self.number()?;
+        Some((time_delta != 0).then(|| Timestamp(time.0.wrapping_add_signed(time_delta))))
     }
 
     fn key_and_value(&mut self, delta: u32) -> Option<[Option<&'a [u8]>; 2]> {

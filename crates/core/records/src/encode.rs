@@ -36,7 +36,7 @@ pub fn encode(
     let max_timestamp = timestamps.max().expect("there are events");
     let whole = &mut out[start..];
     RecordBatch { first, count: events.len() as u32, time, max_timestamp, len: whole.len() }
-        .seal(whole);
+        .write_header(whole);
 }
 
 /// How many bytes [`encode`] would append.

@@ -78,7 +78,7 @@ impl RecordBatch {
     }
 
     /// Fills in the header of `whole`, whose records are in place.
-    pub(crate) fn seal(&self, whole: &mut [u8]) {
+    pub(crate) fn write_header(&self, whole: &mut [u8]) {
         let rest = i32::try_from(self.len - LENGTH_ENDS).expect("a record batch is under 2 GiB");
         let mut header = &mut whole[..Self::HEADER_BYTES];
         header.put_u64(self.first.0);

@@ -39,7 +39,7 @@ fn records(first: u64, time: u64, events: &[Event]) -> Vec<Record> {
     (first..).zip(events.to_vec()).map(record).collect()
 }
 
-fn reseal(bytes: &mut [u8]) {
+fn fix_checksum(bytes: &mut [u8]) {
     let checksum = crc_fast::crc32_iscsi(&bytes[21..]);
     bytes[17..21].copy_from_slice(&checksum.to_be_bytes());
 }
@@ -111,7 +111,7 @@ proptest! {
             let at = at.index(bytes.len());
             bytes[at..].iter_mut().take(len).for_each(|old| *old = byte);
         }
-        reseal(&mut bytes);
+        fix_checksum(&mut bytes);
         prop_assert!(decode(bytes.clone().into()).count() < bytes.len());
     }
 }
@@ -121,7 +121,7 @@ fn a_huge_count_is_an_error_and_not_an_allocation() {
     let mut bytes = encoded(0, 0, &[Event::default()]);
     bytes[23..27].copy_from_slice(&(i32::MAX - 1).to_be_bytes());
     bytes[57..61].copy_from_slice(&i32::MAX.to_be_bytes());
-    reseal(&mut bytes);
+    fix_checksum(&mut bytes);
     assert_eq!(decoded(bytes), Err(DecodeError::Malformed("record length")));
 }
 

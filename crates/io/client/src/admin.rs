@@ -11,7 +11,7 @@ use kore_model::{Name, NodeId, Response, Retention, StreamInfo, StreamPartition,
 use kore_wire::{Leadership, NodeStatus};
 
 use crate::policy::ClientTask;
-use crate::transport::Connection;
+use crate::transport::GrpcConnection;
 use crate::{Client, Error};
 
 /// So that one frozen node does not hold up the status of the rest for a whole timeout.
@@ -39,10 +39,10 @@ impl ClusterStatus {
 
     /// Whether the cluster is healthy, and if not, why.
     pub fn health(&self) -> Health {
-        let answers = self.members.iter();
-        let answers = answers.map(|it| (it.node, it.status.as_ref().map_err(Error::to_string)));
+        let statuses = self.members.iter();
+        let statuses = statuses.map(|it| (it.node, it.status.as_ref().map_err(Error::to_string)));
         let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        kore_health::assess(&self.map, &answers.collect::<Vec<_>>(), now)
+        kore_health::assess(&self.map, &statuses.collect::<Vec<_>>(), now)
     }
 }
 
@@ -100,7 +100,7 @@ impl Client {
     pub async fn describe(&self) -> Result<Arc<ClusterMap>, Error> {
         match self.driver.run(ClientTask::Refresh, self.timeout).await {
             Response::Changed { .. } => Ok(self.map()),
-            other => Err(Error::instead(other)),
+            other => Err(Error::from_unexpected(other)),
         }
     }
 
@@ -115,7 +115,7 @@ impl Client {
     /// Fails if the member's address leads to another node, or to another cluster.
     pub async fn member_status(&self, map: &ClusterMap, node: NodeId) -> Result<NodeStatus, Error> {
         let target = self.driver.member(map, node);
-        let status = Connection::ask(target, self.timeout, Connection::node_status).await?;
+        let status = GrpcConnection::ask(target, self.timeout, GrpcConnection::node_status).await?;
         if status.node != node {
             let why = format!("node {} answers in its place", status.node);
             return Err(Error::Unreachable { address: map.members[&node].address.clone(), why });
@@ -125,35 +125,39 @@ impl Client {
 
     /// Of whichever node is at the address.
     pub async fn node_status(&self, address: &str) -> Result<NodeStatus, Error> {
-        Connection::ask(self.driver.any(address), self.timeout, Connection::node_status).await
+        GrpcConnection::ask(self.driver.any(address), self.timeout, GrpcConnection::node_status)
+            .await
     }
 
     /// Its recent load, its hot keys and the lag of the groups that it coordinates.
     pub async fn node_activity(&self, address: &str) -> Result<kore_wire::pb::NodeActivity, Error> {
-        Connection::ask(self.driver.any(address), self.timeout, Connection::node_activity).await
+        GrpcConnection::ask(self.driver.any(address), self.timeout, GrpcConnection::node_activity)
+            .await
     }
 
     /// Who that node believes to lead the groups of which it has replicas.
     pub async fn leaders_at(&self, address: &str) -> Result<Vec<Leadership>, Error> {
-        let description =
-            Connection::ask(self.driver.any(address), self.timeout, |node| node.describe(u64::MAX));
+        let description = GrpcConnection::ask(self.driver.any(address), self.timeout, |node| {
+            node.describe(u64::MAX)
+        });
         Ok(description.await?.leaders)
     }
 
     /// Has the node set cluster time to the wall clocks, and tell the others. Keys and request IDs
     /// expire as if the difference had passed.
     pub async fn accept_clocks(&self, node: NodeId) -> Result<(), Error> {
-        Connection::ask(
+        GrpcConnection::ask(
             self.driver.member(&self.map(), node),
             self.timeout,
-            Connection::accept_clocks,
+            GrpcConnection::accept_clocks,
         )
         .await
     }
 
     /// Vouches that the node's disk is not an old copy. If it is, acknowledged writes can be lost.
     pub async fn trust_disk(&self, address: &str) -> Result<(), Error> {
-        Connection::ask(self.driver.any(address), self.timeout, Connection::trust_disk).await
+        GrpcConnection::ask(self.driver.any(address), self.timeout, GrpcConnection::trust_disk)
+            .await
     }
 
     /// What creating and dropping are made of.
@@ -171,7 +175,7 @@ impl Client {
         match self.alter_cluster(proposal, self.timeout).await {
             // The change is made. Should the map not come now, it will when it is missed.
             Response::Changed { .. } => self.describe().await.map(drop).or(Ok(())),
-            other => Err(Error::instead(other)),
+            other => Err(Error::from_unexpected(other)),
         }
     }
 }

@@ -13,21 +13,21 @@ use rand::seq::SliceRandom;
 use tonic::transport::Endpoint;
 
 use crate::driver::Driver;
-use crate::transport::{Connection, Credentials, Grpc, Target};
+use crate::transport::{GrpcConnection, ClientCredentials, Grpc, ConnectTarget};
 use crate::{Client, Error};
 
 /// How long a seed has to itself before the next is tried as well.
-const HEAD_START: Duration = Duration::from_millis(250);
+const NEXT_SEED_DELAY: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug)]
 pub struct ClientBuilder {
     timeout: Duration,
-    credentials: Credentials,
+    credentials: ClientCredentials,
 }
 
 impl Default for ClientBuilder {
     fn default() -> Self {
-        Self { timeout: DEFAULT_TIMEOUT, credentials: Credentials::default() }
+        Self { timeout: DEFAULT_TIMEOUT, credentials: ClientCredentials::default() }
     }
 }
 
@@ -72,7 +72,7 @@ impl ClientBuilder {
     /// The endpoint's scheme is `http` even with TLS.
     pub fn grpc(&self, endpoint: &Endpoint) -> Grpc {
         let address = endpoint.uri().authority().map_or("", |authority| authority.as_str());
-        let target = Target::any(address, Arc::new(self.credentials.clone()));
+        let target = ConnectTarget::any(address, Arc::new(self.credentials.clone()));
         target.grpc(endpoint.connect_with_connector_lazy(target.clone()))
     }
 
@@ -83,12 +83,14 @@ impl ClientBuilder {
         let (mut untried, mut asked) = (seeds.iter(), FuturesUnordered::new());
         loop {
             let ask = |seed| {
-                Connection::ask(Target::any(seed, credentials.clone()), self.timeout, |node| {
-                    node.describe(0)
-                })
+                GrpcConnection::ask(
+                    ConnectTarget::any(seed, credentials.clone()),
+                    self.timeout,
+                    |node| node.describe(0),
+                )
             };
             asked.extend(untried.next().map(String::as_str).map(ask));
-            match tokio::time::timeout(HEAD_START, asked.next()).await {
+            match tokio::time::timeout(NEXT_SEED_DELAY, asked.next()).await {
                 Ok(Some(Ok(description))) => return Ok(description),
                 // A refused token says more than a seed that is down.
                 Ok(Some(Err(_))) if failure == Invalid::Unauthenticated.into() => {}
@@ -105,7 +107,7 @@ impl Client {
     pub fn to_builder(&self) -> ClientBuilder {
         ClientBuilder {
             timeout: self.timeout,
-            credentials: Credentials::clone(&self.driver.credentials),
+            credentials: ClientCredentials::clone(&self.driver.credentials),
         }
     }
 }

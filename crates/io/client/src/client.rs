@@ -44,9 +44,9 @@ impl Client {
     /// [`Outcome::Unknown`], give the batch an ID from [`Self::mint_id`] first, and resend it.
     pub async fn commit(&self, batch: Batch) -> Outcome {
         match self.call(Request::Batch(batch), self.timeout).await {
-            Response::Final(verdict) => verdict.into(),
-            Response::NotAttempted(refusal) => Outcome::NotAttempted(refusal),
-            Response::Unknown(doubt) => Outcome::Unknown(doubt),
+            Response::Final(outcome) => outcome.into(),
+            Response::NotAttempted(reason) => Outcome::NotAttempted(reason),
+            Response::Unknown(unknown) => Outcome::Unknown(unknown),
             _ => Outcome::Unknown(UnknownOutcome::Interrupted),
         }
     }
@@ -61,7 +61,7 @@ impl Client {
     pub async fn get(&self, key: Key) -> Result<Option<Row>, Error> {
         match self.call(Request::Get(key), self.timeout).await {
             Response::Row(row) => Ok(row),
-            other => Err(Error::instead(other)),
+            other => Err(Error::from_unexpected(other)),
         }
     }
 
@@ -118,7 +118,7 @@ impl Client {
         event: Event,
     ) -> Result<EventOffset, Error> {
         match self.receipt(Batch::new().append(stream, event)).await?.events[..] {
-            [placed] => Ok(placed),
+            [offset] => Ok(offset),
             _ => Err(UnknownOutcome::Interrupted.into()),
         }
     }
@@ -132,7 +132,7 @@ impl Client {
         let request = Request::EndOffset { stream: stream.into(), partition };
         match self.call(request, self.timeout).await {
             Response::Offset(offset) => Ok(offset),
-            other => Err(Error::instead(other)),
+            other => Err(Error::from_unexpected(other)),
         }
     }
 
@@ -154,7 +154,7 @@ impl Client {
     pub(crate) async fn receipt(&self, batch: Batch) -> Result<Receipt, Error> {
         match self.call(Request::Batch(batch), self.timeout).await {
             Response::Final(Ok(receipt)) => Ok(receipt),
-            other => Err(Error::instead(other)),
+            other => Err(Error::from_unexpected(other)),
         }
     }
 

@@ -15,11 +15,11 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use crate::policy::{Dispatcher, Effect, Input, ClientTask};
-use crate::transport::{Connection, Credentials, Link, Report, Target};
+use crate::transport::{GrpcConnection, ClientCredentials, Link, LinkReport, ConnectTarget};
 
 /// How often a client asks for news unprompted. Otherwise, if it were idle while every node that it
 /// knows was removed, it would be lost.
-const KEEP_IN_TOUCH: Duration = Duration::from_secs(30);
+const IDLE_REFRESH_INTERVAL: Duration = Duration::from_secs(30);
 
 type Waiter = oneshot::Sender<Response>;
 
@@ -32,8 +32,8 @@ thread_local! {
 pub struct Driver {
     state: Mutex<State>,
     origin: tokio::time::Instant,
-    pub credentials: Arc<Credentials>,
-    myself: Weak<Self>,
+    pub credentials: Arc<ClientCredentials>,
+    weak_self: Weak<Self>,
 }
 
 #[derive(Debug)]
@@ -42,7 +42,7 @@ struct State {
     links: BTreeMap<NodeId, (LinkId, Link)>,
     last_link: LinkId,
     /// What the alarm is set for, and the way to tell the task that rings it.
-    alarm: (Option<Instant>, watch::Sender<Option<Instant>>),
+    timer: (Option<Instant>, watch::Sender<Option<Instant>>),
 }
 
 /// Tells a node's link from an earlier one, whose last reports may still be on their way.
@@ -50,32 +50,32 @@ struct State {
 struct LinkId(u64);
 
 impl Driver {
-    pub fn start(map: Arc<ClusterMap>, credentials: Arc<Credentials>) -> Arc<Self> {
-        let (alarm, settings) = watch::channel(None);
+    pub fn start(map: Arc<ClusterMap>, credentials: Arc<ClientCredentials>) -> Arc<Self> {
+        let (timer, deadlines) = watch::channel(None);
         let state = State {
             dispatcher: Dispatcher::new(map, rand::random()),
             links: BTreeMap::new(),
             last_link: LinkId(0),
-            alarm: (None, alarm),
+            timer: (None, timer),
         };
         let origin = tokio::time::Instant::now();
-        Arc::new_cyclic(|myself| Self {
+        Arc::new_cyclic(|weak_self| Self {
             state: Mutex::new(state),
             origin,
             credentials,
-            myself: myself.clone(),
+            weak_self: weak_self.clone(),
         })
-        .ringing(settings)
+        .spawn_timer_task(deadlines)
     }
 
     /// The node of the map, and no other that may be at its address.
-    pub fn member(&self, map: &ClusterMap, node: NodeId) -> Target {
-        Target::member(map, node, self.credentials.clone())
+    pub fn member(&self, map: &ClusterMap, node: NodeId) -> ConnectTarget {
+        ConnectTarget::member(map, node, self.credentials.clone())
     }
 
     /// Whichever node is at the address.
-    pub fn any(&self, address: &str) -> Target {
-        Target::any(address, self.credentials.clone())
+    pub fn any(&self, address: &str) -> ConnectTarget {
+        ConnectTarget::any(address, self.credentials.clone())
     }
 
     pub async fn run(&self, task: ClientTask, timeout: Duration) -> Response {
@@ -90,7 +90,7 @@ impl Driver {
     }
 
     /// For questions that the dispatcher has no part in. `None` if the node cannot be reached.
-    pub async fn grpc(&self, node: NodeId) -> Option<Connection> {
+    pub async fn grpc(&self, node: NodeId) -> Option<GrpcConnection> {
         let connection = self.link(&mut self.state.lock(), node).grpc();
         connection.await
     }
@@ -99,7 +99,7 @@ impl Driver {
     pub fn with<T>(&self, action: impl FnOnce(&mut Dispatcher<Waiter>) -> T) -> T {
         let mut state = self.state.lock();
         let result = action(&mut state.dispatcher);
-        state.set_alarm();
+        state.set_timer();
         result
     }
 
@@ -110,15 +110,16 @@ impl Driver {
     fn step(&self, state: &mut State, input: Input<Waiter>) {
         let now = self.now();
         let mut effects = EFFECTS.take();
-        let mut bounced = VecDeque::new();
+        let mut immediate_reports = VecDeque::new();
         let mut next = Some(input);
         while let Some(input) = next {
             state.dispatcher.step(now, input, &mut effects);
-            bounced.extend(effects.drain(..).filter_map(|effect| self.perform(state, now, effect)));
-            next = bounced.pop_front().map(|(node, report)| state.input(node, report));
+            immediate_reports
+                .extend(effects.drain(..).filter_map(|effect| self.perform(state, now, effect)));
+            next = immediate_reports.pop_front().map(|(node, report)| state.input(node, report));
         }
         EFFECTS.set(effects);
-        state.set_alarm();
+        state.set_timer();
     }
 
     /// Returns what a link reported at once.
@@ -127,17 +128,17 @@ impl Driver {
         state: &mut State,
         now: Instant,
         effect: Effect<Waiter>,
-    ) -> Option<(NodeId, Report)> {
+    ) -> Option<(NodeId, LinkReport)> {
         let (node, report) = match effect {
             Effect::Call { node, call } => (node, self.link(state, node).call(now, call)),
-            Effect::AskTerm { node, correlation_id: number, partition } => {
-                (node, self.link(state, node).ask_term(now, number, partition))
+            Effect::AskTerm { node, correlation_id, partition } => {
+                (node, self.link(state, node).ask_term(now, correlation_id, partition))
             }
-            Effect::AlterCluster { node, correlation_id: number, request: amend } => {
-                (node, self.link(state, node).amend(number, amend))
+            Effect::AlterCluster { node, correlation_id, request: alter_cluster } => {
+                (node, self.link(state, node).alter_cluster(correlation_id, alter_cluster))
             }
             Effect::RefreshMetadata { node, known_version } => {
-                (node, self.link(state, node).survey(now, known_version))
+                (node, self.link(state, node).refresh_metadata(now, known_version))
             }
             Effect::Disconnect(node) => {
                 if !state.links.get(&node).is_some_and(|(_, link)| link.keep_logging_in()) {
@@ -157,7 +158,7 @@ impl Driver {
         let State { links, last_link, dispatcher, .. } = state;
         let (_, link) = links.entry(node).or_insert_with(|| {
             last_link.0 += 1;
-            let (id, driver) = (*last_link, self.myself.clone());
+            let (id, driver) = (*last_link, self.weak_self.clone());
             let report = move |report| {
                 if let Some(driver) = driver.upgrade() {
                     driver.report(node, id, report);
@@ -168,7 +169,7 @@ impl Driver {
         link
     }
 
-    fn report(&self, node: NodeId, link: LinkId, report: Report) {
+    fn report(&self, node: NodeId, link: LinkId, report: LinkReport) {
         let mut state = self.state.lock();
         if state.links.get(&node).is_some_and(|(current, _)| *current == link) {
             let input = state.input(node, report);
@@ -177,16 +178,19 @@ impl Driver {
     }
 
     /// Starts the task that rings the alarm. It ends when the driver is dropped.
-    fn ringing(self: Arc<Self>, mut settings: watch::Receiver<Option<Instant>>) -> Arc<Self> {
-        let (driver, origin) = (self.myself.clone(), self.origin);
+    fn spawn_timer_task(
+        self: Arc<Self>,
+        mut deadlines: watch::Receiver<Option<Instant>>,
+    ) -> Arc<Self> {
+        let (driver, origin) = (self.weak_self.clone(), self.origin);
         tokio::spawn(async move {
-            let first = origin + KEEP_IN_TOUCH.mul_f64(rand::random_range(0.5..1.5));
-            let mut news = tokio::time::interval_at(first, KEEP_IN_TOUCH);
+            let first = origin + IDLE_REFRESH_INTERVAL.mul_f64(rand::random_range(0.5..1.5));
+            let mut idle_refresh = tokio::time::interval_at(first, IDLE_REFRESH_INTERVAL);
             loop {
-                let due = settings.borrow_and_update().map(|at| origin + (at - Instant(0)));
+                let due = deadlines.borrow_and_update().map(|at| origin + (at - Instant(0)));
                 tokio::select! {
-                    changed = settings.changed() => if changed.is_err() { return },
-                    _ = news.tick() => {
+                    changed = deadlines.changed() => if changed.is_err() { return },
+                    _ = idle_refresh.tick() => {
                         let Some(driver) = driver.upgrade() else { return };
                         driver.with(Dispatcher::request_refresh);
                     }
@@ -202,29 +206,32 @@ impl Driver {
 }
 
 impl State {
-    fn input(&mut self, node: NodeId, report: Report) -> Input<Waiter> {
-        if matches!(report, Report::Broken | Report::Unreachable | Report::LoginRefused(_)) {
+    fn input(&mut self, node: NodeId, report: LinkReport) -> Input<Waiter> {
+        if matches!(
+            report,
+            LinkReport::Broken | LinkReport::Unreachable | LinkReport::LoginRefused(_)
+        ) {
             self.links.remove(&node);
         }
         match report {
-            Report::Answered { number, response } => {
-                Input::Responded { node, correlation_id: number, response }
+            LinkReport::Responded { correlation_id, response } => {
+                Input::Responded { node, correlation_id, response }
             }
-            Report::Described(description) => Input::Described { node, description },
-            Report::News(leaders) => Input::LeaderUpdates { node, leaders },
-            Report::Hot(partitions) => Input::HotPartitions(partitions),
-            Report::Capacity { has_spare } => Input::Capacity { node, has_spare },
-            Report::Broken => Input::Broken(node),
-            Report::Unreachable => Input::Unreachable(node),
-            Report::LoginRefused(why) => Input::LoginRefused { node, why },
+            LinkReport::Described(description) => Input::Described { node, description },
+            LinkReport::LeaderUpdates(leaders) => Input::LeaderUpdates { node, leaders },
+            LinkReport::HotPartitions(partitions) => Input::HotPartitions(partitions),
+            LinkReport::Capacity { has_spare } => Input::Capacity { node, has_spare },
+            LinkReport::Broken => Input::Broken(node),
+            LinkReport::Unreachable => Input::Unreachable(node),
+            LinkReport::LoginRefused(why) => Input::LoginRefused { node, why },
         }
     }
 
-    fn set_alarm(&mut self) {
-        let (due, (set_for, ringer)) = (self.dispatcher.next_timer(), &mut self.alarm);
+    fn set_timer(&mut self) {
+        let (due, (set_for, sender)) = (self.dispatcher.next_timer(), &mut self.timer);
         if due != *set_for {
             *set_for = due;
-            ringer.send_replace(due);
+            sender.send_replace(due);
         }
     }
 }

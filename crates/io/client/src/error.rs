@@ -33,9 +33,9 @@ impl From<Invalid> for Error {
 }
 
 impl From<GroupError> for Error {
-    fn from(denial: GroupError) -> Self {
-        match denial {
-            GroupError::NotAttempted(refusal) => refusal.into(),
+    fn from(error: GroupError) -> Self {
+        match error {
+            GroupError::NotAttempted(reason) => reason.into(),
             GroupError::UnknownOutcome => UnknownOutcome::Interrupted.into(),
             other => Self::Group(other),
         }
@@ -46,7 +46,7 @@ impl Error {
     /// Whether waiting may mend it.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::NotAttempted(refusal) => refusal.is_retryable(),
+            Self::NotAttempted(reason) => reason.is_retryable(),
             Self::Unknown(_) | Self::Unreachable { .. } => true,
             Self::Aborted(_) | Self::Group(_) | Self::Damaged(_) => false,
         }
@@ -54,11 +54,11 @@ impl Error {
 
     /// For a response that is not the success that was hoped for. A success of the wrong kind
     /// proves nothing either way.
-    pub(crate) fn instead(response: Response) -> Self {
+    pub(crate) fn from_unexpected(response: Response) -> Self {
         match response {
-            Response::Final(Err(rejection)) => rejection.into(),
-            Response::NotAttempted(refusal) => refusal.into(),
-            Response::Unknown(doubt) => doubt.into(),
+            Response::Final(Err(reason)) => reason.into(),
+            Response::NotAttempted(reason) => reason.into(),
+            Response::Unknown(unknown) => unknown.into(),
             _ => UnknownOutcome::Interrupted.into(),
         }
     }

@@ -13,17 +13,17 @@ use crate::{Client, Error};
 
 /// How long a replica has, beyond the fetch's own wait, before the next is asked. It doubles with
 /// each pass over them, in case the page is merely slow to travel.
-const PATIENCE: Duration = Duration::from_secs(1);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(1);
 const PAUSE_BETWEEN_PASSES: Duration = Duration::from_millis(50);
 
 impl Client {
     /// One page, whose [`Page::records`] are its events. It may take the fetch's `wait` on top of
     /// the timeout. To read on and on, [`Self::tail`] is cheaper.
     pub async fn fetch(&self, fetch: Fetch) -> Result<Page, Error> {
-        if carrier(&self.map(), &fetch).is_err() {
+        if raft_partition(&self.map(), &fetch).is_err() {
             self.stream(&fetch.stream).await?;
         }
-        let partition = carrier(&self.map(), &fetch)?;
+        let partition = raft_partition(&self.map(), &fetch)?;
         let page = timeout(self.timeout.saturating_add(fetch.wait), self.fetch_anywhere(&fetch));
         page.await.map_err(|_| NotAttempted::Unavailable { partition: Some(partition) })?
     }
@@ -38,14 +38,14 @@ impl Client {
     }
 
     async fn fetch_anywhere(&self, fetch: &Fetch) -> Result<Page, Error> {
-        let mut patience = PATIENCE;
+        let mut attempt_timeout = ATTEMPT_TIMEOUT;
         loop {
-            let group = carrier(&self.map(), fetch)?.into();
+            let group = raft_partition(&self.map(), fetch)?.into();
             // A replica that is behind may still know the name for a stream that was dropped.
             let stream_id = fetch.stream_id.or(Some(self.map().catalog.stream(&fetch.stream)?.id));
             for node in self.driver.with(|dispatcher| dispatcher.replicas(group)) {
                 let asked = self.fetch_from(node, Fetch { stream_id, ..fetch.clone() });
-                match timeout(fetch.wait.saturating_add(patience), asked).await {
+                match timeout(fetch.wait.saturating_add(attempt_timeout), asked).await {
                     Ok(Some(Ok(page))) => return Ok(page),
                     Ok(Some(Err(NotAttempted::Invalid(Invalid::UnknownStream(_))))) => {}
                     Ok(Some(Err(NotAttempted::Invalid(invalid)))) => return Err(invalid.into()),
@@ -56,11 +56,11 @@ impl Client {
             sleep(PAUSE_BETWEEN_PASSES).await;
             // The stream may have been dropped, or the partition moved.
             self.describe().await?;
-            patience = patience.saturating_mul(2);
+            attempt_timeout = attempt_timeout.saturating_mul(2);
         }
     }
 }
 
-fn carrier(map: &ClusterMap, fetch: &Fetch) -> Result<PartitionId, Invalid> {
+fn raft_partition(map: &ClusterMap, fetch: &Fetch) -> Result<PartitionId, Invalid> {
     map.catalog.raft_partition(map.catalog.stream(&fetch.stream)?, fetch.from.partition)
 }

@@ -22,7 +22,7 @@
 //!
 //! [`policy`] makes the decisions, with no clock or socket. The rest carries them out.
 
-mod access;
+mod credential_files;
 mod admin;
 mod builder;
 mod client;

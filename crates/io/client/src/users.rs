@@ -11,12 +11,12 @@ use kore_model::{Invalid, Name, NodeId, NotAttempted, Response};
 use tokio::time::{sleep, timeout};
 
 use crate::driver::wall;
-use crate::transport::Connection;
+use crate::transport::GrpcConnection;
 use crate::{Client, Error};
 
 /// How long a node has to show that it has a change. One that is well needs a heartbeat or two.
-const SPREAD_PATIENCE: Duration = Duration::from_secs(3);
-const SPREAD_POLL: Duration = Duration::from_millis(20);
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(3);
+const PROPAGATION_POLL: Duration = Duration::from_millis(20);
 
 /// A change to a user that has committed, and how far it has spread.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -53,12 +53,12 @@ impl Client {
         let proposal = MetadataProposal { token: rand::random_range(1..=u64::MAX), change };
         let version = match self.alter_cluster(proposal, self.timeout).await {
             Response::Changed { map_version } => map_version,
-            other => return Err(Error::instead(other)),
+            other => return Err(Error::from_unexpected(other)),
         };
         // It fails if the caller has just revoked its own token.
         let map = self.describe().await.unwrap_or_else(|_| self.map());
         let confirm = async |node| {
-            let confirmed = timeout(SPREAD_PATIENCE, self.await_version(&map, node, version));
+            let confirmed = timeout(PROPAGATION_TIMEOUT, self.await_version(&map, node, version));
             (!confirmed.await.unwrap_or(false)).then_some(node)
         };
         let confirmations: Vec<_> = map.nodes().map(|(node, _)| confirm(node)).collect();
@@ -73,7 +73,7 @@ impl Client {
         let mut failure = NotAttempted::Unavailable { partition: None }.into();
         for node in self.driver.with(|dispatcher| dispatcher.replicas(GroupId::Control)) {
             let target = self.driver.member(&map, node);
-            match Connection::ask(target, self.timeout, Connection::list_users).await {
+            match GrpcConnection::ask(target, self.timeout, GrpcConnection::list_users).await {
                 Err(error) if error.is_retryable() => failure = error,
                 users => return users,
             }
@@ -84,9 +84,9 @@ impl Client {
     /// Whether the node came to have this version of the map.
     async fn await_version(&self, map: &ClusterMap, node: NodeId, version: u64) -> bool {
         loop {
-            let describe = |node: Connection| node.describe(version.saturating_sub(1));
-            match Connection::ask(self.driver.member(map, node), self.timeout, describe).await {
-                Ok(description) if description.map.is_none() => sleep(SPREAD_POLL).await,
+            let describe = |node: GrpcConnection| node.describe(version.saturating_sub(1));
+            match GrpcConnection::ask(self.driver.member(map, node), self.timeout, describe).await {
+                Ok(description) if description.map.is_none() => sleep(PROPAGATION_POLL).await,
                 Ok(_)
                 | Err(Error::NotAttempted(NotAttempted::Invalid(Invalid::Unauthenticated))) => {
                     return true;

@@ -7,7 +7,7 @@ use kore_model::{Invalid, Offset, PartitionId, Request, RequestId, Response, Str
 
 use crate::field::{required, short_millis};
 use crate::pb::{self, call_response, call};
-use crate::refusal::doubt;
+use crate::not_attempted::unknown_outcome;
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -72,7 +72,7 @@ impl From<Option<pb::CallOptions>> for CallOptions {
 }
 
 impl From<Call> for pb::Call {
-    fn from(Call { correlation_id: number, options, request }: Call) -> Self {
+    fn from(Call { correlation_id, options, request }: Call) -> Self {
         let request = match request {
             Request::Batch(batch) => call::Request::Batch(batch.into()),
             Request::Get(key) => call::Request::Get(key.into()),
@@ -81,16 +81,14 @@ impl From<Call> for pb::Call {
                 call::Request::EndOffset(of)
             }
         };
-        Self { correlation_id: number, options: Some(options.into()), request: Some(request) }
+        Self { correlation_id, options: Some(options.into()), request: Some(request) }
     }
 }
 
 impl TryFrom<pb::Call> for Call {
     type Error = Invalid;
 
-    fn try_from(
-        pb::Call { correlation_id: number, options, request }: pb::Call,
-    ) -> Result<Self, Invalid> {
+    fn try_from(pb::Call { correlation_id, options, request }: pb::Call) -> Result<Self, Invalid> {
         let request = match required(request, "the request")? {
             call::Request::Batch(batch) => Request::Batch(batch.try_into()?),
             call::Request::Get(key) => Request::Get(key.into()),
@@ -102,23 +100,23 @@ impl TryFrom<pb::Call> for Call {
                 required(None, "a request for a leader")?
             }
         };
-        Ok(Self { correlation_id: number, options: options.into(), request })
+        Ok(Self { correlation_id, options: options.into(), request })
     }
 }
 
 impl From<pb::Call> for PipelineRequest {
     fn from(call: pb::Call) -> Self {
-        let number = call.correlation_id;
+        let correlation_id = call.correlation_id;
         match call.request {
             Some(call::Request::Describe(pb::DescribeRequest { known_version })) => {
-                Self::Describe { correlation_id: number, known_version }
+                Self::Describe { correlation_id, known_version }
             }
             Some(call::Request::TermOfPartition(partition)) => {
-                Self::Term { correlation_id: number, partition: PartitionId(partition) }
+                Self::Term { correlation_id, partition: PartitionId(partition) }
             }
-            _ => call
-                .try_into()
-                .map_or_else(|why| Self::Invalid { correlation_id: number, why }, Self::Call),
+            _ => {
+                call.try_into().map_or_else(|why| Self::Invalid { correlation_id, why }, Self::Call)
+            }
         }
     }
 }
@@ -142,18 +140,16 @@ impl From<pb::EndOffsetRequest> for pb::Call {
 }
 
 impl From<CallResponse> for pb::CallResponse {
-    fn from(CallResponse { correlation_id: number, generated_id, response }: CallResponse) -> Self {
+    fn from(CallResponse { correlation_id, generated_id, response }: CallResponse) -> Self {
         let response = match response {
             Response::Final(Ok(receipt)) => call_response::Response::Committed(receipt.into()),
-            Response::Final(Err(rejection)) => call_response::Response::Aborted(rejection.into()),
+            Response::Final(Err(aborted)) => call_response::Response::Aborted(aborted.into()),
             Response::Row(row) => call_response::Response::Read(row.into()),
             Response::Offset(offset) => call_response::Response::EndOffset(offset.0),
             Response::Changed { map_version } => call_response::Response::MapVersion(map_version),
-            Response::NotAttempted(refusal) => {
-                call_response::Response::NotAttempted(refusal.into())
-            }
-            Response::Unknown(doubt) => {
-                call_response::Response::Unknown(pb::UnknownOutcome::from(doubt).into())
+            Response::NotAttempted(why) => call_response::Response::NotAttempted(why.into()),
+            Response::Unknown(unknown_outcome) => {
+                call_response::Response::Unknown(pb::UnknownOutcome::from(unknown_outcome).into())
             }
             Response::Unconfirmed(read) => {
                 call_response::Response::Unconfirmed(Box::new((*read).into()))
@@ -161,7 +157,7 @@ impl From<CallResponse> for pb::CallResponse {
             Response::Term(report) => call_response::Response::Term((*report).into()),
         };
         Self {
-            correlation_id: number,
+            correlation_id,
             generated_id: generated_id.map(Into::into),
             response: Some(response),
             has_spare_capacity: None,
@@ -173,20 +169,18 @@ impl TryFrom<pb::CallResponse> for CallResponse {
     type Error = Invalid;
 
     fn try_from(
-        pb::CallResponse { correlation_id: number, generated_id, response, .. }: pb::CallResponse,
+        pb::CallResponse { correlation_id, generated_id, response, .. }: pb::CallResponse,
     ) -> Result<Self, Invalid> {
         let response = match required(response, "the response")? {
             call_response::Response::Committed(receipt) => Response::Final(Ok(receipt.try_into()?)),
-            call_response::Response::Aborted(rejection) => {
-                Response::Final(Err(rejection.try_into()?))
-            }
+            call_response::Response::Aborted(aborted) => Response::Final(Err(aborted.try_into()?)),
             call_response::Response::Read(lookup) => Response::Row(lookup.into()),
             call_response::Response::EndOffset(offset) => Response::Offset(Offset(offset)),
             call_response::Response::MapVersion(map_version) => Response::Changed { map_version },
-            call_response::Response::NotAttempted(refusal) => {
-                Response::NotAttempted(refusal.try_into()?)
+            call_response::Response::NotAttempted(why) => Response::NotAttempted(why.try_into()?),
+            call_response::Response::Unknown(correlation_id) => {
+                Response::Unknown(unknown_outcome(correlation_id)?)
             }
-            call_response::Response::Unknown(number) => Response::Unknown(doubt(number)?),
             call_response::Response::Unconfirmed(read) => {
                 Response::Unconfirmed(Box::new((*read).try_into()?))
             }
@@ -196,7 +190,7 @@ impl TryFrom<pb::CallResponse> for CallResponse {
             }
         };
         Ok(Self {
-            correlation_id: number,
+            correlation_id,
             generated_id: generated_id.map(TryInto::try_into).transpose()?,
             response,
         })

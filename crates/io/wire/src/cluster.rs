@@ -15,7 +15,7 @@ use crate::map::standing;
 use crate::pb::{self, alter_cluster_request};
 
 /// An amendment is judged only once it is in the control group's log, which must stay light.
-const AMENDMENT_BYTES: usize = 4 << 10;
+const REQUEST_BYTES_MAX: usize = 4 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct AlterCluster {
@@ -144,7 +144,7 @@ impl ReplicaStatus {
 impl From<AlterCluster> for pb::AlterClusterRequest {
     fn from(AlterCluster { proposal, options }: AlterCluster) -> Self {
         use alter_cluster_request::{Change as Kind, ChooseVoters, CreateStream, SetNodeState};
-        let amendment = match proposal.change {
+        let change = match proposal.change {
             MetadataChange::Barrier => Kind::Barrier(pb::Unit {}),
             MetadataChange::SetNodeState { node, state: standing } => {
                 Kind::SetNodeState(SetNodeState {
@@ -173,7 +173,7 @@ impl From<AlterCluster> for pb::AlterClusterRequest {
             | MetadataChange::StartMoves(_)
             | MetadataChange::FinishMoves(_) => return Self::default(),
         };
-        Self { change_id: proposal.token, options: Some(options.into()), change: Some(amendment) }
+        Self { change_id: proposal.token, options: Some(options.into()), change: Some(change) }
     }
 }
 
@@ -181,9 +181,9 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
     type Error = Invalid;
 
     fn try_from(request: pb::AlterClusterRequest) -> Result<Self, Invalid> {
-        limits::at_most("an amendment's size in bytes", request.encoded_len(), AMENDMENT_BYTES)?;
+        limits::at_most("an amendment's size in bytes", request.encoded_len(), REQUEST_BYTES_MAX)?;
         use alter_cluster_request::{Change as Kind, CreateStream};
-        let amendment = match required(request.change, "the amendment")? {
+        let change = match required(request.change, "the amendment")? {
             Kind::Barrier(_) => MetadataChange::Barrier,
             Kind::SetNodeState(set) => {
                 MetadataChange::SetNodeState { node: NodeId(set.node), state: standing(set.state)? }
@@ -201,7 +201,7 @@ impl TryFrom<pb::AlterClusterRequest> for AlterCluster {
                 MetadataChange::AlterUser { name, change }
             }
         };
-        let proposal = MetadataProposal { token: request.change_id, change: amendment };
+        let proposal = MetadataProposal { token: request.change_id, change };
         Ok(Self { proposal, options: request.options.into() })
     }
 }

@@ -19,18 +19,19 @@ use crate::{PipelineRequest, parse, pb};
 /// Well above any request that is within its limits, so that one a little over is told which.
 const ELEMENTS_MAX: usize = 2 * (limits::BATCH_PARTS + limits::BATCH_HEADERS);
 /// A message that is no longer has no room for too many.
-const SHORT_BYTES: usize = 2 * ELEMENTS_MAX;
+const UNCOUNTED_BYTES_MAX: usize = 2 * ELEMENTS_MAX;
 
 /// The numbers of a message's fields that are lists, or lead to lists.
-struct Lists(&'static [(u32, Lists)]);
+struct RepeatedFields(&'static [(u32, RepeatedFields)]);
 
-const NONE: Lists = Lists(&[]);
-const ONE_LIST: Lists = Lists(&[(1, NONE)]);
-const APPEND: Lists = Lists(&[(3, Lists(&[(3, NONE)]))]);
-const PROGRESS: Lists = Lists(&[(4, NONE)]);
-const BATCH: Lists = Lists(&[(3, NONE), (4, NONE), (5, NONE), (6, APPEND), (7, PROGRESS)]);
-const ALTER_USER: Lists =
-    Lists(&[(2, Lists(&[(1, NONE), (2, NONE)])), (4, ONE_LIST), (5, ONE_LIST)]);
+const NONE: RepeatedFields = RepeatedFields(&[]);
+const ONE_LIST: RepeatedFields = RepeatedFields(&[(1, NONE)]);
+const APPEND: RepeatedFields = RepeatedFields(&[(3, RepeatedFields(&[(3, NONE)]))]);
+const OFFSET_COMMIT: RepeatedFields = RepeatedFields(&[(4, NONE)]);
+const BATCH: RepeatedFields =
+    RepeatedFields(&[(3, NONE), (4, NONE), (5, NONE), (6, APPEND), (7, OFFSET_COMMIT)]);
+const ALTER_USER: RepeatedFields =
+    RepeatedFields(&[(2, RepeatedFields(&[(1, NONE), (2, NONE)])), (4, ONE_LIST), (5, ONE_LIST)]);
 
 pub struct Codec<Out, In>(PhantomData<(Out, In)>);
 
@@ -38,8 +39,8 @@ pub struct Decoder<In>(PhantomData<In>);
 
 /// Decodes a message as the other end of a connection would.
 pub fn decode<M: Message + Default + 'static>(bytes: Bytes) -> Result<M, Status> {
-    if bytes.len() > SHORT_BYTES {
-        let elements = Lists::of::<M>().count(&bytes);
+    if bytes.len() > UNCOUNTED_BYTES_MAX {
+        let elements = RepeatedFields::of::<M>().count(&bytes);
         if elements.ok_or_else(|| Status::internal("the message is malformed"))? > ELEMENTS_MAX {
             return Err(Status::out_of_range(format!("the request has over {ELEMENTS_MAX} parts")));
         }
@@ -49,13 +50,13 @@ pub fn decode<M: Message + Default + 'static>(bytes: Bytes) -> Result<M, Status>
 
 /// The same as decoding a [`pb::Call`] and translating it, but as a rule much cheaper.
 pub fn decode_pipeline_request(bytes: Bytes) -> Result<PipelineRequest, Status> {
-    match (bytes.len() <= SHORT_BYTES).then(|| parse::call(&bytes)).flatten() {
+    match (bytes.len() <= UNCOUNTED_BYTES_MAX).then(|| parse::call(&bytes)).flatten() {
         Some(call) => Ok(PipelineRequest::Call(call)),
         None => decode::<pb::Call>(bytes).map(PipelineRequest::from),
     }
 }
 
-impl Lists {
+impl RepeatedFields {
     fn of<M: 'static>() -> Self {
         let requests = [
             (TypeId::of::<pb::Call>(), Self(&[(3, BATCH)])),
@@ -134,9 +135,9 @@ mod tests {
         for (len, is_fine) in [(limits::BATCH_HEADERS, true), (ELEMENTS_MAX + 1, false)] {
             let event = Some(pb::Event { headers: list(len), ..Default::default() });
             let headed = vec![pb::Append { event, ..Default::default() }];
-            let progress = vec![pb::OffsetCommit { partitions: list(len), ..Default::default() }];
+            let commit = vec![pb::OffsetCommit { partitions: list(len), ..Default::default() }];
             for batch in [
-                pb::Batch { offset_commits: progress, ..Default::default() },
+                pb::Batch { offset_commits: commit, ..Default::default() },
                 pb::Batch { conditions: list(len), ..Default::default() },
                 pb::Batch { reads: list(len), ..Default::default() },
                 pb::Batch { writes: list(len), ..Default::default() },
@@ -159,7 +160,7 @@ mod tests {
         let batch = pb::Batch { events, ..Default::default() }.encode_to_vec();
         // The batch claims four bytes: its event's number and length, and none of the event.
         let request = [&[1 << 3 | 2, 4], &batch[..]].concat();
-        let refusal = decode::<pb::BatchRequest>(request.into()).unwrap_err();
-        assert_eq!(refusal.message(), "the message is malformed");
+        let status = decode::<pb::BatchRequest>(request.into()).unwrap_err();
+        assert_eq!(status.message(), "the message is malformed");
     }
 }

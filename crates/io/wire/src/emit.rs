@@ -81,7 +81,7 @@ impl Fields<'_> {
 impl Fields<'_> {
     fn batch(
         &mut self,
-        Batch { id, home, conditions, reads, writes, events, offset_commits: progress }: &Batch,
+        Batch { id, home, conditions, reads, writes, events, offset_commits: commit }: &Batch,
     ) -> &mut Self {
         self.each(id, |it, id| it.message(1, |it| it.id(id)))
             .each(home, |it, home| it.varint(2, home.0))
@@ -89,8 +89,8 @@ impl Fields<'_> {
             .each(reads, |it, key| it.key(4, key))
             .each(writes, |it, write| it.message(5, |it| it.write(write)))
             .each(events, |it, append| it.message(6, |it| it.append(append)))
-            .each(progress, |it, progress| {
-                it.bytes(7, &pb::OffsetCommit::from(progress.clone()).encode_to_vec())
+            .each(commit, |it, commit| {
+                it.bytes(7, &pb::OffsetCommit::from(commit.clone()).encode_to_vec())
             })
     }
 

@@ -42,9 +42,9 @@ pub fn put_describe(known_version: u64, out: &mut Vec<u8>) {
     put_message(&pb::Call { request, ..Default::default() }, out);
 }
 
-pub fn put_term_request(number: u64, partition: PartitionId, out: &mut Vec<u8>) {
+pub fn put_term_request(correlation_id: u64, partition: PartitionId, out: &mut Vec<u8>) {
     let request = Some(pb::call::Request::TermOfPartition(partition.0));
-    put_message(&pb::Call { correlation_id: number, options: None, request }, out);
+    put_message(&pb::Call { correlation_id, options: None, request }, out);
 }
 
 pub fn put_response(answer: CallResponse, out: &mut Vec<u8>) {
@@ -61,8 +61,8 @@ pub fn put_hot_partitions(partitions: Vec<PartitionId>, out: &mut Vec<u8>) {
     put_updates(pb::LeaderUpdates { hot_partitions, ..Default::default() }, out);
 }
 
-fn put_updates(news: pb::LeaderUpdates, out: &mut Vec<u8>) {
-    let response = Some(pb::call_response::Response::LeaderUpdates(news));
+fn put_updates(updates: pb::LeaderUpdates, out: &mut Vec<u8>) {
+    let response = Some(pb::call_response::Response::LeaderUpdates(updates));
     put_message(&pb::CallResponse { response, ..Default::default() }, out);
 }
 
@@ -118,7 +118,7 @@ mod tests {
     #[test]
     fn messages_come_out_whole_however_the_bytes_arrive() {
         let calls = [0, 7, u64::MAX]
-            .map(|number| pb::Call { correlation_id: number, ..Default::default() });
+            .map(|correlation_id| pb::Call { correlation_id, ..Default::default() });
         let (mut codec, mut sent, mut buffer) =
             (Codec(PhantomData), BytesMut::new(), BytesMut::new());
         calls.iter().for_each(|call| codec.encode(call.clone(), &mut sent).unwrap());

@@ -44,7 +44,7 @@ pub struct GroupList {
 impl From<NativeGroupRequest> for GroupRequest {
     fn from(request: NativeGroupRequest) -> Self {
         match request {
-            NativeGroupRequest::Heartbeat(beat) => Self::Heartbeat(beat),
+            NativeGroupRequest::Heartbeat(heartbeat) => Self::Heartbeat(heartbeat),
             NativeGroupRequest::Leave(member) => Self::Leave { member, instance: None },
             NativeGroupRequest::FetchOffsets(of) => {
                 Self::FetchOffsets(Some(of).filter(|of| !of.is_empty()))
@@ -62,7 +62,7 @@ impl From<GroupCall> for pb::GroupRequest {
     fn from(GroupCall { group, options, request }: GroupCall) -> Self {
         use group_request::{Partitions, Request};
         let request = match request {
-            NativeGroupRequest::Heartbeat(beat) => Request::Heartbeat(beat.into()),
+            NativeGroupRequest::Heartbeat(heartbeat) => Request::Heartbeat(heartbeat.into()),
             NativeGroupRequest::Leave(member) => Request::Leave(member.into()),
             NativeGroupRequest::FetchOffsets(of) => {
                 Request::FetchOffsets(Partitions { partitions: each(of) })
@@ -81,7 +81,7 @@ impl TryFrom<pb::GroupRequest> for GroupCall {
     fn try_from(call: pb::GroupRequest) -> Result<Self, Invalid> {
         use group_request::Request;
         let request = match required(call.request, "the request")? {
-            Request::Heartbeat(beat) => NativeGroupRequest::Heartbeat(beat.into()),
+            Request::Heartbeat(heartbeat) => NativeGroupRequest::Heartbeat(heartbeat.into()),
             Request::Leave(member) => NativeGroupRequest::Leave(member.into()),
             Request::FetchOffsets(of) => NativeGroupRequest::FetchOffsets(each(of.partitions)),
             Request::ResetOffsets(positions) => {
@@ -95,31 +95,36 @@ impl TryFrom<pb::GroupRequest> for GroupCall {
 }
 
 impl From<GroupHeartbeat> for pb::GroupHeartbeat {
-    fn from(beat: GroupHeartbeat) -> Self {
+    fn from(heartbeat: GroupHeartbeat) -> Self {
         Self {
-            member: beat.member.into(),
-            client: Some(beat.client.into()),
-            stream: beat.subscription.stream.into(),
-            partitions: beat.subscription.partitions.iter().map(|partition| partition.0).collect(),
-            session_timeout_ms: short_millis(beat.session_timeout),
-            release_timeout_ms: short_millis(beat.release_timeout),
-            known_generation: beat.known_generation.0,
-            acked_generation: beat.acked_generation.0,
+            member: heartbeat.member.into(),
+            client: Some(heartbeat.client.into()),
+            stream: heartbeat.subscription.stream.into(),
+            partitions: heartbeat
+                .subscription
+                .partitions
+                .iter()
+                .map(|partition| partition.0)
+                .collect(),
+            session_timeout_ms: short_millis(heartbeat.session_timeout),
+            release_timeout_ms: short_millis(heartbeat.release_timeout),
+            known_generation: heartbeat.known_generation.0,
+            acked_generation: heartbeat.acked_generation.0,
         }
     }
 }
 
 impl From<pb::GroupHeartbeat> for GroupHeartbeat {
-    fn from(beat: pb::GroupHeartbeat) -> Self {
-        let partitions = beat.partitions.into_iter().map(StreamPartition).collect();
+    fn from(heartbeat: pb::GroupHeartbeat) -> Self {
+        let partitions = heartbeat.partitions.into_iter().map(StreamPartition).collect();
         Self {
-            member: beat.member.into(),
-            client: beat.client.unwrap_or_default().into(),
-            subscription: GroupSubscription { stream: beat.stream.into(), partitions },
-            session_timeout: Duration::from_millis(beat.session_timeout_ms.into()),
-            release_timeout: Duration::from_millis(beat.release_timeout_ms.into()),
-            known_generation: Generation(beat.known_generation),
-            acked_generation: Generation(beat.acked_generation),
+            member: heartbeat.member.into(),
+            client: heartbeat.client.unwrap_or_default().into(),
+            subscription: GroupSubscription { stream: heartbeat.stream.into(), partitions },
+            session_timeout: Duration::from_millis(heartbeat.session_timeout_ms.into()),
+            release_timeout: Duration::from_millis(heartbeat.release_timeout_ms.into()),
+            known_generation: Generation(heartbeat.known_generation),
+            acked_generation: Generation(heartbeat.acked_generation),
         }
     }
 }
@@ -150,13 +155,14 @@ impl From<pb::StreamPartitionRef> for StreamPartitionRef {
 
 impl From<Vec<(StreamPartitionRef, CommittedOffset)>> for pb::CommittedOffsets {
     fn from(positions: Vec<(StreamPartitionRef, CommittedOffset)>) -> Self {
-        let position = |(lane, CommittedOffset { offset, metadata }): (StreamPartitionRef, _)| {
-            pb::committed_offsets::Entry {
-                partition: Some(lane.into()),
-                offset: offset.0,
-                metadata,
-            }
-        };
+        let position =
+            |(partition, CommittedOffset { offset, metadata }): (StreamPartitionRef, _)| {
+                pb::committed_offsets::Entry {
+                    partition: Some(partition.into()),
+                    offset: offset.0,
+                    metadata,
+                }
+            };
         Self { offsets: positions.into_iter().map(position).collect() }
     }
 }
@@ -165,9 +171,9 @@ impl TryFrom<pb::CommittedOffsets> for Vec<(StreamPartitionRef, CommittedOffset)
     type Error = Invalid;
 
     fn try_from(saved: pb::CommittedOffsets) -> Result<Self, Invalid> {
-        let position = |pb::committed_offsets::Entry { partition: lane, offset, metadata }| {
+        let position = |pb::committed_offsets::Entry { partition, offset, metadata }| {
             Ok((
-                required(lane, "a position's lane")?.into(),
+                required(partition, "a position's lane")?.into(),
                 CommittedOffset { offset: Offset(offset), metadata },
             ))
         };
@@ -193,7 +199,7 @@ impl From<GroupResult> for pb::GroupResponse {
             Ok(GroupResponse::Joined(_) | GroupResponse::Synced(_) | GroupResponse::Listed(_)) => {
                 return Self::default();
             }
-            Err(denial) => Response::Error(denial.into()),
+            Err(error) => Response::Error(error.into()),
         };
         Self { response: Some(response) }
     }
@@ -216,16 +222,16 @@ impl TryFrom<pb::GroupResponse> for GroupResult {
             }
             Response::Offsets(positions) => GroupResponse::Offsets(positions.try_into()?),
             Response::Description(description) => GroupResponse::Described(description.try_into()?),
-            Response::Error(denial) => return denial.try_into().map(Err),
+            Response::Error(error) => return error.try_into().map(Err),
         }))
     }
 }
 
 impl From<GroupError> for pb::GroupError {
-    fn from(denial: GroupError) -> Self {
+    fn from(error: GroupError) -> Self {
         use group_error::Reason;
-        let reason = match denial {
-            GroupError::NotAttempted(refusal) => Reason::NotAttempted(refusal.into()),
+        let reason = match error {
+            GroupError::NotAttempted(why) => Reason::NotAttempted(why.into()),
             GroupError::UnknownOutcome => Reason::UnknownOutcome(Unit {}),
             GroupError::InvalidName => Reason::InvalidName(Unit {}),
             GroupError::UnknownGroup => Reason::UnknownGroup(Unit {}),
@@ -245,10 +251,10 @@ impl From<GroupError> for pb::GroupError {
 impl TryFrom<pb::GroupError> for GroupError {
     type Error = Invalid;
 
-    fn try_from(denial: pb::GroupError) -> Result<Self, Invalid> {
+    fn try_from(error: pb::GroupError) -> Result<Self, Invalid> {
         use group_error::Reason;
-        Ok(match required(denial.reason, "a denial's reason")? {
-            Reason::NotAttempted(refusal) => Self::NotAttempted(refusal.try_into()?),
+        Ok(match required(error.reason, "a denial's reason")? {
+            Reason::NotAttempted(why) => Self::NotAttempted(why.try_into()?),
             Reason::UnknownOutcome(_) => Self::UnknownOutcome,
             Reason::InvalidName(_) => Self::InvalidName,
             Reason::UnknownGroup(_) => Self::UnknownGroup,

@@ -21,7 +21,7 @@ mod page;
 mod parse;
 pub mod pushes;
 mod read_quorum;
-mod refusal;
+mod not_attempted;
 mod stream;
 mod user;
 

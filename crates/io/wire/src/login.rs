@@ -21,18 +21,14 @@ const BYTES_MAX: usize = 1 << 10;
 
 /// How gRPC refuses a caller, or a request whose answer has no room for a refusal. The details
 /// are the `NotAttempted`.
-pub fn to_status(refusal: NotAttempted) -> Status {
-    let code = match refusal {
+pub fn to_status(why: NotAttempted) -> Status {
+    let code = match why {
         NotAttempted::Invalid(Invalid::Unauthenticated) => Code::Unauthenticated,
         NotAttempted::Invalid(_) => Code::PermissionDenied,
         NotAttempted::Busy { .. } => Code::ResourceExhausted,
         _ => Code::Unavailable,
     };
-    Status::with_details(
-        code,
-        refusal.to_string(),
-        pb::NotAttempted::from(refusal).encode_to_vec().into(),
-    )
+    Status::with_details(code, why.to_string(), pb::NotAttempted::from(why).encode_to_vec().into())
 }
 
 /// The reverse of [`status`]. `None` for any other status.
@@ -71,9 +67,9 @@ pub async fn read_token(socket: &mut (impl AsyncRead + Unpin)) -> io::Result<Opt
 
 pub async fn respond(
     socket: &mut (impl AsyncWrite + Unpin),
-    refusal: Option<NotAttempted>,
+    why: Option<NotAttempted>,
 ) -> io::Result<()> {
-    let response = refusal.map(|why| pb::call_response::Response::NotAttempted(why.into()));
+    let response = why.map(|why| pb::call_response::Response::NotAttempted(why.into()));
     let mut bytes = Vec::new();
     framed::put_message(&pb::CallResponse { response, ..Default::default() }, &mut bytes);
     socket.write_all(&bytes).await

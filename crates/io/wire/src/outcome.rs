@@ -74,20 +74,20 @@ impl TryFrom<pb::WriteResult> for WriteResult {
 }
 
 impl From<EventOffset> for pb::EventOffset {
-    fn from(placed: EventOffset) -> Self {
-        Self { partition: placed.partition.0, offset: placed.offset.0 }
+    fn from(event: EventOffset) -> Self {
+        Self { partition: event.partition.0, offset: event.offset.0 }
     }
 }
 
 impl From<pb::EventOffset> for EventOffset {
-    fn from(placed: pb::EventOffset) -> Self {
-        Self { partition: StreamPartition(placed.partition), offset: Offset(placed.offset) }
+    fn from(event: pb::EventOffset) -> Self {
+        Self { partition: StreamPartition(event.partition), offset: Offset(event.offset) }
     }
 }
 
 impl From<AbortReason> for pb::AbortReason {
-    fn from(rejection: AbortReason) -> Self {
-        let reason = match rejection {
+    fn from(aborted: AbortReason) -> Self {
+        let reason = match aborted {
             AbortReason::ConditionFailed { condition, found } => {
                 Reason::ConditionFailed(ConditionFailed { condition, found: Some(found.into()) })
             }
@@ -112,8 +112,8 @@ impl From<AbortReason> for pb::AbortReason {
 impl TryFrom<pb::AbortReason> for AbortReason {
     type Error = Invalid;
 
-    fn try_from(rejection: pb::AbortReason) -> Result<Self, Invalid> {
-        Ok(match required(rejection.reason, "a rejection's reason")? {
+    fn try_from(aborted: pb::AbortReason) -> Result<Self, Invalid> {
+        Ok(match required(aborted.reason, "a rejection's reason")? {
             Reason::ConditionFailed(ConditionFailed { condition, found }) => {
                 let found = required(found, "what a condition found")?.into();
                 Self::ConditionFailed { condition, found }

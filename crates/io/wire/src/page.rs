@@ -23,7 +23,7 @@ pub struct Page {
 #[derive(Clone, Debug)]
 pub struct PageRecords {
     records: Records,
-    due: Offset,
+    expected_offset: Offset,
     next: Offset,
 }
 
@@ -60,7 +60,7 @@ impl Page {
 
     pub fn records(&self) -> PageRecords {
         let records = kore_records::decode(self.batches.clone());
-        PageRecords { records, due: self.first, next: self.next }
+        PageRecords { records, expected_offset: self.first, next: self.next }
     }
 
     /// The form for a caller that asked for `decoded`.
@@ -75,13 +75,17 @@ impl PageRecords {
     /// Like [`Iterator::next`], and cheaper, for a reader that keeps nothing of the record.
     #[inline]
     pub fn next_ref(&mut self) -> Option<Result<RecordRef<'_>, DecodeError>> {
-        let due = Some(self.due).filter(|&due| due < self.next)?;
-        let record = match self.records.next_ref_from(due) {
-            Some(Ok(record)) if record.offset > due => Err(DecodeError::Malformed("offset")),
+        let expected_offset =
+            Some(self.expected_offset).filter(|&expected_offset| expected_offset < self.next)?;
+        let record = match self.records.next_ref_from(expected_offset) {
+            Some(Ok(record)) if record.offset > expected_offset => {
+                Err(DecodeError::Malformed("offset"))
+            }
             Some(record) => record,
             None => Err(DecodeError::Truncated),
         };
-        self.due = if record.is_ok() { Offset(due.0 + 1) } else { self.next };
+        self.expected_offset =
+            if record.is_ok() { Offset(expected_offset.0 + 1) } else { self.next };
         Some(record)
     }
 }

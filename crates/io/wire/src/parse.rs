@@ -55,8 +55,8 @@ impl Fields<'_> {
     }
 
     fn id(&mut self) -> Option<RequestId> {
-        let minted = self.message(1, |it| Some(GeneratedId(it.fixed(1) << 64 | it.fixed(2))));
-        minted.map(RequestId::Generated).or_else(|| {
+        let generated = self.message(1, |it| Some(GeneratedId(it.fixed(1) << 64 | it.fixed(2))));
+        generated.map(RequestId::Generated).or_else(|| {
             self.message(2, |it| {
                 let name = it.bytes(1).unwrap_or_default();
                 let keep = Duration::from_millis(it.number(2));

@@ -22,8 +22,8 @@ const BATCHES: u32 = 5;
 /// The frame of one push, in parts.
 #[derive(Debug)]
 pub struct PushFrame {
-    own: Vec<u8>,
-    /// Each with the place in `own` at which it belongs.
+    copied_bytes: Vec<u8>,
+    /// Each with the place in `copied_bytes` at which it belongs.
     shared: Vec<(usize, Bytes)>,
 }
 
@@ -36,50 +36,50 @@ pub fn opening(subscription: TailRequest) -> Vec<u8> {
 impl PushFrame {
     pub fn new(Push { pages, stops }: Push) -> Self {
         let copied = pages.iter().map(|it| it.batches.len()).filter(|&it| it <= COPIED_BYTES_MAX);
-        let mut own = Vec::with_capacity(copied.sum::<usize>() + 32 * (pages.len() + 1));
-        own.extend([0; framed::LENGTH_BYTES]);
-        let mut frame = Self { own, shared: Vec::new() };
+        let mut copied_bytes = Vec::with_capacity(copied.sum::<usize>() + 32 * (pages.len() + 1));
+        copied_bytes.extend([0; framed::LENGTH_BYTES]);
+        let mut frame = Self { copied_bytes, shared: Vec::new() };
         pages.into_iter().for_each(|page| frame.add(page));
-        pb::Push::from(Push { pages: Vec::new(), stops }).encode_raw(&mut frame.own);
+        pb::Push::from(Push { pages: Vec::new(), stops }).encode_raw(&mut frame.copied_bytes);
         let length =
             u32::try_from(frame.bytes() - framed::LENGTH_BYTES).expect("a push is bounded");
-        frame.own[..framed::LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
+        frame.copied_bytes[..framed::LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
         frame
     }
 
     pub fn bytes(&self) -> usize {
-        self.own.len() + self.shared.iter().map(|(_, bytes)| bytes.len()).sum::<usize>()
+        self.copied_bytes.len() + self.shared.iter().map(|(_, bytes)| bytes.len()).sum::<usize>()
     }
 
     pub fn slices(&self) -> Vec<IoSlice<'_>> {
         let (mut slices, mut from) = (Vec::with_capacity(2 * self.shared.len() + 1), 0);
         for &(at, ref shared) in &self.shared {
-            slices.extend([&self.own[from..at], shared].map(IoSlice::new));
+            slices.extend([&self.copied_bytes[from..at], shared].map(IoSlice::new));
             from = at;
         }
-        slices.push(IoSlice::new(&self.own[from..]));
+        slices.push(IoSlice::new(&self.copied_bytes[from..]));
         slices
     }
 
     fn add(&mut self, mut page: Page) {
         let batches = std::mem::take(&mut page.batches);
         let (head, len) = (pb::Page::from(page), batches.len());
-        self.open(
+        self.put_field_header(
             PAGES,
             head.encoded_len() + key_len(BATCHES) + encoded_len_varint(len as u64) + len,
         );
-        head.encode_raw(&mut self.own);
-        self.open(BATCHES, len);
+        head.encode_raw(&mut self.copied_bytes);
+        self.put_field_header(BATCHES, len);
         if len <= COPIED_BYTES_MAX {
-            self.own.extend_from_slice(&batches);
+            self.copied_bytes.extend_from_slice(&batches);
         } else {
-            self.shared.push((self.own.len(), batches));
+            self.shared.push((self.copied_bytes.len(), batches));
         }
     }
 
-    fn open(&mut self, field: u32, len: usize) {
-        encode_key(field, WireType::LengthDelimited, &mut self.own);
-        encode_varint(len as u64, &mut self.own);
+    fn put_field_header(&mut self, field: u32, len: usize) {
+        encode_key(field, WireType::LengthDelimited, &mut self.copied_bytes);
+        encode_varint(len as u64, &mut self.copied_bytes);
     }
 }
 

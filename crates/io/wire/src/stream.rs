@@ -172,7 +172,7 @@ impl From<Result<pb::Page, NotAttempted>> for pb::FetchResponse {
     fn from(result: Result<pb::Page, NotAttempted>) -> Self {
         let result = match result {
             Ok(page) => fetch_response::Result::Page(page),
-            Err(refusal) => fetch_response::Result::NotAttempted(refusal.into()),
+            Err(why) => fetch_response::Result::NotAttempted(why.into()),
         };
         Self { result: Some(result) }
     }
@@ -184,7 +184,7 @@ impl TryFrom<pb::FetchResponse> for Result<Page, NotAttempted> {
     fn try_from(response: pb::FetchResponse) -> Result<Self, Invalid> {
         Ok(match required(response.result, "a fetch's result")? {
             fetch_response::Result::Page(page) => Ok(page.try_into()?),
-            fetch_response::Result::NotAttempted(refusal) => Err(refusal.try_into()?),
+            fetch_response::Result::NotAttempted(why) => Err(why.try_into()?),
         })
     }
 }

@@ -60,7 +60,7 @@ fn calls() -> Vec<Call> {
     let next = Condition::NextOffset { stream: stream.clone(), partition, offset: Offset(3) };
     batch.conditions.push(next);
     batch.home = Some(PartitionId(0));
-    let minted =
+    let generated =
         RequestId::Generated(GeneratedId::new(Timestamp(1 << 40), PartitionId(9), u64::MAX));
     let chosen = RequestId::chosen("x".into(), Duration::from_secs(1));
     let (name, routing_key) = ("x".into(), Some("merchant".into()));
@@ -72,11 +72,11 @@ fn calls() -> Vec<Call> {
         offset: Offset(5),
     };
     let partitions = vec![advance, PartitionCommit { expected: None, ..advance }];
-    let progress =
+    let commit =
         OffsetCommit { group: "g".into(), member: "m".into(), stream: "s".into(), partitions };
     let requests = [
-        Request::Batch(batch.clone().commit_offsets(progress)),
-        Request::Batch(batch.clone().with_id(minted)),
+        Request::Batch(batch.clone().commit_offsets(commit)),
+        Request::Batch(batch.clone().with_id(generated)),
         Request::Batch(batch.clone().with_id(routed)),
         Request::Batch(batch.with_id(chosen)),
         Request::Get(key),
@@ -85,7 +85,7 @@ fn calls() -> Vec<Call> {
     requests.map(|request| Call { correlation_id: 7, options: OPTIONS, request }).into()
 }
 
-fn refusals() -> impl Iterator<Item = NotAttempted> {
+fn not_attempted_reasons() -> impl Iterator<Item = NotAttempted> {
     let invalid = [
         Invalid::TooLarge { what: "a key".into(), size: 2, limit: 1 },
         Invalid::UnknownTable("t".into()),
@@ -108,7 +108,7 @@ fn refusals() -> impl Iterator<Item = NotAttempted> {
     invalid.map(NotAttempted::Invalid).into_iter().chain(passing)
 }
 
-fn answers() -> Vec<CallResponse> {
+fn responses() -> Vec<CallResponse> {
     let version = Version(4);
     let row = Row { value: "paid".into(), version, expires: Some(Timestamp(9)) };
     let receipt = Receipt {
@@ -140,8 +140,8 @@ fn answers() -> Vec<CallResponse> {
         Response::Changed { map_version: 2 },
     ];
     (successes.into_iter())
-        .chain(rejections.map(|rejection| Response::Final(Err(rejection))))
-        .chain(refusals().map(Response::NotAttempted))
+        .chain(rejections.map(|aborted| Response::Final(Err(aborted))))
+        .chain(not_attempted_reasons().map(Response::NotAttempted))
         .chain(
             [UnknownOutcome::TimedOut, UnknownOutcome::Interrupted, UnknownOutcome::TooOld]
                 .map(Response::Unknown),
@@ -196,7 +196,7 @@ fn page(first: u64, next: u64) -> Page {
 }
 
 fn push() -> Push {
-    let stops = refusals()
+    let stops = not_attempted_reasons()
         .map(|reason| PartitionStop {
             partition: StreamPartition(2),
             reason,
@@ -209,7 +209,7 @@ fn push() -> Push {
 #[test]
 fn every_kind_of_message_survives_the_wire() {
     survives::<pb::Call, _>(calls());
-    survives::<pb::CallResponse, _>(answers());
+    survives::<pb::CallResponse, _>(responses());
     survives::<pb::AlterClusterRequest, _>(
         proposals()
             .filter(|it| !is_join(it))
@@ -230,10 +230,10 @@ fn what_is_said_of_groups_survives_the_wire() {
     };
 
     let (partition, origin) = (StreamPartition(1), ClientInfo { id: "c".into(), host: "h".into() });
-    let lane = StreamPartitionRef { stream: "s".into(), partition };
+    let partition_ref = StreamPartitionRef { stream: "s".into(), partition };
     let positions =
-        vec![(lane.clone(), CommittedOffset { offset: Offset(2), metadata: "n".into() })];
-    let beat = GroupHeartbeat {
+        vec![(partition_ref.clone(), CommittedOffset { offset: Offset(2), metadata: "n".into() })];
+    let heartbeat = GroupHeartbeat {
         member: "m".into(),
         client: origin.clone(),
         subscription: GroupSubscription { stream: "s".into(), partitions: vec![partition] },
@@ -243,9 +243,9 @@ fn what_is_said_of_groups_survives_the_wire() {
         acked_generation: Generation(3),
     };
     let requests = [
-        NativeGroupRequest::Heartbeat(beat),
+        NativeGroupRequest::Heartbeat(heartbeat),
         NativeGroupRequest::Leave("m".into()),
-        NativeGroupRequest::FetchOffsets(vec![lane.clone()]),
+        NativeGroupRequest::FetchOffsets(vec![partition_ref.clone()]),
         NativeGroupRequest::ResetOffsets(positions.clone()),
         NativeGroupRequest::Describe,
         NativeGroupRequest::Delete,
@@ -265,7 +265,7 @@ fn what_is_said_of_groups_survives_the_wire() {
     let members = vec![MemberDescription {
         instance: Some("i".into()),
         client: origin,
-        partitions: vec![lane],
+        partitions: vec![partition_ref],
         ..MemberDescription::default()
     }];
     let (generation, partitions) = (Generation(4), [(partition, Generation(3))].into());
@@ -311,8 +311,9 @@ fn a_call_written_straight_from_the_model_is_read_by_the_generated_code() {
 
 #[test]
 fn an_answer_written_straight_from_the_model_is_read_by_the_generated_code() {
-    for answer in
-        answers().into_iter().flat_map(|it| [CallResponse { generated_id: None, ..it.clone() }, it])
+    for answer in responses()
+        .into_iter()
+        .flat_map(|it| [CallResponse { generated_id: None, ..it.clone() }, it])
     {
         let mut bytes = Vec::new();
         framed::put_response(answer.clone(), &mut bytes);
@@ -386,7 +387,7 @@ proptest! {
         for call in calls() {
             decode::<pb::Call, Call>(&damaged(encode::<pb::Call, _>(call)));
         }
-        for answer in answers() {
+        for answer in responses() {
             decode::<pb::CallResponse, CallResponse>(&damaged(encode::<pb::CallResponse, _>(answer)));
         }
         let push = decode::<pb::Push, Push>(&damaged(encode::<pb::Push, _>(push())));

@@ -2,10 +2,10 @@
 //!
 //! They are here, and not in `kore-groups`, so that a client need not link the coordinator.
 
-mod answer;
+mod response;
 mod request;
 
-pub use answer::{
+pub use response::{
     GroupResponse, Assignment, GroupError, GroupDescription, JoinGroupResult, MemberDescription,
     GroupResult, GroupState, JoinedMember, GroupSummary, SyncGroupResult,
 };

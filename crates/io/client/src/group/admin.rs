@@ -60,18 +60,20 @@ impl Client {
         else {
             return Err(UnknownOutcome::Interrupted.into());
         };
-        let mut lanes = BTreeMap::<StreamPartitionRef, GroupPartitionStatus>::new();
-        for (lane, position) in self.committed_offsets(group).await? {
-            lanes.entry(lane).or_default().committed = Some(position);
+        let mut partitions = BTreeMap::<StreamPartitionRef, GroupPartitionStatus>::new();
+        for (partition_ref, position) in self.committed_offsets(group).await? {
+            partitions.entry(partition_ref).or_default().committed = Some(position);
         }
-        for profile in &description.members {
-            for lane in &profile.partitions {
-                lanes.entry(lane.clone()).or_default().member = Some(profile.member.clone());
+        for member in &description.members {
+            for partition_ref in &member.partitions {
+                partitions.entry(partition_ref.clone()).or_default().member =
+                    Some(member.member.clone());
             }
         }
-        let ends = stream::iter(lanes).map(async |(lane, status)| {
-            let end = self.end_offset(lane.stream.clone(), lane.partition).await.ok();
-            (lane, GroupPartitionStatus { end, ..status })
+        let ends = stream::iter(partitions).map(async |(partition_ref, status)| {
+            let end =
+                self.end_offset(partition_ref.stream.clone(), partition_ref.partition).await.ok();
+            (partition_ref, GroupPartitionStatus { end, ..status })
         });
         Ok(GroupStatus {
             description,
@@ -146,11 +148,11 @@ impl Client {
     pub(super) async fn committed_offsets_of(
         &self,
         group: &Name,
-        lanes: Vec<StreamPartitionRef>,
+        partitions: Vec<StreamPartitionRef>,
     ) -> Result<BTreeMap<StreamPartitionRef, Offset>, Error> {
-        match self.call_group(group, NativeGroupRequest::FetchOffsets(lanes)).await? {
-            GroupResponse::Offsets(saved) => {
-                Ok(saved.into_iter().map(|(at, it)| (at, it.offset)).collect())
+        match self.call_group(group, NativeGroupRequest::FetchOffsets(partitions)).await? {
+            GroupResponse::Offsets(committed) => {
+                Ok(committed.into_iter().map(|(at, it)| (at, it.offset)).collect())
             }
             _ => Err(UnknownOutcome::Interrupted.into()),
         }

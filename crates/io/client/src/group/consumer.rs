@@ -19,17 +19,17 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::ConsumerBuilder;
-use super::asking::PAUSE;
-use super::saver::Saver;
-use super::session::{Session, Standing};
+use super::coordinator::RETRY_DELAY;
+use super::committer::OffsetCommitter;
+use super::session::{Session, MemberState};
 use crate::policy::OwnedPartitions;
-use crate::transport::Child;
+use crate::transport::AbortOnDrop;
 use crate::{ConsumerRecord, Error};
 
 /// In one poll.
 const PAGES_MAX: usize = 1024;
 
-type Places = BTreeMap<StreamPartition, Option<Offset>>;
+type StartOffsets = BTreeMap<StreamPartition, Option<Offset>>;
 
 /// Reads its share of a stream's partitions, from where its group left off.
 ///
@@ -48,42 +48,43 @@ type Places = BTreeMap<StreamPartition, Option<Offset>>;
 ///
 /// One that is dropped without [`Self::leave`] keeps its partitions until its session ends.
 pub struct Consumer {
-    terms: Arc<ConsumerBuilder>,
+    config: Arc<ConsumerBuilder>,
     member: Name,
-    holdings: OwnedPartitions,
+    owned: OwnedPartitions,
     /// The reading of the positions that the holdings lack.
-    places: BoxFuture<'static, Result<Places, Error>>,
+    start_offsets: BoxFuture<'static, Result<StartOffsets, Error>>,
     /// Of the partitions that have been placed.
     pages: BoxStream<'static, Result<Page, Error>>,
     /// What has been taken from `pages`, and not delivered.
     leftover: Option<Result<Page, Error>>,
-    news: watch::Receiver<Result<Standing, GroupError>>,
-    applied: watch::Sender<Standing>,
-    saver: Arc<Saver>,
-    heartbeats: Child,
-    _saving: Child,
+    assignments: watch::Receiver<Result<MemberState, GroupError>>,
+    applied: watch::Sender<MemberState>,
+    committer: Arc<OffsetCommitter>,
+    heartbeats: AbortOnDrop,
+    _committing: AbortOnDrop,
 }
 
 impl Consumer {
-    pub(super) async fn join(terms: ConsumerBuilder) -> Result<Self, Error> {
-        let terms = Arc::new(terms);
-        let session = Session::begin(terms.clone()).await?;
-        let (first, saver) = (session.standing.clone(), Arc::new(Saver::new(terms.clone())));
-        let (announce, news) = watch::channel(Ok(first.clone()));
-        let (applied, to_obey) = watch::channel(first.clone());
-        let (obey, obeyed) = watch::channel(first.clone());
+    pub(super) async fn join(config: ConsumerBuilder) -> Result<Self, Error> {
+        let config = Arc::new(config);
+        let session = Session::begin(config.clone()).await?;
+        let (first, committer) =
+            (session.state.clone(), Arc::new(OffsetCommitter::new(config.clone())));
+        let (publish, assignments) = watch::channel(Ok(first.clone()));
+        let (applied, to_ack) = watch::channel(first.clone());
+        let (ack, acked) = watch::channel(first.clone());
         let mut consumer = Self {
-            terms,
+            config,
             member: Name::default(),
-            holdings: OwnedPartitions::default(),
-            places: pending().boxed(),
+            owned: OwnedPartitions::default(),
+            start_offsets: pending().boxed(),
             pages: stream::pending().boxed(),
             leftover: None,
-            news,
+            assignments,
             applied,
-            heartbeats: Child::spawn(session.run(obeyed, announce)),
-            _saving: Child::spawn(saver.clone().run(to_obey, obey)),
-            saver,
+            heartbeats: AbortOnDrop::spawn(session.run(acked, publish)),
+            _committing: AbortOnDrop::spawn(committer.clone().run(to_ack, ack)),
+            committer,
         };
         consumer.apply(first);
         Ok(consumer)
@@ -94,7 +95,7 @@ impl Consumer {
     pub async fn poll(&mut self) -> Result<Vec<ConsumerRecord>, Error> {
         let (mut events, mut next) = (Vec::new(), self.wait().await?);
         while let Some(page) = next {
-            let (partition, room) = (page.partition, self.terms.events_per_poll - events.len());
+            let (partition, room) = (page.partition, self.config.events_per_poll - events.len());
             let records = match page.records().take(room).collect::<Result<Vec<_>, _>>() {
                 Ok(records) => records,
                 Err(damage) => {
@@ -103,10 +104,10 @@ impl Consumer {
                 }
             };
             let first = Offset(page.first.0 + records.len() as u64);
-            self.holdings.deliver(partition, first);
+            self.owned.deliver(partition, first);
             self.leftover = Some(Page { first, ..page }).filter(|rest| !rest.is_empty()).map(Ok);
             events.extend(records.into_iter().map(|record| ConsumerRecord { partition, record }));
-            next = (events.len() < self.terms.events_per_poll).then(|| self.ready()).flatten();
+            next = (events.len() < self.config.events_per_poll).then(|| self.ready()).flatten();
         }
         Ok(events)
     }
@@ -116,7 +117,7 @@ impl Consumer {
         let Some(first) = self.wait().await? else { return Ok(Vec::new()) };
         let more = std::iter::from_fn(|| self.ready());
         let pages: Vec<_> = [first].into_iter().chain(more).take(PAGES_MAX).collect();
-        pages.iter().for_each(|page| self.holdings.deliver(page.partition, page.next));
+        pages.iter().for_each(|page| self.owned.deliver(page.partition, page.next));
         Ok(pages)
     }
 
@@ -130,41 +131,41 @@ impl Consumer {
         if batch.parts() == 0 {
             return Outcome::Committed(Receipt::default());
         }
-        self.holdings.begin_commit();
-        let outcome = self.terms.client.commit(batch).await;
+        self.owned.begin_commit();
+        let outcome = self.config.client.commit(batch).await;
         if matches!(outcome, Outcome::Committed(_)) {
-            self.holdings.mark_committed();
+            self.owned.mark_committed();
         }
         outcome
     }
 
     /// Takes back all that has been polled and neither committed nor saved, so that it comes again.
     pub fn rewind(&mut self) {
-        self.holdings.begin_commit();
-        self.catch_up();
+        self.owned.begin_commit();
+        self.finish_polled();
     }
 
     /// Saves the positions after all that has been polled, with nothing else.
     pub async fn commit_offsets(&mut self) -> Result<(), Error> {
-        self.saver.note(&self.member, self.holdings.mark_committed());
-        self.saver.flush().await
+        self.committer.enqueue(&self.member, self.owned.mark_committed());
+        self.committer.flush().await
     }
 
     /// Hands its partitions to the other members at once. With [`Joining::save_every`], it first
     /// saves all that has been polled.
     pub async fn leave(mut self) -> Result<(), Error> {
-        self.catch_up();
-        let saved = self.saver.flush().await;
+        self.finish_polled();
+        let committed = self.committer.flush().await;
         drop(self.heartbeats);
-        let member = self.news.borrow().clone().map_or(self.member, |latest| latest.member);
+        let member = self.assignments.borrow().clone().map_or(self.member, |latest| latest.member);
         match self
-            .terms
+            .config
             .client
-            .call_group(&self.terms.group, NativeGroupRequest::Leave(member))
+            .call_group(&self.config.group, NativeGroupRequest::Leave(member))
             .await
         {
-            Ok(_) | Err(GroupError::UnknownMember) => saved,
-            Err(denial) => Err(denial.into()),
+            Ok(_) | Err(GroupError::UnknownMember) => committed,
+            Err(error) => Err(error.into()),
         }
     }
 
@@ -175,18 +176,18 @@ impl Consumer {
 
     /// The partitions that it is reading, and where each goes on.
     pub fn partitions(&self) -> Vec<ReadPosition> {
-        self.holdings.positions()
+        self.owned.positions()
     }
 
     /// What [`Self::commit`] would add to a batch now.
     pub fn offset_commit(&self) -> Option<OffsetCommit> {
-        let advances: Vec<_> = self.holdings.uncommitted().collect();
-        (!advances.is_empty()).then(|| self.terms.offset_commit(&self.member, advances))
+        let commits: Vec<_> = self.owned.uncommitted().collect();
+        (!commits.is_empty()).then(|| self.config.offset_commit(&self.member, commits))
     }
 
     /// The next page that has events, or `None` once the partitions have changed.
     async fn wait(&mut self) -> Result<Option<Page>, Error> {
-        self.catch_up();
+        self.finish_polled();
         loop {
             let page = async {
                 match self.leftover.take() {
@@ -196,25 +197,25 @@ impl Consumer {
             };
             tokio::select! {
                 biased;
-                _ = self.news.changed() => {
-                    let standing = self.news.borrow_and_update().clone()?;
-                    self.apply(standing);
+                _ = self.assignments.changed() => {
+                    let state = self.assignments.borrow_and_update().clone()?;
+                    self.apply(state);
                     return Ok(None);
                 }
-                places = &mut self.places => {
-                    places.iter().flatten().for_each(|(&p, &saved)| self.holdings.initialize(p, saved));
-                    self.read_afresh();
-                    return places.map(|_| None);
+                start_offsets = &mut self.start_offsets => {
+                    start_offsets.iter().flatten().for_each(|(&p, &committed)| self.owned.initialize(p, committed));
+                    self.restart_reading();
+                    return start_offsets.map(|_| None);
                 }
                 page = page => match page {
                     Ok(page) if page.is_empty() => {}
                     Ok(page) => return Ok(Some(page)),
                     Err(error) => {
-                        self.read_afresh();
+                        self.restart_reading();
                         if !error.is_retryable() {
                             return Err(error);
                         }
-                        sleep(PAUSE).await;
+                        sleep(RETRY_DELAY).await;
                     }
                 },
             }
@@ -234,46 +235,46 @@ impl Consumer {
     }
 
     /// The application is done with what it has polled.
-    fn catch_up(&mut self) {
-        if self.holdings.rewind() {
-            self.read_afresh();
-        } else if self.terms.auto_commit_interval.is_some() {
-            self.saver.note(&self.member, self.holdings.mark_committed());
+    fn finish_polled(&mut self) {
+        if self.owned.rewind() {
+            self.restart_reading();
+        } else if self.config.auto_commit_interval.is_some() {
+            self.committer.enqueue(&self.member, self.owned.mark_committed());
         }
     }
 
-    fn apply(&mut self, standing: Standing) {
-        if self.member != standing.member {
-            self.member = standing.member.clone();
-            self.holdings.assign(&Assignment::default());
+    fn apply(&mut self, state: MemberState) {
+        if self.member != state.member {
+            self.member = state.member.clone();
+            self.owned.assign(&Assignment::default());
         }
-        self.holdings.assign(&standing.assignment);
-        self.read_afresh();
-        self.applied.send_replace(standing);
+        self.owned.assign(&state.assignment);
+        self.restart_reading();
+        self.applied.send_replace(state);
     }
 
     /// Drops all that was being read. Nothing new is, until the next poll.
-    fn read_afresh(&mut self) {
-        let (terms, from) = (self.terms.clone(), self.holdings.positions());
+    fn restart_reading(&mut self) {
+        let (config, from) = (self.config.clone(), self.owned.positions());
         self.leftover = None;
         self.pages = if from.is_empty() {
             stream::pending().boxed()
         } else {
             let tail = async move {
-                terms.client.tail_pages(terms.subscription.stream.clone(), from).await
+                config.client.tail_pages(config.subscription.stream.clone(), from).await
             };
             tail.try_flatten_stream().boxed()
         };
-        let (terms, member) = (self.terms.clone(), self.member.clone());
-        let unplaced: BTreeMap<_, _> = self.holdings.uninitialized().collect();
-        self.places = Box::pin(async move {
-            if unplaced.is_empty() {
+        let (config, member) = (self.config.clone(), self.member.clone());
+        let uninitialized: BTreeMap<_, _> = self.owned.uninitialized().collect();
+        self.start_offsets = Box::pin(async move {
+            if uninitialized.is_empty() {
                 return pending().await;
             }
             loop {
-                match terms.find_places(&member, &unplaced).await {
+                match config.fetch_start_offsets(&member, &uninitialized).await {
                     Err(error) if error.is_retryable() || matches!(error, Error::Aborted(_)) => {
-                        sleep(PAUSE).await
+                        sleep(RETRY_DELAY).await
                     }
                     found => return found,
                 }
@@ -285,39 +286,40 @@ impl Consumer {
 impl ConsumerBuilder {
     /// Where the group has no position, the start is saved as one. Otherwise the end would have
     /// moved on for whoever holds the partition next, and events would be skipped.
-    async fn find_places(
+    async fn fetch_start_offsets(
         &self,
         member: &Name,
         partitions: &BTreeMap<StreamPartition, Generation>,
-    ) -> Result<Places, Error> {
+    ) -> Result<StartOffsets, Error> {
         let stream = &self.subscription.stream;
-        let lane = |&partition: &_| StreamPartitionRef { stream: stream.clone(), partition };
-        let saved = self
+        let partition_ref =
+            |&partition: &_| StreamPartitionRef { stream: stream.clone(), partition };
+        let committed = self
             .client
-            .committed_offsets_of(&self.group, partitions.keys().map(lane).collect())
+            .committed_offsets_of(&self.group, partitions.keys().map(partition_ref).collect())
             .await?;
-        let mut places: Places =
-            partitions.keys().map(|p| (*p, saved.get(&lane(p)).copied())).collect();
+        let mut start_offsets: StartOffsets =
+            partitions.keys().map(|p| (*p, committed.get(&partition_ref(p)).copied())).collect();
         if self.start == Start::OLDEST {
-            return Ok(places);
+            return Ok(start_offsets);
         }
-        let fresh = places.iter().filter(|(_, saved)| saved.is_none());
+        let fresh = start_offsets.iter().filter(|(_, committed)| committed.is_none());
         let starts =
             fresh.map(|(&partition, _)| ReadPosition { partition, start: self.start }).collect();
-        let advance = |(partition, offset)| PartitionCommit {
+        let commit = |(partition, offset)| PartitionCommit {
             partition,
             generation: partitions[&partition],
             expected: Some(Offset(0)),
             offset,
         };
-        let advances: Vec<_> =
-            self.client.resolve_offsets(stream, starts).await?.into_iter().map(advance).collect();
-        for some in advances.chunks(kore_model::limits::BATCH_PARTS) {
+        let commits: Vec<_> =
+            self.client.resolve_offsets(stream, starts).await?.into_iter().map(commit).collect();
+        for some in commits.chunks(kore_model::limits::BATCH_PARTS) {
             self.client
                 .receipt(Batch::new().commit_offsets(self.offset_commit(member, some.to_vec())))
                 .await?;
         }
-        places.extend(advances.iter().map(|it| (it.partition, Some(it.offset))));
-        Ok(places)
+        start_offsets.extend(commits.iter().map(|it| (it.partition, Some(it.offset))));
+        Ok(start_offsets)
     }
 }

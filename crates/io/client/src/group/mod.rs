@@ -1,12 +1,12 @@
 //! Consumer groups: being a member of one, and looking after them.
 
 mod admin;
-mod asking;
+mod coordinator;
 mod consumer;
-mod joining;
-mod saver;
+mod builder;
+mod committer;
 mod session;
 
 pub use admin::{GroupStatus, GroupPartitionStatus};
 pub use consumer::Consumer;
-pub use joining::ConsumerBuilder;
+pub use builder::ConsumerBuilder;

@@ -12,84 +12,84 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::ConsumerBuilder;
-use super::asking::PAUSE;
+use super::coordinator::RETRY_DELAY;
 
 /// Who a consumer is, and what it is to hold.
 #[derive(Clone, Debug)]
-pub struct Standing {
+pub struct MemberState {
     pub member: Name,
     pub assignment: Assignment,
 }
 
 pub struct Session {
-    terms: Arc<ConsumerBuilder>,
-    pub standing: Standing,
+    config: Arc<ConsumerBuilder>,
+    pub state: MemberState,
 }
 
-impl Standing {
-    fn newcomer() -> Self {
+impl MemberState {
+    fn new_member() -> Self {
         let member = format!("{:016x}", rand::random::<u64>()).into();
         Self { member, assignment: Assignment::default() }
     }
 }
 
 impl Session {
-    pub async fn begin(terms: Arc<ConsumerBuilder>) -> Result<Self, GroupError> {
-        let mut session = Self { terms, standing: Standing::newcomer() };
-        session.standing.assignment = session.beat(Generation(0)).await?;
+    pub async fn begin(config: Arc<ConsumerBuilder>) -> Result<Self, GroupError> {
+        let mut session = Self { config, state: MemberState::new_member() };
+        session.state.assignment = session.heartbeat(Generation(0)).await?;
         Ok(session)
     }
 
-    /// `obeyed` is the last standing that the consumer has acted on. The news ends with an error
+    /// `acked` is the last standing that the consumer has acted on. The news ends with an error
     /// that asking again cannot mend.
     pub async fn run(
         mut self,
-        mut obeyed: watch::Receiver<Standing>,
-        news: watch::Sender<Result<Standing, GroupError>>,
+        mut acked: watch::Receiver<MemberState>,
+        assignments: watch::Sender<Result<MemberState, GroupError>>,
     ) {
         loop {
-            let Standing { member, assignment } = obeyed.borrow_and_update().clone();
+            let MemberState { member, assignment } = acked.borrow_and_update().clone();
             let generation =
-                if member == self.standing.member { assignment.generation } else { Generation(0) };
+                if member == self.state.member { assignment.generation } else { Generation(0) };
             let answer = tokio::select! {
-                answer = self.beat(generation) => answer,
-                Ok(()) = obeyed.changed() => continue,
+                answer = self.heartbeat(generation) => answer,
+                Ok(()) = acked.changed() => continue,
             };
             match answer {
-                Ok(assignment) if assignment.generation == self.heard() => continue,
-                Ok(assignment) if assignment.generation > self.heard() => {
-                    self.standing.assignment = assignment;
+                Ok(assignment) if assignment.generation == self.known_generation() => continue,
+                Ok(assignment) if assignment.generation > self.known_generation() => {
+                    self.state.assignment = assignment;
                 }
-                Err(GroupError::UnknownMember) => self.standing = Standing::newcomer(),
-                Err(denial) if !denial.is_retryable() => {
-                    return drop(news.send_replace(Err(denial)));
+                Err(GroupError::UnknownMember) => self.state = MemberState::new_member(),
+                Err(error) if !error.is_retryable() => {
+                    return drop(assignments.send_replace(Err(error)));
                 }
                 // An older assignment comes from a coordinator that has been deposed.
                 Ok(_) | Err(_) => {
-                    sleep(PAUSE).await;
+                    sleep(RETRY_DELAY).await;
                     continue;
                 }
             }
-            _ = news.send_replace(Ok(self.standing.clone()));
+            _ = assignments.send_replace(Ok(self.state.clone()));
         }
     }
 
-    fn heard(&self) -> Generation {
-        self.standing.assignment.generation
+    fn known_generation(&self) -> Generation {
+        self.state.assignment.generation
     }
 
-    async fn beat(&self, acked_generation: Generation) -> Result<Assignment, GroupError> {
-        let ConsumerBuilder { client, group, .. } = &*self.terms;
-        let beat = GroupHeartbeat {
-            member: self.standing.member.clone(),
-            client: ClientInfo { id: self.terms.name.clone(), host: Name::default() },
-            subscription: self.terms.subscription.clone(),
-            session_timeout: self.terms.session_timeout,
-            release_timeout: self.terms.release_timeout,
-            known_generation: self.heard(),
+    async fn heartbeat(&self, acked_generation: Generation) -> Result<Assignment, GroupError> {
+        let ConsumerBuilder { client, group, .. } = &*self.config;
+        let heartbeat = GroupHeartbeat {
+            member: self.state.member.clone(),
+            client: ClientInfo { id: self.config.name.clone(), host: Name::default() },
+            subscription: self.config.subscription.clone(),
+            session_timeout: self.config.session_timeout,
+            release_timeout: self.config.release_timeout,
+            known_generation: self.known_generation(),
             acked_generation,
         };
-        match client.call_group(group, NativeGroupRequest::Heartbeat(beat)).await? {
+        match client.call_group(group, NativeGroupRequest::Heartbeat(heartbeat)).await? {
             GroupResponse::Assigned(assignment) => Ok(assignment),
             _ => Err(GroupError::UnknownOutcome),
         }

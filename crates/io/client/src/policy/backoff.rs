@@ -16,11 +16,11 @@ pub fn backoff(round: u32, rng: &mut impl Rng) -> Duration {
 
 /// Keeps retries against a struggling leader to a tenth of all calls, after a first burst.
 #[derive(Debug)]
-pub struct Budget {
+pub struct RetryBudget {
     credit: u32,
 }
 
-impl Budget {
+impl RetryBudget {
     const CALLS_PER_RETRY: u32 = 10;
     const BURST: u32 = 50;
     const FULL: u32 = Self::BURST * Self::CALLS_PER_RETRY;

@@ -16,23 +16,23 @@ use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use super::backoff::Budget;
-use super::confirming::{Confirmation, Confirmers, ReadProgress};
-use super::errand::{Errand, Stage};
+use super::backoff::RetryBudget;
+use super::read_confirmation::{Confirmation, Confirmers, ReadProgress};
+use super::pending_call::{PendingCall, CallStage};
 use super::hot_homes::HotHomes;
 use super::id_clock::IdClock;
 use super::router::Router;
-use super::shedding::Shedding;
-use super::surveys::Surveys;
+use super::shedding::LoadShedder;
+use super::metadata_refresh::RefreshScheduler;
 use super::{ClientStats, Effect, Input, ClientTask};
 
 /// A node that owes an answer and says nothing at all for this long is suspected.
 /// Its peers take about as long to replace it, so looking any sooner would find nothing.
-const SILENCE: Duration = Duration::from_millis(400);
+const SILENCE_TIMEOUT: Duration = Duration::from_millis(400);
 /// How often the leader of an unanswered call is checked on, if it is not silent.
-const OVERDUE: Duration = Duration::from_secs(1);
+const OVERDUE_AFTER: Duration = Duration::from_secs(1);
 /// An alarm this late shows that the client itself was held up, and has answers yet to read.
-const STALL: Duration = Duration::from_millis(100);
+const STALL_THRESHOLD: Duration = Duration::from_millis(100);
 /// Keeps many waiting calls from being reviewed without a break.
 const REVIEW_GAP: Duration = Duration::from_millis(2);
 /// A quarter of a second of a whole cluster's load. Further calls are refused as busy.
@@ -43,46 +43,46 @@ const INTERRUPTED: Response = Response::Unknown(UnknownOutcome::Interrupted);
 #[derive(Debug)]
 pub struct Dispatcher<W> {
     /// By the number of the latest copy, so an answer to an abandoned copy finds nothing.
-    calls: BTreeMap<u64, Box<Pending<W>>>,
-    last_number: u64,
+    calls: BTreeMap<u64, Box<WaitingCall<W>>>,
+    last_correlation_id: u64,
     router: Router,
     hot_homes: HotHomes,
     confirmers: Confirmers,
     id_clock: IdClock,
-    surveys: Surveys,
-    budget: Budget,
-    shedding: Shedding,
+    refreshes: RefreshScheduler,
+    budget: RetryBudget,
+    shedder: LoadShedder,
     next_review: Option<Instant>,
     /// The end of the last stall. Silence before this is not held against any node.
     awake_since: Instant,
     /// The nodes that have refused our token, since any last accepted it.
     refused_by: BTreeSet<NodeId>,
-    counts: ClientStats,
+    stats: ClientStats,
     rng: SmallRng,
 }
 
 #[derive(Debug)]
-struct Pending<W> {
+struct WaitingCall<W> {
     waiter: W,
-    errand: Errand,
+    call_state: PendingCall,
 }
 
 impl<W> Dispatcher<W> {
     pub fn new(map: Arc<ClusterMap>, seed: u64) -> Self {
         Self {
             calls: BTreeMap::new(),
-            last_number: 0,
+            last_correlation_id: 0,
             router: Router::new(map),
             hot_homes: HotHomes::default(),
             confirmers: Confirmers::default(),
             id_clock: IdClock::default(),
-            surveys: Surveys::default(),
-            budget: Budget::full(),
-            shedding: Shedding::default(),
+            refreshes: RefreshScheduler::default(),
+            budget: RetryBudget::full(),
+            shedder: LoadShedder::default(),
             next_review: None,
             awake_since: Instant(0),
             refused_by: BTreeSet::new(),
-            counts: ClientStats::default(),
+            stats: ClientStats::default(),
             rng: SmallRng::seed_from_u64(seed),
         }
     }
@@ -90,43 +90,46 @@ impl<W> Dispatcher<W> {
     pub fn step(&mut self, now: Instant, input: Input<W>, effects: &mut Vec<Effect<W>>) {
         match input {
             Input::Submit { waiter, mut task, timeout, wall } => {
-                let refusal = self.admit(now, &mut task, wall).err();
-                let call = Box::new(Pending { waiter, errand: Errand::new(now, task, timeout) });
-                let refusal = refusal.or_else(|| self.shed(now, &call.errand));
-                if refusal.is_none() {
+                let reason = self.admit(now, &mut task, wall).err();
+                let call = Box::new(WaitingCall {
+                    waiter,
+                    call_state: PendingCall::new(now, task, timeout),
+                });
+                let reason = reason.or_else(|| self.shed(now, &call.call_state));
+                if reason.is_none() {
                     self.budget.earn();
                 }
-                self.proceed(now, call, refusal.map(Response::NotAttempted), effects);
+                self.proceed(now, call, reason.map(Response::NotAttempted), effects);
             }
-            Input::Responded { node, correlation_id: number, response } => {
-                self.answered(now, node, number, response, effects);
+            Input::Responded { node, correlation_id, response } => {
+                self.on_response(now, node, correlation_id, response, effects);
             }
             Input::Described { node, description } => {
-                self.described(now, node, description, effects);
+                self.on_description(now, node, description, effects);
             }
-            Input::LeaderUpdates { node, leaders } => self.take_news(now, node, leaders),
+            Input::LeaderUpdates { node, leaders } => self.apply_leader_updates(now, node, leaders),
             Input::Capacity { node, has_spare } => self.confirmers.note_capacity(node, has_spare),
             Input::HotPartitions(partitions) => self.hot_homes.learn(now, partitions),
             Input::Broken(node) => {
-                self.surveys.note_break(now, node);
-                self.lose(now, node, INTERRUPTED, effects);
+                self.refreshes.note_break(now, node);
+                self.fail_connection(now, node, INTERRUPTED, effects);
             }
             Input::Unreachable(node) => {
                 let unsent = NotAttempted::NotLeader { partition: None, leader: None };
-                self.lose(now, node, Response::NotAttempted(unsent), effects);
+                self.fail_connection(now, node, Response::NotAttempted(unsent), effects);
             }
-            Input::LoginRefused { node, why } => self.login_refused(now, node, why, effects),
-            Input::Timer => self.ring(now, effects),
+            Input::LoginRefused { node, why } => self.on_login_refused(now, node, why, effects),
+            Input::Timer => self.on_timer(now, effects),
         }
-        for node in self.surveys.start(now, &self.router, &mut self.rng) {
-            self.counts.metadata_refreshes += 1;
+        for node in self.refreshes.start(now, &self.router, &mut self.rng) {
+            self.stats.metadata_refreshes += 1;
             effects.push(Effect::RefreshMetadata { node, known_version: self.map().version });
         }
     }
 
     /// When [`Input::Alarm`] is next due. It may change with any use of `&mut self`.
     pub fn next_timer(&self) -> Option<Instant> {
-        self.next_review.into_iter().chain(self.surveys.alarm()).min()
+        self.next_review.into_iter().chain(self.refreshes.timer()).min()
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
@@ -134,7 +137,7 @@ impl<W> Dispatcher<W> {
     }
 
     pub fn stats(&self) -> ClientStats {
-        self.counts
+        self.stats
     }
 
     /// An ID that is remembered on the batch's home. Any other partition would only be slower,
@@ -152,14 +155,14 @@ impl<W> Dispatcher<W> {
     pub fn find_leader(&mut self, group: GroupId) -> Option<NodeId> {
         let leader = self.router.leader(group);
         if leader.is_none() {
-            self.surveys.want(self.router.informants(group));
+            self.refreshes.request(self.router.nodes_to_ask(group));
         }
         leader
     }
 
     /// The group's replicas: the leader first, and suspects last.
     pub fn replicas(&mut self, group: GroupId) -> Vec<NodeId> {
-        let (leader, mut nodes) = (self.find_leader(group), self.router.informants(group));
+        let (leader, mut nodes) = (self.find_leader(group), self.router.nodes_to_ask(group));
         nodes.sort_by_key(|&node| (Some(node) != leader, self.router.is_suspect(node)));
         nodes
     }
@@ -175,13 +178,13 @@ impl<W> Dispatcher<W> {
     /// that is a surprise it is asked about the others too.
     pub fn redirect(&mut self, node: NodeId, group: GroupId, hint: Option<NodeId>) {
         if self.router.redirect(node, group, hint) {
-            self.surveys.want([node]);
+            self.refreshes.request([node]);
         }
     }
 
     /// Has some node asked for news, though nothing is wrong.
     pub fn request_refresh(&mut self) {
-        self.surveys.want(self.router.map().nodes().map(|(node, _)| node));
+        self.refreshes.request(self.router.map().nodes().map(|(node, _)| node));
     }
 
     /// Sends no calls to the node until it is heard from.
@@ -214,7 +217,7 @@ impl<W> Dispatcher<W> {
         wall: Timestamp,
     ) -> Result<(), NotAttempted> {
         if self.calls.len() >= CALLS_MAX {
-            return Err(NotAttempted::Busy { retry_after: SILENCE });
+            return Err(NotAttempted::Busy { retry_after: SILENCE_TIMEOUT });
         }
         if let ClientTask::Request(request) = task {
             check(request)?;
@@ -227,50 +230,57 @@ impl<W> Dispatcher<W> {
         Ok(())
     }
 
-    fn shed(&mut self, now: Instant, errand: &Errand) -> Option<NotAttempted> {
-        self.shedding.is_on(now).then_some(())?;
-        let group = errand.group(&self.map().catalog).ok()?;
-        let (kind, _) = errand.kind(self.router.leader(group)?, group)?;
-        let is_shed = self.shedding.sheds(kind, &mut self.rng);
-        is_shed.then_some(NotAttempted::Busy { retry_after: SILENCE })
+    fn shed(&mut self, now: Instant, call_state: &PendingCall) -> Option<NotAttempted> {
+        self.shedder.is_on(now).then_some(())?;
+        let group = call_state.group(&self.map().catalog).ok()?;
+        let (kind, _) = call_state.kind(self.router.leader(group)?, group)?;
+        let is_shed = self.shedder.sheds(kind, &mut self.rng);
+        is_shed.then_some(NotAttempted::Busy { retry_after: SILENCE_TIMEOUT })
     }
 
-    fn answered(
+    fn on_response(
         &mut self,
         now: Instant,
         node: NodeId,
-        number: u64,
+        correlation_id: u64,
         response: Response,
         effects: &mut Vec<Effect<W>>,
     ) {
-        if self.router.hear(now, node) {
+        if self.router.note_response(now, node) {
             self.review_by(now);
         }
         if let Response::Unknown(UnknownOutcome::TooOld)
         | Response::NotAttempted(NotAttempted::Invalid(Invalid::IdFromFuture)) = response
         {
             // Cluster time may not be what we think.
-            self.surveys.want([node]);
+            self.refreshes.request([node]);
         }
         let confirmation =
-            self.calls.get_mut(&number).and_then(|it| it.errand.confirmation.as_mut());
+            self.calls.get_mut(&correlation_id).and_then(|it| it.call_state.confirmation.as_mut());
         let response = match confirmation {
             Some(confirmation) => confirmation.take(now, node, response),
             None => Some(response),
         };
-        let mut call = self.calls.remove(&number);
+        let mut call = self.calls.remove(&correlation_id);
         let Some(response) = response else {
-            return self.confirm(now, number, call.expect("it has just taken the answer"), effects);
+            return self.confirm(
+                now,
+                correlation_id,
+                call.expect("it has just taken the answer"),
+                effects,
+            );
         };
-        if let Some(call) = call.as_mut().filter(|call| call.errand.is_sent_home(&response)) {
-            call.errand.must_go_home = true;
+        if let Some(call) =
+            call.as_mut().filter(|call| call.call_state.is_redirect_to_home(&response))
+        {
+            call.call_state.must_send_to_home = true;
         } else if let Response::NotAttempted(NotAttempted::NotLeader { partition, leader }) =
             response
         {
             self.redirect(node, partition.map_or(GroupId::Control, Into::into), leader);
         }
         if let Some(call) = call {
-            self.settle(now, call, response, effects);
+            self.end_attempt(now, call, response, effects);
         }
     }
 
@@ -278,24 +288,28 @@ impl<W> Dispatcher<W> {
     fn confirm(
         &mut self,
         now: Instant,
-        number: u64,
-        mut call: Box<Pending<W>>,
+        correlation_id: u64,
+        mut call: Box<WaitingCall<W>>,
         effects: &mut Vec<Effect<W>>,
     ) {
-        let confirmation = call.errand.confirmation.as_ref().expect("the client confirms this get");
+        let confirmation =
+            call.call_state.confirmation.as_ref().expect("the client confirms this get");
         match confirmation.progress(now) {
-            ReadProgress::AwaitingLeader => _ = self.calls.insert(number, call),
-            ReadProgress::AwaitingFollowers { until } => self.keep(now, number, call, until),
+            ReadProgress::AwaitingLeader => _ = self.calls.insert(correlation_id, call),
+            ReadProgress::AwaitingFollowers { until } => {
+                self.keep(now, correlation_id, call, until)
+            }
             ReadProgress::Confirmed(row) => {
                 self.confirmers.note_success(confirmation);
-                self.settle(now, call, Response::Row(row), effects);
+                self.end_attempt(now, call, Response::Row(row), effects);
             }
             ReadProgress::Failed => {
                 self.confirmers.note_failure(now, confirmation);
-                if let Some(follower) = confirmation.dissenter() {
-                    self.surveys.want([follower]);
+                if let Some(follower) = confirmation.follower_with_higher_term() {
+                    self.refreshes.request([follower]);
                 }
-                (call.errand.stage, call.errand.confirmation) = (Stage::Ready(now), None);
+                (call.call_state.stage, call.call_state.confirmation) =
+                    (CallStage::Ready(now), None);
                 self.proceed(now, call, None, effects);
             }
         }
@@ -313,7 +327,7 @@ impl<W> Dispatcher<W> {
         self.confirmers.begin(now, self.followers(group), needed, self.rng.random()).map(Box::new)
     }
 
-    fn described(
+    fn on_description(
         &mut self,
         now: Instant,
         node: NodeId,
@@ -321,23 +335,24 @@ impl<W> Dispatcher<W> {
         effects: &mut Vec<Effect<W>>,
     ) {
         if description.cluster != self.map().cluster {
-            return self.hang_up(now, node, effects);
+            return self.disconnect(now, node, effects);
         }
         self.refused_by.clear();
-        let asked = self.surveys.close(node);
-        self.router.hear(now, node);
+        let asked = self.refreshes.close(node);
+        self.router.note_response(now, node);
         self.learn(now, description);
         // While the control group has no leader, any node's map is the best there is.
         let is_best = self.router.leader(GroupId::Control).is_none_or(|leader| leader == node);
-        let is_served = |stage| matches!(stage, Stage::Refreshing(since) if asked >= Some(since));
+        let is_served =
+            |stage| matches!(stage, CallStage::Refreshing(since) if asked >= Some(since));
         for mut call in self.take_calls(|stage| is_best && is_served(stage)) {
-            let response = call.errand.refreshed(now, self.router.map(), &mut self.rng);
+            let response = call.call_state.refreshed(now, self.router.map(), &mut self.rng);
             self.proceed(now, call, response, effects);
         }
         self.review(now, effects);
     }
 
-    fn login_refused(
+    fn on_login_refused(
         &mut self,
         now: Instant,
         node: NodeId,
@@ -347,44 +362,44 @@ impl<W> Dispatcher<W> {
         if why == Invalid::Unauthenticated.into() {
             self.refused_by.insert(node);
         }
-        self.lose(now, node, Response::NotAttempted(why), effects);
+        self.fail_connection(now, node, Response::NotAttempted(why), effects);
         if let Err(why) = self.check_login() {
             // These wait for a leader or a map that no node will name.
-            for call in self.take_calls(|stage| !matches!(stage, Stage::Sent { .. })) {
-                let response = call.errand.refuse(why.clone());
+            for call in self.take_calls(|stage| !matches!(stage, CallStage::Sent { .. })) {
+                let response = call.call_state.refuse(why.clone());
                 self.proceed(now, call, Some(response), effects);
             }
         }
     }
 
-    fn take_news(&mut self, now: Instant, node: NodeId, leaders: Vec<Leadership>) {
-        self.router.take_news(node, leaders);
+    fn apply_leader_updates(&mut self, now: Instant, node: NodeId, leaders: Vec<Leadership>) {
+        self.router.apply_leader_updates(node, leaders);
         // One of them is about to be answered, and one more is no backlog.
         if self.calls.len() > 2 {
-            self.calls.values_mut().for_each(|call| call.errand.stagger(now, &mut self.rng));
+            self.calls.values_mut().for_each(|call| call.call_state.stagger(now, &mut self.rng));
         }
         // Not at once: the answers behind it may say that a copy was not run.
         self.review_by(now);
     }
 
-    fn ring(&mut self, now: Instant, effects: &mut Vec<Effect<W>>) {
-        if self.next_review.is_some_and(|due| now - due > STALL) {
+    fn on_timer(&mut self, now: Instant, effects: &mut Vec<Effect<W>>) {
+        if self.next_review.is_some_and(|due| now - due > STALL_THRESHOLD) {
             self.awake_since = now;
-            self.surveys.extend_timeouts(now);
+            self.refreshes.extend_timeouts(now);
         }
-        while let Some(node) = self.surveys.overdue(now) {
-            self.hang_up(now, node, effects);
+        while let Some(node) = self.refreshes.overdue(now) {
+            self.disconnect(now, node, effects);
         }
         self.review(now, effects);
     }
 
-    fn hang_up(&mut self, now: Instant, node: NodeId, effects: &mut Vec<Effect<W>>) {
+    fn disconnect(&mut self, now: Instant, node: NodeId, effects: &mut Vec<Effect<W>>) {
         effects.push(Effect::Disconnect(node));
-        self.lose(now, node, INTERRUPTED, effects);
+        self.fail_connection(now, node, INTERRUPTED, effects);
     }
 
     /// Gives `response` to every copy that was on the node's connection.
-    fn lose(
+    fn fail_connection(
         &mut self,
         now: Instant,
         node: NodeId,
@@ -392,36 +407,36 @@ impl<W> Dispatcher<W> {
         effects: &mut Vec<Effect<W>>,
     ) {
         self.router.suspect(node);
-        self.surveys.close(node);
-        let is_lost = |stage| matches!(stage, Stage::Sent { node: to, .. } if to == node);
+        self.refreshes.close(node);
+        let is_lost = |stage| matches!(stage, CallStage::Sent { node: to, .. } if to == node);
         for call in self.take_calls(is_lost) {
-            self.settle(now, call, response.clone(), effects);
+            self.end_attempt(now, call, response.clone(), effects);
         }
     }
 
-    fn take_calls(&mut self, is_wanted: impl Fn(Stage) -> bool) -> Vec<Box<Pending<W>>> {
-        let wanted = self.calls.iter().filter(|(_, call)| is_wanted(call.errand.stage));
-        let numbers: Vec<u64> = wanted.map(|(&number, _)| number).collect();
-        numbers.iter().filter_map(|number| self.calls.remove(number)).collect()
+    fn take_calls(&mut self, is_wanted: impl Fn(CallStage) -> bool) -> Vec<Box<WaitingCall<W>>> {
+        let requested = self.calls.iter().filter(|(_, call)| is_wanted(call.call_state.stage));
+        let numbers: Vec<u64> = requested.map(|(&correlation_id, _)| correlation_id).collect();
+        numbers.iter().filter_map(|correlation_id| self.calls.remove(correlation_id)).collect()
     }
 
     fn review(&mut self, now: Instant, effects: &mut Vec<Effect<W>>) {
         self.next_review = None;
-        for (number, call) in std::mem::take(&mut self.calls) {
+        for (correlation_id, call) in std::mem::take(&mut self.calls) {
             let is_confirming =
                 |it: &Confirmation| it.progress(now) != ReadProgress::AwaitingLeader;
-            match call.errand.stage {
-                _ if now < call.errand.deadline
-                    && call.errand.confirmation.as_deref().is_some_and(is_confirming) =>
+            match call.call_state.stage {
+                _ if now < call.call_state.deadline
+                    && call.call_state.confirmation.as_deref().is_some_and(is_confirming) =>
                 {
-                    self.confirm(now, number, call, effects);
+                    self.confirm(now, correlation_id, call, effects);
                 }
-                Stage::Sent { node, group, at } if now < call.errand.deadline => {
+                CallStage::Sent { node, group, at } if now < call.call_state.deadline => {
                     if self.router.leader(group).is_some_and(|leader| leader != node) {
-                        self.settle(now, call, INTERRUPTED, effects);
+                        self.end_attempt(now, call, INTERRUPTED, effects);
                     } else {
                         let wake = self.watch(now, node, group, at);
-                        self.keep(now, number, call, wake);
+                        self.keep(now, correlation_id, call, wake);
                     }
                 }
                 _ => self.proceed(now, call, None, effects),
@@ -432,43 +447,48 @@ impl<W> Dispatcher<W> {
     /// Looks into a copy that is unanswered. Returns when to look again.
     fn watch(&mut self, now: Instant, node: NodeId, group: GroupId, sent: Instant) -> Instant {
         // Calls with a short timeout expire one after another, and their silence must add up.
-        let owed = self.router.owes_since(node).map_or(sent, |since| since.min(sent));
-        let silent_at = owed.max(self.router.last_heard(node)).max(self.awake_since) + SILENCE;
-        let overdue_at = sent.max(self.surveys.last_round()) + OVERDUE;
+        let awaiting_since =
+            self.router.awaiting_response_since(node).map_or(sent, |since| since.min(sent));
+        let silent_at = awaiting_since.max(self.router.last_heard(node)).max(self.awake_since)
+            + SILENCE_TIMEOUT;
+        let overdue_at = sent.max(self.refreshes.last_round()) + OVERDUE_AFTER;
         if now < silent_at.min(overdue_at) {
             return silent_at.min(overdue_at);
         }
         if now >= silent_at {
             self.router.suspect(node);
         }
-        self.surveys.slow_down(now);
-        self.surveys.want(self.router.informants(group));
-        self.surveys.next_round()
+        self.refreshes.slow_down(now);
+        self.refreshes.request(self.router.nodes_to_ask(group));
+        self.refreshes.next_round()
     }
 
-    fn settle(
+    fn end_attempt(
         &mut self,
         now: Instant,
-        mut call: Box<Pending<W>>,
+        mut call: Box<WaitingCall<W>>,
         answer: Response,
         effects: &mut Vec<Effect<W>>,
     ) {
-        let sent = call.errand.stage;
-        let mut response = call.errand.answer(now, answer, &mut self.budget, &mut self.rng);
-        if call.errand.is_content_with(self.map()) {
-            response = call.errand.refreshed(now, self.router.map(), &mut self.rng);
+        let sent = call.call_state.stage;
+        let mut response = call.call_state.answer(now, answer, &mut self.budget, &mut self.rng);
+        if call.call_state.is_map_recent_enough(self.map()) {
+            response = call.call_state.refreshed(now, self.router.map(), &mut self.rng);
         }
         // A remote coordinator refuses a batch for the sake of its home.
-        let home =
-            || call.errand.coordinator.and_then(|_| call.errand.group(&self.map().catalog).ok());
-        if let Stage::Sent { node, group, .. } = sent
-            && let Some((kind, partition)) = call.errand.kind(node, home().unwrap_or(group))
+        let home = || {
+            call.call_state
+                .coordinator
+                .and_then(|_| call.call_state.group(&self.map().catalog).ok())
+        };
+        if let CallStage::Sent { node, group, .. } = sent
+            && let Some((kind, partition)) = call.call_state.kind(node, home().unwrap_or(group))
         {
             match response {
                 Some(Response::NotAttempted(NotAttempted::Busy { .. })) => {
-                    self.shedding.refused(now, kind, partition);
+                    self.shedder.refused(now, kind, partition);
                 }
-                Some(_) => self.shedding.served(kind),
+                Some(_) => self.shedder.served(kind),
                 None => {}
             }
         }
@@ -479,82 +499,98 @@ impl<W> Dispatcher<W> {
     fn proceed(
         &mut self,
         now: Instant,
-        mut call: Box<Pending<W>>,
+        mut call: Box<WaitingCall<W>>,
         response: Option<Response>,
         effects: &mut Vec<Effect<W>>,
     ) {
-        let expired =
-            || (now >= call.errand.deadline).then(|| call.errand.expire(&self.map().catalog));
+        let expired = || {
+            (now >= call.call_state.deadline).then(|| call.call_state.expire(&self.map().catalog))
+        };
         if let Some(response) = response.or_else(expired) {
-            let Pending { waiter, errand: Errand { task, attempts, .. } } = *call;
-            self.counts.record(&task, attempts);
+            let WaitingCall { waiter, call_state: PendingCall { task, attempts, .. } } = *call;
+            self.stats.record(&task, attempts);
             return effects.push(Effect::Finish { waiter, response, attempts });
         }
-        self.last_number += 1;
-        let wake = match call.errand.stage {
-            Stage::Ready(at) if now < at => at,
-            Stage::Refreshing(_) => self.seek_map(now),
-            _ => self.send(now, &mut call.errand, effects),
+        self.last_correlation_id += 1;
+        let wake = match call.call_state.stage {
+            CallStage::Ready(at) if now < at => at,
+            CallStage::Refreshing(_) => self.request_map(now),
+            _ => self.send(now, &mut call.call_state, effects),
         };
-        self.keep(now, self.last_number, call, wake);
+        self.keep(now, self.last_correlation_id, call, wake);
     }
 
     /// Sends a copy if there is a leader to send it to. Returns when to look again.
-    fn send(&mut self, now: Instant, errand: &mut Errand, effects: &mut Vec<Effect<W>>) -> Instant {
-        let Ok(group) = errand.group(&self.map().catalog) else {
-            errand.stage = Stage::Refreshing(now);
-            return self.seek_map(now);
+    fn send(
+        &mut self,
+        now: Instant,
+        call_state: &mut PendingCall,
+        effects: &mut Vec<Effect<W>>,
+    ) -> Instant {
+        let Ok(group) = call_state.group(&self.map().catalog) else {
+            call_state.stage = CallStage::Refreshing(now);
+            return self.request_map(now);
         };
-        errand.coordinator =
-            errand.batch_for_remote().zip(group.partition()).and_then(|(batch, home)| {
-                self.hot_homes.coordinator(now, home, batch, errand.coordinator, &self.router)
+        call_state.coordinator =
+            call_state.batch_for_remote().zip(group.partition()).and_then(|(batch, home)| {
+                self.hot_homes.coordinator(now, home, batch, call_state.coordinator, &self.router)
             });
-        let group = errand.coordinator.map_or(group, Into::into);
+        let group = call_state.coordinator.map_or(group, Into::into);
         let Some(node) = self.find_leader(group) else {
-            errand.is_displaced = true;
-            return self.surveys.next_round();
+            call_state.has_lost_leader = true;
+            return self.refreshes.next_round();
         };
-        errand.confirmation =
-            errand.is_fresh_get().then(|| self.begin_confirmation(now, node, group)).flatten();
-        let (number, options) = (self.last_number, errand.send(now, node, group));
-        effects.extend(match errand.message() {
+        call_state.confirmation = call_state
+            .is_first_get_attempt()
+            .then(|| self.begin_confirmation(now, node, group))
+            .flatten();
+        let (correlation_id, options) =
+            (self.last_correlation_id, call_state.send(now, node, group));
+        effects.extend(match call_state.message() {
             ClientTask::Request(request) => {
-                Some(Effect::Call { node, call: Call { correlation_id: number, options, request } })
+                Some(Effect::Call { node, call: Call { correlation_id, options, request } })
             }
             ClientTask::AlterCluster(proposal) => Some(Effect::AlterCluster {
                 node,
-                correlation_id: number,
+                correlation_id,
                 request: AlterCluster { proposal, options },
             }),
             ClientTask::Refresh => None,
         });
-        if let Some((confirmation, partition)) = errand.confirmation.as_ref().zip(group.partition())
+        if let Some((confirmation, partition)) =
+            call_state.confirmation.as_ref().zip(group.partition())
         {
             effects.extend(confirmation.asked().iter().map(|&node| Effect::AskTerm {
                 node,
-                correlation_id: number,
+                correlation_id,
                 partition,
             }));
         }
-        self.router.expect_answer(now, node) + SILENCE
+        self.router.expect_response(now, node) + SILENCE_TIMEOUT
     }
 
     /// Returns when to look again.
-    fn seek_map(&mut self, now: Instant) -> Instant {
+    fn request_map(&mut self, now: Instant) -> Instant {
         if let Some(leader) = self.router.leader(GroupId::Control) {
-            match self.surveys.open_since(leader) {
-                None => return self.surveys.hurry(now, leader),
-                Some(asked) if now < asked + SILENCE => return asked + SILENCE,
+            match self.refreshes.open_since(leader) {
+                None => return self.refreshes.request_urgently(now, leader),
+                Some(asked) if now < asked + SILENCE_TIMEOUT => return asked + SILENCE_TIMEOUT,
                 Some(_) => self.router.suspect(leader),
             }
         }
-        self.surveys.want(self.router.informants(GroupId::Control));
-        self.surveys.next_round()
+        self.refreshes.request(self.router.nodes_to_ask(GroupId::Control));
+        self.refreshes.next_round()
     }
 
-    fn keep(&mut self, now: Instant, number: u64, call: Box<Pending<W>>, wake: Instant) {
-        self.review_by(wake.max(now + REVIEW_GAP).min(call.errand.deadline));
-        self.calls.insert(number, call);
+    fn keep(
+        &mut self,
+        now: Instant,
+        correlation_id: u64,
+        call: Box<WaitingCall<W>>,
+        wake: Instant,
+    ) {
+        self.review_by(wake.max(now + REVIEW_GAP).min(call.call_state.deadline));
+        self.calls.insert(correlation_id, call);
     }
 
     fn review_by(&mut self, at: Instant) {

@@ -32,7 +32,7 @@ pub enum Input<W> {
     Submit { waiter: W, task: ClientTask, timeout: Duration, wall: Timestamp },
     /// For an [`Effect::Call`], an [`Effect::AskTerm`] or an [`Effect::AlterCluster`].
     Responded { node: NodeId, correlation_id: u64, response: Response },
-    /// For an [`Effect::Survey`].
+    /// For an [`Effect::RefreshMetadata`].
     Described { node: NodeId, description: ClusterDescription },
     /// Elections that the node has lately heard of. Nobody asked.
     LeaderUpdates { node: NodeId, leaders: Vec<Leadership> },
@@ -46,7 +46,7 @@ pub enum Input<W> {
     Unreachable(NodeId),
     /// The node did not let this client log in, so nothing sent on the connection arrived.
     LoginRefused { node: NodeId, why: NotAttempted },
-    /// The time that [`super::Dispatcher::alarm`] gave has come. An early one does no harm.
+    /// The time that [`super::Dispatcher::timer`] gave has come. An early one does no harm.
     Timer,
 }
 
@@ -56,7 +56,7 @@ pub enum Effect<W> {
         node: NodeId,
         call: Call<Arc<Request>>,
     },
-    /// Ask a follower for its term. `number` is that of the get that its answer is to confirm.
+    /// Ask a follower for its term. `correlation_id` is that of the get that its answer is to confirm.
     AskTerm {
         node: NodeId,
         correlation_id: u64,

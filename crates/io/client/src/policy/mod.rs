@@ -11,23 +11,23 @@
 //!   who leads what, probes for all partitions at once.
 
 mod backoff;
-mod confirming;
+mod read_confirmation;
 mod dispatcher;
-mod errand;
+mod pending_call;
 mod follower_choice;
-mod holdings;
+mod owned_partitions;
 mod hot_homes;
 mod id_clock;
 mod io;
 mod router;
 mod shedding;
 mod subscriptions;
-mod surveys;
+mod metadata_refresh;
 #[cfg(test)]
 mod tests;
 
 pub use dispatcher::Dispatcher;
 pub use follower_choice::FollowerChoice;
-pub use holdings::OwnedPartitions;
+pub use owned_partitions::OwnedPartitions;
 pub use io::{ClientStats, Effect, Input, ClientTask};
 pub use subscriptions::{NewSubscription, SubscriptionId, TailSubscriptions};

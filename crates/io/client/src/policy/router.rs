@@ -15,7 +15,7 @@ pub struct Router {
     control: Route,
     /// By partition, once the partitions have been placed.
     partitions: Vec<Route>,
-    health: BTreeMap<NodeId, Health>,
+    health: BTreeMap<NodeId, NodeHealth>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -26,12 +26,12 @@ struct Route {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-struct Health {
-    heard: Instant,
+struct NodeHealth {
+    last_heard: Instant,
     /// It fell silent or its connection failed, and it has not been heard since.
     suspect: bool,
     /// When the first call since it was last heard was sent. That call may have expired since.
-    owes_since: Option<Instant>,
+    awaiting_response_since: Option<Instant>,
 }
 
 impl Route {
@@ -59,7 +59,7 @@ impl Router {
     }
 
     /// The nodes to ask about the group: its replicas, or anyone if those are all gone.
-    pub fn informants(&self, group: GroupId) -> Vec<NodeId> {
+    pub fn nodes_to_ask(&self, group: GroupId) -> Vec<NodeId> {
         match self.map.placement(group).map(|placement| &placement.replicas) {
             Some(replicas) if replicas.iter().any(|&node| !self.is_suspect(node)) => {
                 replicas.clone()
@@ -73,26 +73,27 @@ impl Router {
     }
 
     pub fn last_heard(&self, node: NodeId) -> Instant {
-        self.health.get(&node).map_or(Instant(0), |health| health.heard)
+        self.health.get(&node).map_or(Instant(0), |health| health.last_heard)
     }
 
     pub fn suspect(&mut self, node: NodeId) {
         let health = self.health.entry(node).or_default();
-        (health.suspect, health.owes_since) = (true, None);
+        (health.suspect, health.awaiting_response_since) = (true, None);
     }
 
     /// Notes that a call goes to the node. Returns since when it has owed an answer.
-    pub fn expect_answer(&mut self, now: Instant, node: NodeId) -> Instant {
-        *self.health.entry(node).or_default().owes_since.get_or_insert(now)
+    pub fn expect_response(&mut self, now: Instant, node: NodeId) -> Instant {
+        *self.health.entry(node).or_default().awaiting_response_since.get_or_insert(now)
     }
 
-    pub fn owes_since(&self, node: NodeId) -> Option<Instant> {
-        self.health.get(&node)?.owes_since
+    pub fn awaiting_response_since(&self, node: NodeId) -> Option<Instant> {
+        self.health.get(&node)?.awaiting_response_since
     }
 
     /// Returns whether that cleared the node of suspicion.
-    pub fn hear(&mut self, now: Instant, node: NodeId) -> bool {
-        let before = self.health.insert(node, Health { heard: now, ..Health::default() });
+    pub fn note_response(&mut self, now: Instant, node: NodeId) -> bool {
+        let before =
+            self.health.insert(node, NodeHealth { last_heard: now, ..NodeHealth::default() });
         before.is_some_and(|health| health.suspect)
     }
 
@@ -103,10 +104,10 @@ impl Router {
     }
 
     /// A node that has just won an election is worth trying, whatever it did before.
-    pub fn take_news(&mut self, witness: NodeId, news: Vec<Leadership>) {
-        for belief in news {
+    pub fn apply_leader_updates(&mut self, reporter: NodeId, updates: Vec<Leadership>) {
+        for belief in updates {
             if self.route(belief.group).is_some_and(|route| belief.term > route.term) {
-                self.weigh(witness, belief);
+                self.apply_leadership(reporter, belief);
                 if let Some(health) = belief.leader.and_then(|it| self.health.get_mut(&it)) {
                     health.suspect = false;
                 }
@@ -116,8 +117,8 @@ impl Router {
 
     pub fn learn(&mut self, description: ClusterDescription) {
         if let Some(map) = description.map.filter(|map| map.version > self.map.version) {
-            let placed = map.partitions.iter().skip(self.partitions.len());
-            self.partitions.extend(placed.map(|placement| Route::guess(&placement.replicas)));
+            let offset = map.partitions.iter().skip(self.partitions.len());
+            self.partitions.extend(offset.map(|placement| Route::guess(&placement.replicas)));
             self.map = map;
         }
         // Calls that wait for the latest map get no refusal from a node that has left the group.
@@ -125,19 +126,23 @@ impl Router {
             self.redirect(description.node, GroupId::Control, None);
         }
         for belief in description.leaders {
-            self.weigh(description.node, belief);
+            self.apply_leadership(description.node, belief);
         }
     }
 
     /// A follower is believed only about a newer term: it may not know that its leader has died
     /// or stepped down. A node is believed about itself unless there is a better candidate.
     /// One that is in the middle of an election is still sent calls, as it will know the winner.
-    fn weigh(&mut self, witness: NodeId, Leadership { group, leader, term }: Leadership) {
-        let vacant = leader == Some(witness) && self.leader(group).is_none();
+    fn apply_leadership(
+        &mut self,
+        reporter: NodeId,
+        Leadership { group, leader, term }: Leadership,
+    ) {
+        let vacant = leader == Some(reporter) && self.leader(group).is_none();
         let Some(route) = self.route_mut(group) else { return };
         if vacant || (leader.is_some() && term > route.term) {
             *route = Route { leader, term };
-        } else if route.leader == Some(witness) && term == route.term {
+        } else if route.leader == Some(reporter) && term == route.term {
             route.leader = leader;
         }
     }

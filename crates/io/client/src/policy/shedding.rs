@@ -11,7 +11,7 @@ use kore_model::{Instant, NodeId, PartitionId};
 use rand::Rng;
 
 /// Percentage points, for a call that ends busy. One that is served takes off one.
-const RISE: u32 = 5;
+const PERCENT_PER_BUSY: u32 = 5;
 /// The rest go through, to find out when the node is well again.
 const PERCENT_MAX: u32 = 90;
 /// With no refusal for this long, the overload is over.
@@ -19,43 +19,47 @@ const MEMORY: Duration = Duration::from_secs(2);
 
 /// Calls that share a fate. A client has too few reads to judge each partition's apart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
+pub enum CallClass {
     ReadAt(NodeId),
     BatchFor(PartitionId),
 }
 
 #[derive(Debug, Default)]
-pub struct Shedding(BTreeMap<Kind, Strain>);
+pub struct LoadShedder(BTreeMap<CallClass, Overload>);
 
 #[derive(Clone, Copy, Debug)]
-struct Strain {
+struct Overload {
     percent: u32,
     /// The last refusal.
     at: Instant,
     by: PartitionId,
 }
 
-impl Shedding {
+impl LoadShedder {
     /// Whether any call might be shed. Nearly always, none is.
     pub fn is_on(&mut self, now: Instant) -> bool {
-        self.0.retain(|_, strain| now - strain.at < MEMORY);
+        self.0.retain(|_, overload| now - overload.at < MEMORY);
         !self.0.is_empty()
     }
 
-    pub fn sheds(&self, kind: Kind, rng: &mut impl Rng) -> bool {
-        self.0.get(&kind).is_some_and(|strain| rng.random_ratio(strain.percent, 100))
+    pub fn sheds(&self, kind: CallClass, rng: &mut impl Rng) -> bool {
+        self.0.get(&kind).is_some_and(|overload| rng.random_ratio(overload.percent, 100))
     }
 
-    pub fn served(&mut self, kind: Kind) {
-        if let Some(strain) = self.0.get_mut(&kind) {
-            strain.percent = strain.percent.saturating_sub(1);
+    pub fn served(&mut self, kind: CallClass) {
+        if let Some(overload) = self.0.get_mut(&kind) {
+            overload.percent = overload.percent.saturating_sub(1);
         }
     }
 
-    pub fn refused(&mut self, now: Instant, kind: Kind, by: PartitionId) {
-        let strain = self.0.entry(kind).or_insert(Strain { percent: 0, at: now, by });
+    pub fn refused(&mut self, now: Instant, kind: CallClass, by: PartitionId) {
+        let overload = self.0.entry(kind).or_insert(Overload { percent: 0, at: now, by });
         // One hot partition must not cost its neighbours their reads.
-        let rise = if matches!(kind, Kind::ReadAt(_)) && strain.by == by { 0 } else { RISE };
-        *strain = Strain { percent: PERCENT_MAX.min(strain.percent + rise), at: now, by };
+        let rise = if matches!(kind, CallClass::ReadAt(_)) && overload.by == by {
+            0
+        } else {
+            PERCENT_PER_BUSY
+        };
+        *overload = Overload { percent: PERCENT_MAX.min(overload.percent + rise), at: now, by };
     }
 }

@@ -43,13 +43,13 @@ struct Cursor {
     next: Start,
     server: Option<SubscriptionId>,
     /// The follower to try next.
-    referral: Option<NodeId>,
+    preferred_follower: Option<NodeId>,
 }
 
 impl TailSubscriptions {
     pub fn new(from: impl IntoIterator<Item = ReadPosition>) -> Self {
         let cursor = |from: ReadPosition| {
-            (from.partition, Cursor { next: from.start, server: None, referral: None })
+            (from.partition, Cursor { next: from.start, server: None, preferred_follower: None })
         };
         let cursors = from.into_iter().map(cursor).collect();
         Self { cursors, nodes: BTreeMap::new(), silent: BTreeSet::new(), last_id: 0 }
@@ -70,13 +70,19 @@ impl TailSubscriptions {
         }
         let mut arrivals = BTreeMap::<_, Vec<StreamPartition>>::new();
         for partition in self.served_by(None) {
-            let referral = self.cursors.get_mut(&partition).and_then(|it| it.referral.take());
-            let follower = referral.map(|node| (node, TailRole::Follower));
-            if let Some(host) = follower.or_else(|| Some((leader(partition)?, TailRole::Leader))) {
-                arrivals.entry(host).or_default().push(partition);
+            let preferred_follower =
+                self.cursors.get_mut(&partition).and_then(|it| it.preferred_follower.take());
+            let follower = preferred_follower.map(|node| (node, TailRole::Follower));
+            if let Some(server_node) =
+                follower.or_else(|| Some((leader(partition)?, TailRole::Leader)))
+            {
+                arrivals.entry(server_node).or_default().push(partition);
             }
         }
-        arrivals.into_iter().map(|(host, partitions)| self.open(host, partitions)).collect()
+        arrivals
+            .into_iter()
+            .map(|(server_node, partitions)| self.open(server_node, partitions))
+            .collect()
     }
 
     /// Whether the page is the next one of its partition. If not, it must be thrown away.
@@ -119,7 +125,7 @@ impl TailSubscriptions {
         follower: NodeId,
     ) {
         if let Some(cursor) = self.cursors.get_mut(&partition).filter(|it| it.server == Some(id)) {
-            cursor.referral = Some(follower);
+            cursor.preferred_follower = Some(follower);
         }
     }
 
@@ -142,10 +148,10 @@ impl TailSubscriptions {
 
     fn open(
         &mut self,
-        host: (NodeId, TailRole),
+        server_node: (NodeId, TailRole),
         mut partitions: Vec<StreamPartition>,
     ) -> NewSubscription {
-        let siblings = self.nodes.iter().filter(|(_, on)| **on == host).map(|(&id, _)| id);
+        let siblings = self.nodes.iter().filter(|(_, on)| **on == server_node).map(|(&id, _)| id);
         let siblings: Vec<SubscriptionId> = siblings.collect();
         if siblings.len() >= PER_NODE_MAX {
             for id in siblings {
@@ -155,13 +161,13 @@ impl TailSubscriptions {
         }
         self.last_id += 1;
         let id = SubscriptionId(self.last_id);
-        self.nodes.insert(id, host);
+        self.nodes.insert(id, server_node);
         let from = partitions.into_iter().filter_map(|partition| {
             let cursor = self.cursors.get_mut(&partition)?;
             cursor.server = Some(id);
             Some(ReadPosition { partition, start: cursor.next })
         });
-        NewSubscription { id, node: host.0, role: host.1, from: from.collect() }
+        NewSubscription { id, node: server_node.0, role: server_node.1, from: from.collect() }
     }
 
     fn served_by(&self, server: Option<SubscriptionId>) -> Vec<StreamPartition> {

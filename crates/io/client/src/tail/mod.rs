@@ -4,7 +4,7 @@
 //! waits for a partition that is down and meanwhile delivers the others. It ends only after an
 //! error that waiting cannot mend, such as a dropped stream.
 
-mod follower;
+mod task;
 
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
@@ -16,8 +16,8 @@ use kore_records::Record;
 use kore_wire::{Page, PageRecords, ReadPosition, Start};
 use tokio::sync::mpsc;
 
-use self::follower::Follower;
-use crate::transport::Child;
+use self::task::TailTask;
+use crate::transport::AbortOnDrop;
 use crate::{Client, Error};
 
 /// Pushes that may wait for the reader. When they fill up, the nodes stop sending.
@@ -42,7 +42,7 @@ pub struct ConsumerRecord {
 pub struct Pages {
     pushes: mpsc::Receiver<Result<Vec<Page>, Error>>,
     current: std::vec::IntoIter<Page>,
-    _follower: Child,
+    _task: AbortOnDrop,
 }
 
 impl Client {
@@ -77,9 +77,9 @@ impl Client {
         let pinned: Vec<_> = from.into_iter().map(|from| self.pin_end(&name, from)).collect();
         let from = try_join_all(pinned).await?;
         let (reader, pushes) = mpsc::channel(PUSHES_MAX);
-        let follower = Follower::new(self.clone(), name, stream, from);
-        let follower = Child::spawn(follower.run(reader));
-        Ok(Pages { pushes, current: Default::default(), _follower: follower })
+        let task = TailTask::new(self.clone(), name, stream, from);
+        let task = AbortOnDrop::spawn(task.run(reader));
+        Ok(Pages { pushes, current: Default::default(), _task: task })
     }
 
     /// Left to a subscription, the end would move on if that had to be opened twice.

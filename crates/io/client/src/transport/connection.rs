@@ -23,11 +23,11 @@ use tonic::service::Interceptor;
 use tonic::service::interceptor::InterceptedService;
 use tonic::transport::{Channel, Endpoint, Uri};
 
-use super::{Target, connect, maps};
+use super::{ConnectTarget, connect, maps};
 use crate::Error;
 
 #[derive(Clone, Debug)]
-pub struct Connection {
+pub struct GrpcConnection {
     address: Arc<str>,
     grpc: Grpc,
 }
@@ -48,7 +48,7 @@ impl Interceptor for Bearer {
     }
 }
 
-impl Target {
+impl ConnectTarget {
     pub fn grpc(&self, channel: Channel) -> Grpc {
         let token = self.credentials.token();
         let value = token.and_then(|token| format!("Bearer {}", token.expose()).parse().ok());
@@ -61,7 +61,7 @@ impl Target {
 }
 
 /// By which gRPC gets its sockets.
-impl tower::Service<Uri> for Target {
+impl tower::Service<Uri> for ConnectTarget {
     type Response = TokioIo<MaybeTlsStream>;
     type Error = io::Error;
     type Future = BoxFuture<'static, io::Result<Self::Response>>;
@@ -76,8 +76,8 @@ impl tower::Service<Uri> for Target {
     }
 }
 
-impl Connection {
-    pub async fn open(target: &Target) -> Result<Self, Error> {
+impl GrpcConnection {
+    pub async fn open(target: &ConnectTarget) -> Result<Self, Error> {
         let (address, socket) = (&*target.address, target.clone());
         let connect = async {
             let endpoint = Endpoint::from_shared(format!("http://{address}"))?;
@@ -90,15 +90,15 @@ impl Connection {
     pub async fn fetch(mut self, fetch: Fetch) -> Result<Result<Page, NotAttempted>, Error> {
         let response = self.grpc.fetch(pb::FetchRequest::from(fetch)).await;
         match self.received(response) {
-            Err(Error::NotAttempted(refusal)) => Ok(Err(refusal)),
+            Err(Error::NotAttempted(reason)) => Ok(Err(reason)),
             page => self.translate(Ok(page?)),
         }
     }
 
-    pub async fn amend(mut self, amend: AlterCluster) -> Result<Response, Error> {
-        let answer = self.grpc.alter_cluster(pb::AlterClusterRequest::from(amend)).await;
+    pub async fn alter_cluster(mut self, alter_cluster: AlterCluster) -> Result<Response, Error> {
+        let answer = self.grpc.alter_cluster(pb::AlterClusterRequest::from(alter_cluster)).await;
         match self.received(answer) {
-            Err(Error::NotAttempted(refusal)) => Ok(Response::NotAttempted(refusal)),
+            Err(Error::NotAttempted(reason)) => Ok(Response::NotAttempted(reason)),
             answer => self.translate(Ok(answer?)).map(|answer: CallResponse| answer.response),
         }
     }
@@ -106,7 +106,7 @@ impl Connection {
     pub async fn group(mut self, call: GroupCall) -> Result<GroupResult, Error> {
         let answer = self.grpc.group(pb::GroupRequest::from(call)).await;
         match self.received(answer) {
-            Err(Error::NotAttempted(refusal)) => Ok(Err(refusal.into())),
+            Err(Error::NotAttempted(reason)) => Ok(Err(reason.into())),
             answer => self.translate(Ok(answer?)),
         }
     }
@@ -149,7 +149,7 @@ impl Connection {
 
     /// Connects, asks one question and disconnects.
     pub async fn ask<T, F: Future<Output = Result<T, Error>>>(
-        target: Target,
+        target: ConnectTarget,
         timeout: Duration,
         question: impl FnOnce(Self) -> F,
     ) -> Result<T, Error> {

@@ -14,20 +14,20 @@ use kore_wire::framed::MAGIC;
 use kore_wire::{AlterCluster, Call, ClusterDescription, Leadership};
 use tokio::sync::mpsc;
 
-use super::outbox::{Message, Outbox};
-use super::{Child, Connection, Target, answers, log_in};
+use super::send_queue::{QueuedMessage, SendQueue};
+use super::{AbortOnDrop, GrpcConnection, ConnectTarget, responses, log_in};
 
-const QUEUED_AMENDMENTS_MAX: usize = 1 << 10;
+const QUEUED_CHANGES_MAX: usize = 1 << 10;
 
 #[derive(Debug)]
-pub enum Report {
-    Answered {
-        number: u64,
+pub enum LinkReport {
+    Responded {
+        correlation_id: u64,
         response: Response,
     },
     Described(ClusterDescription),
-    News(Vec<Leadership>),
-    Hot(Vec<PartitionId>),
+    LeaderUpdates(Vec<Leadership>),
+    HotPartitions(Vec<PartitionId>),
     Capacity {
         has_spare: bool,
     },
@@ -43,45 +43,48 @@ pub enum Report {
 pub struct Link {
     is_tls: bool,
     grpc: Grpc,
-    outbox: Arc<Outbox>,
-    amendments: mpsc::Sender<(u64, AlterCluster)>,
-    _task: Child,
+    send_queue: Arc<SendQueue>,
+    changes: mpsc::Sender<(u64, AlterCluster)>,
+    _task: AbortOnDrop,
 }
 
 /// Connects when it is first awaited.
-type Grpc = Shared<BoxFuture<'static, Option<Connection>>>;
+type Grpc = Shared<BoxFuture<'static, Option<GrpcConnection>>>;
 
 impl Link {
-    pub fn open(target: Target, report: impl Fn(Report) + Clone + Send + Sync + 'static) -> Self {
-        let (amendments, queued_amendments) = mpsc::channel(QUEUED_AMENDMENTS_MAX);
+    pub fn open(
+        target: ConnectTarget,
+        report: impl Fn(LinkReport) + Clone + Send + Sync + 'static,
+    ) -> Self {
+        let (changes, queued_changes) = mpsc::channel(QUEUED_CHANGES_MAX);
         let (pipeline, is_tls) = (target.clone(), target.credentials.connector.is_tls());
-        let grpc = async move { Connection::open(&target).await.ok() }.boxed().shared();
-        let outbox = Arc::new(Outbox::default());
-        let (for_amendments, for_backlog) = (grpc.clone(), outbox.clone());
-        let task = Child::spawn(async move {
+        let grpc = async move { GrpcConnection::open(&target).await.ok() }.boxed().shared();
+        let send_queue = Arc::new(SendQueue::default());
+        let (grpc_for_changes, queue_to_drain) = (grpc.clone(), send_queue.clone());
+        let task = AbortOnDrop::spawn(async move {
             let socket = match log_in(&pipeline, &MAGIC).await {
                 Ok(Ok(socket)) => socket,
-                Ok(Err(refusal)) => return report(Report::LoginRefused(refusal)),
-                Err(_) => return report(Report::Unreachable),
+                Ok(Err(reason)) => return report(LinkReport::LoginRefused(reason)),
+                Err(_) => return report(LinkReport::Unreachable),
             };
             let (reader, writer) = socket.into_split();
             // A task of its own, so that an answer wakes nothing else.
-            let _reading = Child::spawn(answers::read(reader, report.clone()));
+            let _reading = AbortOnDrop::spawn(responses::read(reader, report.clone()));
             tokio::select! {
                 biased;
-                _ = for_backlog.drain(writer) => {}
-                _ = make_amendments(for_amendments, queued_amendments, &report) => {}
+                _ = queue_to_drain.drain(writer) => {}
+                _ = send_changes(grpc_for_changes, queued_changes, &report) => {}
             }
-            report(Report::Broken);
+            report(LinkReport::Broken);
         });
-        Self { is_tls, grpc, outbox, amendments, _task: task }
+        Self { is_tls, grpc, send_queue, changes, _task: task }
     }
 
     /// Instead of hanging up, a link that is still logging in drops its calls and goes on. Returns
     /// whether it did. A node that all its clients dial at once is slow to shake hands, and would
     /// never finish if each gave up and began again. The login has time limits of its own.
     pub fn keep_logging_in(&self) -> bool {
-        self.is_tls && self.outbox.clear_if_unconnected()
+        self.is_tls && self.send_queue.clear_if_unconnected()
     }
 
     /// For questions that the dispatcher has no part in.
@@ -90,43 +93,63 @@ impl Link {
     }
 
     /// Like those below, returns a report at once if the queue is full.
-    pub fn call(&self, now: Instant, call: Call<Arc<Request>>) -> Option<Report> {
-        let number = call.correlation_id;
-        self.outbox.post(now, Message::Call(call)).err().map(|_| busy(number))
+    pub fn call(&self, now: Instant, call: Call<Arc<Request>>) -> Option<LinkReport> {
+        let correlation_id = call.correlation_id;
+        self.send_queue.send(now, QueuedMessage::Call(call)).err().map(|_| busy(correlation_id))
     }
 
-    pub fn ask_term(&self, now: Instant, number: u64, partition: PartitionId) -> Option<Report> {
-        self.outbox.post(now, Message::AskTerm { number, partition }).err().map(|_| busy(number))
+    pub fn ask_term(
+        &self,
+        now: Instant,
+        correlation_id: u64,
+        partition: PartitionId,
+    ) -> Option<LinkReport> {
+        self.send_queue
+            .send(now, QueuedMessage::AskTerm { correlation_id, partition })
+            .err()
+            .map(|_| busy(correlation_id))
     }
 
-    pub fn amend(&self, number: u64, amend: AlterCluster) -> Option<Report> {
-        self.amendments.try_send((number, amend)).err().map(|_| busy(number))
+    pub fn alter_cluster(
+        &self,
+        correlation_id: u64,
+        alter_cluster: AlterCluster,
+    ) -> Option<LinkReport> {
+        self.changes.try_send((correlation_id, alter_cluster)).err().map(|_| busy(correlation_id))
     }
 
-    pub fn survey(&self, now: Instant, known_version: u64) -> Option<Report> {
-        self.outbox.post(now, Message::Survey { known_version }).err().map(|_| Report::Broken)
+    pub fn refresh_metadata(&self, now: Instant, known_version: u64) -> Option<LinkReport> {
+        self.send_queue
+            .send(now, QueuedMessage::RefreshMetadata { known_version })
+            .err()
+            .map(|_| LinkReport::Broken)
     }
 }
 
-fn busy(number: u64) -> Report {
+fn busy(correlation_id: u64) -> LinkReport {
     let response = Response::NotAttempted(NotAttempted::Busy { retry_after: Duration::ZERO });
-    Report::Answered { number, response }
+    LinkReport::Responded { correlation_id, response }
 }
 
 /// Ends when one gets no answer.
-async fn make_amendments(
+async fn send_changes(
     grpc: Grpc,
-    mut amendments: mpsc::Receiver<(u64, AlterCluster)>,
-    report: &impl Fn(Report),
+    mut changes: mpsc::Receiver<(u64, AlterCluster)>,
+    report: &impl Fn(LinkReport),
 ) -> Option<()> {
-    let make = |(number, amend)| {
+    let make = |(correlation_id, alter_cluster)| {
         let grpc = grpc.clone();
-        async move { Some(Report::Answered { number, response: grpc.await?.amend(amend).await.ok()? }) }
+        async move {
+            Some(LinkReport::Responded {
+                correlation_id,
+                response: grpc.await?.alter_cluster(alter_cluster).await.ok()?,
+            })
+        }
     };
     let mut open = FuturesUnordered::new();
     loop {
         tokio::select! {
-            amendment = amendments.recv() => open.push(make(amendment?)),
+            change = changes.recv() => open.push(make(change?)),
             Some(answer) = open.next() => report(answer?),
         }
     }

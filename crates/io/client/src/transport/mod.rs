@@ -1,15 +1,15 @@
 //! How messages reach a node. Nothing outside this module knows of gRPC or frames.
 
-mod answers;
+mod responses;
 mod connection;
 mod link;
 mod maps;
-mod outbox;
+mod send_queue;
 mod pushes;
 
-pub use connection::{Connection, Grpc};
-pub use link::{Link, Report};
-pub use pushes::Pushes;
+pub use connection::{GrpcConnection, Grpc};
+pub use link::{Link, LinkReport};
+pub use pushes::PushReader;
 
 use std::io;
 use std::sync::Arc;
@@ -31,41 +31,41 @@ const LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Where to connect, and which node must be there.
 #[derive(Clone, Debug)]
-pub struct Target {
+pub struct ConnectTarget {
     address: String,
     /// `None` if whichever node is at the address will do.
     destination: Option<Destination>,
-    credentials: Arc<Credentials>,
+    credentials: Arc<ClientCredentials>,
 }
 
 /// How a client secures its connections, and says who it is. The default does neither.
 #[derive(Clone, Debug, Default)]
-pub struct Credentials {
+pub struct ClientCredentials {
     pub connector: Connector,
     pub token: Option<Token>,
 }
 
-impl Credentials {
+impl ClientCredentials {
     /// A token is never sent in the clear.
     fn token(&self) -> Option<&Token> {
         self.token.as_ref().filter(|_| self.connector.is_tls())
     }
 }
 
-impl Target {
-    pub fn any(address: &str, credentials: Arc<Credentials>) -> Self {
+impl ConnectTarget {
+    pub fn any(address: &str, credentials: Arc<ClientCredentials>) -> Self {
         Self { address: address.into(), destination: None, credentials }
     }
 
     /// It has no address, and so is unreachable, if the map does not have the node.
-    pub fn member(map: &ClusterMap, node: NodeId, credentials: Arc<Credentials>) -> Self {
+    pub fn member(map: &ClusterMap, node: NodeId, credentials: Arc<ClientCredentials>) -> Self {
         let address = map.members.get(&node).map(|it| it.address.clone()).unwrap_or_default();
         Self { address, destination: Some(Destination { cluster: map.cluster, node }), credentials }
     }
 }
 
 /// Every connection is made here, and looks the name up afresh.
-async fn connect(target: &Target, opening: &[u8]) -> io::Result<MaybeTlsStream> {
+async fn connect(target: &ConnectTarget, opening: &[u8]) -> io::Result<MaybeTlsStream> {
     let socket = timeout(CONNECT_TIMEOUT, TcpStream::connect(&target.address)).await??;
     socket.set_nodelay(true)?;
     let handshake = target.credentials.connector.handshake(socket, &target.address);
@@ -77,7 +77,7 @@ async fn connect(target: &Target, opening: &[u8]) -> io::Result<MaybeTlsStream> 
 
 /// For the framed protocols, which log in once. gRPC has the token with each request.
 async fn log_in(
-    target: &Target,
+    target: &ConnectTarget,
     opening: &[u8],
 ) -> io::Result<Result<MaybeTlsStream, NotAttempted>> {
     if !target.credentials.connector.is_tls() {
@@ -85,23 +85,23 @@ async fn log_in(
     }
     let mut socket = connect(target, &[]).await?;
     let logging_in = login::log_in(&mut socket, target.credentials.token());
-    if let Err(refusal) = timeout(LOGIN_TIMEOUT, logging_in).await?? {
-        return Ok(Err(refusal));
+    if let Err(reason) = timeout(LOGIN_TIMEOUT, logging_in).await?? {
+        return Ok(Err(reason));
     }
     socket.write_all(opening).await.and(Ok(Ok(socket)))
 }
 
 /// A task that ends when its owner does.
 #[derive(Debug)]
-pub struct Child(JoinHandle<()>);
+pub struct AbortOnDrop(JoinHandle<()>);
 
-impl Child {
+impl AbortOnDrop {
     pub fn spawn(task: impl Future<Output = ()> + Send + 'static) -> Self {
         Self(tokio::spawn(task))
     }
 }
 
-impl Drop for Child {
+impl Drop for AbortOnDrop {
     fn drop(&mut self) {
         self.0.abort();
     }

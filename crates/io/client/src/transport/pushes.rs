@@ -8,7 +8,7 @@ use kore_tls::MaybeTlsStream;
 use kore_wire::{Push, TailRequest, codec, framed, pb, pushes};
 use tokio::io::AsyncReadExt;
 
-use super::{Target, log_in};
+use super::{ConnectTarget, log_in};
 
 const BUFFER_BYTES_MIN: usize = 4 << 10;
 /// Larger pushes are many segments, or nearly fill one, and are acknowledged at once anyway.
@@ -16,15 +16,15 @@ const BUFFER_BYTES_MIN: usize = 4 << 10;
 const DELAYED_ACK_BYTES_MAX: usize = 32 << 10;
 
 #[derive(Debug)]
-pub struct Pushes {
+pub struct PushReader {
     socket: MaybeTlsStream,
     buffer: BytesMut,
     /// Of the last push, which is the best guess at the next.
     usual_bytes: usize,
 }
 
-impl Pushes {
-    pub async fn open(target: &Target, subscription: TailRequest) -> io::Result<Self> {
+impl PushReader {
+    pub async fn open(target: &ConnectTarget, subscription: TailRequest) -> io::Result<Self> {
         let socket =
             log_in(target, &pushes::opening(subscription)).await?.map_err(io::Error::other)?;
         Ok(Self { socket, buffer: BytesMut::new(), usual_bytes: 0 })

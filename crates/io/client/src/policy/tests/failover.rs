@@ -142,7 +142,7 @@ fn a_connection_that_has_gone_dead_is_replaced() {
     story.wait_ms(2300);
     story.beliefs.insert(A, (Some(A), 1));
     story.wait_ms(600);
-    assert_eq!(story.hangups, [A]);
+    assert_eq!(story.disconnects, [A]);
     assert_eq!(story.sent_to(), [A, A]);
 }
 

@@ -28,10 +28,10 @@ impl Story {
 
     /// Answers the latest question about a term.
     fn report_term(&mut self, term: u64) {
-        let &(node, number) = self.asked_terms.last().expect("a follower was asked");
+        let &(node, correlation_id) = self.asked_terms.last().expect("a follower was asked");
         self.step(Input::Responded {
             node,
-            correlation_id: number,
+            correlation_id,
             response: Response::Term(report(node, term).into()),
         });
     }
@@ -61,12 +61,12 @@ fn it_takes_both_answers_in_either_order() {
 fn a_report_for_an_earlier_get_confirms_nothing() {
     let mut story = invited();
     story.get();
-    let (node, number) = story.asked_terms[0];
+    let (node, correlation_id) = story.asked_terms[0];
     let call = story.get();
     story.answer(unconfirmed());
     story.step(Input::Responded {
         node,
-        correlation_id: number,
+        correlation_id,
         response: Response::Term(report(node, 1).into()),
     });
     assert_eq!(story.response(call), None);
@@ -78,12 +78,12 @@ fn a_later_term_or_a_refusal_leaves_it_to_the_leader_at_once() {
         let mut story = invited();
         let call = story.get();
         story.answer(unconfirmed());
-        let (node, number) = story.asked_terms[0];
+        let (node, correlation_id) = story.asked_terms[0];
         let response = if is_refusal { busy(0) } else { Response::Term(report(node, 2).into()) };
-        story.step(Input::Responded { node, correlation_id: number, response });
+        story.step(Input::Responded { node, correlation_id, response });
         story.step(Input::Responded {
             node,
-            correlation_id: number,
+            correlation_id,
             response: Response::Term(report(node, 1).into()),
         });
         assert_eq!((story.response(call), story.unconfirmed_copies()), (None, vec![true, false]));

@@ -60,15 +60,15 @@ fn a_busy_leader_is_left_alone_for_as_long_as_it_asks() {
 
 #[test]
 fn a_leader_that_refuses_everything_sees_few_calls() {
-    let (mut story, mut answered) = (Story::new(), 0);
+    let (mut story, mut on_response) = (Story::new(), 0);
     for millis in 0..20_000 {
         if millis < 10_000 {
             story.put();
         }
         story.wait_ms(1);
-        while answered < story.sent.len() {
-            story.answer_copy(answered, busy(0));
-            answered += 1;
+        while on_response < story.sent.len() {
+            story.answer_copy(on_response, busy(0));
+            on_response += 1;
         }
     }
     let counts = story.dispatcher.stats();
@@ -78,24 +78,24 @@ fn a_leader_that_refuses_everything_sees_few_calls() {
     assert!(story.finished.values().all(|(_, response)| is_busy(response)));
 
     story.put();
-    assert_eq!(story.sent.len(), answered + 1, "the overload is forgotten");
+    assert_eq!(story.sent.len(), on_response + 1, "the overload is forgotten");
 }
 
 /// Makes a get each millisecond, and returns how many were sent. Those that `is_hot` picks are
 /// refused.
 fn gets_sent(is_hot: impl Fn(PartitionId) -> bool) -> usize {
-    let (mut story, mut answered) = (Story::new(), 0);
-    for number in 0..6000 {
-        story.submit(Request::Get(Key::new("orders", format!("{number}"))).into());
+    let (mut story, mut on_response) = (Story::new(), 0);
+    for correlation_id in 0..6000 {
+        story.submit(Request::Get(Key::new("orders", format!("{correlation_id}"))).into());
         story.wait_ms(1);
-        while let Some((_, call)) = story.sent.get(answered) {
+        while let Some((_, call)) = story.sent.get(on_response) {
             let Request::Get(key) = &*call.request else { unreachable!() };
             let is_refused = is_hot(story.map.catalog.partition_of_key(&key.bytes));
-            story.answer_copy(answered, if is_refused { busy(0) } else { Response::Row(None) });
-            answered += 1;
+            story.answer_copy(on_response, if is_refused { busy(0) } else { Response::Row(None) });
+            on_response += 1;
         }
     }
-    answered
+    on_response
 }
 
 #[test]
@@ -108,13 +108,13 @@ fn reads_are_shed_for_a_busy_node_but_not_for_one_hot_partition() {
 fn two_nodes_that_name_each_other_do_not_start_a_storm() {
     let mut story = Story::new();
     [A, B, C].into_iter().for_each(|node| story.freeze(node));
-    let (call, mut answered) = (story.put(), 0);
+    let (call, mut on_response) = (story.put(), 0);
     while story.response(call).is_none() {
-        if let Some(&(node, _)) = story.sent.get(answered) {
+        if let Some(&(node, _)) = story.sent.get(on_response) {
             story.answer(not_leader(Some(if node == A { B } else { A })));
-            answered += 1;
+            on_response += 1;
         }
         story.wait_ms(1);
     }
-    assert!(answered < 50, "{answered} copies");
+    assert!(on_response < 50, "{on_response} copies");
 }

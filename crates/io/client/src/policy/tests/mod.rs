@@ -1,7 +1,7 @@
 //! The policy, told as stories. The test plays the nodes and the clock.
 
 mod chaos;
-mod doubt;
+mod unknown_outcomes;
 mod failover;
 mod fast_gets;
 mod hot_homes;
@@ -44,7 +44,7 @@ struct Story {
     sent: Vec<(NodeId, Call<Arc<Request>>)>,
     /// Each with the number of its get.
     asked_terms: Vec<(NodeId, u64)>,
-    hangups: Vec<NodeId>,
+    disconnects: Vec<NodeId>,
     finished: BTreeMap<u32, (Instant, Response)>,
     submitted: u32,
     timeout: Duration,
@@ -69,7 +69,7 @@ impl Story {
             beliefs: [A, B, C].map(|node| (node, (Some(A), 1))).into(),
             sent: Vec::new(),
             asked_terms: Vec::new(),
-            hangups: Vec::new(),
+            disconnects: Vec::new(),
             finished: BTreeMap::new(),
             submitted: 0,
             timeout: TIMEOUT,
@@ -85,18 +85,18 @@ impl Story {
         for effect in effects {
             match effect {
                 Effect::Call { node, call } => self.sent.push((node, call)),
-                Effect::AlterCluster { node, correlation_id: number, request: amend } => {
-                    assert_eq!(amend.proposal.change, MetadataChange::Barrier);
+                Effect::AlterCluster { node, correlation_id, request: alter_cluster } => {
+                    assert_eq!(alter_cluster.proposal.change, MetadataChange::Barrier);
                     let term = self.beliefs.values().map(|&(_, term)| term).max();
                     if self.beliefs.get(&node).copied() == term.map(|term| (Some(node), term)) {
                         let response = Response::Changed { map_version: self.map.version };
-                        self.step(Input::Responded { node, correlation_id: number, response });
+                        self.step(Input::Responded { node, correlation_id, response });
                     }
                 }
-                Effect::AskTerm { node, correlation_id: number, .. } => {
-                    self.asked_terms.push((node, number))
+                Effect::AskTerm { node, correlation_id, .. } => {
+                    self.asked_terms.push((node, correlation_id))
                 }
-                Effect::Disconnect(node) => self.hangups.push(node),
+                Effect::Disconnect(node) => self.disconnects.push(node),
                 Effect::RefreshMetadata { node, .. } => {
                     if let Some(description) = self.description(node) {
                         self.step(Input::Described { node, description });
@@ -145,14 +145,14 @@ impl Story {
     }
 
     fn answer_copy(&mut self, copy: usize, response: Response) {
-        let (node, number) = (self.sent[copy].0, self.sent[copy].1.correlation_id);
-        self.step(Input::Responded { node, correlation_id: number, response });
+        let (node, correlation_id) = (self.sent[copy].0, self.sent[copy].1.correlation_id);
+        self.step(Input::Responded { node, correlation_id, response });
     }
 
     fn wait_ms(&mut self, millis: u64) {
         let until = self.now + Duration::from_millis(millis);
-        while let Some(alarm) = self.dispatcher.next_timer().filter(|&alarm| alarm <= until) {
-            self.now = self.now.max(alarm);
+        while let Some(timer) = self.dispatcher.next_timer().filter(|&timer| timer <= until) {
+            self.now = self.now.max(timer);
             self.step(Input::Timer);
         }
         self.now = until;
@@ -172,7 +172,7 @@ impl Story {
         self.beliefs.values_mut().for_each(|belief| *belief = (Some(leader), term));
     }
 
-    fn amend(&mut self, change: MetadataChange) {
+    fn alter_cluster(&mut self, change: MetadataChange) {
         self.map.apply(MetadataProposal { token: self.map.version, change }).unwrap();
     }
 
@@ -196,8 +196,8 @@ fn committed() -> Response {
     Response::Final(Ok(Receipt::default()))
 }
 
-fn refused(refusal: impl Into<NotAttempted>) -> Response {
-    Response::NotAttempted(refusal.into())
+fn refused(reason: impl Into<NotAttempted>) -> Response {
+    Response::NotAttempted(reason.into())
 }
 
 fn not_leader(leader: Option<NodeId>) -> Response {
@@ -208,6 +208,6 @@ fn busy(millis: u64) -> Response {
     refused(NotAttempted::Busy { retry_after: Duration::from_millis(millis) })
 }
 
-fn unknown(doubt: UnknownOutcome) -> Response {
-    Response::Unknown(doubt)
+fn unknown(unknown: UnknownOutcome) -> Response {
+    Response::Unknown(unknown)
 }

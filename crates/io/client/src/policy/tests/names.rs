@@ -12,7 +12,7 @@ fn append() -> Batch {
 fn a_stream_made_by_somebody_else_is_found() {
     let mut story = Story::new();
     let retention = Retention::default();
-    story.amend(MetadataChange::CreateStream {
+    story.alter_cluster(MetadataChange::CreateStream {
         name: "payments".into(),
         partitions: None,
         retention,
@@ -52,7 +52,7 @@ fn a_leader_that_does_not_know_that_it_is_deposed_denies_nothing() {
 #[test]
 fn a_node_that_has_yet_to_hear_of_a_table_is_asked_again() {
     let mut story = Story::new();
-    story.amend(MetadataChange::CreateTable { name: "orders".into() });
+    story.alter_cluster(MetadataChange::CreateTable { name: "orders".into() });
     let call = story.put();
     story.answer(refused(Invalid::UnknownTable("orders".into())));
     story.wait_ms(10);

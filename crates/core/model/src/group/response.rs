@@ -137,7 +137,7 @@ impl GroupError {
     /// Whether the very same request could succeed in a moment, or at another node.
     pub fn is_retryable(&self) -> bool {
         match self {
-            Self::NotAttempted(refusal) => refusal.is_retryable(),
+            Self::NotAttempted(reason) => reason.is_retryable(),
             other => *other == Self::UnknownOutcome,
         }
     }

@@ -14,14 +14,16 @@ use tokio::time::{sleep, timeout};
 use crate::Client;
 
 /// How long a node has to answer, beyond what it may hold a heartbeat for. It doubles each time.
-const PATIENCE: Duration = Duration::from_millis(750);
-pub(super) const PAUSE: Duration = Duration::from_millis(50);
+const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(750);
+pub(super) const RETRY_DELAY: Duration = Duration::from_millis(50);
 
 impl Client {
     /// What the other calls on groups are made of. A heartbeat may be held on top of the timeout.
     pub async fn call_group(&self, group: &Name, request: NativeGroupRequest) -> GroupResult {
-        let hold = match &request {
-            NativeGroupRequest::Heartbeat(beat) => GroupHeartbeat::max_wait(beat.session_timeout),
+        let max_wait = match &request {
+            NativeGroupRequest::Heartbeat(heartbeat) => {
+                GroupHeartbeat::max_wait(heartbeat.session_timeout)
+            }
             _ => Duration::ZERO,
         };
         let is_change =
@@ -32,14 +34,17 @@ impl Client {
             coordinator: None,
             unconfirmed: false,
         };
-        let (call, mut is_in_doubt) = (GroupCall { group: group.clone(), options, request }, false);
+        let (call, mut is_outcome_unknown) =
+            (GroupCall { group: group.clone(), options, request }, false);
         let partition = self.map().catalog.partition_of_group(group);
-        let asking = self.keep_asking(partition, &call, hold, &mut is_in_doubt);
-        let reply = timeout(self.timeout.saturating_add(hold), asking).await;
+        let asking = self.retry_group_call(partition, &call, max_wait, &mut is_outcome_unknown);
+        let reply = timeout(self.timeout.saturating_add(max_wait), asking).await;
         match reply.unwrap_or(Err(NotAttempted::Unavailable { partition: Some(partition) }.into()))
         {
-            Err(GroupError::UnknownGroup) if is_change && is_in_doubt => Ok(GroupResponse::Done),
-            Err(_) if is_change && is_in_doubt => Err(GroupError::UnknownOutcome),
+            Err(GroupError::UnknownGroup) if is_change && is_outcome_unknown => {
+                Ok(GroupResponse::Done)
+            }
+            Err(_) if is_change && is_outcome_unknown => Err(GroupError::UnknownOutcome),
             reply => reply,
         }
     }
@@ -55,7 +60,7 @@ impl Client {
             unconfirmed: false,
         };
         let gathering = async {
-            let mut patience = self.patience();
+            let mut attempt_timeout = self.attempt_timeout();
             while !missing.is_empty() {
                 let map = self.map();
                 let replicas = missing.iter().filter_map(|&it| map.placement(it.into()));
@@ -64,7 +69,7 @@ impl Client {
                     self.driver.grpc(node).await?.list_groups(options).await.ok()
                 };
                 let mut lists: FuturesUnordered<_> = nodes.into_iter().map(ask).collect();
-                while let Ok(Some(list)) = timeout(patience, lists.next()).await {
+                while let Ok(Some(list)) = timeout(attempt_timeout, lists.next()).await {
                     let GroupList { groups: theirs, partitions } = list.unwrap_or_default();
                     groups.extend(theirs.into_iter().map(|it| (it.group.clone(), it)));
                     partitions.iter().for_each(|partition| _ = missing.remove(partition));
@@ -72,9 +77,9 @@ impl Client {
                         return;
                     }
                 }
-                sleep(PAUSE).await;
+                sleep(RETRY_DELAY).await;
                 _ = self.describe().await;
-                patience = patience.saturating_mul(2);
+                attempt_timeout = attempt_timeout.saturating_mul(2);
             }
         };
         _ = timeout(self.timeout, gathering).await;
@@ -83,31 +88,31 @@ impl Client {
     }
 
     /// It leaves time to try another node.
-    fn patience(&self) -> Duration {
-        PATIENCE.min(self.timeout / 2)
+    fn attempt_timeout(&self) -> Duration {
+        ATTEMPT_TIMEOUT.min(self.timeout / 2)
     }
 
-    /// `is_in_doubt` says at every moment whether some copy may have been acted on unanswered.
-    async fn keep_asking(
+    /// `is_outcome_unknown` says at every moment whether some copy may have been acted on unanswered.
+    async fn retry_group_call(
         &self,
         partition: PartitionId,
         call: &GroupCall,
-        hold: Duration,
-        is_in_doubt: &mut bool,
+        max_wait: Duration,
+        is_outcome_unknown: &mut bool,
     ) -> GroupResult {
-        let (group, mut patience) = (GroupId::from(partition), self.patience());
+        let (group, mut attempt_timeout) = (GroupId::from(partition), self.attempt_timeout());
         loop {
             self.driver.with(|dispatcher| dispatcher.check_login())?;
             if let Some(node) = self.driver.with(|dispatcher| dispatcher.find_leader(group)) {
-                let was_in_doubt = *is_in_doubt;
+                let was_unknown = *is_outcome_unknown;
                 let asked = async {
                     let connection = self.driver.grpc(node).await?;
-                    *is_in_doubt = true;
+                    *is_outcome_unknown = true;
                     connection.group(call.clone()).await.ok()
                 };
-                let reply = timeout(hold + patience, asked).await;
+                let reply = timeout(max_wait + attempt_timeout, asked).await;
                 if matches!(&reply, Ok(Some(reply)) if *reply != Err(GroupError::UnknownOutcome)) {
-                    *is_in_doubt = was_in_doubt;
+                    *is_outcome_unknown = was_unknown;
                 }
                 match reply {
                     Ok(Some(Err(GroupError::NotAttempted(NotAttempted::NotLeader {
@@ -116,16 +121,16 @@ impl Client {
                     })))) => {
                         self.driver.with(|dispatcher| dispatcher.redirect(node, group, leader));
                     }
-                    Ok(Some(Err(denial))) if denial.is_retryable() => {}
+                    Ok(Some(Err(error))) if error.is_retryable() => {}
                     Ok(Some(reply)) => return reply,
                     Ok(None) => self.driver.with(|dispatcher| dispatcher.suspect(node)),
                     Err(_) => {
                         self.driver.with(|dispatcher| dispatcher.suspect(node));
-                        patience = patience.saturating_mul(2);
+                        attempt_timeout = attempt_timeout.saturating_mul(2);
                     }
                 }
             }
-            sleep(PAUSE).await;
+            sleep(RETRY_DELAY).await;
         }
     }
 }

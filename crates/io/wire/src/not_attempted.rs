@@ -9,9 +9,9 @@ use crate::pb::not_attempted::near_limit;
 use crate::pb::{self, Unit, invalid, not_attempted};
 
 impl From<NotAttempted> for pb::NotAttempted {
-    fn from(refusal: NotAttempted) -> Self {
+    fn from(value: NotAttempted) -> Self {
         use not_attempted::Reason;
-        let reason = match refusal {
+        let reason = match value {
             NotAttempted::NotLeader { partition, leader } => {
                 Reason::NotLeader(not_attempted::NotLeader {
                     partition: partition.map(|partition| partition.0),
@@ -47,9 +47,9 @@ impl From<NotAttempted> for pb::NotAttempted {
 impl TryFrom<pb::NotAttempted> for NotAttempted {
     type Error = Invalid;
 
-    fn try_from(refusal: pb::NotAttempted) -> Result<Self, Invalid> {
+    fn try_from(value: pb::NotAttempted) -> Result<Self, Invalid> {
         use not_attempted::Reason;
-        Ok(match required(refusal.reason, "a refusal's reason")? {
+        Ok(match required(value.reason, "a refusal's reason")? {
             Reason::NotLeader(not_attempted::NotLeader { partition, leader }) => Self::NotLeader {
                 partition: partition.map(PartitionId),
                 leader: leader.map(NodeId),
@@ -148,8 +148,8 @@ impl From<invalid::Reason> for Invalid {
 }
 
 impl From<UnknownOutcome> for pb::UnknownOutcome {
-    fn from(doubt: UnknownOutcome) -> Self {
-        match doubt {
+    fn from(unknown_outcome: UnknownOutcome) -> Self {
+        match unknown_outcome {
             UnknownOutcome::TimedOut => Self::TimedOut,
             UnknownOutcome::Interrupted => Self::Interrupted,
             UnknownOutcome::TooOld => Self::TooOld,
@@ -157,12 +157,12 @@ impl From<UnknownOutcome> for pb::UnknownOutcome {
     }
 }
 
-pub fn doubt(number: i32) -> Result<UnknownOutcome, Invalid> {
-    let doubt = match pb::UnknownOutcome::try_from(number) {
+pub fn unknown_outcome(number: i32) -> Result<UnknownOutcome, Invalid> {
+    let unknown_outcome = match pb::UnknownOutcome::try_from(number) {
         Ok(pb::UnknownOutcome::TimedOut) => Some(UnknownOutcome::TimedOut),
         Ok(pb::UnknownOutcome::Interrupted) => Some(UnknownOutcome::Interrupted),
         Ok(pb::UnknownOutcome::TooOld) => Some(UnknownOutcome::TooOld),
         Ok(pb::UnknownOutcome::Unspecified) | Err(_) => None,
     };
-    required(doubt, "the reason for a doubt")
+    required(unknown_outcome, "the reason for a doubt")
 }

@@ -12,7 +12,7 @@ const GRACE_MIN: Duration = Duration::from_millis(2);
 const GRACE_MAX: Duration = Duration::from_millis(100);
 /// A follower that has failed a get is not asked for this long, which doubles with each failure in a
 /// row, up to half a minute.
-const REST: Duration = Duration::from_millis(125);
+const FAILURE_BACKOFF: Duration = Duration::from_millis(125);
 const DOUBLINGS_MAX: u32 = 8;
 
 /// What a client knows of each node's use in confirming gets.
@@ -24,7 +24,7 @@ struct Confirmer {
     /// Its own latest word, if it has given any.
     has_spare_capacity: Option<bool>,
     failures: u32,
-    rests_until: Instant,
+    excluded_until: Instant,
 }
 
 /// The answers to one copy of a get, and to the questions that were sent with it.
@@ -64,9 +64,9 @@ impl Confirmers {
         needed: usize,
         salt: u32,
     ) -> Option<Confirmation> {
-        let is_unfit =
-            |it: &Confirmer| it.has_spare_capacity == Some(false) || now < it.rests_until;
-        followers.retain(|node| !self.0.get(node).is_some_and(is_unfit));
+        let is_excluded =
+            |it: &Confirmer| it.has_spare_capacity == Some(false) || now < it.excluded_until;
+        followers.retain(|node| !self.0.get(node).is_some_and(is_excluded));
         if needed == 0 || followers.len() < needed {
             return None;
         }
@@ -89,8 +89,9 @@ impl Confirmers {
         for &node in if unanswered.is_empty() { asked } else { unanswered } {
             let confirmer = self.0.entry(node).or_default();
             // One stall fails many gets.
-            if now >= confirmer.rests_until {
-                confirmer.rests_until = now + REST * (1 << confirmer.failures.min(DOUBLINGS_MAX));
+            if now >= confirmer.excluded_until {
+                confirmer.excluded_until =
+                    now + FAILURE_BACKOFF * (1 << confirmer.failures.min(DOUBLINGS_MAX));
                 confirmer.failures = confirmer.failures.saturating_add(1);
             }
         }
@@ -118,7 +119,7 @@ impl Confirmation {
     }
 
     /// A follower that knows of a later term than the leader's, and so perhaps of its successor.
-    pub fn dissenter(&self) -> Option<NodeId> {
+    pub fn follower_with_higher_term(&self) -> Option<NodeId> {
         let (read, _) = self.read.as_ref()?;
         self.reports.iter().find(|it| it.term > read.leader.term).map(|it| it.node)
     }

@@ -18,20 +18,20 @@ use super::backoff::backoff;
 use super::router::Router;
 
 /// A connection that cannot answer a survey in this time is given up for dead.
-const SURVEY_TIMEOUT: Duration = Duration::from_secs(2);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// Trouble after this long without any is new trouble, and gets quick rounds again.
-const CALM: Duration = Duration::from_millis(500);
-const HURRIED_GAP: Duration = Duration::from_millis(5);
+const BACKOFF_RESET_AFTER: Duration = Duration::from_millis(500);
+const URGENT_GAP: Duration = Duration::from_millis(5);
 /// Where on the curve of [`backoff`] the rounds start, and where it levels off. A survey costs
 /// several calls' work, and all of a cluster's clients tend to want one at the same moment.
 const FIRST_ROUND: u32 = 2;
-const NEWS_ROUND: u32 = 4;
+const LEADER_UPDATE_ROUND: u32 = 4;
 const SLOWEST_ROUND: u32 = 5;
 
 #[derive(Debug, Default)]
-pub struct Surveys {
-    wanted: BTreeSet<NodeId>,
-    hurried: Option<NodeId>,
+pub struct RefreshScheduler {
+    requested: BTreeSet<NodeId>,
+    urgent: Option<NodeId>,
     /// Its connection broke then, which was since the last round.
     broken: Option<(NodeId, Instant)>,
     /// When each node was last asked.
@@ -43,10 +43,10 @@ pub struct Surveys {
     next_round: Instant,
 }
 
-impl Surveys {
+impl RefreshScheduler {
     /// Offers nodes for the next round. Whoever still needs news after it must offer them again.
-    pub fn want(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
-        self.wanted.extend(nodes);
+    pub fn request(&mut self, nodes: impl IntoIterator<Item = NodeId>) {
+        self.requested.extend(nodes);
     }
 
     /// For trouble that may be overload, which quick rounds would only feed.
@@ -59,48 +59,48 @@ impl Surveys {
     }
 
     pub fn extend_timeouts(&mut self, now: Instant) {
-        self.open.values_mut().for_each(|timeout| *timeout = now + SURVEY_TIMEOUT);
+        self.open.values_mut().for_each(|timeout| *timeout = now + REFRESH_TIMEOUT);
     }
 
     /// Has the node asked without waiting for a round, unless it has only just been. Returns when
     /// to look again.
-    pub fn hurry(&mut self, now: Instant, node: NodeId) -> Instant {
-        let allowed = self.asked.get(&node).map_or(now, |&asked| asked + HURRIED_GAP);
-        self.hurried = (allowed <= now).then_some(node);
+    pub fn request_urgently(&mut self, now: Instant, node: NodeId) -> Instant {
+        let allowed = self.asked.get(&node).map_or(now, |&asked| asked + URGENT_GAP);
+        self.urgent = (allowed <= now).then_some(node);
         allowed
     }
 
     /// The nodes to ask now.
     pub fn start(&mut self, now: Instant, router: &Router, rng: &mut impl Rng) -> Vec<NodeId> {
-        let nodes = match self.hurried.take() {
+        let nodes = match self.urgent.take() {
             Some(node) => vec![node],
-            None if self.wanted.is_empty() || now < self.next_round => return Vec::new(),
+            None if self.requested.is_empty() || now < self.next_round => return Vec::new(),
             None => self.begin_round(now, router, rng),
         };
         self.asked.extend(nodes.iter().map(|&node| (node, now)));
-        self.open.extend(nodes.iter().map(|&node| (node, now + SURVEY_TIMEOUT)));
+        self.open.extend(nodes.iter().map(|&node| (node, now + REFRESH_TIMEOUT)));
         nodes
     }
 
     fn begin_round(&mut self, now: Instant, router: &Router, rng: &mut impl Rng) -> Vec<NodeId> {
-        let is_new = now > self.next_round + CALM;
+        let is_new = now > self.next_round + BACKOFF_RESET_AFTER;
         self.round = if is_new { FIRST_ROUND } else { SLOWEST_ROUND.min(self.round + 1) };
         (self.last_round, self.next_round) = (now, now + backoff(self.round, rng));
 
-        let wanted = std::mem::take(&mut self.wanted);
+        let requested = std::mem::take(&mut self.requested);
         if let Some((node, broke)) = self.broken.take()
             && is_new
             && router.is_suspect(node)
-            && wanted.contains(&node)
-            && let news_due = broke + backoff(NEWS_ROUND, rng)
-            && now < news_due
+            && requested.contains(&node)
+            && let updates_due = broke + backoff(LEADER_UPDATE_ROUND, rng)
+            && now < updates_due
         {
-            self.next_round = news_due;
+            self.next_round = updates_due;
             return vec![node];
         }
         // Chance breaks ties, or every client would ask the same node first.
         let mut stalest = |suspect| {
-            let free = wanted.iter().copied().filter(|node| !self.open.contains_key(node));
+            let free = requested.iter().copied().filter(|node| !self.open.contains_key(node));
             free.filter(|&node| router.is_suspect(node) == suspect)
                 .min_by_key(|node| (self.asked.get(node), rng.random::<u32>()))
         };
@@ -128,8 +128,8 @@ impl Surveys {
         self.next_round
     }
 
-    pub fn alarm(&self) -> Option<Instant> {
+    pub fn timer(&self) -> Option<Instant> {
         let timeouts = self.open.values().copied();
-        timeouts.chain((!self.wanted.is_empty()).then_some(self.next_round)).min()
+        timeouts.chain((!self.requested.is_empty()).then_some(self.next_round)).min()
     }
 }

@@ -16,17 +16,17 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::policy::{FollowerChoice, NewSubscription, SubscriptionId, TailSubscriptions};
-use crate::transport::{Child, Pushes, Target};
+use crate::transport::{AbortOnDrop, PushReader, ConnectTarget};
 use crate::{Client, Error};
 
 /// After this long without a sign of life, a subscription's partitions look for another leader.
-const SILENCE: Duration = KEEP_ALIVE.saturating_mul(4);
+const SILENCE_TIMEOUT: Duration = KEEP_ALIVE.saturating_mul(4);
 /// After this long its connection is taken for dead. The largest push needs 4 Mbit/s to be in time.
-const SILENCE_MAX: Duration = Duration::from_secs(10);
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often partitions that lack a subscription are given one.
 const ASSIGN_GAP: Duration = Duration::from_millis(10);
 
-enum News {
+enum SubscriptionEvent {
     Push(Push),
     Silence,
     /// A follower has given all that it had, and then nothing for longer than a busy partition takes.
@@ -36,21 +36,21 @@ enum News {
     End,
 }
 
-type Newsline = mpsc::Sender<(SubscriptionId, News)>;
+type EventSender = mpsc::Sender<(SubscriptionId, SubscriptionEvent)>;
 type Reader = mpsc::Sender<Result<Vec<Page>, Error>>;
 
-pub struct Follower {
+pub struct TailTask {
     client: Client,
     name: Name,
     stream: StreamInfo,
     subscriptions: TailSubscriptions,
-    listeners: BTreeMap<SubscriptionId, Child>,
+    listeners: BTreeMap<SubscriptionId, AbortOnDrop>,
     /// When to look for leaders, if some partition lacks a subscription.
     next_assign: Option<Instant>,
     choice: FollowerChoice,
 }
 
-impl Follower {
+impl TailTask {
     pub fn new(client: Client, name: Name, stream: StreamInfo, from: Vec<ReadPosition>) -> Self {
         let (subscriptions, next_assign) = (TailSubscriptions::new(from), Some(Instant::now()));
         let (listeners, choice) = Default::default();
@@ -64,17 +64,17 @@ impl Follower {
     }
 
     async fn follow(&mut self, reader: &Reader) -> Result<Infallible, Error> {
-        let (sender, mut news) = mpsc::channel(1);
+        let (sender, mut events) = mpsc::channel(1);
         loop {
             tokio::select! {
                 biased;
                 () = until(self.next_assign) => self.assign(&sender)?,
-                Some((id, latest)) = news.recv() => self.receive(id, latest, reader).await?,
+                Some((id, event)) = events.recv() => self.receive(id, event, reader).await?,
             }
         }
     }
 
-    fn assign(&mut self, news: &Newsline) -> Result<(), Error> {
+    fn assign(&mut self, events: &EventSender) -> Result<(), Error> {
         self.client.driver.with(|dispatcher| dispatcher.check_login())?;
         let map = self.client.map();
         let openings = self.client.driver.with(|dispatcher| {
@@ -86,41 +86,41 @@ impl Follower {
         for NewSubscription { id, node, role, from } in openings {
             let (stream, stream_id) = (self.name.clone(), Some(self.stream.id));
             let request = TailRequest { stream, stream_id, from, decoded: false, role };
-            let (target, news) = (self.client.driver.member(&map, node), news.clone());
+            let (target, events) = (self.client.driver.member(&map, node), events.clone());
             let stall =
                 (role == TailRole::Follower).then(|| self.choice.timeout(self.client.driver.now()));
-            let listener = Child::spawn(async move {
-                listen(&target, request, stall, id, &news).await;
-                news.send((id, News::End)).await.ok();
+            let listener = AbortOnDrop::spawn(async move {
+                listen(&target, request, stall, id, &events).await;
+                events.send((id, SubscriptionEvent::End)).await.ok();
             });
             self.listeners.insert(id, listener);
         }
         self.next_assign = None;
-        self.tidy();
+        self.drop_unused_listeners();
         Ok(())
     }
 
     async fn receive(
         &mut self,
         id: SubscriptionId,
-        news: News,
+        events: SubscriptionEvent,
         reader: &Reader,
     ) -> Result<(), Error> {
         let Some(node) = self.subscriptions.node(id) else { return Ok(()) };
-        match news {
-            News::Push(push) => return self.deliver(id, node, push, reader).await,
-            News::Silence => self.subscriptions.mark_silent(id),
+        match events {
+            SubscriptionEvent::Push(push) => return self.deliver(id, node, push, reader).await,
+            SubscriptionEvent::Silence => self.subscriptions.mark_silent(id),
             // That is too little to suspect the node of anything, and so hold up calls to it.
-            News::FollowerStalled { had_pushed } => {
+            SubscriptionEvent::FollowerStalled { had_pushed } => {
                 self.choice.record_liveness(self.client.driver.now(), node, had_pushed);
                 self.subscriptions.close(id);
                 self.next_assign = Some(Instant::now());
                 return Ok(());
             }
-            News::End => self.subscriptions.close(id),
+            SubscriptionEvent::End => self.subscriptions.close(id),
         }
         self.client.driver.with(|dispatcher| dispatcher.suspect(node));
-        self.tidy();
+        self.drop_unused_listeners();
         Ok(())
     }
 
@@ -134,13 +134,13 @@ impl Follower {
         self.subscriptions.mark_live(id);
         let offered = pages.len();
         pages.retain(|page| self.subscriptions.accept_page(id, page));
-        let is_disturbed = pages.len() < offered || !stops.is_empty();
+        let needs_reassignment = pages.len() < offered || !stops.is_empty();
         if !pages.is_empty() {
             reader.send(Ok(pages)).await.ok();
         }
-        if is_disturbed {
+        if needs_reassignment {
             self.stop(id, node, stops).await?;
-            self.tidy();
+            self.drop_unused_listeners();
         }
         Ok(())
     }
@@ -151,7 +151,7 @@ impl Follower {
         node: NodeId,
         stops: Vec<PartitionStop>,
     ) -> Result<(), Error> {
-        let mut is_disowned = false;
+        let mut is_stream_unknown = false;
         for PartitionStop { partition, reason, preferred_follower: follower } in stops {
             let group = GroupId::Partition(
                 self.client.map().catalog.raft_partition(&self.stream, partition)?,
@@ -168,14 +168,14 @@ impl Follower {
                 NotAttempted::NotLeader { leader, .. } => {
                     self.client.driver.with(|dispatcher| dispatcher.redirect(node, group, leader));
                 }
-                NotAttempted::Invalid(Invalid::UnknownStream(_)) => is_disowned = true,
+                NotAttempted::Invalid(Invalid::UnknownStream(_)) => is_stream_unknown = true,
                 NotAttempted::Invalid(invalid) => return Err(invalid.into()),
                 _retryable => {}
             }
             self.subscriptions.stop(id, partition);
         }
         // The stream has been dropped, or else the node has yet to hear of it.
-        if is_disowned
+        if is_stream_unknown
             && let Ok(map) = self.client.describe().await
             && map.catalog.stream(&self.name)?.id != self.stream.id
         {
@@ -184,7 +184,7 @@ impl Follower {
         Ok(())
     }
 
-    fn tidy(&mut self) {
+    fn drop_unused_listeners(&mut self) {
         self.listeners.retain(|&id, _| self.subscriptions.node(id).is_some());
         if !self.subscriptions.all_are_served() {
             self.next_assign.get_or_insert_with(|| Instant::now() + ASSIGN_GAP);
@@ -195,30 +195,32 @@ impl Follower {
 /// Passes on pushes until the subscription fails or stays silent. Time spent waiting for the
 /// reader does not count as silence. `stall` is the timeout of a follower, unless it serves a replay.
 async fn listen(
-    target: &Target,
+    target: &ConnectTarget,
     request: TailRequest,
     stall: Option<Duration>,
     id: SubscriptionId,
-    news: &Newsline,
+    events: &EventSender,
 ) -> Option<Infallible> {
-    let next = async |mut pushes: Pushes| Some((pushes.next().await, pushes));
-    let subscribe = Pushes::open(target, request).map_ok(|pushes| stream::unfold(pushes, next));
+    let next = async |mut pushes: PushReader| Some((pushes.next().await, pushes));
+    let subscribe = PushReader::open(target, request).map_ok(|pushes| stream::unfold(pushes, next));
     let (mut pushes, mut silence) = (pin!(subscribe.try_flatten_stream()), Duration::ZERO);
     let (mut is_replaying, mut had_pushed) = (false, false);
-    while silence < SILENCE_MAX {
-        let stall = stall.filter(|&stall| !is_replaying && stall < SILENCE);
-        let latest;
-        (latest, silence) = match timeout(stall.unwrap_or(SILENCE), pushes.next()).await {
-            Ok(push) => (News::Push(push?.ok()?), Duration::ZERO),
-            Err(_) if stall.is_some() => (News::FollowerStalled { had_pushed }, Duration::ZERO),
-            Err(_) => (News::Silence, silence + SILENCE),
+    while silence < CONNECTION_TIMEOUT {
+        let stall = stall.filter(|&stall| !is_replaying && stall < SILENCE_TIMEOUT);
+        let event;
+        (event, silence) = match timeout(stall.unwrap_or(SILENCE_TIMEOUT), pushes.next()).await {
+            Ok(push) => (SubscriptionEvent::Push(push?.ok()?), Duration::ZERO),
+            Err(_) if stall.is_some() => {
+                (SubscriptionEvent::FollowerStalled { had_pushed }, Duration::ZERO)
+            }
+            Err(_) => (SubscriptionEvent::Silence, silence + SILENCE_TIMEOUT),
         };
-        if let News::Push(Push { pages, .. }) = &latest
+        if let SubscriptionEvent::Push(Push { pages, .. }) = &event
             && let Some(last) = pages.last()
         {
             (is_replaying, had_pushed) = (last.next < last.end, true);
         }
-        news.send((id, latest)).await.ok()?;
+        events.send((id, event)).await.ok()?;
     }
     None
 }

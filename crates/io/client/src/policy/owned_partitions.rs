@@ -13,14 +13,14 @@ use kore_wire::{ReadPosition, Start};
 
 #[derive(Debug, Default)]
 pub struct OwnedPartitions {
-    held: BTreeMap<StreamPartition, Holding>,
-    unsaved: BTreeMap<StreamPartition, PartitionCommit>,
+    held: BTreeMap<StreamPartition, OwnedPartition>,
+    uncommitted: BTreeMap<StreamPartition, PartitionCommit>,
     /// A batch was sent for the unsaved events, and is not known to have committed.
-    is_staked: bool,
+    is_commit_pending: bool,
 }
 
 #[derive(Debug)]
-struct Holding {
+struct OwnedPartition {
     generation: Generation,
     /// `None` until the group's position has been read.
     cursor: Option<Cursor>,
@@ -28,7 +28,7 @@ struct Holding {
 
 #[derive(Clone, Copy, Debug)]
 struct Cursor {
-    saved: Offset,
+    committed: Offset,
     next: Start,
 }
 
@@ -38,7 +38,7 @@ impl OwnedPartitions {
         self.held
             .retain(|partition, it| assignment.partitions.get(partition) == Some(&it.generation));
         for (&partition, &generation) in &assignment.partitions {
-            self.held.entry(partition).or_insert(Holding { generation, cursor: None });
+            self.held.entry(partition).or_insert(OwnedPartition { generation, cursor: None });
         }
     }
 
@@ -47,16 +47,16 @@ impl OwnedPartitions {
         self.held.iter().filter(|(_, it)| it.cursor.is_none()).map(|(&p, it)| (p, it.generation))
     }
 
-    /// `saved` must have been read since the partition was last [`Self::unplaced`].
-    pub fn initialize(&mut self, partition: StreamPartition, saved: Option<Offset>) {
-        let next = saved.map_or(Start::OLDEST, Start::Offset);
-        let cursor = Cursor { saved: saved.unwrap_or_default(), next };
+    /// `committed` must have been read since the partition was last [`Self::uninitialized`].
+    pub fn initialize(&mut self, partition: StreamPartition, committed: Option<Offset>) {
+        let next = committed.map_or(Start::OLDEST, Start::Offset);
+        let cursor = Cursor { committed: committed.unwrap_or_default(), next };
         self.held.entry(partition).and_modify(|holding| holding.cursor = Some(cursor));
     }
 
     /// Where each partition that has been placed goes on.
     pub fn positions(&self) -> Vec<ReadPosition> {
-        let position = |(&partition, holding): (_, &Holding)| {
+        let position = |(&partition, holding): (_, &OwnedPartition)| {
             Some(ReadPosition { partition, start: holding.cursor?.next })
         };
         self.held.iter().filter_map(position).collect()
@@ -64,45 +64,49 @@ impl OwnedPartitions {
 
     /// The partition's events up to `to` have been handed to the application.
     pub fn deliver(&mut self, partition: StreamPartition, offset: Offset) {
-        let Holding { generation, cursor } = self.held.get_mut(&partition).expect("it is held");
+        let OwnedPartition { generation, cursor } =
+            self.held.get_mut(&partition).expect("it is held");
         let cursor = cursor.as_mut().expect("it has been placed");
         cursor.next = Start::Offset(offset);
-        let advance = PartitionCommit {
+        let commit = PartitionCommit {
             partition,
             generation: *generation,
-            expected: Some(cursor.saved),
+            expected: Some(cursor.committed),
             offset,
         };
-        let unsaved = self.unsaved.entry(partition).or_insert(advance);
-        unsaved.offset = unsaved.offset.max(offset);
+        let uncommitted = self.uncommitted.entry(partition).or_insert(commit);
+        uncommitted.offset = uncommitted.offset.max(offset);
     }
 
     pub fn uncommitted(&self) -> impl Iterator<Item = PartitionCommit> {
-        self.unsaved.values().copied()
+        self.uncommitted.values().copied()
     }
 
-    /// A batch is about to be sent with what is [`Self::unsaved`].
+    /// A batch is about to be sent with what is [`Self::uncommitted`].
     pub fn begin_commit(&mut self) {
-        self.is_staked = true;
+        self.is_commit_pending = true;
     }
 
     /// Takes what is unsaved to have been saved. Returns as much of it as is still this member's.
     pub fn mark_committed(&mut self) -> Vec<PartitionCommit> {
-        self.is_staked = false;
-        let settle = |advance: PartitionCommit| {
-            let holding = self.held.get_mut(&advance.partition)?;
-            holding.cursor.as_mut().filter(|_| holding.generation == advance.generation)?.saved =
-                advance.offset;
-            Some(advance)
+        self.is_commit_pending = false;
+        let end_attempt = |commit: PartitionCommit| {
+            let holding = self.held.get_mut(&commit.partition)?;
+            holding
+                .cursor
+                .as_mut()
+                .filter(|_| holding.generation == commit.generation)?
+                .committed = commit.offset;
+            Some(commit)
         };
-        take(&mut self.unsaved).into_values().filter_map(settle).collect()
+        take(&mut self.uncommitted).into_values().filter_map(end_attempt).collect()
     }
 
     /// Goes back to the group's positions if a batch was staked and lost, and says whether it was.
     pub fn rewind(&mut self) -> bool {
-        let is_lost = take(&mut self.is_staked);
+        let is_lost = take(&mut self.is_commit_pending);
         if is_lost {
-            for partition in take(&mut self.unsaved).into_keys() {
+            for partition in take(&mut self.uncommitted).into_keys() {
                 self.held.entry(partition).and_modify(|holding| holding.cursor = None);
             }
         }

@@ -35,13 +35,13 @@ thread_local! {
 }
 
 #[derive(Debug)]
-pub enum Message {
+pub enum QueuedMessage {
     Call(Call<Arc<Request>>),
     AskTerm {
-        number: u64,
+        correlation_id: u64,
         partition: PartitionId,
     },
-    Survey {
+    RefreshMetadata {
         known_version: u64,
     },
     /// What the socket did not take of a message.
@@ -52,7 +52,7 @@ pub enum Message {
 pub struct Full;
 
 #[derive(Debug, Default)]
-pub struct Outbox {
+pub struct SendQueue {
     state: Mutex<State>,
     has_queued: Notify,
 }
@@ -62,14 +62,14 @@ struct State {
     /// Away while the task is writing, and until it has connected.
     socket: Option<MaybeTlsStream<OwnedWriteHalf>>,
     has_connected: bool,
-    queued: VecDeque<Message>,
-    last_post: Instant,
+    queued: VecDeque<QueuedMessage>,
+    last_send: Instant,
 }
 
-impl Outbox {
-    pub fn post(&self, now: Instant, mut message: Message) -> Result<(), Full> {
-        let State { socket, queued, last_post, .. } = &mut *self.state.lock();
-        let pause = now - std::mem::replace(last_post, now);
+impl SendQueue {
+    pub fn send(&self, now: Instant, mut message: QueuedMessage) -> Result<(), Full> {
+        let State { socket, queued, last_send, .. } = &mut *self.state.lock();
+        let pause = now - std::mem::replace(last_send, now);
         let is_alone = pause >= BURST_GAP;
         if let Some(socket) = socket.as_ref().filter(|_| pause >= ACK_PAUSE) {
             delay_acks(socket.tcp().as_ref());
@@ -124,7 +124,7 @@ impl Outbox {
     }
 }
 
-impl Message {
+impl QueuedMessage {
     /// Returns what is left to write. If the socket has failed that is all of it, and the task will
     /// meet the failure too.
     fn try_write(&self, socket: &MaybeTlsStream<OwnedWriteHalf>) -> Option<Self> {
@@ -139,10 +139,10 @@ impl Message {
     fn encode(&self, out: &mut Vec<u8>) {
         match self {
             Self::Call(call) => framed::put_call(call, out),
-            Self::AskTerm { number, partition } => {
-                framed::put_term_request(*number, *partition, out)
+            Self::AskTerm { correlation_id, partition } => {
+                framed::put_term_request(*correlation_id, *partition, out)
             }
-            Self::Survey { known_version } => framed::put_describe(*known_version, out),
+            Self::RefreshMetadata { known_version } => framed::put_describe(*known_version, out),
             Self::Remainder(bytes) => out.extend_from_slice(bytes),
         }
     }
@@ -162,18 +162,19 @@ mod tests {
     use tokio::net::{TcpListener, TcpStream};
 
     use super::*;
-    use crate::transport::Child;
+    use crate::transport::AbortOnDrop;
 
-    fn call(number: u64) -> Call<Arc<Request>> {
-        let size = if number.is_multiple_of(7) { 1 << 20 } else { 100 };
-        let batch = Batch::new().put(kore_model::Key::new("t", "k"), vec![number as u8; size]);
+    fn call(correlation_id: u64) -> Call<Arc<Request>> {
+        let size = if correlation_id.is_multiple_of(7) { 1 << 20 } else { 100 };
+        let batch =
+            Batch::new().put(kore_model::Key::new("t", "k"), vec![correlation_id as u8; size]);
         let options = CallOptions {
             timeout: Duration::from_secs(1),
             direct: true,
             coordinator: None,
             unconfirmed: false,
         };
-        Call { correlation_id: number, options, request: Arc::new(Request::Batch(batch)) }
+        Call { correlation_id, options, request: Arc::new(Request::Batch(batch)) }
     }
 
     #[tokio::test]
@@ -182,20 +183,20 @@ mod tests {
         let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
         let (far, _) =
             framed::split::<pb::Call, pb::CallResponse>(listener.accept().await.unwrap().0);
-        let outbox = Arc::new(Outbox::default());
+        let send_queue = Arc::new(SendQueue::default());
         let (draining, (_reading, socket)) =
-            (outbox.clone(), MaybeTlsStream::plain(near).into_split());
-        let _task = Child::spawn(async move { _ = draining.drain(socket).await });
+            (send_queue.clone(), MaybeTlsStream::plain(near).into_split());
+        let _task = AbortOnDrop::spawn(async move { _ = draining.drain(socket).await });
 
-        for number in 0..200 {
+        for correlation_id in 0..200 {
             // Every third one comes in a burst with the one before.
-            let now = Instant(0) + BURST_GAP * (number - number / 3) as u32;
-            outbox.post(now, Message::Call(call(number))).unwrap();
+            let now = Instant(0) + BURST_GAP * (correlation_id - correlation_id / 3) as u32;
+            send_queue.send(now, QueuedMessage::Call(call(correlation_id))).unwrap();
             tokio::task::yield_now().await;
         }
         let received: Vec<pb::Call> = far.take(200).try_collect().await.unwrap();
-        for (number, received) in (0..).zip(received) {
-            assert!(Call::try_from(received).unwrap().request == *call(number).request);
+        for (correlation_id, received) in (0..).zip(received) {
+            assert!(Call::try_from(received).unwrap().request == *call(correlation_id).request);
         }
     }
 }

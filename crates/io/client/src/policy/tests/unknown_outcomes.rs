@@ -6,12 +6,12 @@ use super::*;
 
 #[test]
 fn a_refusal_after_a_lost_answer_is_still_unknown() {
-    for refusal in [refused(Invalid::IdFromFuture), busy(60_000)] {
+    for reason in [refused(Invalid::IdFromFuture), busy(60_000)] {
         let mut story = Story::new();
         let call = story.put();
         story.step(Input::Broken(A));
         story.wait_ms(100);
-        story.answer(refusal);
+        story.answer(reason);
         assert_eq!(story.sent_to(), [A, A]);
         assert_eq!(story.response(call), Some(unknown(UnknownOutcome::Interrupted)));
     }

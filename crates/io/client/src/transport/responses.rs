@@ -15,7 +15,7 @@ use prost::Message;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
 
-use super::{Report, maps};
+use super::{LinkReport, maps};
 
 const READ_BYTES: usize = 64 << 10;
 
@@ -23,23 +23,23 @@ thread_local! {
     static BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
 }
 
-struct Answers<R> {
+struct ResponseReader<R> {
     socket: MaybeTlsStream<OwnedReadHalf>,
     unfinished: Vec<u8>,
     report: R,
 }
 
 /// Reports each answer, until the connection ends or one makes no sense. Then it reports that.
-pub async fn read(socket: MaybeTlsStream<OwnedReadHalf>, report: impl Fn(Report)) {
-    let mut answers = Answers { socket, unfinished: Vec::new(), report };
+pub async fn read(socket: MaybeTlsStream<OwnedReadHalf>, report: impl Fn(LinkReport)) {
+    let mut responses = ResponseReader { socket, unfinished: Vec::new(), report };
     let mut poll = |context: &mut Context<'_>| {
-        BUFFER.with_borrow_mut(|buffer| answers.poll_read(context, buffer))
+        BUFFER.with_borrow_mut(|buffer| responses.poll_read(context, buffer))
     };
     while poll_fn(&mut poll).await.is_ok() {}
-    (answers.report)(Report::Broken);
+    (responses.report)(LinkReport::Broken);
 }
 
-impl<R: Fn(Report)> Answers<R> {
+impl<R: Fn(LinkReport)> ResponseReader<R> {
     /// After a read that did not fill the buffer, Tokio makes no other until there is more.
     fn poll_read(&mut self, context: &mut Context<'_>, buffer: &mut [u8]) -> Poll<io::Result<()>> {
         let mut buffer = ReadBuf::new(buffer);
@@ -63,7 +63,7 @@ impl<R: Fn(Report)> Answers<R> {
         while let Some(message) = framed::take(&mut bytes)? {
             let answer = pb::CallResponse::decode(message)?;
             if let Some(has_spare) = answer.has_spare_capacity {
-                (self.report)(Report::Capacity { has_spare });
+                (self.report)(LinkReport::Capacity { has_spare });
             }
             (self.report)(translate(answer).map_err(io::Error::other)?);
         }
@@ -71,20 +71,22 @@ impl<R: Fn(Report)> Answers<R> {
     }
 }
 
-fn translate(answer: pb::CallResponse) -> Result<Report, kore_model::Invalid> {
+fn translate(answer: pb::CallResponse) -> Result<LinkReport, kore_model::Invalid> {
     Ok(match answer.response {
         Some(pb::call_response::Response::Description(description)) => {
-            Report::Described(maps::share((*description).try_into()?))
+            LinkReport::Described(maps::share((*description).try_into()?))
         }
         Some(pb::call_response::Response::LeaderUpdates(news)) if news.leaders.is_empty() => {
-            Report::Hot(news.hot_partitions.into_iter().map(kore_model::PartitionId).collect())
+            LinkReport::HotPartitions(
+                news.hot_partitions.into_iter().map(kore_model::PartitionId).collect(),
+            )
         }
         Some(pb::call_response::Response::LeaderUpdates(news)) => {
-            Report::News(news.leaders.into_iter().map(Into::into).collect())
+            LinkReport::LeaderUpdates(news.leaders.into_iter().map(Into::into).collect())
         }
         _ => {
-            let CallResponse { correlation_id: number, response, .. } = answer.try_into()?;
-            Report::Answered { number, response }
+            let CallResponse { correlation_id, response, .. } = answer.try_into()?;
+            LinkReport::Responded { correlation_id, response }
         }
     })
 }
@@ -99,9 +101,9 @@ mod tests {
 
     use super::*;
 
-    fn response(number: u64) -> Response {
-        let value = vec![number as u8; number.pow(3) as usize].into();
-        Response::Row(Some(Row { value, version: Version(number), expires: None }))
+    fn response(correlation_id: u64) -> Response {
+        let value = vec![correlation_id as u8; correlation_id.pow(3) as usize].into();
+        Response::Row(Some(Row { value, version: Version(correlation_id), expires: None }))
     }
 
     #[tokio::test]
@@ -112,11 +114,11 @@ mod tests {
         let ((reading, _writing), (report, reports)) =
             (MaybeTlsStream::plain(near).into_split(), mpsc::channel());
         let answering = async move {
-            for number in 0..70 {
+            for correlation_id in 0..70 {
                 let answer = CallResponse {
-                    correlation_id: number,
+                    correlation_id,
                     generated_id: None,
-                    response: response(number),
+                    response: response(correlation_id),
                 };
                 far.send(pb::CallResponse::from(answer)).await.unwrap();
             }
@@ -124,9 +126,12 @@ mod tests {
         tokio::join!(answering, read(reading, move |it| report.send(it).unwrap()));
 
         for due in 0..70 {
-            let Ok(Report::Answered { number, response: found }) = reports.recv() else { panic!() };
-            assert!(number == due && found == response(due));
+            let Ok(LinkReport::Responded { correlation_id, response: found }) = reports.recv()
+            else {
+                panic!()
+            };
+            assert!(correlation_id == due && found == response(due));
         }
-        assert!(matches!(reports.recv(), Ok(Report::Broken)));
+        assert!(matches!(reports.recv(), Ok(LinkReport::Broken)));
     }
 }

@@ -1,0 +1,91 @@
+//! Saves positions that no batch of the application's carries.
+//!
+//! These only ever move a position forward, so a copy that arrives late does no harm.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kore_model::{PartitionCommit, Batch, Name, AbortReason, StreamPartition, limits};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use super::ConsumerBuilder;
+use super::session::MemberState;
+use crate::Error;
+
+pub struct OffsetCommitter {
+    config: Arc<ConsumerBuilder>,
+    pending: Mutex<PendingCommits>,
+    /// Held from reading what is due until its partitions may be given up.
+    flush_lock: tokio::sync::Mutex<()>,
+}
+
+#[derive(Clone, Default)]
+struct PendingCommits {
+    member: Name,
+    commits: BTreeMap<StreamPartition, PartitionCommit>,
+}
+
+impl OffsetCommitter {
+    pub fn new(config: Arc<ConsumerBuilder>) -> Self {
+        Self { config, pending: Mutex::default(), flush_lock: Default::default() }
+    }
+
+    pub fn enqueue(&self, member: &Name, commits: Vec<PartitionCommit>) {
+        let mut pending = self.pending.lock();
+        if pending.member != *member {
+            *pending = PendingCommits { member: member.clone(), commits: BTreeMap::new() };
+        }
+        pending.commits.extend(
+            commits.into_iter().map(|it| (it.partition, PartitionCommit { expected: None, ..it })),
+        );
+    }
+
+    pub async fn flush(&self) -> Result<(), Error> {
+        let _guard = self.flush_lock.lock().await;
+        let PendingCommits { member, commits } = self.pending.lock().clone();
+        for some in Vec::from_iter(commits.into_values()).chunks(limits::BATCH_PARTS) {
+            let batch =
+                Batch::new().commit_offsets(self.config.offset_commit(&member, some.to_vec()));
+            let outcome = self.config.client.receipt(batch).await;
+            // Only a member that has been replaced is fenced here, and it holds nothing.
+            if matches!(outcome, Ok(_) | Err(Error::Aborted(AbortReason::Fenced { .. }))) {
+                let pending = &mut self.pending.lock().commits;
+                for commit in some {
+                    if pending.get(&commit.partition) == Some(commit) {
+                        pending.remove(&commit.partition);
+                    }
+                }
+            }
+            outcome?;
+        }
+        Ok(())
+    }
+
+    /// Flushes from time to time, and before it lets the coordinator know that the consumer has
+    /// `applied` an assignment. If that fails, the next holder gets some events again.
+    pub async fn run(
+        self: Arc<Self>,
+        mut applied: watch::Receiver<MemberState>,
+        acked: watch::Sender<MemberState>,
+    ) {
+        let period = self.config.auto_commit_interval.unwrap_or(Duration::MAX);
+        loop {
+            let has_changed = match timeout(period, applied.changed()).await {
+                Ok(Err(_consumer_is_gone)) => return,
+                waited => waited.is_ok(),
+            };
+            let state = has_changed.then(|| applied.borrow_and_update().clone());
+            _ = self.flush().await;
+            if let Some(state) = state {
+                let (_guard, held) = (self.flush_lock.lock().await, &state.assignment.partitions);
+                self.pending.lock().commits.retain(|p, it| {
+                    it.generation > state.assignment.generation || held.contains_key(p)
+                });
+                acked.send_replace(state);
+            }
+        }
+    }
+}
