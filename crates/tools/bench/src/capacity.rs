@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crate::job::{ACKNOWLEDGED_WITHIN, DELIVERED_WITHIN};
 use crate::plan::{GiveUp, Place, Plan};
-use crate::progress::note;
+use kore_progress::note;
 use crate::report::Limit;
 use crate::run::run;
 use crate::search::{Search, Trial};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::Serialize;
 
 use crate::plan::{GiveUp, KEPT_BYTES, Local, Place, Plan, cores};
-use crate::progress::note;
+use kore_progress::note;
 use crate::report::or_dash;
 use crate::run::{Fault, run};
 use crate::team::Team;

@@ -11,7 +11,7 @@ use crate::Error;
 use crate::job::{Audience, LASTING_BYTES, lasting_key};
 use crate::load::{audit, setup};
 use crate::node_flags::NodeFlags;
-use crate::progress::Progress;
+use kore_progress::Progress;
 use crate::run::Testbed;
 use crate::verify::{Findings, Verdict, Verifier};
 

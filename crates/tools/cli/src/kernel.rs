@@ -4,11 +4,18 @@
 use std::fs;
 use std::path::Path;
 
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 const TURN_NANOSECONDS: u64 = 100_000;
 /// With no more cores than this, we cannot spare one.
 const CORES_KEPT: u32 = 15;
+
+/// Raises the soft limit on open files to the hard one, since a node has a socket for each client.
+pub fn raise_open_files_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
 
 /// An update is handed from thread to thread some twenty times. By default a thread that is woken
 /// can wait milliseconds for a core that another has just taken, and those waits add up. Short

@@ -6,6 +6,7 @@ use kore_server::{LogFormat, ServeArgs};
 use tracing_subscriber::EnvFilter;
 
 use crate::failure::{Failure, Kind};
+use crate::kernel;
 
 /// Returns after a planned stop, or if the node cannot start. `KORE_LOG` sets how much it logs.
 pub fn run(args: ServeArgs) -> Result<(), Failure> {
@@ -15,6 +16,6 @@ pub fn run(args: ServeArgs) -> Result<(), Failure> {
         LogFormat::Text => log.with_writer(stderr).with_ansi(stderr().is_terminal()).init(),
         LogFormat::Json => log.with_writer(stderr).json().flatten_event(true).init(),
     }
-    kore_local::raise_open_files_limit();
+    kernel::raise_open_files_limit();
     kore_server::run(args).map_err(|error| Failure::new(Kind::Failed, error))
 }

@@ -27,7 +27,7 @@ use crate::load::{Clock, Lane, Work};
 use crate::measure::Latencies;
 use crate::node_flags::{NodeFlags, between};
 use crate::plan::cores;
-use crate::progress::Progress;
+use kore_progress::Progress;
 use crate::run::{Meter, Testbed, own_cpu};
 use crate::seeds::Seeds;
 

@@ -12,7 +12,7 @@ use super::plant::DECOY_STREAM;
 use crate::Error;
 use crate::job::{STREAM, TABLE, lasting_key, lasting_value};
 use crate::plan::Plan;
-use crate::progress::Progress;
+use kore_progress::Progress;
 
 /// Records are sorted by partition this many at a time, so that no batch spans two.
 const ROUND_RECORDS: u64 = 1 << 16;

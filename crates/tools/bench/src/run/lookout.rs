@@ -17,7 +17,7 @@ use super::fault::{AFTERMATH, POLL, has_caught_up};
 use super::meter::Meter;
 use super::rejoin::is_one_pass;
 use crate::load::Shared;
-use crate::progress::Progress;
+use kore_progress::Progress;
 
 /// A node that takes longer to answer has failed.
 const PATIENCE: Duration = Duration::from_secs(1);

@@ -29,7 +29,7 @@ use crate::Error;
 use crate::load::{Load, audit, setup};
 use crate::measure::Tally;
 use crate::plan::{GiveUp, Place, Plan};
-use crate::progress::Progress;
+use kore_progress::Progress;
 use crate::report::{Limit, Report};
 use crate::seeds::Seeds;
 use crate::team::Team;

@@ -13,7 +13,7 @@ use super::disk;
 use super::fault::Fault;
 use crate::Error;
 use crate::plan::{GiveUp, Local, Plan};
-use crate::progress::Progress;
+use kore_progress::Progress;
 use crate::seating::Seating;
 use crate::seeds::Seeds;
 

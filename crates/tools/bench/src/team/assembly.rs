@@ -13,7 +13,7 @@ use super::{Link, Share, Team};
 use crate::Error;
 use crate::job::RunId;
 use crate::node_flags::between;
-use crate::progress::note;
+use kore_progress::note;
 
 const ASSEMBLED_WITHIN: Duration = Duration::from_secs(120);
 const HELLO_WITHIN: Duration = Duration::from_secs(5);

@@ -6,11 +6,11 @@
 use std::fmt;
 use std::time::{Duration, Instant};
 
-use kore_bench::Progress;
 use kore_client::{Client, ClusterStatus, Error};
 use kore_control::{ClusterMap, GroupId, NodeState};
 use kore_health::nodes;
 use kore_model::NodeId;
+use kore_progress::Progress;
 use serde::Serialize;
 
 use crate::failure::{CHECK_NODES, Failure, Kind};

@@ -1,4 +1,4 @@
-//! Progress, on stderr: one live line on a terminal, and otherwise a plain one now and then.
+//! Shows the progress of long work on stderr.
 
 use std::fmt::Display;
 use std::io::{self, IsTerminal, Write};
@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 /// Just under five seconds, so that it is every fifth of a run's updates to the line.
 const PLAIN_LINE_EVERY: Duration = Duration::from_millis(4500);
 
+/// A live bar on a terminal. Anywhere else, it prints a plain line every five seconds.
 #[derive(Debug)]
 pub enum Progress {
     Live(ProgressBar),
@@ -49,7 +50,7 @@ impl Progress {
         }
     }
 
-    /// A line that stays.
+    /// Prints a line that stays above the bar.
     pub fn say(&self, line: impl Display) {
         match self {
             Self::Live(bar) => bar.suspend(|| note(line)),
