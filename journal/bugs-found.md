@@ -1,5 +1,8 @@
 # Bugs found
 
+**Result.** The simulator found more bugs than any other method. The worst lost acknowledged writes after a
+disk was damaged or replaced.
+
 Every real bug that testing found after the code had landed, how, and its fix. A seed replays its
 bug only on a commit from just before the fix.
 

@@ -1,5 +1,8 @@
 # Catching up while the cluster writes
 
+**Decision.** A follower that is too far behind installs a snapshot's metadata first, takes the live log
+from there, and fetches a checkpoint second.
+
 ## The problem
 
 A follower that needs 40 GB of table, while 150 MB/s of new writes go by, may never catch up. The

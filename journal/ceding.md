@@ -1,5 +1,7 @@
 # A thread for the hot partition
 
+**Decision.** A busy shard migrates its other partitions to the node's other shards.
+
 ## The problem
 
 The hot merchant's partition shared its thread with a sixth of all the others. At 100,000 updates a

@@ -1,5 +1,7 @@
 # Checkpoints
 
+**Decision.** A checkpoint saves the dirty rows a slice at a time, and is appended to the last one.
+
 ## The problem
 
 The first working node kept its whole log. An order update puts over a kilobyte in each node's log,

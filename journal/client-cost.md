@@ -1,5 +1,8 @@
 # What a client costs
 
+**Decision.** A caller now writes to the socket itself, and the load generator batches its work. That took
+an update from 107 µs to 43.
+
 ## The problem
 
 The generator shares the machine with the nodes, and took 107 µs of CPU for an update at 50,000 a

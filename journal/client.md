@@ -1,5 +1,8 @@
 # The client: finding leaders, and what a request costs
 
+**Decision.** Calls wait while the client refreshes its metadata, and are sent again only when the
+connection or the leader changes.
+
 ## The problem
 
 Tollgate has 2,500 clients, each sending one request at a time. They all notice a failure in the

@@ -1,5 +1,8 @@
 # Committing a batch across partitions
 
+**Decision.** A batch commits by two-phase commit. The coordinator is one participant, the home, which votes
+last and so holds no lock across a round trip.
+
 ## The problem
 
 An order update claims an idempotency key, swaps a status and appends an event. The three hash to

@@ -1,5 +1,7 @@
 # The consensus library
 
+**Decision.** Kore uses TiKV's `raft` 0.7, because it does no IO and a group costs little.
+
 ## The problem
 
 A node hosts hundreds of Raft groups, and the same code must run under a deterministic simulator.

@@ -1,5 +1,8 @@
 # A core for each shard
 
+**Decision.** Threads were waiting for a core. So each shard serves its own sockets, on one thread with a
+core of its own.
+
 ## The problem
 
 With the cost of an update down by a third, 90,000 a second left 30% of the machine idle and no

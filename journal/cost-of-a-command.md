@@ -1,5 +1,8 @@
 # What a command costs
 
+**Decision.** Sub-batches stay encoded from planning to applying. That saved a quarter, where we had aimed
+for two thirds: the rest is cache misses.
+
 ## The problem
 
 An order update is two Prepares, a Decide and two Resolves, each applied on three replicas, and eight

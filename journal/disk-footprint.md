@@ -1,5 +1,8 @@
 # The stalls were the host's cache
 
+**Decision.** Runs overflowed the host's disk cache. The log is now kept to 2 GiB, and checkpoints are
+smaller.
+
 ## The problem
 
 Full runs failed on stalls that short ones never showed, even at 57,000 updates a second

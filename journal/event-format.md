@@ -1,5 +1,7 @@
 # The format and the store of events
 
+**Decision.** Events are stored as Kafka's record batches, the same bytes on disk and on the wire.
+
 ## The problem
 
 Each event is written once and read by up to 300 groups, many through Kafka clients. Work done for

@@ -1,5 +1,8 @@
 # Failing over under load
 
+**Decision.** A failure detector for each node triggers elections at once, and nodes tell clients of new
+leaders unasked.
+
 ## The problem
 
 At 70,000 updates a second, `27c568e` paused writes for 159 ms when the hot leader was killed and

@@ -1,5 +1,8 @@
 # Many readers, and readers who are behind
 
+**Decision.** Readers share a tail cache, a busy leader sends them to its followers, and reads from disk are
+throttled.
+
 ## The problem
 
 [tails.md](tails.md) left 300 readers four seconds behind at 5,000 updates a second. Followers could

@@ -1,5 +1,8 @@
 # Checking the promises from outside
 
+**Decision.** Real processes are judged only by what clients sent and got back, both by row versions and by
+Porcupine.
+
 ## The problem
 
 The simulator runs the real state machines, but not the real threads, sockets, files or client. And

@@ -1,5 +1,8 @@
 # Forty nodes, and a benchmark to match
 
+**Result.** Many generators verify one run by exchanging sums of hashes. Packets for each update grow with
+the cluster, and little else does.
+
 ## One run from many machines
 
 2,500 clients of 40 nodes hold 100,000 connections, so no one process can be the load. But the

@@ -1,5 +1,7 @@
 # How many logs, and how many flushes at once
 
+**Decision.** A node has one log. Up to four syncs overlap when the disk is slow.
+
 All figures are from a 32-core VM that ran nothing else, with one virtio disk (one queue,
 mq-deadline, ext4).
 

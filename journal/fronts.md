@@ -1,5 +1,7 @@
 # Serving thousands of quiet connections
 
+**Decision.** Each thread polls its own connections, and a connection has no task or buffer of its own.
+
 ## The problem
 
 The threads that serve clients took 70 µs of CPU for each update, at 50,000 updates a second

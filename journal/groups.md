@@ -1,5 +1,8 @@
 # Consumer groups, as rows
 
+**Decision.** A group is rows, which its coordinator writes by ordinary batches. Only a partition's owner
+can commit its offset.
+
 ## The problem
 
 Tollgate has 300 groups. Their members and positions must outlast any node, Kafka's clients and

@@ -1,5 +1,8 @@
 # Healing at full size
 
+**Result.** An empty node took in 10 GB under load in one pass, in about 43 s. Under 150 MB/s of writes,
+catching up was shown only with the data in memory.
+
 ## The problem
 
 Catching up, checkpoints and trimming had only been run small. These are the first runs with

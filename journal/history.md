@@ -1,5 +1,7 @@
 # Keeping history
 
+**Decision.** Segments are synced with each checkpoint, and holes are filled by ordinary fetches from peers.
+
 ## The problem
 
 Once the write-ahead log is trimmed, event segments are the only copy of old events on a node, and

@@ -1,5 +1,8 @@
 # Speaking Kafka's protocol
 
+**Decision.** Kafka's requests become ordinary batches and reads. An idempotent producer's sequence is a row
+that its batch compares and sets.
+
 ## The problem
 
 Hundreds of consumer groups already run Kafka's clients, and should move by changing an address. Those

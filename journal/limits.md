@@ -1,5 +1,8 @@
 # Limits on memory and disk
 
+**Decision.** A node that is near a limit tells all others, and a batch's home refuses it before anything is
+logged.
+
 ## The problem
 
 A node knew one thing: that its file system was nearly full. It then refused every write that it led,

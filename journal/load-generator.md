@@ -1,5 +1,7 @@
 # A load generator that can be believed
 
+**Decision.** The load is open-loop, paced by `timerfd`, and every answer is verified in bounded memory.
+
 ## The problem
 
 The benchmark's number is a rate at a 99th percentile, so the generator can spoil it in two

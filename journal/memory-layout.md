@@ -1,5 +1,8 @@
 # How rows and request IDs lie in memory
 
+**Decision.** Rows lie in pages by size class, behind an index of 8-byte entries. That measured 58 bytes a
+key.
+
 ## The problem
 
 The budget is 64 bytes for each key beyond its key and value. The first table gave each row its own

@@ -1,5 +1,8 @@
 # Knowing that the tests can fail
 
+**Decision.** Known bugs are planted in a scratch copy, and each must be caught. A model checker runs the
+real commit protocol.
+
 ## The problem
 
 A test that passes says nothing until it has been seen to fail. The simulator passed 600 seeds with

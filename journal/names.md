@@ -1,5 +1,8 @@
 # Names, when the map is not on the data path
 
+**Decision.** A dropped name stays reserved until every partition has logged the drop. Only the control
+group's leader may say that a name does not exist.
+
 ## The problem
 
 Requests name their tables and streams, and each node resolves the names in its own copy of the

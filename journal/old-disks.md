@@ -1,5 +1,8 @@
 # A node that comes back with an old disk
 
+**Decision.** A restarted replica takes no part in Raft until it has heard from every other replica, or a
+peer attests that its disk is complete.
+
 ## The problem
 
 Raft assumes that a disk never goes back in time. Restore a snapshot of one, and a replica can

@@ -1,5 +1,8 @@
 # Traffic other than the main job
 
+**Decision.** Under contention, the oldest batch in backoff retries whenever another is answered. Nothing
+else needed a change.
+
 All figures are single runs of 1.2 to 3 s on one 32-core VM with three nodes, and all were verified.
 Times are in ms.
 

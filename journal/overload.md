@@ -1,5 +1,8 @@
 # Overload
 
+**Decision.** Each pass of a shard starts at most 128 client requests. The rest wait in a fair queue, which
+sheds load, as clients do too.
+
 ## The problem
 
 Every queue had a bound, retries had a budget, and copies of a batch joined each other. It still

@@ -1,5 +1,7 @@
 # Being fair to the peers
 
+**Decision.** PostgreSQL, etcd and Kafka were each tuned, and one search and one rule judge them all.
+
 ## The problem
 
 A comparison is worth little if the others are badly set up, and the author of one system is the

@@ -1,5 +1,8 @@
 # gRPC streams against framed TCP
 
+**Decision.** The Rust client uses framed TCP, which costs about 60 µs less for each update. Nodes serve
+both.
+
 [client.md](client.md) predicted that leaving HTTP/2 would save a third of a request's cost, and
 [rounds.md](rounds.md) could not find the gain among the nodes' other costs. Those have since fallen
 by half, so the two were compared again.

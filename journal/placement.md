@@ -1,5 +1,8 @@
 # Where replicas go, and who moves them
 
+**Decision.** Replicas go on consecutive nodes of a ring, so that few pairs of failures cost a partition its
+quorum. A dead node stays a member.
+
 ## The problem
 
 With 512 partitions of three replicas on 40 nodes, nearly any two nodes share a partition, so nearly

@@ -1,5 +1,8 @@
 # An independent review of groups and Kafka's protocol
 
+**Result.** The review found duplicates and false offsets with librdkafka, and a removed voter that could
+win an election. All are fixed.
+
 The reviewer wrote none of what was reviewed, but for the mends to the producer that are told of
 below. All runs were on a busy machine, with the build that the tests use.
 

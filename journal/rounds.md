@@ -1,5 +1,8 @@
 # Working in rounds
 
+**Decision.** Wake-ups and small writes were most of the cost, so a busy worker waits briefly between passes
+of its event loop, and does more in each.
+
 ## The problem
 
 The first cluster that did the main job was far too dear. On three local nodes an update cost the

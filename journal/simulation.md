@@ -1,5 +1,8 @@
 # How the simulator judges a run
 
+**Decision.** The oracle searches for a serial order on a plain table, guided by row versions. A search that
+gives up is a failure.
+
 ## The problem
 
 Batches span keys, so checking each key alone misses write skew and torn reads. And many batches end

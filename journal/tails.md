@@ -1,5 +1,8 @@
 # From a commit to its consumers
 
+**Decision.** A shard only marks the partition as changed. One task wakes all subscribers, and coalesces the
+wake-ups.
+
 ## The problem
 
 At 50,000 updates a second (`81b7722`), events cost the shards about 6 µs for each update, and four

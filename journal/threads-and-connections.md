@@ -1,5 +1,7 @@
 # Threads and connections
 
+**Decision.** Threads hand work over once for each pass of the event loop, and never once for each request.
+
 ## The problem
 
 The workers are pure, so somebody has to give them threads, a disk and sockets. One order update is

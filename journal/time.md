@@ -1,5 +1,8 @@
 # Time, when a clock may be wrong
 
+**Decision.** Entries carry bounds on the time, taken from the clocks of a node and its neighbours. A
+lifetime starts at the upper bound and ends by the lower.
+
 This is about one wrong clock. [cluster-time.md](cluster-time.md) builds on it, for when most are.
 
 ## The problem

@@ -1,5 +1,8 @@
 # An entry's usual journey
 
+**Decision.** An append of the next entry, and its acknowledgement, take a compact fast path. All else goes
+through the library.
+
 ## The problem
 
 An update is three entries that somebody waits for, and with 512 partitions an entry seldom holds

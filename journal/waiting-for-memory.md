@@ -1,5 +1,8 @@
 # Waiting for memory
 
+**Decision.** TLB misses are much of a shard's cost, so a busy node uses huge pages, and a background thread
+takes their page faults.
+
 ## The problem
 
 At 100,000 updates a second (`27c568e`) the shards took 112 to 130 µs for an update, and the profile

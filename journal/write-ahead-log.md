@@ -1,5 +1,7 @@
 # The write-ahead log
 
+**Decision.** The log is written directly into zero-filled segments, with a checksum in every block.
+
 ## The problem
 
 A commit waits for two rounds of syncs, so the log's latency is paid twice by every update, while a

@@ -1,0 +1,122 @@
+# Journal
+
+Why Kore is as it is. Each entry opens with its decision, and then gives the problem, the options, the
+measurements and the wrong guesses. An entry is a record of its day: it keeps its figures, and the names
+that the code had then. The [glossary](../docs/glossary.md#former-names) gives today's name for each.
+
+Read these five first:
+
+1. [commit-protocol](commit-protocol.md): two-phase commit that never locks the hot key.
+2. [parallel-commit](parallel-commit.md): a faster protocol, built and removed.
+3. [old-disks](old-disks.md): what Raft needs when a disk can go back in time.
+4. [cores](cores.md): why each shard serves its own sockets.
+5. [bugs-found](bugs-found.md): what testing caught, and how.
+
+## Commit
+
+| entry | question | decision | status |
+|---|---|---|---|
+| [commit-protocol](commit-protocol.md) | How does a batch commit across partitions? | By two-phase commit. The coordinator is one participant, the home, which votes last and so holds no lock across a round trip. | Stands. `hot-home` extends it. |
+| [parallel-commit](parallel-commit.md) | Can a batch commit in one flush? | Parallel commit was built, is faster, and was removed: one partition's outage stopped the streams of others. | Stands. |
+| [hot-home](hot-home.md) | Who coordinates the batches of a hot partition? | A participant's leader does, and sends home only the Decide. | Stands. |
+| [busy-keys](busy-keys.md) | How does a row expire while it is always locked? | A batch deletes the expired rows that it depends on. | Stands. |
+| [routing-keys](routing-keys.md) | How do two keys share a partition? | By a separate routing key. Keys are hashed whole, as in Kafka. | Stands. |
+| [names](names.md) | How are names safe when a node's map is stale? | A dropped name stays reserved until every partition has logged the drop. Only the control group's leader may say that a name does not exist. | Stands. |
+| [one-round-trip-reads](one-round-trip-reads.md) | Can a linearizable get take one round trip, with no lease? | Yes. The client asks a follower for its term while it asks the leader for the row. | Stands. |
+
+## Raft and failures
+
+| entry | question | decision | status |
+|---|---|---|---|
+| [consensus-library](consensus-library.md) | Which Raft library? | TiKV's `raft` 0.7, because it does no IO and a group costs little. | Stands. |
+| [usual-journey](usual-journey.md) | How can an entry cost less than it does in the library? | An append of the next entry, and its acknowledgement, take a compact fast path. All else goes through the library. | Stands. |
+| [failover](failover.md) | How can a failover pause writes for only a moment? | A failure detector for each node triggers elections at once, and nodes tell clients of new leaders unasked. | Stands. The detector's timeout is now 200 ms. |
+| [slow-nodes](slow-nodes.md) | What is done about a node that is slow but alive? | It compares itself with its neighbours, and transfers its leaders. | Stands. |
+| [catch-up](catch-up.md) | How does a follower catch up while the cluster writes? | It installs a snapshot's metadata first, takes the live log from there, and fetches a checkpoint second. | Stands. |
+| [healing-at-size](healing-at-size.md) | Do catch-up and restart work with gigabytes? | Yes: an empty node took in 10 GB under load in one pass, in about 43 s. Under 150 MB/s of writes that was shown only with the data in memory. | Measurements. |
+| [placement](placement.md) | Where do replicas go? | On consecutive nodes of a ring, so that few pairs of failures cost a partition its quorum. A dead node stays a member. | Stands. |
+| [health](health.md) | What does `healthy` mean? | Every partition can commit, and any one node can be stopped now. | Stands. |
+
+## Old disks, clones and clocks
+
+| entry | question | decision | status |
+|---|---|---|---|
+| [old-disks](old-disks.md) | What if a node restarts on an old copy of its disk? | A restarted replica takes no part in Raft until it has heard from every other replica, or a peer attests that its disk is complete. | Stands. `two-copies` narrows who may attest. |
+| [two-copies](two-copies.md) | What if two copies of one disk start on two sides of a cut? | A node names in advance the one peer that may attest, and a backup. | Stands. |
+| [trust-disk](trust-disk.md) | What if an operator trusts a disk that did forget? | The group jumps to a new epoch of terms, and replicas that diverged start over. | Stands. |
+| [identity](identity.md) | Who is at an address? | Epochs fence clones, clients name the node that they mean, and an empty disk replaces only a member that can be spared. | Stands. |
+| [time](time.md) | What if one clock is wrong? | Entries carry bounds on the time, taken from the clocks of a node and its neighbours. A lifetime starts at the upper bound and ends by the lower. | Stands. `cluster-time` changes which clocks are compared. |
+| [cluster-time](cluster-time.md) | What if most clocks jump? | Cluster time runs with the monotonic clocks. | Stands. |
+
+## Storage and memory
+
+| entry | question | decision | status |
+|---|---|---|---|
+| [write-ahead-log](write-ahead-log.md) | How is the log written? | By direct writes into zero-filled segments, with a checksum in every block. | Stands. Segments are now recycled. |
+| [flushes](flushes.md) | How many logs, and how many syncs at once? | A node has one log. Up to four syncs overlap when the disk is slow. | Stands. |
+| [checkpoints](checkpoints.md) | How is state saved without a pause? | A checkpoint saves the dirty rows a slice at a time, and is appended to the last one. | Stands. |
+| [event-format](event-format.md) | How are events stored? | As Kafka's record batches, the same bytes on disk and on the wire. | Stands. `tails` replaced its buffers. |
+| [history](history.md) | How do old events survive without a sync for each write? | Segments are synced with each checkpoint, and holes are filled by ordinary fetches from peers. | Stands. |
+| [read-errors](read-errors.md) | What if the device fails a read? | That is damage, and is repaired as a flipped bit is. | Stands. |
+| [disk-footprint](disk-footprint.md) | Why did only long runs stall? | Runs overflowed the host's disk cache. The log is now kept to 2 GiB, and checkpoints are smaller. | Stands. |
+| [memory-layout](memory-layout.md) | How do rows fit in 64 bytes of overhead? | Rows lie in pages by size class, behind an index of 8-byte entries. That measured 58 bytes a key. | Stands. |
+| [waiting-for-memory](waiting-for-memory.md) | Why does everything cost five times what it should? | TLB misses are much of it, so a busy node uses huge pages, and a background thread takes their page faults. | Stands. It reverses a choice in `rounds`. |
+| [limits](limits.md) | Who refuses writes when a node is nearly full? | The node tells all others, and a batch's home refuses before anything is logged. | Stands. |
+| [client-memory](client-memory.md) | How much memory can clients hold? | All ports share two budgets, which evict the stalest connection. | Stands. |
+
+## Threads and the network
+
+| entry | question | decision | status |
+|---|---|---|---|
+| [threads-and-connections](threads-and-connections.md) | How do the workers get threads and sockets? | Threads hand work over once for each pass of the event loop, and never once for each request. | The rule stands. `cores` and `packets` replaced the layout. |
+| [rounds](rounds.md) | Why did an update cost 400 µs? | Wake-ups and small writes were most of it, so a busy worker waits briefly between passes and does more in each. | Stands. `cores` reverses what it says of pinning. |
+| [fronts](fronts.md) | How are thousands of quiet connections served? | By a poll for each thread, with no task or buffer for a connection. | Stands. Since `cores`, the shards' threads do it. |
+| [cores](cores.md) | Why was latency high with idle cores? | Threads were waiting for a core. So each shard serves its own sockets, on one thread with a core of its own. | Shards still serve their sockets. `elastic-threads` replaced fixed threads. |
+| [ceding](ceding.md) | How does a hot partition get a thread to itself? | A busy shard migrates its other partitions to the node's other shards. | Stands. |
+| [elastic-threads](elastic-threads.md) | How many threads should a node run? | As few as keep up. Shards are tasks, dealt to threads by load. | Stands. |
+| [packets](packets.md) | How can nodes send fewer packets? | Shards share connections, and a busy node holds messages for up to one round trip. | Stands. |
+| [pipeline-transport](pipeline-transport.md) | gRPC streams, or framed TCP? | The Rust client uses framed TCP, which costs about 60 µs less for each update. Nodes serve both. | Stands. |
+| [overload](overload.md) | How does a node survive twice its capacity? | Each pass of a shard starts at most 128 client requests. The rest wait in a fair queue, which sheds load, as clients do too. | Stands. |
+| [cost-of-a-command](cost-of-a-command.md) | What does applying a command cost? | Cache misses, mostly. Sub-batches now stay encoded, which saved a quarter where we had aimed for two thirds. | Stands. |
+
+## Consumers and clients
+
+| entry | question | decision | status |
+|---|---|---|---|
+| [tails](tails.md) | How does a commit wake its consumers? | A shard only marks the partition as changed. One task wakes all subscribers, and coalesces the wake-ups. | Stands. The longest delay has since grown. |
+| [fan-out](fan-out.md) | How are hundreds of readers served? | They share a tail cache, a busy leader sends them to followers, and reads from disk are throttled. | Stands. The next entry retunes it. |
+| [consumers-on-a-wide-cluster](consumers-on-a-wide-cluster.md) | Who serves a hot partition's readers? | Its followers do, and pushes are fewer where packets are scarce. | Stands. |
+| [groups](groups.md) | Where do consumer groups live? | In rows, which their coordinator writes by ordinary batches. Each partition's owner fences its committed offset. | Stands. |
+| [kafka](kafka.md) | How does Kore speak Kafka's protocol? | Its requests become ordinary batches and reads. An idempotent producer's sequence is a row that its batch compares and sets. | Stands. `kafka-producers` closes two gaps. |
+| [kafka-producers](kafka-producers.md) | What of retries that differ, and of forgotten producers? | A retry is known by a digest of its records, and no producer is told that it is unknown. | Stands. |
+| [client](client.md) | How do 2,500 clients find new leaders? | Calls wait while the client refreshes its metadata, and are sent again only when the connection or the leader changes. | Stands. Since `failover`, nodes also push leader changes. |
+| [client-cost](client-cost.md) | What does a client cost? | A caller now writes to the socket itself, and the load generator batches its work. That took an update from 107 µs to 43. | Stands. |
+
+## Security and monitoring
+
+| entry | question | decision | status |
+|---|---|---|---|
+| [security](security.md) | Where are users and TLS handled? | At the node where a request arrives. The core knows of neither. | Stands. |
+| [metrics](metrics.md) | How are metrics counted without slowing the shards? | Each thread has its own counters, and a scrape adds them up. | Stands. |
+
+## Testing and reviews
+
+| entry | question | decision | status |
+|---|---|---|---|
+| [bugs-found](bugs-found.md) | Which bugs did testing find? | This lists each bug, with how it was found and its fix. Most came from the simulator, and the worst lost acknowledged writes after a disk was damaged or replaced. | A record. |
+| [simulation](simulation.md) | How does the simulator judge a run? | It searches for a serial order on a plain table, guided by row versions. A search that gives up is a failure. | Stands. |
+| [mutants-and-models](mutants-and-models.md) | How do we know that the tests can fail? | Known bugs are planted in a scratch copy, and each must be caught. A model checker runs the real commit protocol. | Stands. |
+| [fault-suite](fault-suite.md) | How are real processes judged? | From what clients sent and got back, both by row versions and by Porcupine. | Stands. |
+| [review-of-groups](review-of-groups.md) | Do groups and Kafka's protocol keep their promises? | They do now. The review found duplicates and false offsets with librdkafka, and a removed voter that could win an election. | Fixed. |
+| [review-of-the-defect-fixes](review-of-the-defect-fixes.md) | Are the later fixes and remote coordinators sound? | The review found no torn or repeated batch. It found five other faults, and two tests that had been weakened. | Fixed. |
+| [review-of-security](review-of-security.md) | Can a secured cluster be broken into? | The review found no way in, but several ways to crowd others out. | Fixed, but for three that it lists. |
+
+## Benchmarks
+
+| entry | question | decision | status |
+|---|---|---|---|
+| [load-generator](load-generator.md) | How can the benchmark be believed? | The load is open-loop, paced by `timerfd`, and every answer is verified in bounded memory. | Stands. |
+| [baseline](baseline.md) | What are later versions measured against? | The commit tagged `baseline`, the first that did the main job from start to finish. | Measurements. |
+| [peers](peers.md) | Is the comparison with other systems fair? | PostgreSQL, etcd and Kafka were each tuned, and one search and one rule judge them all. | Stands. |
+| [other-traffic](other-traffic.md) | What of contended keys, large values and idle clusters? | Under contention, the oldest batch in backoff retries whenever another is answered. Nothing else needed a change. | Stands. |
+| [fleet](fleet.md) | What changes at forty nodes? | Many generators verify one run by exchanging sums of hashes. Packets for each update grow with the cluster, and little else does. | `packets` acts on it. |
